@@ -1,0 +1,95 @@
+// The coroutine form of farlist's calls, for a program with an event loop of its own.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "farlist/task.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+class Engine;
+
+// One connection to a cluster, which keeps any number of operations in flight.
+//
+// Thread safety: one thread at a time, for the client and all its tasks. Clients share nothing, so
+// give each thread its own. A client must not be used across fork().
+//
+// Every call is linearizable, except `scan` and `first`, and ends within about Options::deadline.
+// Any of them may fail with kUnavailable or kLost, and an update also with kUnknown; see Error.
+// Where a call takes a `cost`, it must outlive the task.
+class AsyncClient {
+ public:
+  // `cluster` is a cluster's folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME. The error is for people.
+  static tl::expected<AsyncClient, std::string> connect(const std::string& cluster,
+                                                        const Options& options = {});
+
+  explicit AsyncClient(std::unique_ptr<Engine> engine);
+  AsyncClient(AsyncClient&&) noexcept;
+  AsyncClient& operator=(AsyncClient&&) noexcept;
+  // Drops unfinished tasks, as a crash would. `settle` first to leave the janitors nothing to do.
+  ~AsyncClient();
+
+  // A name is 1 to 32 of A-Za-z0-9._- (else kInvalid). Fails with kExists or kFull.
+  Task<Result<List>> create(std::string name);
+  // Fails with kNoSuchList or kInvalid.
+  Task<Result<List>> open(std::string name);
+  // The name of every list, sorted.
+  Task<Result<std::vector<std::string>>> names();
+
+  // On success the entry is on two machines. Fails with kExists or kFull. About 4 round trips.
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost = nullptr);
+  // Fails with kAbsent. About 4 round trips by key, and 3 by handle.
+  Task<Result<void>> cancel(List list, Key key, Cost* cost = nullptr);
+  Task<Result<void>> cancel(Handle handle, Cost* cost = nullptr);
+  // Sets the value if it is `expected`. No walk misses the key meanwhile. Fails with kAbsent or kFull.
+  Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
+                                 Cost* cost = nullptr);
+  // The key's value. Fails with kAbsent.
+  Task<Result<uint64_t>> find(List list, Key key, Cost* cost = nullptr);
+  // The beginning of a walk: its first entry. Fails with kAbsent if there is none.
+  Task<Result<Entry>> first(List list, Cost* cost = nullptr);
+
+  // One batch of a walk: appends to `out` up to `limit` entries with keys from `from` on, and returns
+  // the key to go on from, or nothing at the list's end. A batch may be short, and even empty.
+  //
+  // A walk is strictly ascending. It must return each entry that is present for its whole duration,
+  // may return one that comes or goes meanwhile, and will not return any other. What was appended
+  // before an error is a correct beginning.
+  Task<Result<std::optional<Key>>> scan(List list, Key from, size_t limit, std::vector<Entry>& out,
+                                        Cost* cost = nullptr);
+
+  // A lone 8-byte read from some node, timed.
+  Task<Result<std::chrono::nanoseconds>> ping();
+  Task<> sleep(std::chrono::nanoseconds duration);
+
+  // Starts `task` now. The client owns it until it ends.
+  void spawn(Task<> task);
+  // Takes in replies, resumes their tasks and sends what those ask for. Never blocks. Returns whether
+  // anything happened. Not to be called from a task.
+  bool poll();
+  // Gives up the processor until `poll` may have something to do, for at most `limit`.
+  void wait(std::chrono::nanoseconds limit);
+  // Polls until `task` has ended.
+  template <typename T>
+  T run(Task<T> task) {
+    task.start();
+    while (!task.done()) {
+      if (!poll()) wait(std::chrono::seconds(1));
+    }
+    return task.take();
+  }
+  // Finishes the tidying that acknowledged updates have left. Optional, and good manners before a
+  // long time without `poll`: what a client leaves undone, others find and do.
+  Task<> settle();
+
+  const Stats& stats() const;
+
+ private:
+  std::unique_ptr<Engine> engine_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,138 @@
+// Task<T>: the coroutine type of farlist's asynchronous calls.
+#pragma once
+
+#include <array>
+#include <coroutine>
+#include <cstddef>
+#include <exception>
+#include <new>
+#include <optional>
+#include <utility>
+
+namespace farlist {
+
+template <typename T = void>
+class Task;
+
+namespace detail {
+
+// Keeps the frames of finished coroutines for the next ones, so that an operation allocates nothing.
+class FramePool {
+ public:
+  static FramePool& of_this_thread() {
+    thread_local FramePool pool;
+    return pool;
+  }
+
+  FramePool() = default;
+  FramePool(const FramePool&) = delete;
+  FramePool& operator=(const FramePool&) = delete;
+  ~FramePool() {
+    for (Spare*& shelf : shelves_) {
+      while (shelf != nullptr) ::operator delete(std::exchange(shelf, shelf->next));
+    }
+  }
+
+  void* take(size_t bytes) {
+    const size_t shelf = shelf_for(bytes);
+    if (shelf >= kShelves) return ::operator new(bytes);
+    if (shelves_[shelf] == nullptr) return ::operator new(shelf* kStep);
+    return std::exchange(shelves_[shelf], shelves_[shelf]->next);
+  }
+
+  void give(void* frame, size_t bytes) {
+    const size_t shelf = shelf_for(bytes);
+    if (shelf >= kShelves) return ::operator delete(frame);
+    shelves_[shelf] = new (frame) Spare{shelves_[shelf]};
+  }
+
+ private:
+  struct Spare {
+    Spare* next;
+  };
+  static constexpr size_t kStep = 128;
+#ifdef __SANITIZE_ADDRESS__
+  static constexpr size_t kShelves = 1;  // Pools nothing, which would hide a use after free.
+#else
+  static constexpr size_t kShelves = 64;
+#endif
+  static constexpr size_t shelf_for(size_t bytes) { return (bytes + kStep - 1) / kStep; }
+
+  std::array<Spare*, kShelves> shelves_{};
+};
+
+struct PromiseBase {
+  struct ResumeWaiter : std::suspend_always {
+    template <typename Promise>
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> self) const noexcept {
+      return self.promise().waiter;
+    }
+  };
+
+  static void* operator new(size_t bytes) { return FramePool::of_this_thread().take(bytes); }
+  static void operator delete(void* frame, size_t bytes) {
+    FramePool::of_this_thread().give(frame, bytes);
+  }
+  std::suspend_always initial_suspend() const noexcept { return {}; }
+  ResumeWaiter final_suspend() const noexcept { return {}; }
+  [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
+
+  std::coroutine_handle<> waiter = std::noop_coroutine();
+};
+
+template <typename T>
+struct Promise : PromiseBase {
+  Task<T> get_return_object() { return Task<T>(*this); }
+  void return_value(T value) { result.emplace(std::move(value)); }
+  T take() { return std::move(*result); }
+
+  std::optional<T> result;
+};
+
+template <>
+struct Promise<void> : PromiseBase {
+  Task<void> get_return_object();
+  void return_void() const {}
+  void take() const {}
+};
+
+}  // namespace detail
+
+// Does nothing until it is awaited, or given to AsyncClient::spawn or run. An exception must not
+// leave it. Once begun, it must finish before it is destroyed, unless its client goes too.
+template <typename T>
+class [[nodiscard]] Task {
+ public:
+  using promise_type = detail::Promise<T>;
+
+  explicit Task(promise_type& promise)
+      : frame_(std::coroutine_handle<promise_type>::from_promise(promise)) {}
+  Task(Task&& other) noexcept : frame_(std::exchange(other.frame_, {})) {}
+  Task& operator=(Task&& other) noexcept {
+    std::swap(frame_, other.frame_);
+    return *this;
+  }
+  ~Task() {
+    if (frame_) frame_.destroy();
+  }
+
+  // For whoever drives a task from outside any coroutine: start, poll until done, take.
+  void start() { frame_.resume(); }
+  bool done() const { return frame_.done(); }
+  T take() { return frame_.promise().take(); }
+
+  // A task that never has to wait returns like a function, so loops over such tasks use no stack.
+  bool await_ready() {
+    start();
+    return done();
+  }
+  void await_suspend(std::coroutine_handle<> waiter) { frame_.promise().waiter = waiter; }
+  T await_resume() { return take(); }
+
+ private:
+  std::coroutine_handle<promise_type> frame_;
+};
+
+inline Task<void> detail::Promise<void>::get_return_object() { return Task<void>(*this); }
+
+}  // namespace farlist

@@ -1,0 +1,119 @@
+// The values that farlist's calls take and return. All are plain data: copy them freely, between
+// threads or between the processes of one cluster.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <tl/expected.hpp>
+
+namespace farlist {
+
+// Ascending by price, then time, then id. Every value is allowed. A bid list negates its prices.
+struct Key {
+  int64_t price = 0;
+  uint64_t time = 0;
+  uint64_t id = 0;
+
+  static constexpr Key min() { return {std::numeric_limits<int64_t>::min(), 0, 0}; }
+  static constexpr Key max() { return {std::numeric_limits<int64_t>::max(), ~0ULL, ~0ULL}; }
+
+  // The least key above this one, if there is any.
+  constexpr std::optional<Key> successor() const {
+    if (id != max().id) return Key{price, time, id + 1};
+    if (time != max().time) return Key{price, time + 1, 0};
+    if (price != max().price) return Key{price + 1, 0, 0};
+    return std::nullopt;
+  }
+
+  constexpr auto operator<=>(const Key&) const = default;
+};
+
+struct Entry {
+  Key key;
+  uint64_t value = 0;
+
+  constexpr bool operator==(const Entry&) const = default;
+};
+
+// A list, as `create` or `open` returned it. Valid for as long as its cluster lives.
+struct List {
+  uint32_t id = 0;
+
+  constexpr bool operator==(const List&) const = default;
+};
+
+// Where an insert put its entry, which saves `cancel` a search. A handle never goes bad: once the
+// entry has moved or gone, it means the same as its list and key.
+struct Handle {
+  List list;
+  uint32_t slot = 0;
+  Key key;
+  uint64_t claim = 0;
+};
+
+struct Replaced {
+  bool done = false;   // False: the entry did not hold the expected value, and nothing changed.
+  uint64_t value = 0;  // What the entry holds now.
+};
+
+// Why a call did not do what it was asked. Only kUnknown leaves any doubt.
+enum class [[nodiscard]] Error : uint8_t {
+  kExists,       // The key, or the list's name, is taken. Nothing changed.
+  kAbsent,       // There is no such entry. Nothing changed.
+  kInvalid,      // The request is malformed. Nothing changed.
+  kNoSuchList,   // No list has this name. Nothing changed.
+  kFull,         // No free memory. Nothing changed; cancels make room.
+  kUnavailable,  // Needed memory was out of reach until the deadline. Nothing changed; retry.
+  kUnknown,      // The update may have taken effect, or may yet, wholly. Repeat it to settle it.
+  kLost,         // Every copy of something needed is gone. Nothing changed; retrying is useless.
+};
+
+// The error's code as the shell prints it, such as "no_such_list".
+std::string_view code(Error error);
+// One sentence for a person.
+std::string_view explain(Error error);
+
+template <typename T>
+using Result = tl::expected<T, Error>;
+
+// What one operation cost while its caller waited. Calls add to it.
+struct Cost {
+  uint32_t round_trips = 0;
+  uint32_t failed_cas = 0;
+};
+
+// What one client has done since it connected, its background work included.
+struct Stats {
+  uint64_t round_trips = 0;
+  uint64_t messages = 0;
+  uint64_t verbs = 0;
+  uint64_t failed_cas = 0;       // Changes of a link that lost to a rival's.
+  uint64_t helps = 0;            // Others' half-done changes that this client completed.
+  uint64_t doubts = 0;           // Changes whose outcome had to be found out after a fault.
+  uint64_t expired = 0;          // Attempts that were refused for their age, and began again.
+  uint64_t hops = 0;             // Links followed without a hint, a round trip each.
+  uint64_t suspicions = 0;       // Times that a node was taken for dead.
+  uint64_t repairs = 0;          // Homes that this client gave a new epoch.
+  uint64_t directory_calls = 0;  // Visits to the directory.
+  uint64_t eras_advanced = 0;
+  uint64_t slots_swept = 0;  // Slots that others left behind and this client recovered.
+  uint64_t page_splits = 0;
+  uint64_t page_merges = 0;
+};
+
+struct Options {
+  // How long an operation, or one batch of a walk, tries before it gives up.
+  std::chrono::milliseconds deadline{2000};
+  // The most memory that the client spends on remembering where things are.
+  size_t cache_bytes = size_t{64} << 20;
+  // The file with the cluster's secret. Empty: $FARLIST_SECRET_FILE, or the cluster folder's own.
+  std::string secret_file;
+};
+
+}  // namespace farlist

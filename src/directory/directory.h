@@ -1,0 +1,85 @@
+// The directory says which nodes exist and where each home's two copies are. It is off the data
+// path: clients load it when they connect, and visit it again only to repair.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <tl/expected.hpp>
+
+#include "fabric/wire.h"
+
+namespace farlist {
+
+using fabric::NodeId;
+using fabric::RegionId;
+using HomeId = uint16_t;
+
+constexpr size_t kMaxHomes = size_t{1} << 14;
+
+// One region of one node.
+struct Site {
+  static constexpr NodeId kNowhere = fabric::kMaxNodes;
+
+  NodeId node = kNowhere;
+  RegionId region = 0;
+
+  constexpr bool exists() const { return node != kNowhere; }
+  constexpr bool operator==(const Site&) const = default;
+};
+
+// Where a home is during one epoch. Without a mirror it takes no writes; without either it is lost.
+struct Placement {
+  uint32_t epoch = 0;  // Zero: the home does not exist. Rises by one with each change.
+  Site primary;
+  Site mirror;
+  uint32_t nonce = 0;  // Under which this epoch's fresh regions were claimed.
+
+  constexpr bool lost() const { return epoch != 0 && !primary.exists(); }
+  constexpr bool operator==(const Placement&) const = default;
+};
+
+struct NodeInfo {
+  NodeId id = 0;
+  std::string machine;   // What fails together.
+  std::string endpoint;  // For Transport::set_endpoint.
+  uint32_t regions = 0;
+  bool draining = false;  // Is to be emptied, and given nothing new.
+};
+
+// Every call is linearizable, and blocks for a bounded time. An error is a sentence for people.
+class Directory {
+ public:
+  template <typename T>
+  using Answer = tl::expected<T, std::string>;
+
+  virtual ~Directory() = default;
+
+  virtual Answer<std::vector<NodeInfo>> nodes() = 0;
+  // True only if the process that last registered as this node has certainly ended, and its memory
+  // with it. Silence proves nothing, so across machines this is false.
+  virtual Answer<bool> has_ended(NodeId node) = 0;
+
+  // Indexed by home. Homes are numbered from zero without gaps, and never removed.
+  virtual Answer<std::vector<Placement>> placements() = 0;
+  virtual Answer<Placement> placement(HomeId home) = 0;
+  // Installs `next` if the home's epoch is one less than its. Returns what the directory then holds.
+  // After an error it may or may not be installed.
+  virtual Answer<Placement> advance(HomeId home, const Placement& next) = 0;
+};
+
+// Runs jobs on a directory without blocking a client's thread: the simulator's second seam.
+class DirectoryRunner {
+ public:
+  virtual ~DirectoryRunner() = default;
+
+  // Runs `job` at some time, perhaps on another thread, and afterwards `done` from within `poll`.
+  // The destructor waits for running jobs and drops the rest.
+  virtual void submit(std::function<void(Directory&)> job, std::function<void()> done) = 0;
+  virtual void poll() = 0;
+};
+
+}  // namespace farlist

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "fabric/wire.h"
+
+namespace farlist::fabric {
+
+class Receiver {
+ public:
+  // The words are valid during the call only. Neither method calls back into the transport.
+  virtual void on_reply(NodeId node, std::span<const uint64_t> reply) = 0;
+  // The connection failed, or the node's process ended. Nothing sent so far will be answered, though
+  // it may have run, or may yet. The next send connects anew.
+  virtual void on_broken(NodeId node) = 0;
+
+ protected:
+  ~Receiver() = default;
+};
+
+// A client's only way to far memory and to the time: the seam at which the simulator enters.
+// One thread at a time. Nothing but `wait` ever blocks, whatever any other process does.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Says where a node listens. Cheap: connections are made on first use.
+  virtual void set_endpoint(NodeId node, const std::string& endpoint) = 0;
+
+  // Copies one message, which runs at most once and may be lost. Those that a node answers, it
+  // answers in the order sent. It leaves no later than the next `flush`.
+  virtual void send(NodeId node, std::span<const std::byte> message) = 0;
+  virtual void flush() = 0;
+
+  // Hands over what has arrived.
+  virtual void poll(Receiver& receiver) = 0;
+  // Gives up the processor until `poll` may find something, for at most `limit`. May return early.
+  virtual void wait(Nanos limit) = 0;
+
+  virtual Nanos now() { return monotonic_now(); }
+};
+
+}  // namespace farlist::fabric

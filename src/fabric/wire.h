@@ -1,0 +1,86 @@
+// What a client and a node say to each other, on every transport. Little-endian throughout.
+//
+// A *verb* reads, writes or compare-and-swaps one aligned 8-byte word. A *chain* is verbs on one
+// region behind one access check, like linked RDMA work requests under one rkey. A *message* is all
+// the chains that a client has for one node at the moment. They run in order and at most once, with
+// no atomicity across verbs, and no verb depends on another's result.
+//
+//   message  | MessageHeader | chain | chain | ...          (4-byte aligned, so use memcpy)
+//   chain    | ChainHeader | verb | verb | ...
+//   verb     | Verb |   or   | Verb | value |   or   | Verb | expected | desired |
+//
+//   reply    | id | answer | answer | ...                   (8-byte words, an answer per chain)
+//   answer   | Verdict kServed | a word for each read and CAS: what the verb found |
+//        or  | Verdict kWrongKey | the region's key |
+//        or  | Verdict kExpired |   or   | Verdict kNoRegion |
+//
+// A malformed message changes nothing and breaks the connection.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace farlist::fabric {
+
+using NodeId = uint16_t;
+using RegionId = uint16_t;
+
+constexpr size_t kMaxNodes = 4095;
+constexpr size_t kMaxRegions = 4096;  // Of one node.
+constexpr size_t kMaxMessageBytes = size_t{32} << 10;
+constexpr size_t kMaxReplyBytes = 2 * kMaxMessageBytes;  // A 4-byte read fetches 8.
+
+// The access check: a chain runs only if its key equals the region's first word, and its era is at
+// least the second. Both are ordinary words to the verbs, and zero in a node that has just started.
+constexpr uint32_t kKeyOffset = 0;
+constexpr uint32_t kFloorOffset = 8;
+
+struct MessageHeader {
+  uint32_t id;           // Echoed as the reply's first word.
+  uint32_t reply_bytes;  // Room that the sender has for the reply. Too little is malformed.
+};
+static_assert(sizeof(MessageHeader) == 8);
+
+struct [[gnu::packed]] ChainHeader {
+  uint64_t key;
+  uint64_t era;
+  RegionId region;
+  uint16_t verbs;  // May be zero: such a *probe* only asks whether the check passes.
+};
+static_assert(sizeof(ChainHeader) == 20);
+
+// High to low: | kind 2 | byte offset in the region 30 |
+class Verb {
+ public:
+  enum Kind : uint8_t { kRead, kWrite, kCas };
+
+  explicit constexpr Verb(uint32_t bits) : bits_(bits) {}
+  constexpr Verb(Kind kind, uint32_t offset) : bits_(uint32_t{kind} << 30 | offset) {}
+
+  constexpr Kind kind() const { return static_cast<Kind>(bits_ >> 30); }
+  constexpr uint32_t offset() const { return bits_ & ((1U << 30) - 1); }
+  constexpr uint32_t bits() const { return bits_; }
+
+ private:
+  uint32_t bits_;
+};
+static_assert(sizeof(Verb) == 4);
+
+// High to low: | the floor that the chain's era was checked against 62 | status 2 |
+class Verdict {
+ public:
+  enum Status : uint8_t { kServed, kWrongKey, kExpired, kNoRegion };
+
+  explicit constexpr Verdict(uint64_t word) : word_(word) {}
+  constexpr Verdict(Status status, uint64_t floor) : word_(floor << 2 | status) {}
+
+  constexpr Status status() const { return static_cast<Status>(word_ & 3); }
+  constexpr uint64_t floor() const { return word_ >> 2; }  // Zero unless the key was right.
+  constexpr uint64_t word() const { return word_; }
+
+ private:
+  uint64_t word_;
+};
+static_assert(sizeof(Verdict) == 8);
+
+}  // namespace farlist::fabric

@@ -1,0 +1,7 @@
+# farlist_test(NAME SOURCES a.cc ... LIBRARIES x ...) adds one GoogleTest program.
+function(farlist_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name})
+endfunction()
