@@ -19,6 +19,7 @@ find_package(tl-expected REQUIRED)
 
 # Each folder uses only those before it.
 add_subdirectory(src/base)
+add_subdirectory(src/fabric)
 
 include(CTest)
 if(BUILD_TESTING)

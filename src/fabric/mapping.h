@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "fabric/setup.h"
+
+namespace farlist::fabric {
+
+constexpr size_t kLineBytes = 64;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+
+// Owns a range of addresses, aligned so that huge pages can back it.
+class Mapping {
+ public:
+  Mapping() = default;
+
+  // Private zeros, resident on return.
+  static Setup<Mapping> anonymous(size_t bytes);
+  // Part of a file, shared with whoever else maps it.
+  static Setup<Mapping> of_file(int fd, size_t offset, size_t bytes);
+
+  std::byte* data() const { return data_; }
+
+ private:
+  struct Unmap {
+    size_t bytes;
+    void operator()(std::byte* start) const;
+  };
+
+  static Setup<Mapping> reserve(size_t bytes);
+
+  std::unique_ptr<std::byte, Unmap> reserved_{nullptr, Unmap{0}};
+  std::byte* data_ = nullptr;
+};
+
+}  // namespace farlist::fabric

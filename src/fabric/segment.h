@@ -1,0 +1,18 @@
+// The nodes and clients of one shm cluster meet in a *segment*: a file under /dev/shm that only its
+// owner can open. It carries messages and nothing else (F3).
+#pragma once
+
+#include <string>
+
+#include "fabric/setup.h"
+
+namespace farlist::fabric {
+
+// `name` is a file name that no other cluster on this machine uses. Fails if it is taken.
+Setup<void> create_shm_segment(const std::string& name);
+
+// Does nothing if there is none. The memory comes back when the last process that uses it has
+// ended.
+void remove_shm_segment(const std::string& name);
+
+}  // namespace farlist::fabric

@@ -1,0 +1,62 @@
+// How a process becomes a node: it makes a `Memory`, and starts a server on it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/time.h"
+#include "fabric/memory.h"
+#include "fabric/setup.h"
+#include "fabric/wire.h"
+
+namespace farlist::fabric {
+
+// Only the server's thread adds to these. They may lie in a mapped file, for others to read.
+struct alignas(kLineBytes) ServerCounters {
+  std::atomic<uint64_t> messages{0};
+  std::atomic<uint64_t> verbs{0};
+
+  void add(uint64_t more_messages, uint64_t more_verbs) {
+    constexpr auto kRelaxed = std::memory_order_relaxed;
+    messages.store(messages.load(kRelaxed) + more_messages, kRelaxed);
+    verbs.store(verbs.load(kRelaxed) + more_verbs, kRelaxed);
+  }
+};
+
+// A memory-server thread. It serves from the moment that it is returned until it is destroyed, and
+// the memory and the counters must outlive it. It inherits its creator's signal mask.
+class Server {
+ public:
+  virtual ~Server() = default;
+
+  // What clients pass to `Transport::set_endpoint`.
+  virtual std::string endpoint() const = 0;
+};
+
+struct ShmServerSettings {
+  std::string segment;  // Made by `create_shm_segment`.
+  NodeId node = 0;
+  Nanos latency = 2 * kMicrosecond;  // Each reply is held back this long.
+};
+
+// Fails while another server of this node lives, even a stopped one.
+Setup<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
+                                                ServerCounters& counters);
+
+struct TcpServerSettings {
+  std::string host = "127.0.0.1";  // Anything but loopback needs a secret.
+  uint16_t port = 0;               // Zero picks a free one, which `endpoint` tells.
+  std::string advertised_host;     // The host in `endpoint`, if not `host`.
+  std::string secret;              // Any bytes. Empty lets everybody in.
+  // While this is true nothing is accepted, read or answered, as behind a broken switch.
+  // A signal handler may set it.
+  const std::atomic<bool>* cut_off = nullptr;
+};
+
+// The endpoint is HOST:PORT, or [HOST]:PORT for an IPv6 address.
+Setup<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
+                                                ServerCounters& counters);
+
+}  // namespace farlist::fabric
