@@ -20,6 +20,9 @@ find_package(tl-expected REQUIRED)
 # Each folder uses only those before it.
 add_subdirectory(src/base)
 add_subdirectory(src/fabric)
+add_subdirectory(src/directory)
+add_subdirectory(src/cluster)
+add_subdirectory(src/cli)
 
 include(CTest)
 if(BUILD_TESTING)

@@ -1,0 +1,27 @@
+#include "cli/command.h"
+
+namespace farlist::cli {
+
+CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run) {
+  CLI::App& command = *program.add_subcommand(help.name, help.summary);
+  command.footer(fmt::format("Example:\n  farlist {} {}", help.name, help.example));
+  command.callback([name = help.name, run = std::move(run)] {
+    const Answer<Exit> outcome = run();
+    if (!outcome) fmt::print(stderr, "farlist {}: {}\n", name, outcome.error());
+    throw CLI::RuntimeError(static_cast<int>(outcome.value_or(Exit::kRefused)));
+  });
+  return command;
+}
+
+CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster) {
+  return command
+      .add_option("--cluster", cluster, "The cluster's folder, or etcd://HOST:PORT[,...]/NAME")
+      ->required();
+}
+
+void add_secret_option(CLI::App& command, std::string& secret_file) {
+  command.add_option("--secret-file", secret_file,
+                     "The cluster's secret; by default $FARLIST_SECRET_FILE, or the folder's own");
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,38 @@
+// What the program's commands share. Each has a file of its own, and a line in main.cc.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include <CLI/CLI.hpp>
+
+#include "base/answer.h"
+
+namespace farlist::cli {
+
+enum class Exit : uint8_t {
+  kOk = 0,
+  kFoundFault = 1,  // The command did its work, and what it examined is wrong.
+  kRefused = 2,     // Bad input, or the work could not be done.
+};
+
+struct Help {
+  std::string name;
+  std::string summary;
+  std::string example;  // What follows `farlist NAME`.
+};
+
+// Adds a command, which runs once its options are parsed. An error is printed, and exits as
+// kRefused.
+CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run);
+
+// For a command that either works or is refused.
+inline Answer<Exit> to_exit(const Answer<void>& outcome) {
+  return outcome.map([] { return Exit::kOk; });
+}
+
+// --cluster, required. Call `required(false)` on the result where it is not.
+CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster);
+void add_secret_option(CLI::App& command, std::string& secret_file);
+
+}  // namespace farlist::cli

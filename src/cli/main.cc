@@ -1,0 +1,38 @@
+#include <exception>
+
+#include "cli/commands.h"
+
+namespace farlist::cli {
+namespace {
+
+// In the order in which --help lists them.
+void add_commands([[maybe_unused]] CLI::App& program) {}
+
+int run(int argc, char** argv) {
+  CLI::App program("Sorted linked lists in the memories of many machines.", "farlist");
+  program.set_version_flag("--version", "farlist " FARLIST_VERSION);
+  program.footer("`farlist COMMAND --help` explains a command, with an example.");
+  program.require_subcommand(0, 1);
+  add_commands(program);
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::RuntimeError& finished) {
+    return finished.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return static_cast<int>(program.exit(error) == 0 ? Exit::kOk : Exit::kRefused);
+  }
+  fmt::print(stderr, "{}", program.help());
+  return static_cast<int>(Exit::kRefused);
+}
+
+}  // namespace
+}  // namespace farlist::cli
+
+int main(int argc, char** argv) {
+  try {
+    return farlist::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "farlist: %s\n", error.what());
+    return static_cast<int>(farlist::cli::Exit::kRefused);
+  }
+}

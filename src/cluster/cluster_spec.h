@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/answer.h"
+#include "cluster/process.h"
+#include "directory/cluster_directory.h"
+
+namespace farlist {
+
+enum class DirectoryKind : uint8_t { kEmbedded, kEtcd };
+
+constexpr uint32_t kMinMemoryMib = 4;
+constexpr uint32_t kDefaultMemoryMib = 128;  // With three nodes, room for 100,000 lists.
+constexpr uint32_t kMaxMemoryMib = 16384;
+
+// What a cluster on one machine is to be like.
+struct ClusterSpec {
+  uint32_t nodes = 0;
+  uint32_t machines = 0;  // Node i is on machine i % machines. Zero: one for each node.
+  TransportKind transport = TransportKind::kShm;
+  DirectoryKind directory = DirectoryKind::kEmbedded;
+  uint32_t memory_mib = kDefaultMemoryMib;  // Of each node.
+  Nanos latency = 2 * kMicrosecond;
+  uint32_t janitors = 2;
+  uint32_t clients = 0;  // How many client processes to check this host's limits for.
+  Lifetime lifetime = Lifetime::kDetached;
+};
+
+// Refuses a cluster that cannot exist.
+Answer<void> validate(const ClusterSpec& spec);
+
+// Raises the limits of this process and its future children as far as is allowed, and refuses, with
+// the remedy, a cluster that this host still could not carry.
+Answer<void> prepare_host(const ClusterSpec& spec);
+
+}  // namespace farlist

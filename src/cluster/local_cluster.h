@@ -1,0 +1,65 @@
+// A whole cluster on this machine, run from a folder.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_spec.h"
+#include "cluster/process.h"
+
+namespace farlist {
+
+struct LocalNode {
+  NodeId id = 0;
+  std::string machine;
+  Process process;  // The latest, which may have ended.
+};
+
+// What a node's latest process has served.
+struct NodeCounters {
+  uint64_t messages = 0;
+  uint64_t verbs = 0;
+};
+
+// Holds no state but the folder's name: any process may open the cluster and act on it. Nothing
+// stops when this object goes.
+class LocalCluster {
+ public:
+  // Returns once the cluster serves. Validates the spec and prepares the host first, and leaves no
+  // process or shared memory behind if it fails. This process must be the farlist program.
+  static Answer<LocalCluster> start(const std::filesystem::path& folder, const ClusterSpec& spec);
+  static Answer<LocalCluster> open(const std::filesystem::path& folder);
+
+  // Ends every process and frees the shared memory. Only the logs stay.
+  Answer<void> stop() const;
+
+  // For AsyncClient::connect, `survey` and --cluster.
+  std::string address() const { return folder_; }
+
+  // Ascending by id. In a cluster that nobody has added to, the id is the index.
+  Answer<std::vector<LocalNode>> nodes() const;
+  std::vector<Process> janitors() const;
+  std::vector<Process> etcd_members() const;
+
+  // Starts a node that has ended again, with empty memory, and returns once it listens.
+  Answer<void> restart_node(NodeId node) const;
+  Answer<void> restart_janitor(size_t index) const;
+
+  // Works on a stopped or dead node too.
+  Answer<NodeCounters> counters(NodeId node) const;
+
+  // TCP only: until it is healed, the node hears and answers nobody, and closes nothing.
+  Answer<void> cut_off(NodeId node) const;
+  Answer<void> heal(NodeId node) const;
+
+ private:
+  LocalCluster(std::filesystem::path folder, Lifetime lifetime)
+      : folder_(std::move(folder)), lifetime_(lifetime) {}
+
+  std::filesystem::path folder_;
+  Lifetime lifetime_;  // Of the processes that this object starts.
+};
+
+}  // namespace farlist

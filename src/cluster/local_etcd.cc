@@ -1,0 +1,71 @@
+#include "cluster/local_etcd.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <random>
+#include <set>
+#include <span>
+
+namespace farlist {
+namespace {
+
+// Below the range from which the kernel deals ports to outgoing connections, one of which could
+// otherwise take a port before its member has started.
+constexpr uint16_t kLeastPort = 10'000;
+constexpr uint16_t kGreatestPort = 32'000;
+constexpr int kDraws = 1000;
+
+bool is_free(uint16_t port) {
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const bool bound = bind(probe, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  close(probe);
+  return bound;
+}
+
+Answer<std::vector<std::string>> free_addresses(size_t count) {
+  std::random_device entropy;
+  std::uniform_int_distribution<uint16_t> ports(kLeastPort, kGreatestPort);
+  std::set<std::string> addresses;
+  for (int draw = 0; draw < kDraws; ++draw) {
+    if (const uint16_t port = ports(entropy); is_free(port)) {
+      addresses.insert(fmt::format("127.0.0.1:{}", port));
+    }
+    if (addresses.size() == count) return std::vector(addresses.begin(), addresses.end());
+  }
+  return failure("found no free ports on the loopback address for etcd");
+}
+
+}  // namespace
+
+Answer<EtcdPlan> plan_local_etcd(const std::filesystem::path& folder, size_t members) {
+  const Answer<std::vector<std::string>> for_clients_and_peers = free_addresses(2 * members);
+  FARLIST_TRY(for_clients_and_peers);
+  const auto clients = std::span(*for_clients_and_peers).first(members);
+  const auto peers = std::span(*for_clients_and_peers).last(members);
+
+  std::vector<std::string> roll;
+  for (size_t i = 0; i < members; ++i) roll.push_back(fmt::format("e{}=http://{}", i, peers[i]));
+
+  EtcdPlan plan{.url = fmt::format("etcd://{}/local", fmt::join(clients, ","))};
+  for (size_t i = 0; i < members; ++i) {
+    plan.commands.push_back({
+        "etcd",
+        fmt::format("--name=e{}", i),
+        fmt::format("--data-dir={}/e{}", folder.string(), i),
+        "--listen-client-urls=http://" + clients[i],
+        "--advertise-client-urls=http://" + clients[i],
+        "--listen-peer-urls=http://" + peers[i],
+        "--initial-advertise-peer-urls=http://" + peers[i],
+        fmt::format("--initial-cluster={}", fmt::join(roll, ",")),
+        "--auto-compaction-retention=1",  // Hours. Nothing reads old revisions.
+        "--logger=zap",
+        "--log-level=warn",
+    });
+  }
+  return plan;
+}
+
+}  // namespace farlist

@@ -1,0 +1,113 @@
+#include "cluster/process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/patience.h"
+
+namespace farlist {
+namespace {
+
+constexpr int kCouldNotRun = 127;  // As shells have it.
+constexpr int kSignalled = 128;
+constexpr Nanos kDyingTime = 30 * kSecond;  // Giving back gigabytes on a busy machine is slow.
+
+// Calls only what is safe between fork and exec.
+void part_from(pid_t parent, Lifetime lifetime) {
+  setsid();
+  if (lifetime == Lifetime::kTied) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(kCouldNotRun);  // It ended before the line above.
+  }
+  for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+}
+
+template <typename Body>
+Answer<Process> start_child(Lifetime lifetime, const Body& body) {
+  const pid_t parent = getpid();
+  const pid_t child = ::fork();
+  if (child < 0) return system_failure("cannot start a process");
+  if (child > 0) return Process(ProcessIdentity::of(child));
+  part_from(parent, lifetime);
+  _exit(body());
+}
+
+}  // namespace
+
+Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
+                               const std::filesystem::path& log, Lifetime lifetime) {
+  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
+  if (output < 0) return system_failure("cannot open {}", log.string());
+  const absl::Cleanup closer = [output] { close(output); };
+
+  std::vector<char*> argv;
+  argv.reserve(arguments.size() + 1);
+  for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
+  argv.push_back(nullptr);
+  const std::string complaint = fmt::format("cannot run {}; is it installed?\n", arguments.front());
+
+  return start_child(lifetime, [&] {
+    dup2(output, STDOUT_FILENO);
+    dup2(output, STDERR_FILENO);
+    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    closefrom(STDERR_FILENO +
+              1);  // Else whoever reads a pipe of our starter's would wait for ever.
+    execvp(argv.front(), argv.data());
+    std::ignore = write(STDERR_FILENO, complaint.data(), complaint.size());
+    return kCouldNotRun;
+  });
+}
+
+Answer<Process> Process::fork(const std::function<int()>& body) {
+  std::fflush(nullptr);  // Else both would print what is buffered.
+  return start_child(Lifetime::kTied, [&] {
+    const int status = body();
+    std::fflush(nullptr);
+    return status;
+  });
+}
+
+bool Process::alive() const {
+  const ProcessIdentity::Fate fate = identity_.fate();
+  return fate == ProcessIdentity::Fate::kRunning || fate == ProcessIdentity::Fate::kStopped;
+}
+
+void Process::signal(int number) const {
+  // The handle is taken before the check, so the pid cannot change hands between check and signal.
+  const auto handle = static_cast<int>(syscall(SYS_pidfd_open, pid(), 0));
+  if (alive() && (handle < 0 || syscall(SYS_pidfd_send_signal, handle, number, nullptr, 0) != 0)) {
+    kill(pid(), number);  // A kernel without such handles leaves that small gap.
+  }
+  if (handle >= 0) close(handle);
+}
+
+std::optional<int> Process::wait(Nanos limit) const {
+  if (!wait_until(limit, [this] { return !alive(); })) return std::nullopt;
+  int status = 0;
+  const bool is_zombie = pid() > 0 && ProcessIdentity::of(pid()) == identity_;
+  if (!is_zombie || waitpid(pid(), &status, WNOHANG) != pid()) return 0;
+  return WIFSIGNALED(status) ? kSignalled + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+Answer<void> kill_all(const std::vector<Process>& processes) {
+  for (const Process& process : processes) process.signal(SIGKILL);
+  for (const Process& process : processes) {
+    if (!process.wait(kDyingTime)) return failure("process {} would not end", process.pid());
+  }
+  return {};
+}
+
+std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+}  // namespace farlist

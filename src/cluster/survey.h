@@ -1,0 +1,59 @@
+// What a cluster holds and how it is faring, as a client sees it. Changes nothing.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/answer.h"
+#include "directory/cluster_directory.h"
+
+namespace farlist {
+
+// Slots that can hold an entry: total = live + awaiting_reuse + free. Exact on an idle cluster.
+struct SlotCounts {
+  uint64_t total = 0;
+  uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
+  uint64_t awaiting_reuse = 0;
+  uint64_t free = 0;
+};
+
+struct NodeSurvey {
+  Registration registration;
+  bool up = false;
+  uint32_t homes = 0;         // Of which it holds either copy.
+  uint64_t live_entries = 0;  // Whose primary copy it holds.
+};
+
+struct Survey {
+  std::vector<NodeSurvey> nodes;
+  uint32_t homes = 0;
+  uint32_t homes_without_mirror = 0;
+  uint32_t homes_lost = 0;
+  SlotCounts slots;
+  std::vector<std::string> lists_affected;  // By lost homes. A sampled survey leaves this empty.
+};
+
+enum class SurveyDepth : uint8_t {
+  kFull,     // Reads every slot that has ever been used.
+  kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
+};
+
+// A connection for surveys. Dead and stopped nodes delay each by a bounded time.
+class Surveyor {
+ public:
+  static Answer<Surveyor> connect(const std::string& cluster, const std::string& secret_file = "");
+
+  Surveyor(Surveyor&&) noexcept;
+  ~Surveyor();
+
+  Answer<Survey> survey(SurveyDepth depth);
+
+ private:
+  struct Parts;
+  explicit Surveyor(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace farlist

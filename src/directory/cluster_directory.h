@@ -1,0 +1,72 @@
+// The directory, and all else that a cluster's processes must agree on, as records in a store.
+// Values are text, so that an operator can read them with etcdctl.
+//
+//   settings   transport, region bytes, latency, shared memory, founded
+//   node/ID    machine, endpoint, regions, draining, process
+//   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "directory/directory.h"
+#include "directory/process_identity.h"
+#include "directory/store.h"
+
+namespace farlist {
+
+enum class TransportKind : uint8_t { kShm, kTcp };
+
+constexpr std::string_view name_of(TransportKind transport) {
+  return transport == TransportKind::kShm ? "shm" : "tcp";
+}
+
+struct ClusterSettings {
+  TransportKind transport = TransportKind::kTcp;
+  uint32_t region_bytes = 0;
+  Nanos latency = 0;     // Injected into each reply on shm.
+  std::string shm_name;  // With which the names of a local cluster's shared memory begin.
+  bool founded = false;  // The first homes exist, so clients may connect.
+
+  bool operator==(const ClusterSettings&) const = default;
+};
+
+struct Registration {
+  NodeInfo node;
+  ProcessIdentity process;
+};
+
+class ClusterDirectory final : public Directory {
+ public:
+  explicit ClusterDirectory(std::unique_ptr<Store> store) : store_(std::move(store)) {}
+
+  Answer<std::vector<NodeInfo>> nodes() override;
+  Answer<bool> has_ended(NodeId node) override;
+  Answer<std::vector<Placement>> placements() override;
+  Answer<Placement> placement(HomeId home) override;
+  Answer<Placement> advance(HomeId home, const Placement& next) override;
+
+  // Nothing, until somebody has proposed some.
+  Answer<std::optional<ClusterSettings>> settings();
+  // The first proposal stands for ever. Returns it.
+  Answer<ClusterSettings> propose(const ClusterSettings& settings);
+  Answer<void> declare_founded();
+
+  // Ascending by id, like `nodes`. There may be gaps.
+  Answer<std::vector<Registration>> registrations();
+  Answer<std::optional<Registration>> registration(NodeId node);
+  // Registers a node under the least id that nobody has had, and returns that id.
+  Answer<NodeId> add_node(const Registration& newcomer);
+  // Registers a node under its own id. If it has been here before, it keeps its draining flag, and
+  // must keep its machine and its regions, on which the placements rely.
+  Answer<void> put_node(Registration successor);
+  Answer<void> set_draining(NodeId node, bool draining);
+
+  Store& store() { return *store_; }
+
+ private:
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,147 @@
+#include "directory/embedded_store.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstring>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/random.h"
+#include "directory/files.h"
+
+namespace farlist {
+namespace {
+
+constexpr uint64_t kMagic = 0x3165726f74736c66;  // "flstore1"
+constexpr size_t kCells = size_t{1} << 16;       // Thrice the most homes and nodes.
+constexpr size_t kFileBytes = size_t{1} << 30;
+
+using Offset = uint32_t;  // Of a record in the file.
+constexpr Offset kEmpty = 0;
+
+struct Table {
+  uint64_t magic = kMagic;
+  std::atomic<uint64_t> end = sizeof(Table);
+  std::array<std::atomic<Offset>, kCells> cells{};
+};
+
+struct RecordHeader {
+  uint64_t version;
+  uint32_t key_bytes;
+  uint32_t value_bytes;
+
+  const char* text() const { return reinterpret_cast<const char*>(this + 1); }
+  std::string_view key() const { return {text(), key_bytes}; }
+  Record copy() const { return {std::string(key()), {text() + key_bytes, value_bytes}, version}; }
+};
+
+// Every process must agree on it, whatever it was built with, which rules out std::hash.
+uint64_t hash(std::string_view key) {
+  uint64_t sum = 0;
+  for (const char letter : key) sum = mix(sum + static_cast<uint8_t>(letter));
+  return sum;
+}
+
+class EmbeddedStore final : public Store {
+ public:
+  explicit EmbeddedStore(Table* table) : table_(table) {}
+  EmbeddedStore(const EmbeddedStore&) = delete;
+  EmbeddedStore& operator=(const EmbeddedStore&) = delete;
+  ~EmbeddedStore() override { munmap(table_, kFileBytes); }
+
+  bool is_store() const { return table_->magic == kMagic; }
+
+  Answer<Record> get(std::string_view key) override { return read(key, locate(key).record); }
+
+  Answer<std::vector<Record>> list(std::string_view prefix) override {
+    std::vector<Record> records;
+    for (const Offset offset : table_->cells) {
+      if (offset != kEmpty && at(offset).key().starts_with(prefix))
+        records.push_back(at(offset).copy());
+    }
+    return records;
+  }
+
+  Answer<Record> put(std::string_view key, std::string_view value, uint64_t version) override {
+    for (Answer<Offset> fresh = kEmpty;;) {
+      Place place = locate(key);
+      if (place.cell == nullptr) return failure("the embedded directory has too many keys");
+      if (Record held = read(key, place.record); held.version != version) return held;
+
+      if (*fresh == kEmpty) fresh = append(key, value, version + 1);
+      FARLIST_TRY(fresh);
+      // Linearization point. A loser looks again, since another key may have taken an empty cell.
+      if (place.cell->compare_exchange_strong(place.record, *fresh)) return at(*fresh).copy();
+    }
+  }
+
+ private:
+  struct Place {
+    std::atomic<Offset>* cell = nullptr;  // The key's, or the empty one that it would take.
+    Offset record = kEmpty;
+  };
+
+  char* bytes(Offset offset) const { return reinterpret_cast<char*>(table_) + offset; }
+  const RecordHeader& at(Offset offset) const {
+    return *reinterpret_cast<const RecordHeader*>(bytes(offset));
+  }
+  Record read(std::string_view key, Offset offset) const {
+    return offset == kEmpty ? Record{.key = std::string(key)} : at(offset).copy();
+  }
+
+  Place locate(std::string_view key) const {
+    const uint64_t first = hash(key);
+    for (size_t step = 0; step < kCells; ++step) {
+      std::atomic<Offset>& cell = table_->cells[(first + step) % kCells];
+      const Offset record = cell.load();
+      if (record == kEmpty || at(record).key() == key) return {&cell, record};
+    }
+    return {};
+  }
+
+  Answer<Offset> append(std::string_view key, std::string_view value, uint64_t version) {
+    constexpr size_t kAlign = alignof(RecordHeader);
+    const size_t size = (sizeof(RecordHeader) + key.size() + value.size() + kAlign - 1) & -kAlign;
+    const uint64_t offset = table_->end.fetch_add(size);
+    if (offset + size > kFileBytes) return failure("the embedded directory is full");
+
+    const RecordHeader header{version, static_cast<uint32_t>(key.size()),
+                              static_cast<uint32_t>(value.size())};
+    std::memcpy(bytes(offset), &header, sizeof header);
+    std::ranges::copy(value, std::ranges::copy(key, bytes(offset) + sizeof header).out);
+    return offset;
+  }
+
+  Table* table_;
+};
+
+}  // namespace
+
+Answer<void> create_embedded_store(const std::filesystem::path& path) {
+  const auto table = std::make_unique<Table>();
+  FARLIST_TRY(write_private_file(path, {reinterpret_cast<char*>(table.get()), sizeof(Table)}));
+  if (truncate(path.c_str(), kFileBytes) != 0)
+    return system_failure("cannot size {}", path.string());
+  return {};
+}
+
+Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path) {
+  const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (file < 0) return system_failure("cannot open {}", path.string());
+  const absl::Cleanup closer = [file] { close(file); };
+  if (lseek(file, 0, SEEK_END) != kFileBytes) return failure("{} is damaged", path.string());
+
+  void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (mapping == MAP_FAILED) return system_failure("cannot map {}", path.string());
+  madvise(mapping, kFileBytes, MADV_RANDOM);  // Reading ahead would fill memory with the hole.
+  auto store = std::make_unique<EmbeddedStore>(static_cast<Table*>(mapping));
+  if (!store->is_store()) return failure("{} is damaged", path.string());
+  return store;
+}
+
+}  // namespace farlist

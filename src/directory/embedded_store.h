@@ -1,0 +1,28 @@
+// A store for the processes of one machine: a mapped file with no lock in it.
+//
+//   | magic | end | cell | cell | ... | record | record | ...        (the rest is a hole)
+//   record   | version | key bytes | value bytes | key | value |
+//
+// The cells are a hash table with linear probing. Each is empty, or points at a key's latest
+// record.
+//
+// S1: A record is written in full before a cell points at it, and is never changed or reused.
+// S2: A cell changes only by CAS, from empty or from an older record of the same key.
+//
+// So a put takes effect in one instruction, and a process that stops or dies anywhere costs at most
+// the space of one record. The price is that the file only grows, by 56 bytes or so for each repair
+// of a home. It has room for about twenty million.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "directory/store.h"
+
+namespace farlist {
+
+// Makes an empty store, in place of any file at `path`.
+Answer<void> create_embedded_store(const std::filesystem::path& path);
+Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path);
+
+}  // namespace farlist

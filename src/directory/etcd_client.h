@@ -1,0 +1,57 @@
+// Calls to etcd's v3 JSON gateway, on whichever member answers.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/answer.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace farlist {
+
+// How to get into etcd. Passwords stay in files, since arguments and environments are on show.
+struct EtcdAccess {
+  std::string ca_file;           // If given, members are reached over TLS and must be signed by it.
+  std::string certificate_file;  // With `key_file`, for members that ask clients for one.
+  std::string key_file;
+  std::string credentials_file;  // Holds USER:PASSWORD.
+
+  // From $FARLIST_ETCD_CA_FILE, _CERT_FILE, _KEY_FILE and _CREDENTIALS_FILE.
+  static EtcdAccess from_environment();
+};
+
+class EtcdClient {
+ public:
+  // Each member is HOST:PORT. Sends nothing yet.
+  static Answer<EtcdClient> make(std::vector<std::string> members, const EtcdAccess& access);
+
+  EtcdClient(EtcdClient&&) noexcept;
+  ~EtcdClient();
+
+  // Tries the members in turn, each for at most `patience`, so the request must bear repeating.
+  Answer<nlohmann::json> call(const std::string& path, const nlohmann::json& request,
+                              std::chrono::milliseconds patience);
+
+ private:
+  EtcdClient(std::vector<std::string> members, EtcdAccess access, std::string credentials);
+
+  Answer<void> connect(std::chrono::milliseconds patience);
+  Answer<void> log_in();
+  Answer<nlohmann::json> post(const std::string& path, const nlohmann::json& request);
+
+  std::vector<std::string> members_;
+  EtcdAccess access_;
+  std::string credentials_;
+  size_t current_;  // The member that answered last.
+  std::unique_ptr<httplib::Client> connection_;
+  std::string token_;
+};
+
+}  // namespace farlist

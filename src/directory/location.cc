@@ -1,0 +1,56 @@
+#include "directory/location.h"
+
+#include <cstdlib>
+
+#include "directory/embedded_store.h"
+#include "directory/etcd_store.h"
+#include "directory/files.h"
+
+namespace farlist {
+
+Answer<Location> Location::resolve(const std::string& cluster) {
+  Location location;
+  if (cluster.starts_with(kEtcdScheme)) {
+    location.store_address_ = cluster;
+    return location;
+  }
+  location.folder_ = cluster;
+  const std::filesystem::path file = location.folder_ / kStoreAddressFile;
+  if (std::error_code error; !exists(file, error) && !error) {
+    return failure("there is no cluster in {0}; `farlist up --cluster {0} --nodes 3` starts one",
+                   cluster);
+  }
+  return read_file(file).map([&](std::string address) {
+    location.store_address_ = std::move(address);
+    return location;
+  });
+}
+
+bool Location::on_etcd() const { return store_address_.starts_with(kEtcdScheme); }
+
+Answer<std::unique_ptr<Store>> Location::open_store() const {
+  if (!on_etcd()) return open_embedded_store(store_address_);
+  // A folder's etcd is the cluster's own, and has nothing to do with the environment's.
+  return open_etcd_store(store_address_,
+                         folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{});
+}
+
+Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory() const {
+  return open_store().map([](std::unique_ptr<Store> store) {
+    return std::make_unique<ClusterDirectory>(std::move(store));
+  });
+}
+
+std::string Location::secret_file(const std::string& given) const {
+  if (!given.empty()) return given;
+  const char* named = std::getenv("FARLIST_SECRET_FILE");
+  if (named != nullptr && *named != '\0') return named;
+  return folder_.empty() ? "" : folder_ / kSecretFile;
+}
+
+Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster) {
+  return Location::resolve(cluster).and_then(
+      [](const Location& location) { return location.open_directory(); });
+}
+
+}  // namespace farlist

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "directory/cluster_directory.h"
+
+namespace farlist {
+
+// Where a cluster's directory and secret are, given what a user passed as --cluster: an etcd://
+// URL, or the folder of a cluster on this machine.
+class Location {
+ public:
+  // In a cluster's folder. The first holds an etcd:// URL, or the path of the embedded store.
+  static constexpr std::string_view kStoreAddressFile = "directory";
+  static constexpr std::string_view kSecretFile = "secret";
+
+  static Answer<Location> resolve(const std::string& cluster);
+
+  bool on_etcd() const;
+  // Empty for a URL.
+  const std::filesystem::path& folder() const { return folder_; }
+  Answer<std::unique_ptr<Store>> open_store() const;
+  Answer<std::unique_ptr<ClusterDirectory>> open_directory() const;
+
+  // The first there is of: `given`, $FARLIST_SECRET_FILE, the folder's own. Or else empty.
+  std::string secret_file(const std::string& given) const;
+
+ private:
+  std::filesystem::path folder_;
+  std::string store_address_;
+};
+
+// Shorthand for those who need nothing else of the location.
+Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster);
+
+}  // namespace farlist

@@ -1,0 +1,82 @@
+#include "directory/process_identity.h"
+
+#include <sys/stat.h>
+
+#include <csignal>
+#include <vector>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "directory/files.h"
+
+namespace farlist {
+namespace {
+
+const std::string& this_host() {
+  static const std::string host = [] {
+    Answer<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
+    struct stat pids {};
+    if (!boot || stat("/proc/self/ns/pid", &pids) != 0) return std::string();
+    absl::StripTrailingAsciiWhitespace(&*boot);
+    return fmt::format("{}.{}", *boot, pids.st_ino);
+  }();
+  return host;
+}
+
+struct KernelView {
+  char state = 0;
+  uint32_t threads = 0;
+  uint64_t start_ticks = 0;
+};
+
+std::optional<KernelView> look_at(pid_t pid) {
+  // Fields of proc_pid_stat(5), counted from the end of the name, which may itself hold spaces.
+  constexpr size_t kState = 1;
+  constexpr size_t kThreads = 18;
+  constexpr size_t kStartTime = 20;
+
+  const std::string line = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
+  KernelView view;
+  if (fields.size() <= kStartTime || !absl::SimpleAtoi(fields[kThreads], &view.threads) ||
+      !absl::SimpleAtoi(fields[kStartTime], &view.start_ticks)) {
+    return std::nullopt;
+  }
+  view.state = fields[kState].front();
+  return view;
+}
+
+}  // namespace
+
+ProcessIdentity ProcessIdentity::of(pid_t pid) {
+  return {this_host(), pid, look_at(pid).value_or(KernelView{}).start_ticks};
+}
+
+std::optional<ProcessIdentity> ProcessIdentity::parse(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  ProcessIdentity identity{.host = fields.front()};
+  if (fields.size() != 3 || !absl::SimpleAtoi(fields[1], &identity.pid) || identity.pid <= 0 ||
+      !absl::SimpleAtoi(fields[2], &identity.start_ticks)) {
+    return std::nullopt;
+  }
+  return identity;
+}
+
+std::string ProcessIdentity::to_string() const {
+  return fmt::format("{} {} {}", host, pid, start_ticks);
+}
+
+ProcessIdentity::Fate ProcessIdentity::fate() const {
+  if (host.empty() || host != this_host()) return Fate::kUnknown;
+  const std::optional<KernelView> view = look_at(pid);
+  // /proc may hide other users' processes, or we may be out of files; kill() is not fooled.
+  if (!view) return kill(pid, 0) != 0 && errno == ESRCH ? Fate::kEnded : Fate::kUnknown;
+  if (view->start_ticks != start_ticks) return Fate::kEnded;
+  // A process shows as a zombie once its first thread has gone, though others may still serve.
+  if ((view->state == 'Z' || view->state == 'X') && view->threads <= 1) return Fate::kEnded;
+  return view->state == 'T' ? Fate::kStopped : Fate::kRunning;
+}
+
+}  // namespace farlist

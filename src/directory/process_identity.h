@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace farlist {
+
+// Names one process for ever, which a pid alone does not: pids are reused, and mean something else
+// in another container, on another machine or after a reboot.
+struct ProcessIdentity {
+  enum class Fate : uint8_t { kRunning, kStopped, kEnded, kUnknown };
+
+  std::string host;  // The boot id and the pid namespace. Empty if the system hides them.
+  pid_t pid = 0;
+  uint64_t start_ticks = 0;
+
+  // Of this process, or of a child that it has not reaped.
+  static ProcessIdentity of(pid_t pid);
+
+  static std::optional<ProcessIdentity> parse(const std::string& text);
+  std::string to_string() const;
+
+  // kUnknown for a process that cannot be seen from here.
+  Fate fate() const;
+
+  bool operator==(const ProcessIdentity&) const = default;
+};
+
+}  // namespace farlist

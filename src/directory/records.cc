@@ -1,0 +1,109 @@
+#include "directory/records.h"
+
+#include <charconv>
+#include <concepts>
+
+namespace farlist::records {
+namespace {
+
+bool parse(std::string_view field, std::integral auto& number) {
+  const auto [end, error] = std::from_chars(field.begin(), field.end(), number);
+  return error == std::errc() && end == field.end();
+}
+
+bool parse(std::string_view field, bool& flag) {
+  flag = field == "true";
+  return flag || field == "false";
+}
+
+bool parse(std::string_view field, std::string& text) {
+  text = field;
+  return true;
+}
+
+bool parse(std::string_view field, TransportKind& transport) {
+  transport = field == "shm" ? TransportKind::kShm : TransportKind::kTcp;
+  return field == "shm" || field == "tcp";
+}
+
+bool parse(std::string_view field, ProcessIdentity& process) {
+  const std::optional<ProcessIdentity> parsed = ProcessIdentity::parse(std::string(field));
+  if (parsed) process = *parsed;
+  return parsed.has_value();
+}
+
+// Fields beyond those asked for are ignored, so that a later version may add some.
+bool parse_fields(std::string_view text, auto&... fields) {
+  const auto next = [&text] {
+    const std::string_view field = text.substr(0, text.find('\t'));
+    text.remove_prefix(std::min(field.size() + 1, text.size()));
+    return field;
+  };
+  return (parse(next(), fields) && ...);
+}
+
+tl::unexpected<std::string> damaged(const Record& record) {
+  return failure("the directory's record {} is damaged", record.key);
+}
+
+}  // namespace
+
+std::string node_key(NodeId node) { return fmt::format("{}{}", kNodePrefix, node); }
+std::string home_key(HomeId home) { return fmt::format("{}{}", kHomePrefix, home); }
+
+std::string encode(const ClusterSettings& settings) {
+  return fmt::format("{}\t{}\t{}\t{}\t{}", name_of(settings.transport), settings.region_bytes,
+                     settings.latency, settings.shm_name, settings.founded);
+}
+
+Answer<ClusterSettings> decode_settings(const Record& record) {
+  ClusterSettings settings;
+  if (!parse_fields(record.value, settings.transport, settings.region_bytes, settings.latency,
+                    settings.shm_name, settings.founded)) {
+    return damaged(record);
+  }
+  return settings;
+}
+
+std::string encode(const Registration& registration) {
+  const NodeInfo& node = registration.node;
+  return fmt::format("{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.regions, node.draining,
+                     registration.process.to_string());
+}
+
+Answer<Registration> decode_registration(const Record& record) {
+  Registration registration;
+  NodeInfo& node = registration.node;
+  if (!parse(std::string_view(record.key).substr(kNodePrefix.size()), node.id) ||
+      node.id >= fabric::kMaxNodes ||
+      !parse_fields(record.value, node.machine, node.endpoint, node.regions, node.draining,
+                    registration.process)) {
+    return damaged(record);
+  }
+  return registration;
+}
+
+std::string encode(const Placement& placement) {
+  return fmt::format("{}\t{}\t{}\t{}\t{}", placement.primary.node, placement.primary.region,
+                     placement.mirror.node, placement.mirror.region, placement.nonce);
+}
+
+Answer<HomeId> decode_home(const Record& record) {
+  HomeId home = 0;
+  if (!parse(std::string_view(record.key).substr(kHomePrefix.size()), home) || home >= kMaxHomes) {
+    return damaged(record);
+  }
+  return home;
+}
+
+Answer<Placement> decode_placement(const Record& record) {
+  Placement placement{.epoch = static_cast<uint32_t>(record.version)};
+  if (record.version != 0 &&
+      !parse_fields(record.value, placement.primary.node, placement.primary.region,
+                    placement.mirror.node, placement.mirror.region, placement.nonce)) {
+    return damaged(record);
+  }
+  return placement;
+}
+
+}  // namespace farlist::records

@@ -1,0 +1,27 @@
+// The directory's values as text: fields with a tab between them.
+#pragma once
+
+#include <string>
+
+#include "directory/cluster_directory.h"
+
+namespace farlist::records {
+
+constexpr std::string_view kSettingsKey = "settings";
+constexpr std::string_view kNodePrefix = "node/";
+constexpr std::string_view kHomePrefix = "home/";
+
+std::string node_key(NodeId node);
+std::string home_key(HomeId home);
+
+std::string encode(const ClusterSettings& settings);
+std::string encode(const Registration& registration);
+std::string encode(const Placement& placement);
+
+Answer<ClusterSettings> decode_settings(const Record& record);
+Answer<Registration> decode_registration(const Record& record);
+Answer<HomeId> decode_home(const Record& record);
+// An absent record is a home that does not exist.
+Answer<Placement> decode_placement(const Record& record);
+
+}  // namespace farlist::records

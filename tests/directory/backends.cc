@@ -1,0 +1,75 @@
+#include "backends.h"
+
+#include <cstdlib>
+
+#include "base/check.h"
+#include "cluster/local_etcd.h"
+#include "cluster/patience.h"
+#include "directory/embedded_store.h"
+#include "directory/etcd_store.h"
+
+namespace farlist {
+namespace {
+
+// A folder, and an etcd in it from the first time that a test wants one.
+class Scratch {
+ public:
+  static Scratch& get() {
+    static Scratch scratch;
+    return scratch;
+  }
+
+  Scratch() : folder_(testing::TempDir() + "farlist-directory-XXXXXX") {
+    FARLIST_CHECK(mkdtemp(folder_.data()) != nullptr);
+  }
+  ~Scratch() {
+    FARLIST_CHECK(kill_all(members_));
+    std::filesystem::remove_all(folder_);
+  }
+
+  std::string fresh_file() { return fmt::format("{}/store{}", folder_, ++stores_); }
+  std::string fresh_url() {
+    if (members_.empty()) start_etcd();
+    return fmt::format("{}{}", url_, ++stores_);
+  }
+
+ private:
+  void start_etcd() {
+    const EtcdPlan plan = plan_local_etcd(folder_, 3).value();
+    for (const auto& command : plan.commands) {
+      members_.push_back(Process::spawn(command, folder_ + "/etcd.log", Lifetime::kTied).value());
+    }
+    url_ = plan.url;
+    const auto store = open_etcd_store(url_, {}).value();
+    FARLIST_CHECK(wait_until(60 * kSecond, [&] { return store->get("any").has_value(); }));
+  }
+
+  std::string folder_;
+  std::string url_;
+  std::vector<Process> members_;
+  int stores_ = 0;
+};
+
+}  // namespace
+
+std::string make_embedded_store() {
+  std::string path = Scratch::get().fresh_file();
+  FARLIST_CHECK(create_embedded_store(path));
+  return path;
+}
+
+void BackendTest::SetUp() {
+  address_ =
+      GetParam() == DirectoryKind::kEtcd ? Scratch::get().fresh_url() : make_embedded_store();
+}
+
+std::unique_ptr<Store> BackendTest::connect() const {
+  if (GetParam() == DirectoryKind::kEtcd) return open_etcd_store(address_, {}).value();
+  return open_embedded_store(address_).value();
+}
+
+std::string name_backend(const testing::TestParamInfo<DirectoryKind>& info) {
+  return info.param == DirectoryKind::kEtcd ? "Etcd" : "Embedded";
+}
+
+}  // namespace farlist

@@ -1,0 +1,120 @@
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "backends.h"
+#include "cluster/patience.h"
+#include "directory/cluster_directory.h"
+#include "directory/runners.h"
+
+namespace farlist {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using DirectoryTest = BackendTest;
+FARLIST_ON_BOTH_BACKENDS(DirectoryTest);
+
+Registration node_run_by(const ProcessIdentity& process) {
+  return {{.machine = "m0", .endpoint = "a place with spaces", .regions = 8}, process};
+}
+
+Registration own_node() { return node_run_by(ProcessIdentity::of(getpid())); }
+
+TEST_P(DirectoryTest, AHomeAdvancesOneEpochAtATime) {
+  ClusterDirectory directory(connect());
+  const Placement first{1, {0, 1}, {2, 3}, 77};
+  const Placement rival{1, {4, 5}, {6, 7}, 78};
+  const Placement lost{.epoch = 2};
+  EXPECT_EQ(directory.advance(0, lost).value(), Placement{});
+  EXPECT_EQ(directory.advance(0, first).value(), first);
+  EXPECT_EQ(directory.advance(0, rival).value(), first);
+  EXPECT_EQ(directory.advance(0, lost).value(), lost);
+  EXPECT_EQ(directory.advance(1, rival).value(), rival);
+  EXPECT_EQ(directory.placement(1).value(), rival);
+  EXPECT_THAT(directory.placements().value(), ElementsAre(lost, rival));
+}
+
+TEST_P(DirectoryTest, TheFirstSettingsStand) {
+  ClusterDirectory directory(connect());
+  const ClusterSettings first{TransportKind::kShm, 1 << 20, 2 * kMicrosecond, "name"};
+  EXPECT_EQ(directory.settings().value(), std::nullopt);
+  EXPECT_EQ(directory.propose(first).value(), first);
+  EXPECT_EQ(directory.propose({}).value(), first);
+  ASSERT_TRUE(directory.declare_founded());
+  EXPECT_TRUE(directory.settings().value().value_or(first).founded);
+}
+
+TEST_P(DirectoryTest, NodesThatJoinTogetherGetDifferentIds) {
+  constexpr pid_t kNodes = 6;
+  std::vector<std::future<NodeId>> joining;
+  for (pid_t pid = 1; pid <= kNodes; ++pid) {
+    joining.push_back(std::async(std::launch::async, [this, pid] {
+      return ClusterDirectory(connect()).add_node(node_run_by({"elsewhere", pid})).value();
+    }));
+  }
+  std::set<NodeId> ids;
+  for (std::future<NodeId>& id : joining) ids.insert(id.get());
+  EXPECT_THAT(ids, ElementsAre(0, 1, 2, 3, 4, 5));
+  EXPECT_EQ(ClusterDirectory(connect()).nodes().value().back().endpoint, "a place with spaces");
+}
+
+TEST_P(DirectoryTest, ANodeThatComesBackKeepsItsMachineAndGoesOnDraining) {
+  ClusterDirectory directory(connect());
+  EXPECT_THAT(directory.set_draining(0, true).error(), HasSubstr("no node 0"));
+  ASSERT_TRUE(directory.put_node(own_node()));
+  ASSERT_TRUE(directory.set_draining(0, true));
+
+  Registration successor = own_node();
+  successor.node.endpoint = "another place";
+  ASSERT_TRUE(directory.put_node(successor));
+  EXPECT_TRUE(directory.nodes().value().front().draining);
+  EXPECT_EQ(directory.nodes().value().front().endpoint, "another place");
+
+  successor.node.machine = "m1";
+  EXPECT_THAT(directory.put_node(successor).error(), HasSubstr("belongs to machine m0"));
+}
+
+TEST_P(DirectoryTest, OnlyACertainEndCounts) {
+  ClusterDirectory directory(connect());
+  const auto has_ended = [&](const ProcessIdentity& process) {
+    EXPECT_TRUE(directory.put_node(node_run_by(process)));
+    return directory.has_ended(0).value();
+  };
+  const Process child = Process::spawn({"sleep", "600"}, "/dev/null", Lifetime::kTied).value();
+  const ProcessIdentity& identity = child.identity();
+  child.signal(SIGSTOP);
+  EXPECT_FALSE(has_ended(identity));
+  EXPECT_TRUE(has_ended({identity.host, identity.pid, identity.start_ticks - 1}));  // A reused pid.
+
+  child.signal(SIGKILL);
+  EXPECT_TRUE(wait_until(60 * kSecond, [&] { return has_ended(identity); }));  // Though not reaped.
+  EXPECT_EQ(child.wait(0), 128 + SIGKILL);
+  EXPECT_TRUE(has_ended(identity));
+  EXPECT_FALSE(has_ended({"elsewhere", identity.pid, identity.start_ticks}));
+}
+
+TEST_P(DirectoryTest, RunnersReportInOrderAndOnlyFromPoll) {
+  for (const auto make_runner : {make_inline_runner, make_threaded_runner}) {
+    const auto runner = make_runner(std::make_unique<ClusterDirectory>(connect()));
+    std::vector<int> reported;
+    for (int job = 0; job < 3; ++job) {
+      runner->submit([](Directory& directory) { EXPECT_TRUE(directory.nodes()); },
+                     [&reported, job] { reported.push_back(job); });
+    }
+    EXPECT_TRUE(reported.empty());
+    EXPECT_TRUE(wait_until(60 * kSecond, [&] {
+      runner->poll();
+      return reported.size() == 3;
+    }));
+    EXPECT_THAT(reported, ElementsAre(0, 1, 2));
+  }
+}
+
+}  // namespace
+}  // namespace farlist

@@ -1,0 +1,127 @@
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "backends.h"
+#include "base/random.h"
+#include "cluster/patience.h"
+#include "directory/embedded_store.h"
+#include "directory/etcd_store.h"
+#include "directory/files.h"
+
+namespace farlist {
+namespace {
+
+using testing::Field;
+using testing::HasSubstr;
+using testing::UnorderedElementsAre;
+
+using StoreTest = BackendTest;
+FARLIST_ON_BOTH_BACKENDS(StoreTest);
+
+TEST_P(StoreTest, PutsOnlyAtTheExpectedVersion) {
+  const auto store = connect();
+  EXPECT_EQ(store->get("k").value().version, 0U);
+  EXPECT_EQ(store->put("k", "too early", 1).value().version, 0U);
+  EXPECT_EQ(store->put("k", "first", 0).value().value, "first");
+  EXPECT_EQ(store->put("k", "too late", 0).value().value, "first");
+  EXPECT_EQ(store->put("k", "second", 1).value().version, 2U);
+  EXPECT_EQ(connect()->get("k").value().value, "second");
+}
+
+TEST_P(StoreTest, KeepsEmptyBinaryAndLongValues) {
+  const auto store = connect();
+  uint64_t version = 0;
+  for (const std::string& value :
+       {std::string(), std::string("\0\xff\t\n", 4), std::string(100'000, 'x')}) {
+    ASSERT_TRUE(store->put("k", value, version++));
+    EXPECT_EQ(store->get("k").value().value, value);
+  }
+}
+
+TEST_P(StoreTest, ListsByPrefix) {
+  const auto store = connect();
+  for (const char* key : {"a", "a/1", "a/2", "a0", "b/1"}) ASSERT_TRUE(store->put(key, "v", 0));
+  EXPECT_THAT(store->list("a/").value(),
+              UnorderedElementsAre(Field(&Record::key, "a/1"), Field(&Record::key, "a/2")));
+  EXPECT_EQ(store->list("").value().size(), 5U);
+  EXPECT_TRUE(store->list("c").value().empty());
+}
+
+TEST_P(StoreTest, EachVersionHasOneWinner) {
+  constexpr int kRivals = 4;
+  constexpr uint64_t kVersions = 100;
+  std::atomic<uint64_t> wins = 0;
+  std::vector<std::jthread> rivals;
+  for (int rival = 0; rival < kRivals; ++rival) {
+    rivals.emplace_back([&, rival, store = connect()] {
+      for (uint64_t version = 0; version < kVersions; ++version) {
+        const std::string mine = fmt::format("{} {}", rival, version);
+        const Record held = store->put("k", mine, version).value();
+        EXPECT_GT(held.version, version);
+        if (held.value == mine) ++wins;
+      }
+    });
+  }
+  rivals.clear();
+  EXPECT_EQ(wins, kVersions);
+}
+
+// Raises one key and makes another. A value repeats its version, which shows a torn record.
+void step(Store& store) {
+  const uint64_t version = store.get("count").value().version;
+  store.put("count", std::to_string(version + 1), version).value();
+  store.put(std::to_string(version % 20'000), "1", 0).value();
+}
+
+void expect_whole(Store& store) {
+  std::set<std::string> keys;
+  const std::vector<Record> records = store.list("").value();
+  for (const Record& record : records) {
+    EXPECT_EQ(record.value, std::to_string(record.version));
+    EXPECT_TRUE(keys.insert(record.key).second);
+  }
+}
+
+TEST(EmbeddedStore, WritersThatStopOrDieAnywhereBlockNobodyAndTearNothing) {
+  constexpr int kWriters = 100;
+  const auto store = open_embedded_store(make_embedded_store()).value();
+  Random random(1);
+  std::vector<Process> writers;
+  for (int i = 0; i < kWriters; ++i) {
+    const uint64_t before = store->get("count").value().version;
+    writers.push_back(Process::fork([&]() -> int {
+                        for (;; std::this_thread::yield()) step(*store);
+                      }).value());
+    ASSERT_TRUE(
+        wait_until(60 * kSecond, [&] { return store->get("count").value().version > before; }));
+    writers.back().signal(random.one_in(2) ? SIGSTOP : SIGKILL);
+    expect_whole(*store);
+    step(*store);
+  }
+  ASSERT_TRUE(kill_all(writers));
+  expect_whole(*store);
+}
+
+TEST(EmbeddedStore, RefusesAFileThatIsNotOne) {
+  const std::string path = make_embedded_store();
+  ASSERT_TRUE(write_private_file(path, "something else"));
+  EXPECT_THAT(open_embedded_store(path).error(), HasSubstr("damaged"));
+}
+
+TEST(EtcdStore, RefusesAMalformedUrl) {
+  for (const char* url : {"etcd://", "etcd://host/name", "etcd://host:1", "etcd://host:1/",
+                          "etcd://host:1,/name", "etcd://host:70000/name", "etcd://host:1/a/b"}) {
+    EXPECT_FALSE(open_etcd_store(url, {})) << url;
+  }
+}
+
+TEST(EtcdStore, SaysSoWhenNoMemberAnswers) {
+  const auto store = open_etcd_store("etcd://127.0.0.1:1,127.0.0.1:2/name", {}).value();
+  EXPECT_THAT(store->get("k").error(), HasSubstr("no member of etcd"));
+}
+
+}  // namespace
+}  // namespace farlist
