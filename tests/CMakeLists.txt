@@ -6,4 +6,5 @@ function(farlist_test name)
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
 
+add_subdirectory(fabric)
 add_subdirectory(directory)

@@ -1,7 +1,12 @@
+find_library(SODIUM_LIBRARY sodium REQUIRED)
+
 # All that a node serves with. It links no list code.
-add_library(farlist_server STATIC mapping.cc memory.cc)
-target_link_libraries(farlist_server PUBLIC farlist_base)
+add_library(farlist_server STATIC
+  frames.cc mapping.cc memory.cc pacer.cc
+  shm/layout.cc shm/segment_file.cc shm/server.cc
+  tcp/address.cc tcp/handshake.cc tcp/server.cc tcp/session.cc tcp/socket.cc)
+target_link_libraries(farlist_server PUBLIC farlist_base PRIVATE ${SODIUM_LIBRARY})
 
 # The clients' side.
-add_library(farlist_fabric INTERFACE)
-target_link_libraries(farlist_fabric INTERFACE farlist_server)
+add_library(farlist_fabric STATIC shm/tenancy.cc shm/transport.cc tcp/transport.cc)
+target_link_libraries(farlist_fabric PUBLIC farlist_server)

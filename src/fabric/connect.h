@@ -4,21 +4,22 @@
 #include <memory>
 #include <string>
 
+#include "base/answer.h"
 #include "base/time.h"
-#include "fabric/setup.h"
 #include "fabric/transport.h"
 
 namespace farlist::fabric {
 
 // Takes one of the segment's 4,096 places for clients, until it is destroyed or its process ends.
 // Nodes are found by their ids, so endpoints are not needed. Not for use across a fork.
-Setup<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment);
+Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment);
 
 // `secret` is the nodes', or empty if they have none.
-Setup<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
+Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
 
 // Says in words why a node cannot be used, such as a wrong secret, where a transport would only
 // report a broken connection. Blocks for at most `limit`, apart from looking up a host name.
-Setup<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret, Nanos limit);
+Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,
+                                Nanos limit);
 
 }  // namespace farlist::fabric

@@ -14,7 +14,7 @@ constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 void Mapping::Unmap::operator()(std::byte* start) const { munmap(start, bytes); }
 
-Setup<Mapping> Mapping::reserve(size_t bytes) {
+Answer<Mapping> Mapping::reserve(size_t bytes) {
   const size_t padded = bytes + kHugePageBytes;
   void* start = mmap(nullptr, padded, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) return system_failure("cannot reserve addresses (see ulimit -v)");
@@ -24,20 +24,20 @@ Setup<Mapping> Mapping::reserve(size_t bytes) {
   return mapping;
 }
 
-Setup<Mapping> Mapping::anonymous(size_t bytes) {
-  Setup<Mapping> mapping = reserve(bytes);
+Answer<Mapping> Mapping::anonymous(size_t bytes) {
+  Answer<Mapping> mapping = reserve(bytes);
   if (!mapping) return mapping;
   std::byte* data = mapping->data();
   if (mprotect(data, bytes, kReadWrite) != 0) {
-    return system_failure("cannot allocate " + std::to_string(bytes >> 20) + " MiB");
+    return system_failure("cannot allocate {} MiB", bytes >> 20);
   }
   madvise(data, bytes, MADV_HUGEPAGE);  // Without them it is only slower.
   for (size_t at = 0; at < bytes; at += kPageBytes) data[at] = std::byte{0};
   return mapping;
 }
 
-Setup<Mapping> Mapping::of_file(int fd, size_t offset, size_t bytes) {
-  Setup<Mapping> mapping = reserve(bytes);
+Answer<Mapping> Mapping::of_file(int fd, size_t offset, size_t bytes) {
+  Answer<Mapping> mapping = reserve(bytes);
   if (!mapping) return mapping;
   const auto start = static_cast<off_t>(offset);
   if (mmap(mapping->data(), bytes, kReadWrite, MAP_SHARED | MAP_FIXED, fd, start) == MAP_FAILED) {

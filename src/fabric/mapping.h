@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <memory>
 
-#include "fabric/setup.h"
+#include "base/answer.h"
 
 namespace farlist::fabric {
 
@@ -16,9 +16,9 @@ class Mapping {
   Mapping() = default;
 
   // Private zeros, resident on return.
-  static Setup<Mapping> anonymous(size_t bytes);
+  static Answer<Mapping> anonymous(size_t bytes);
   // Part of a file, shared with whoever else maps it.
-  static Setup<Mapping> of_file(int fd, size_t offset, size_t bytes);
+  static Answer<Mapping> of_file(int fd, size_t offset, size_t bytes);
 
   std::byte* data() const { return data_; }
 
@@ -28,7 +28,7 @@ class Mapping {
     void operator()(std::byte* start) const;
   };
 
-  static Setup<Mapping> reserve(size_t bytes);
+  static Answer<Mapping> reserve(size_t bytes);
 
   std::unique_ptr<std::byte, Unmap> reserved_{nullptr, Unmap{0}};
   std::byte* data_ = nullptr;

@@ -59,17 +59,16 @@ std::optional<size_t> check_verbs(const std::byte*& next, const std::byte* end, 
 
 }  // namespace
 
-Setup<Memory> Memory::create(size_t regions, size_t region_bytes) {
+Answer<Memory> Memory::create(size_t regions, size_t region_bytes) {
   if (regions == 0 || regions > kMaxRegions) {
-    return tl::unexpected("a node has 1 to " + std::to_string(kMaxRegions) + " regions, not " +
-                          std::to_string(regions));
+    return failure("a node has 1 to {} regions, not {}", kMaxRegions, regions);
   }
   if (region_bytes < kSmallestRegionBytes || region_bytes > kLargestRegionBytes ||
       region_bytes % kWordBytes != 0) {
-    return tl::unexpected("a region cannot have " + std::to_string(region_bytes) + " bytes");
+    return failure("a region cannot have {} bytes", region_bytes);
   }
-  Setup<Mapping> mapping = Mapping::anonymous(regions * region_bytes);
-  if (!mapping) return tl::unexpected(mapping.error());
+  Answer<Mapping> mapping = Mapping::anonymous(regions * region_bytes);
+  FARLIST_TRY(mapping);
   return Memory(std::move(*mapping), regions, region_bytes);
 }
 

@@ -24,7 +24,7 @@ struct CheckedMessage {
 class Memory {
  public:
   // Equal regions of zeros, resident from the start so that no verb waits for a page fault.
-  static Setup<Memory> create(size_t regions, size_t region_bytes);
+  static Answer<Memory> create(size_t regions, size_t region_bytes);
 
   // Nothing for a malformed message. Starts to fetch the words that the verbs address, so checking
   // several messages before running any overlaps their cache misses.

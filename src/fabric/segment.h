@@ -4,12 +4,12 @@
 
 #include <string>
 
-#include "fabric/setup.h"
+#include "base/answer.h"
 
 namespace farlist::fabric {
 
 // `name` is a file name that no other cluster on this machine uses. Fails if it is taken.
-Setup<void> create_shm_segment(const std::string& name);
+Answer<void> create_shm_segment(const std::string& name);
 
 // Does nothing if there is none. The memory comes back when the last process that uses it has
 // ended.

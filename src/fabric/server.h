@@ -6,9 +6,9 @@
 #include <memory>
 #include <string>
 
+#include "base/answer.h"
 #include "base/time.h"
 #include "fabric/memory.h"
-#include "fabric/setup.h"
 #include "fabric/wire.h"
 
 namespace farlist::fabric {
@@ -42,8 +42,8 @@ struct ShmServerSettings {
 };
 
 // Fails while another server of this node lives, even a stopped one.
-Setup<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
-                                                ServerCounters& counters);
+Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
+                                                 ServerCounters& counters);
 
 struct TcpServerSettings {
   std::string host = "127.0.0.1";  // Anything but loopback needs a secret.
@@ -56,7 +56,7 @@ struct TcpServerSettings {
 };
 
 // The endpoint is HOST:PORT, or [HOST]:PORT for an IPv6 address.
-Setup<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
-                                                ServerCounters& counters);
+Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
+                                                 ServerCounters& counters);
 
 }  // namespace farlist::fabric

@@ -1,0 +1,82 @@
+#include "fabric/shm/segment_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "fabric/segment.h"
+
+namespace farlist::fabric {
+namespace {
+
+constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1, which glibc 2.36 does not name.
+
+std::string path_of(const std::string& name) { return "/dev/shm/" + name; }
+
+bool set_lock(const Descriptor& file, shm::PlaceId place, short type) {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = place, .l_len = 1};
+  return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
+}
+
+bool is_our_segment(const Descriptor& file) {
+  struct stat status = {};
+  uint64_t magic = 0;
+  return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
+         (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
+         pread(file.get(), &magic, sizeof(magic), 0) == sizeof(magic) &&
+         magic == shm::Lobby::kMagic;
+}
+
+}  // namespace
+
+Answer<void> create_shm_segment(const std::string& name) {
+  const Descriptor file(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
+  if (!file) return system_failure("cannot create {}", path_of(name));
+  const uint64_t magic = shm::Lobby::kMagic;
+  if (ftruncate(file.get(), shm::kSegmentBytes) != 0 ||
+      fallocate(file.get(), 0, 0, offsetof(shm::Lobby, desks)) != 0 ||
+      pwrite(file.get(), &magic, sizeof(magic), 0) != sizeof(magic)) {
+    auto failed = system_failure("cannot set up {}", path_of(name));
+    remove_shm_segment(name);
+    return failed;
+  }
+  return {};
+}
+
+void remove_shm_segment(const std::string& name) { shm_unlink(name.c_str()); }
+
+namespace shm {
+
+Answer<SegmentFile> SegmentFile::open(const std::string& name) {
+  Descriptor file(shm_open(name.c_str(), O_RDWR, 0));
+  if (!file) return system_failure("cannot open {}", path_of(name));
+  if (!is_our_segment(file)) {
+    return failure("{} is not a private segment of this version of farlist", path_of(name));
+  }
+  Answer<Mapping> lobby = Mapping::of_file(file.get(), 0, sizeof(Lobby));
+  FARLIST_TRY(lobby);
+  return SegmentFile(std::move(file), std::move(*lobby));
+}
+
+Answer<void> SegmentFile::allocate(size_t offset, size_t bytes) const {
+  while (fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) != 0) {
+    if (errno != EINTR)
+      return system_failure("/dev/shm needs 2 MiB for each client and 4 to spare");
+  }
+  return {};
+}
+
+Answer<void> SegmentFile::allocate_huge_page(size_t offset) const {
+  offset -= offset % kHugePageBytes;
+  FARLIST_TRY(allocate(offset, kHugePageBytes));
+  return map(offset, kHugePageBytes).map([](const Mapping& page) {
+    madvise(page.data(), kHugePageBytes, kAdviseCollapse);  // If refused, it is only slower.
+  });
+}
+
+bool SegmentFile::try_hold(PlaceId place) const { return set_lock(file_, place, F_WRLCK); }
+
+void SegmentFile::release(PlaceId place) const { set_lock(file_, place, F_UNLCK); }
+
+}  // namespace shm
+}  // namespace farlist::fabric

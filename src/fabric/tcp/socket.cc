@@ -1,0 +1,109 @@
+#include "fabric/tcp/socket.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include "fabric/pacer.h"
+#include "fabric/wire.h"
+
+namespace farlist::fabric::tcp {
+namespace {
+
+constexpr int kOn = 1;
+// The kernel closes a connection whose peer has vanished, or has read nothing, for this long.
+constexpr int kGiveUpSeconds = 30;
+constexpr int kProbeSeconds = 10;
+
+template <typename T>
+void set_option(const Descriptor& socket, int level, int name, T value) {
+  setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+Descriptor make_socket(const Address& address) {
+  Descriptor result(socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (result) set_option(result, IPPROTO_TCP, TCP_NODELAY, kOn);
+  return result;
+}
+
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+Answer<Descriptor> listen_at(const Address& address) {
+  Descriptor socket = make_socket(address);
+  if (!socket) return system_failure("cannot open a socket");
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, kOn);  // So that a node can restart on its port.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, kOn);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpSeconds * 1000);
+  if (bind(socket.get(), address.get(), address.size()) != 0 ||
+      listen(socket.get(), SOMAXCONN) != 0) {
+    return system_failure("cannot listen on port {}", address.port());
+  }
+  return socket;
+}
+
+Answer<Descriptor> connect_to(const Address& address) {
+  Descriptor socket = make_socket(address);
+  if (!socket) return system_failure("cannot open a socket (see ulimit -n)");
+  // Closing discards what is unsent. It would only arrive stale, once a partition has healed.
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = kOn, .l_linger = 0});
+  if (connect(socket.get(), address.get(), address.size()) != 0 && errno != EINPROGRESS) {
+    return system_failure("cannot connect");
+  }
+  return socket;
+}
+
+Answer<size_t> receive(const Descriptor& socket, FrameQueue& in, size_t limit) {
+  const ssize_t count = recv(socket.get(), in.reserve(limit), limit, 0);
+  if (count == 0) return failure("it closed the connection");
+  if (count < 0) return would_block() ? Answer<size_t>(0) : system_failure("cannot reach it");
+  in.commit(count);
+  return count;
+}
+
+Answer<void> transmit(const Descriptor& socket, FrameQueue& out) {
+  if (out.empty()) return {};
+  const ssize_t count = send(socket.get(), out.bytes().data(), out.bytes().size(), MSG_NOSIGNAL);
+  if (count < 0) return would_block() ? Answer<void>() : system_failure("cannot reach it");
+  out.consume(count);
+  return {};
+}
+
+Answer<Poller> Poller::create() {
+  Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll) return system_failure("cannot create an epoll instance");
+  return Poller(std::move(epoll));
+}
+
+// A client hears from all its nodes in one call, so it never takes one for silent that is not.
+Poller::Poller(Descriptor epoll) : epoll_(std::move(epoll)), events_(kMaxNodes) {}
+
+Answer<void> Poller::watch(const Descriptor& source, uint32_t events, uint64_t tag) {
+  return control(EPOLL_CTL_ADD, source, {events, {.u64 = tag}});
+}
+
+Answer<void> Poller::rewatch(const Descriptor& source, uint32_t events, uint64_t tag) {
+  return control(EPOLL_CTL_MOD, source, {events, {.u64 = tag}});
+}
+
+Answer<void> Poller::control(int operation, const Descriptor& source, epoll_event event) {
+  if (epoll_ctl(epoll_.get(), operation, source.get(), &event) != 0) {
+    return system_failure("cannot watch a socket");
+  }
+  return {};
+}
+
+std::span<const epoll_event> Poller::ready() {
+  const int count = epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), 0);
+  return std::span(events_).first(count > 0 ? count : 0);
+}
+
+void Poller::sleep(Nanos limit) const {
+  pollfd epoll{.fd = epoll_.get(), .events = POLLIN};
+  const timespec span = to_timespec(limit);  // epoll_wait itself counts only in milliseconds.
+  ppoll(&epoll, 1, &span, nullptr);
+}
+
+}  // namespace farlist::fabric::tcp

@@ -1,0 +1,49 @@
+// The system calls of the TCP transport. None of them blocks, except `Poller::sleep`.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <span>
+#include <vector>
+
+#include "base/answer.h"
+#include "base/time.h"
+#include "fabric/descriptor.h"
+#include "fabric/frames.h"
+#include "fabric/tcp/address.h"
+
+namespace farlist::fabric::tcp {
+
+// Connections that it accepts inherit its options.
+Answer<Descriptor> listen_at(const Address& address);
+// A failure to connect may show only at the first `receive`.
+Answer<Descriptor> connect_to(const Address& address);
+
+// Appends at most `limit` bytes and returns how many. The end of the stream is an error.
+Answer<size_t> receive(const Descriptor& socket, FrameQueue& in, size_t limit);
+// Takes from `out` as much as the socket will.
+Answer<void> transmit(const Descriptor& socket, FrameQueue& out);
+
+class Poller {
+ public:
+  static Answer<Poller> create();
+
+  // The tag comes back as an event's `data.u64`. Closing the descriptor ends the watch.
+  Answer<void> watch(const Descriptor& source, uint32_t events, uint64_t tag);
+  Answer<void> rewatch(const Descriptor& source, uint32_t events, uint64_t tag);
+
+  // Valid until the next call.
+  std::span<const epoll_event> ready();
+  // Returns early when something is ready.
+  void sleep(Nanos limit) const;
+
+ private:
+  explicit Poller(Descriptor epoll);
+
+  Answer<void> control(int operation, const Descriptor& source, epoll_event event);
+
+  Descriptor epoll_;
+  std::vector<epoll_event> events_;
+};
+
+}  // namespace farlist::fabric::tcp

@@ -1,0 +1,227 @@
+// A client's side of TCP: a connection to each node that it has something for.
+#include <algorithm>
+#include <chrono>
+#include <vector>
+
+#include "base/check.h"
+#include "fabric/connect.h"
+#include "fabric/pacer.h"
+#include "fabric/tcp/session.h"
+#include "fabric/tcp/socket.h"
+
+namespace farlist::fabric {
+namespace tcp {
+namespace {
+
+// TCP retransmits ever more rarely during a partition, so a fresh connection recovers far sooner.
+constexpr Nanos kSilenceLimit = kSecond;
+constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
+// After a failed attempt, so that clients do not hammer a dead node's machine.
+constexpr Nanos kRedialDelay = 5 * kMillisecond;
+constexpr Nanos kStalledCheckPeriod = kMillisecond;
+constexpr size_t kReadBytes = 2 * kMaxReplyBytes;
+constexpr uint32_t kEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+
+// Reads and writes all that the socket allows, as an edge-triggered watch requires.
+Answer<void> exchange(const Descriptor& socket, uint32_t events, ClientSession& session,
+                      NodeId node, Receiver& receiver) {
+  const bool closing = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  for (bool more = closing || (events & EPOLLIN) != 0; more;) {
+    const Answer<size_t> count = receive(socket, session.pipes().in, kReadBytes);
+    FARLIST_TRY(count);
+    FARLIST_TRY(session.advance(node, receiver));
+    more = closing ? *count > 0 : *count == kReadBytes;
+  }
+  return transmit(socket, session.pipes().out);
+}
+
+struct Link {
+  explicit Link(const Secret& secret) : session(secret) {}
+
+  std::string endpoint;
+  std::future<Answer<Address>> address;  // Being looked up, for the next attempt.
+  Descriptor socket;
+  ClientSession session;
+  Nanos heard = 0;  // Or when it began to be owed a reply, if that is later.
+  Nanos redial_at = 0;
+  bool unflushed = false;
+};
+
+class TcpTransport final : public Transport {
+ public:
+  TcpTransport(Secret secret, Poller poller) : secret_(secret), poller_(std::move(poller)) {}
+
+  void set_endpoint(NodeId node, const std::string& endpoint) override {
+    Link& link = link_to(node);
+    if (link.endpoint == endpoint) return;
+    if (link.socket) hang_up(node);
+    link.endpoint = endpoint;
+    link.address = {};
+    link.redial_at = 0;
+  }
+
+  void send(NodeId node, std::span<const std::byte> message) override {
+    FARLIST_CHECK(message.size() <= kMaxMessageBytes);
+    Link& link = link_to(node);
+    if (!link.session.awaits_reply()) {
+      link.heard = now();
+      ++links_owed_;
+    }
+    link.session.send(message);
+    worked_ = true;
+    if (!std::exchange(link.unflushed, true)) unflushed_.push_back(node);
+  }
+
+  void flush() override {
+    std::erase_if(unflushed_, [&](NodeId node) {
+      links_[node].unflushed = !try_flush(node);
+      return !links_[node].unflushed;
+    });
+  }
+
+  void poll(Receiver& receiver) override {
+    const Nanos began = now();
+    for (const epoll_event& event : poller_.ready()) {
+      attend(static_cast<NodeId>(event.data.u64), event.events, began, receiver);
+    }
+    if (began >= next_silence_check_) hang_up_silent(began);
+    flush();
+    for (const NodeId node : std::exchange(broken_, {})) {
+      forget_messages(links_[node]);
+      receiver.on_broken(node);
+    }
+  }
+
+  void wait(Nanos limit) override {
+    if (limit <= 0 || !broken_.empty()) return;
+    const Nanos began = now();
+    if (std::exchange(worked_, false)) pacer_.note_work(began);
+    if (links_owed_ > 0) {
+      limit = std::min(limit, unflushed_.empty() ? kSilenceCheckPeriod : kStalledCheckPeriod);
+    }
+    const bool expects_reply = links_owed_ > 0 && !pacer_.tired(began);
+    const Nanos nap = expects_reply ? 0 : pacer_.safe_sleep(began, limit);
+    if (nap > 0) {
+      poller_.sleep(nap);
+    } else {
+      pacer_.relax(began);
+    }
+  }
+
+ private:
+  Link& link_to(NodeId node) {
+    FARLIST_CHECK(node < kMaxNodes);
+    while (links_.size() <= node) links_.emplace_back(secret_);
+    return links_[node];
+  }
+
+  // False if the link has to wait before it can connect.
+  bool try_flush(NodeId node) {
+    Link& link = links_[node];
+    if (!link.session.awaits_reply() || std::ranges::count(broken_, node) > 0) return true;
+    if (link.socket) {
+      if (!transmit(link.socket, link.session.pipes().out)) hang_up(node);
+      return true;
+    }
+    if (now() < link.redial_at) return false;
+    if (!link.address.valid()) link.address = Address::resolve_soon(link.endpoint);
+    if (link.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+    Answer<Descriptor> socket = link.address.get().and_then(connect_to);
+    if (socket && poller_.watch(*socket, kEvents, node)) {
+      link.socket = std::move(*socket);
+    } else {
+      hang_up(node);
+    }
+    return true;
+  }
+
+  void attend(NodeId node, uint32_t events, Nanos now, Receiver& receiver) {
+    Link& link = links_[node];
+    if (!link.socket) return;
+    const bool was_owed = link.session.awaits_reply();
+    const Answer<void> exchanged = exchange(link.socket, events, link.session, node, receiver);
+    if (was_owed && !link.session.awaits_reply()) --links_owed_;
+    if ((events & EPOLLIN) != 0) link.heard = now;
+    worked_ = true;
+    if (!exchanged) hang_up(node);
+  }
+
+  void hang_up_silent(Nanos now) {
+    next_silence_check_ = now + kSilenceCheckPeriod;
+    for (NodeId node = 0; node < links_.size(); ++node) {
+      if (links_[node].session.awaits_reply() && now - links_[node].heard > kSilenceLimit)
+        hang_up(node);
+    }
+  }
+
+  // What is sent from now until the receiver has been told is lost too, as `on_broken` promises.
+  void hang_up(NodeId node) {
+    Link& link = links_[node];
+    if (!link.session.admitted()) link.redial_at = now() + kRedialDelay;
+    link.socket = Descriptor();
+    if (!link.session.awaits_reply()) {
+      forget_messages(link);
+    } else if (std::ranges::count(broken_, node) == 0) {
+      broken_.push_back(node);
+    }
+  }
+
+  void forget_messages(Link& link) {
+    if (link.session.awaits_reply()) --links_owed_;
+    link.session = ClientSession(secret_);
+  }
+
+  const Secret secret_;
+  Poller poller_;
+  std::vector<Link> links_;  // By node.
+  std::vector<NodeId> unflushed_;
+  std::vector<NodeId> broken_;  // Hung up with messages unanswered, and not reported yet.
+  size_t links_owed_ = 0;
+  Nanos next_silence_check_ = 0;
+  Pacer pacer_;
+  bool worked_ = false;  // Since the last `wait`.
+};
+
+class NoReceiver final : public Receiver {
+  void on_reply(NodeId /*node*/, std::span<const uint64_t> /*reply*/) override {}
+  void on_broken(NodeId /*node*/) override {}
+};
+
+Answer<void> shake_hands(const Descriptor& socket, const Secret& secret, Nanos limit) {
+  Answer<Poller> poller = Poller::create();
+  FARLIST_TRY(poller);
+  ClientSession session(secret);
+  NoReceiver nobody;
+  const Nanos deadline = monotonic_now() + limit;
+  Answer<void> outcome = poller->watch(socket, EPOLLIN, 0);
+  while (outcome && !session.admitted()) {
+    const Nanos left = deadline - monotonic_now();
+    if (left <= 0) return failure("it does not answer");
+    poller->sleep(left);
+    outcome = exchange(socket, EPOLLIN, session, 0, nobody);
+  }
+  return outcome;
+}
+
+}  // namespace
+}  // namespace tcp
+
+Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret) {
+  const Answer<tcp::Secret> key = tcp::Secret::from(secret);
+  FARLIST_TRY(key);
+  Answer<tcp::Poller> poller = tcp::Poller::create();
+  FARLIST_TRY(poller);
+  return std::make_unique<tcp::TcpTransport>(*key, std::move(*poller));
+}
+
+Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,
+                                Nanos limit) {
+  const Answer<tcp::Secret> key = tcp::Secret::from(secret);
+  FARLIST_TRY(key);
+  return tcp::Address::resolve(endpoint)
+      .and_then(tcp::connect_to)
+      .and_then([&](const Descriptor& socket) { return tcp::shake_hands(socket, *key, limit); })
+      .map_error([&](const std::string& why) { return "the node at " + endpoint + ": " + why; });
+}
+
+}  // namespace farlist::fabric

@@ -1,0 +1,119 @@
+#include "rig.h"
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/check.h"
+#include "fabric/segment.h"
+
+namespace farlist::fabric {
+namespace {
+
+constexpr Nanos kAbsurdlyLong = 60 * kSecond;
+constexpr useconds_t kStartCheckUs = 100;
+
+template <typename T>
+T must(Answer<T> answer) {
+  if (!answer) check_failed(answer.error().c_str(), __FILE__, __LINE__);
+  if constexpr (!std::is_void_v<T>) return std::move(*answer);
+}
+
+}  // namespace
+
+Child::Child(const std::function<void()>& body) : pid_(fork()) {
+  FARLIST_CHECK(pid_ >= 0);
+  if (pid_ > 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  body();
+  _exit(0);
+}
+
+Child::~Child() {
+  ::kill(pid_, SIGKILL);
+  waitpid(pid_, nullptr, 0);
+}
+
+void Child::freeze() const {
+  ::kill(pid_, SIGSTOP);
+  waitpid(pid_, nullptr, WUNTRACED);
+}
+
+void Child::thaw() const { ::kill(pid_, SIGCONT); }
+
+void* shared_zeros(size_t bytes) {
+  void* start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  FARLIST_CHECK(start != MAP_FAILED);
+  return start;
+}
+
+Rig::Rig(RigSettings settings)
+    : settings_(std::move(settings)),
+      segment_(fmt::format("farlist-rig-{}-{}", getpid(), monotonic_now())) {
+  if (settings_.kind == Kind::kShm) must(create_shm_segment(segment_));
+}
+
+Rig::~Rig() { remove_shm_segment(segment_); }
+
+void Rig::start(NodeId node) {
+  Board& board = *new (shared_zeros(sizeof(Board))) Board{};
+  nodes_[node] = {&board, std::make_unique<Child>([&] { be_node(node, board); })};
+  const Nanos deadline = monotonic_now() + kAbsurdlyLong;
+  while (!board.serving) {
+    FARLIST_CHECK(monotonic_now() < deadline);
+    usleep(kStartCheckUs);
+  }
+}
+
+void Rig::be_node(NodeId node, Board& board) const {
+  Memory memory = must(Memory::create(settings_.regions, settings_.region_bytes));
+  const std::unique_ptr<Server> server =
+      must(settings_.kind == Kind::kShm
+               ? start_shm_server({segment_, node, settings_.latency}, memory, board.counters)
+               : start_tcp_server({.secret = settings_.secret, .cut_off = &board.cut_off}, memory,
+                                  board.counters));
+  server->endpoint().copy(board.endpoint.data(), board.endpoint.size() - 1);
+  board.serving = true;
+  while (true) pause();
+}
+
+std::unique_ptr<Transport> Rig::connect() const {
+  std::unique_ptr<Transport> transport =
+      must(settings_.kind == Kind::kShm ? make_shm_transport(segment_)
+                                        : make_tcp_transport(settings_.secret));
+  for (const auto& [id, node] : nodes_) transport->set_endpoint(id, endpoint(id));
+  return transport;
+}
+
+void Caller::send(NodeId node, const Message& message) {
+  transport_->send(node, message.bytes());
+  transport_->flush();
+}
+
+bool Caller::poll_until(const std::function<bool()>& done) {
+  const Nanos deadline = monotonic_now() + kAbsurdlyLong;
+  while (true) {
+    transport_->poll(*this);
+    if (done()) return true;
+    if (monotonic_now() > deadline) return false;
+    transport_->wait(kMillisecond);
+  }
+}
+
+void Caller::poll_for(Nanos span) {
+  const Nanos end = monotonic_now() + span;
+  poll_until([&] { return monotonic_now() >= end; });
+}
+
+Caller::Reply Caller::call(NodeId node, const Message& message) {
+  const size_t replies_before = replies(node).size();
+  const size_t breaks_before = breaks(node);
+  send(node, message);
+  poll_until([&] { return replies(node).size() > replies_before || breaks(node) > breaks_before; });
+  return replies(node).size() > replies_before ? replies(node)[replies_before] : Reply{};
+}
+
+}  // namespace farlist::fabric

@@ -1,0 +1,118 @@
+// Real nodes and clients on either transport, for tests and benchmarks.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "fabric/connect.h"
+#include "fabric/server.h"
+#include "message.h"
+
+namespace farlist::fabric {
+
+enum class Kind : uint8_t { kShm, kTcp };
+
+// A forked process, which is killed when this is destroyed or its parent dies.
+class Child {
+ public:
+  explicit Child(const std::function<void()>& body);
+  Child(const Child&) = delete;
+  Child& operator=(const Child&) = delete;
+  ~Child();
+
+  // Returns once it has stopped.
+  void freeze() const;
+  void thaw() const;
+  pid_t pid() const { return pid_; }
+
+ private:
+  pid_t pid_;
+};
+
+// Zeros that forked processes share. They last as long as the process.
+void* shared_zeros(size_t bytes);
+
+struct RigSettings {
+  Kind kind = Kind::kShm;
+  size_t regions = 2;
+  size_t region_bytes = size_t{256} << 10;
+  Nanos latency = 2 * kMicrosecond;
+  std::string secret;
+};
+
+// Each node is a process, so that it can be killed and frozen.
+class Rig {
+ public:
+  explicit Rig(RigSettings settings);
+  ~Rig();
+
+  // With empty memory. Returns once it serves.
+  void start(NodeId node);
+  void kill(NodeId node) { nodes_.at(node).process.reset(); }
+  const Child& process(NodeId node) const { return *nodes_.at(node).process; }
+  const ServerCounters& counters(NodeId node) const { return nodes_.at(node).board->counters; }
+  void cut_off(NodeId node, bool cut) { nodes_.at(node).board->cut_off = cut; }
+
+  std::string endpoint(NodeId node) const { return nodes_.at(node).board->endpoint.data(); }
+  const std::string& segment() const { return segment_; }
+  // Knows the nodes that have been started so far.
+  std::unique_ptr<Transport> connect() const;
+
+ private:
+  struct Board {
+    ServerCounters counters;
+    std::atomic<bool> cut_off;
+    std::atomic<bool> serving;
+    std::array<char, 128> endpoint;
+  };
+  struct Node {
+    Board* board = nullptr;
+    std::unique_ptr<Child> process;
+  };
+
+  void be_node(NodeId node, Board& board) const;
+
+  RigSettings settings_;
+  std::string segment_;
+  std::map<NodeId, Node> nodes_;
+};
+
+// A transport, with a record of all that it has handed over.
+class Caller final : private Receiver {
+ public:
+  using Reply = std::vector<uint64_t>;
+
+  explicit Caller(std::unique_ptr<Transport> transport) : transport_(std::move(transport)) {}
+
+  void send(NodeId node, const Message& message);
+  // False if that takes absurdly long.
+  bool poll_until(const std::function<bool()>& done);
+  void poll_for(Nanos span);
+  // Returns the node's next reply, or nothing if the connection breaks first.
+  Reply call(NodeId node, const Message& message);
+
+  Transport& transport() { return *transport_; }
+  const std::vector<Reply>& replies(NodeId node) { return replies_[node]; }
+  size_t breaks(NodeId node) { return breaks_[node]; }
+
+ private:
+  void on_reply(NodeId node, std::span<const uint64_t> reply) override {
+    replies_[node].emplace_back(reply.begin(), reply.end());
+  }
+  void on_broken(NodeId node) override { ++breaks_[node]; }
+
+  std::unique_ptr<Transport> transport_;
+  std::map<NodeId, std::vector<Reply>> replies_;
+  std::map<NodeId, size_t> breaks_;
+};
+
+constexpr uint64_t kServed = Verdict(Verdict::kServed, 0).word();
+
+}  // namespace farlist::fabric
