@@ -23,7 +23,8 @@ class Engine;
 // Where a call takes a `cost`, it must outlive the task.
 class AsyncClient {
  public:
-  // `cluster` is a cluster's folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME. The error is for people.
+  // `cluster` is a cluster's folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME. The error is for
+  // people.
   static tl::expected<AsyncClient, std::string> connect(const std::string& cluster,
                                                         const Options& options = {});
 
@@ -45,7 +46,8 @@ class AsyncClient {
   // Fails with kAbsent. About 4 round trips by key, and 3 by handle.
   Task<Result<void>> cancel(List list, Key key, Cost* cost = nullptr);
   Task<Result<void>> cancel(Handle handle, Cost* cost = nullptr);
-  // Sets the value if it is `expected`. No walk misses the key meanwhile. Fails with kAbsent or kFull.
+  // Sets the value if it is `expected`. No walk misses the key meanwhile. Fails with kAbsent or
+  // kFull.
   Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
                                  Cost* cost = nullptr);
   // The key's value. Fails with kAbsent.
@@ -53,8 +55,9 @@ class AsyncClient {
   // The beginning of a walk: its first entry. Fails with kAbsent if there is none.
   Task<Result<Entry>> first(List list, Cost* cost = nullptr);
 
-  // One batch of a walk: appends to `out` up to `limit` entries with keys from `from` on, and returns
-  // the key to go on from, or nothing at the list's end. A batch may be short, and even empty.
+  // One batch of a walk: appends to `out` up to `limit` entries with keys from `from` on, and
+  // returns the key to go on from, or nothing at the list's end. A batch may be short, and even
+  // empty.
   //
   // A walk is strictly ascending. It must return each entry that is present for its whole duration,
   // may return one that comes or goes meanwhile, and will not return any other. What was appended
@@ -68,8 +71,8 @@ class AsyncClient {
 
   // Starts `task` now. The client owns it until it ends.
   void spawn(Task<> task);
-  // Takes in replies, resumes their tasks and sends what those ask for. Never blocks. Returns whether
-  // anything happened. Not to be called from a task.
+  // Takes in replies, resumes their tasks and sends what those ask for. Never blocks. Returns
+  // whether anything happened. Not to be called from a task.
   bool poll();
   // Gives up the processor until `poll` may have something to do, for at most `limit`.
   void wait(std::chrono::nanoseconds limit);

@@ -16,7 +16,8 @@ class Task;
 
 namespace detail {
 
-// Keeps the frames of finished coroutines for the next ones, so that an operation allocates nothing.
+// Keeps the frames of finished coroutines for the next ones, so that an operation allocates
+// nothing.
 class FramePool {
  public:
   static FramePool& of_this_thread() {

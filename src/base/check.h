@@ -13,5 +13,6 @@ namespace farlist {
 }  // namespace farlist
 
 // For our own bugs only, and on in every build. A dead machine or bad input is not a bug.
-#define FARLIST_CHECK(condition) \
-  (__builtin_expect(!!(condition), 1) ? void() : farlist::check_failed(#condition, __FILE__, __LINE__))
+#define FARLIST_CHECK(condition)               \
+  (__builtin_expect(!!(condition), 1) ? void() \
+                                      : farlist::check_failed(#condition, __FILE__, __LINE__))

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+#include <vector>
+
+namespace farlist {
+
+// A queue that owns no memory until it is used, unlike std::deque: a client has two for each node.
+template <typename T>
+class Ring {
+ public:
+  bool empty() const { return size_ == 0; }
+  uint32_t size() const { return size_; }
+  T& operator[](uint32_t i) { return items_[(head_ + i) & mask_]; }
+  T& front() { return items_[head_]; }
+  T& back() { return (*this)[size_ - 1]; }
+
+  void push(const T& item) {
+    if (size_ == mask_ + 1) grow();
+    (*this)[size_++] = item;
+  }
+
+  T pop() {
+    const T item = front();
+    head_ = --size_ == 0 ? 0 : (head_ + 1) & mask_;  // Starting over keeps to warm cache lines.
+    return item;
+  }
+
+ private:
+  void grow() {
+    std::rotate(items_.begin(), items_.begin() + head_, items_.end());
+    items_.resize(std::max<size_t>(4, 2 * items_.size()));
+    head_ = 0;
+    mask_ = items_.size() - 1;
+  }
+
+  std::vector<T> items_;
+  uint32_t head_ = 0;
+  uint32_t size_ = 0;
+  uint32_t mask_ = ~0U;
+};
+
+}  // namespace farlist

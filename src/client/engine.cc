@@ -1,0 +1,71 @@
+#include "client/engine.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+constexpr size_t kLeastSlotBatch = 4;
+// The directory's thread cannot wake the transport's wait.
+constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
+constexpr int kFoundingTries = 5;
+
+}  // namespace
+
+Engine::Engine(std::unique_ptr<fabric::Transport> transport,
+               std::unique_ptr<DirectoryRunner> directory, const EngineSettings& settings)
+    : transport_(std::move(transport)),
+      directory_(std::move(directory)),
+      scheduler_(*transport_, settings.seed),
+      messenger_(*transport_, scheduler_),
+      memory_(messenger_, *directory_, settings.geometry, settings.deadline),
+      estate_(memory_),
+      eras_(memory_),
+      slots_(memory_, eras_, settings.geometry.slots(), kLeastSlotBatch),
+      chains_(memory_, slots_),
+      walker_(memory_),
+      catalogue_(memory_, slots_, chains_, walker_),
+      sweep_(memory_, eras_, slots_, chains_),
+      upkeep_(memory_, eras_, slots_, sweep_, estate_) {}
+
+Engine::~Engine() { scheduler_.drop_tasks(); }
+
+Task<Result<void>> Engine::join() {
+  if (!co_await memory_.homes().reload()) co_return tl::unexpected(Error::kUnavailable);
+  scheduler_.spawn(upkeep_.run());
+  co_return Result<void>();
+}
+
+Task<Result<void>> Engine::found() {
+  for (int i = 0; i < kFoundingTries; ++i) {
+    if (!co_await estate_.grow()) continue;
+    if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
+    if (co_await upkeep_.tick()) co_return Result<void>();  // Nothing is free below floor 1.
+  }
+  co_return tl::unexpected(Error::kUnavailable);
+}
+
+Task<> Engine::settle() {
+  while (scheduler_.chores() != 0) co_await scheduler_.sleep(memory_.pace().round_trip());
+  co_await slots_.stamp();
+  messenger_.send_all();
+  co_await scheduler_.sleep(0);
+}
+
+bool Engine::poll() {
+  scheduler_.begin_turn();
+  bool busy = messenger_.receive();
+  if (memory_.homes().visits_open() != 0) directory_->poll();
+  busy |= scheduler_.run_ready();
+  busy |= messenger_.send_due();
+  scheduler_.end_turn();
+  return busy;
+}
+
+void Engine::wait(Nanos limit) {
+  if (memory_.homes().visits_open() != 0) limit = std::min(limit, kDirectoryPollPeriod);
+  limit = std::min({limit, messenger_.idle_for(), scheduler_.idle_for()});
+  if (limit > 0) transport_->wait(limit);
+}
+
+}  // namespace farlist

@@ -1,0 +1,71 @@
+// One client, with all its layers. Behind AsyncClient, and open to the tools and the simulator.
+#pragma once
+
+#include <memory>
+
+#include "client/upkeep.h"
+
+namespace farlist {
+
+struct EngineSettings {
+  Geometry geometry;
+  Nanos deadline = 2 * kSecond;
+  size_t cache_bytes = Options().cache_bytes;
+  uint64_t seed = 0;  // Must differ between the clients of a cluster.
+};
+
+class Engine {
+ public:
+  Engine(std::unique_ptr<fabric::Transport> transport, std::unique_ptr<DirectoryRunner> directory,
+         const EngineSettings& settings);
+  ~Engine();
+
+  // Loads the directory. Comes before all else. On failure `memory().homes().last_error()` says
+  // why.
+  Task<Result<void>> join();
+  // Makes the homes of a new cluster, on the nodes that have registered. kFull: they are too few.
+  Task<Result<void>> found();
+  // From now on this client is the first to do the upkeep, for as long as it is polled.
+  void become_janitor() { upkeep_.volunteer(); }
+  // Ends once the work that operations have left in the background is done.
+  Task<> settle();
+
+  bool poll();
+  void wait(Nanos limit);
+  template <typename T>
+  T run(Task<T> task) {
+    task.start();
+    while (!task.done()) {
+      if (!poll()) wait(kSecond);
+    }
+    return task.take();
+  }
+
+  Scheduler& scheduler() { return scheduler_; }
+  Memory& memory() { return memory_; }
+  Eras& eras() { return eras_; }
+  Pool& slots() { return slots_; }
+  Chains& chains() { return chains_; }
+  Walker& walker() { return walker_; }
+  Catalogue& catalogue() { return catalogue_; }
+  Sweep& sweep() { return sweep_; }
+  Estate& estate() { return estate_; }
+  Upkeep& upkeep() { return upkeep_; }
+
+ private:
+  std::unique_ptr<fabric::Transport> transport_;
+  std::unique_ptr<DirectoryRunner> directory_;
+  Scheduler scheduler_;
+  Messenger messenger_;
+  Memory memory_;
+  Estate estate_;
+  Eras eras_;
+  Pool slots_;
+  Chains chains_;
+  Walker walker_;
+  Catalogue catalogue_;
+  Sweep sweep_;
+  Upkeep upkeep_;
+};
+
+}  // namespace farlist

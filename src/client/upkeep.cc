@@ -1,0 +1,97 @@
+#include "client/upkeep.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kPeriod = 50 * kMillisecond;
+constexpr Nanos kHungryPeriod = 5 * kMillisecond;
+constexpr Nanos kIdlePeriod = 200 * kMillisecond;
+constexpr Era kErasUntilIdle = 4 * kLag;
+constexpr Nanos kJanitorPatience = 300 * kMillisecond;
+constexpr Nanos kClientPatience = 500 * kMillisecond;
+constexpr Nanos kSweepDuration = 700 * kMillisecond;
+constexpr Nanos kTendingPeriod = 400 * kMillisecond;
+
+}  // namespace
+
+// How long an era lasts. An operation has at least three of them, so a slow network stretches it.
+Nanos Upkeep::period() {
+  const Nanos round_trip = memory_.pace().round_trip();
+  if (slots_.hungry()) return std::max(kHungryPeriod, 8 * round_trip);
+  const bool idle = eras_.last_touched() + kErasUntilIdle < memory_.homes().era();
+  const bool leads = advanced_to_ == memory_.homes().era();
+  return std::max(idle && leads ? kIdlePeriod : kPeriod, 16 * round_trip);
+}
+
+// How long this client lets an era stand (E2).
+Nanos Upkeep::patience() {
+  if (slots_.hungry() || advanced_to_ == memory_.homes().era()) return period();
+  return janitor_ ? std::max(kJanitorPatience, 3 * period())
+                  : std::max(kClientPatience, 6 * period()) + jitter_;
+}
+
+bool Upkeep::on_duty() { return scheduler_.now() < on_duty_until_ || slots_.hungry(); }
+
+Task<> Upkeep::run() {
+  Homes& homes = memory_.homes();
+  jitter_ = static_cast<Nanos>(memory_.random().below(kClientPatience / 2));
+  for (;;) {
+    const Nanos left = homes.era_since() + patience() - scheduler_.now();
+    co_await scheduler_.sleep(std::clamp(left, kHungryPeriod, janitor_ ? kIdlePeriod : kPeriod));
+    slots_.shed();
+    // A busy client sees the floors rise in its answers, and never has to ask.
+    if (homes.count() != 0 && (janitor_ || scheduler_.now() - homes.era_since() >= patience())) {
+      co_await consider();
+    } else if (homes.count() == 0 && janitor_) {
+      co_await scheduler_.sleep(kIdlePeriod);
+      co_await homes.reload();
+    }
+  }
+}
+
+Task<> Upkeep::consider() {
+  Op op = memory_.begin();
+  const std::optional<EraWord> seen = co_await eras_.read(op);
+  if (!seen) {
+    co_await memory_.recover(op);
+    co_return;
+  }
+  const bool overdue = scheduler_.now() - memory_.homes().era_since() >= patience();
+  if (overdue || (janitor_ && seen->by_stand_in())) co_await advance(*seen);
+}
+
+Task<bool> Upkeep::tick() {
+  Op op = memory_.begin();
+  const std::optional<EraWord> seen = co_await eras_.read(op);
+  if (!seen) co_return false;
+  co_return co_await eras_.advance(*seen, true);
+}
+
+Task<bool> Upkeep::advance(EraWord seen) {
+  if (!co_await eras_.advance(seen, !janitor_)) co_return false;
+  advanced_to_ = seen.era() + 1;
+  on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
+  if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
+  if (!std::exchange(tending_, true)) scheduler_.spawn(keep_tending());
+  co_return true;
+}
+
+Task<> Upkeep::keep_sweeping() {
+  while (on_duty()) {
+    co_await sweep_.pass(slots_.hungry() ? 0 : kSweepDuration);
+    co_await scheduler_.sleep(period());
+  }
+  sweeping_ = false;
+}
+
+Task<> Upkeep::keep_tending() {
+  co_await scheduler_.sleep(kTendingPeriod);
+  while (scheduler_.now() < on_duty_until_) {
+    if (!co_await estate_.tend()) co_await scheduler_.sleep(kTendingPeriod);
+  }
+  tending_ = false;
+}
+
+}  // namespace farlist

@@ -1,0 +1,52 @@
+// The names of the lists. The catalogue is itself a few lists, whose entries have a name for a key
+// and a head for a value, so names are mirrored, repaired and found like everything else.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "list/chains.h"
+#include "list/walker.h"
+
+namespace farlist {
+
+// A name as a catalogue entry. 32 letters from 65 need a little more than a key's 192 bits, so the
+// choice of the part carries the rest.
+struct Name {
+  static constexpr uint32_t kParts = 8;
+
+  Key key;
+  uint32_t part = 0;
+
+  static std::optional<Name> parse(std::string_view text);
+  // A head carries its own name, so either of the two can name a list that has lost the other.
+  static Name of_head(const Slot& head) { return {head.key, static_cast<uint32_t>(head.value)}; }
+  static Name of_entry(const Slot& entry) {
+    return {entry.key, head_of(entry.owner.list()).home()};
+  }
+  std::string text() const;
+  List catalogue() const {
+    return {Pointer(static_cast<HomeId>(part), Geometry::kCatalogueSlot, 0).block()};
+  }
+};
+
+class Catalogue {
+ public:
+  Catalogue(Memory& memory, Pool& slots, Chains& chains, Walker& walker)
+      : memory_(memory), slots_(slots), chains_(chains), walker_(walker) {}
+
+  Task<Result<List>> create(Op& op, Name name);
+  Task<Result<List>> open(Op& op, Name name);
+  Task<Result<std::vector<std::string>>> names();
+
+ private:
+  Task<Result<List>> try_create(Op& op, Name name, Held block);
+
+  Memory& memory_;
+  Pool& slots_;
+  Chains& chains_;
+  Walker& walker_;
+};
+
+}  // namespace farlist

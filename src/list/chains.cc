@@ -1,0 +1,262 @@
+#include "list/chains.h"
+
+namespace farlist {
+namespace {
+
+Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord); }
+
+}  // namespace
+
+Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
+  Op& op = search.op();
+  for (;;) {
+    if (!co_await search.run()) co_return Try::kInterrupted;
+    if (search.found() != nullptr) {
+      if (!co_await settle(search)) co_return Try::kInterrupted;
+      if (search.found() != nullptr) co_return Try::kRefused;
+    }
+    if (!co_await write(op, draft, search.next())) co_return Try::kInterrupted;
+    // A crash before the swap leaves a slot that the sweep recovers. The swap also unlinks the
+    // marked entries that the search passed.
+    const Slot& pred = search.pred();
+    const Link linked = pred.link.pointing_to(draft.slot.self);
+    const Swap swap = co_await memory_.swap(op, link_of(pred), pred.link.word(), linked.word());
+    switch (swap.outcome) {
+      case Swap::kWon:
+        co_return Try::kDone;  // The linearization point was in the swap.
+      case Swap::kLost:
+        ++op.cost.failed_cas;
+        search.saw(pred.self, Link(swap.found));  // Go on from here, never from the head.
+        break;
+      case Swap::kInterrupted:
+        co_return Try::kInterrupted;
+      case Swap::kOvertaken:
+        co_return Try::kOvertaken;
+      case Swap::kUnknown:
+        co_return Try::kInDoubt;
+    }
+  }
+}
+
+// Marks `victim`. Its link keeps its target, or leads to the replacement. kRefused: another did.
+Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement) {
+  while (!victim.link.marked()) {
+    Pointer target = victim.link.target();
+    if (replacement != nullptr) {
+      if (!co_await write(op, *replacement, target)) co_return Try::kInterrupted;
+      target = replacement->slot.self;
+    }
+    const Link marked = Link::mark(target, memory_.random().next());
+    const Swap swap = co_await memory_.swap(op, link_of(victim), victim.link.word(), marked.word());
+    switch (swap.outcome) {
+      case Swap::kWon:
+        // The linearization point was in the swap. A crash here leaves a marked entry, which every
+        // search passes over, and which an insert beside it or the sweep unlinks.
+        victim.link = marked;
+        memory_.scheduler().chore(bury(victim.owner.list(), victim));
+        co_return Try::kDone;
+      case Swap::kLost:
+        ++op.cost.failed_cas;
+        victim.link = Link(swap.found);
+        break;
+      case Swap::kInterrupted:
+      case Swap::kOvertaken:  // Had this mark been set, it would still be there (I3).
+        co_return Try::kInterrupted;
+      case Swap::kUnknown:
+        co_return Try::kInDoubt;
+    }
+  }
+  co_return Try::kRefused;
+}
+
+Task<bool> Chains::unlink(Search& search) {
+  for (;;) {
+    if (!co_await search.run()) co_return false;
+    if (!search.passed_marked()) co_return true;
+    const Slot& pred = search.pred();
+    const Link past = pred.link.pointing_to(search.next());
+    const Swap swap =
+        co_await memory_.swap(search.op(), link_of(pred), pred.link.word(), past.word());
+    if (swap.outcome != Swap::kWon && swap.outcome != Swap::kLost) co_return false;
+    search.saw(pred.self, swap.outcome == Swap::kWon ? past : Link(swap.found));
+  }
+}
+
+Task<bool> Chains::settle(Search& search) {
+  for (;;) {
+    if (!co_await search.run()) co_return false;
+    const Slot& decider = search.decider();
+    const std::optional<uint64_t> now =
+        co_await memory_.confirm(search.op(), link_of(decider), decider.link.word());
+    if (!now) co_return false;
+    if (Link(*now) == decider.link) co_return true;
+    search.saw(decider.self, Link(*now));
+  }
+}
+
+// Marks the entry with the key, if it has the expected value. After kRefused the search says why.
+Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
+                               Draft* replacement) {
+  const auto matches = [&] {
+    return search.found() != nullptr && (!expected || search.found()->value == *expected);
+  };
+  for (;;) {
+    if (!co_await search.run()) co_return Try::kInterrupted;
+    if (!matches()) {
+      if (!co_await settle(search)) co_return Try::kInterrupted;
+      if (!matches()) co_return Try::kRefused;
+    }
+    Slot victim = *search.found();
+    const Try marked = co_await mark_at(search.op(), victim, replacement);
+    if (marked != Try::kRefused) co_return marked;
+    search.saw(victim.self, victim.link);
+  }
+}
+
+// kRefused: the handle is no help, and the key must be searched for.
+Task<Chains::Try> Chains::mark_by_handle(Op& op, Handle handle) {
+  Slot victim{.self = Pointer::to_block(handle.slot, Claim(handle.claim).generation())};
+  if (!memory_.geometry().slots().has(victim.self.index())) co_return Try::kRefused;
+  if (!memory_.homes().worth_trying(victim.self.home())) co_return Try::kRefused;
+  Round round(memory_, op);
+  read_slot(round, victim);
+  if (!co_await round.run()) co_return Try::kInterrupted;
+  // A handle exists only once its entry is linked, so it stands in for the flag.
+  const bool same = victim.claim == Claim(handle.claim) && victim.key == handle.key &&
+                    victim.owner.list() == handle.list;
+  if (!same) co_return Try::kRefused;
+  co_return co_await mark_at(op, victim, nullptr);
+}
+
+// The link has moved on, so the swap is over, and looking does settle it: the draft was linked if
+// it is in the list, or else if it is marked. kInterrupted: it was not.
+Task<Chains::Try> Chains::was_linked(Search& search, const Draft& draft) {
+  Op& op = search.op();
+  for (;;) {
+    search.reset();
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return Try::kInDoubt;
+    if (!co_await search.run()) continue;
+    if (search.next() == draft.slot.self) co_return Try::kDone;
+    Slot slot{.self = draft.slot.self};
+    Round round(memory_, op);
+    read_slot(round, slot);
+    if (!co_await round.run()) continue;
+    if (slot.claim.generation() != draft.block.claim.generation()) co_return Try::kInDoubt;
+    co_return slot.link.marked() ? Try::kDone : Try::kInterrupted;
+  }
+}
+
+Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) {
+  for (Search search(memory_, op, list, entry.key);; search.reset()) {
+    Result<Draft> drafted = co_await draft(op, list, entry);
+    if (!drafted && drafted.error() == Error::kFull) {
+      op.deadline += kSecond;
+      const Result<uint64_t> present = co_await find(op, list, entry.key);
+      if (present) co_return tl::unexpected(Error::kExists);
+    }
+    if (!drafted) co_return tl::unexpected(drafted.error());
+    op.era = std::min(op.era, latest);
+
+    const Era era = op.era;
+    Try linked = co_await link(search, *drafted);
+    if (linked == Try::kOvertaken) linked = co_await was_linked(search, *drafted);
+    if (linked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
+    if (linked == Try::kDone) {
+      op.era = era;
+      publish(op, *drafted);
+      co_return Handle{list, drafted->slot.self.block(), entry.key, drafted->block.claim.word()};
+    }
+    // Never used again, since a write to it may still be on its way (M4).
+    slots_.retire(drafted->block);
+    if (linked == Try::kRefused) co_return tl::unexpected(Error::kExists);
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return tl::unexpected(ready.error());
+    if (latest < op.era - kLag) co_return tl::unexpected(Error::kUnavailable);
+  }
+}
+
+Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
+  for (Search search(memory_, op, hint.list, hint.key);; search.reset()) {
+    Try marked = co_await mark_by_handle(op, hint);
+    if (marked == Try::kRefused) marked = co_await mark(search, std::nullopt, nullptr);
+    if (marked == Try::kDone) co_return Result<void>();
+    if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
+    if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return ready;
+  }
+}
+
+Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t expected) {
+  for (Search search(memory_, op, list, entry.key);; search.reset()) {
+    Result<Draft> drafted = co_await draft(op, list, entry);
+    if (!drafted && drafted.error() == Error::kFull) {
+      op.deadline += kSecond;
+      const Result<uint64_t> value = co_await find(op, list, entry.key);
+      if (!value) co_return tl::unexpected(value.error());
+      if (*value != expected) co_return Replaced{false, *value};
+    }
+    if (!drafted) co_return tl::unexpected(drafted.error());
+
+    const Try marked = co_await mark(search, expected, &*drafted);
+    if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
+    if (marked == Try::kDone) {
+      publish(op, *drafted);
+      co_return Replaced{true, entry.value};
+    }
+    slots_.retire(drafted->block);
+    if (marked == Try::kRefused) {
+      if (search.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
+      co_return Replaced{false, search.found()->value};
+    }
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return tl::unexpected(ready.error());
+  }
+}
+
+Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
+  Search search(memory_, op, list, key);
+  while (!co_await settle(search)) {
+    search.reset();
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return tl::unexpected(ready.error());
+  }
+  if (search.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
+  co_return search.found()->value;
+}
+
+Task<> Chains::bury(List list, Slot victim) {
+  Op op = memory_.begin(Urgency::kSoon);
+  Search search(memory_, op, list, victim.key);
+  while (!co_await unlink(search)) {
+    search.reset();
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return;
+  }
+  slots_.retire(victim.held());  // I4
+}
+
+Task<Result<Chains::Draft>> Chains::draft(Op& op, List list, Entry entry) {
+  const Result<Held> block = co_await slots_.take(op);
+  if (!block) co_return tl::unexpected(block.error());
+  op.era = block->claim.era();  // E3
+  const Owner owner(list, Owner::kEntry, block->claim);
+  co_return Draft{*block, {owner, Link(), entry.key, entry.value, block->claim, block->pointer}};
+}
+
+// Puts the draft on both machines, leading to `next` (I1).
+Task<bool> Chains::write(Op& op, Draft& draft, Pointer next) {
+  if (draft.written && draft.slot.link.target() == next) co_return true;
+  draft.slot.link = Link(next);
+  Round round(memory_, op);
+  write_slot(round, draft.slot);
+  draft.written = true;
+  co_return co_await round.run();
+}
+
+void Chains::publish(const Op& op, const Draft& draft) {
+  flag(memory_, op, slot_word(draft.slot.self, Slot::kOwnerWord), draft.slot.owner);
+}
+
+}  // namespace farlist

@@ -1,0 +1,127 @@
+#include "list/sweep.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+constexpr size_t kHomesForAWorker = 64;
+constexpr size_t kMostWorkers = 32;
+constexpr size_t kJudgedAtOnce = 32;
+
+uint64_t fingerprint(const Held& block) { return mix(block.claim.word()) ^ block.pointer.bits(); }
+
+}  // namespace
+
+Task<> Sweep::pass(Nanos duration) {
+  homes_.resize(memory_.homes().count());
+  std::vector<HomeId> due;
+  for (size_t home = 0; home < homes_.size(); ++home) {
+    if (memory_.homes().writable(home) && eras_.touched(home) >= homes_[home].tidy_below) {
+      due.push_back(home);
+    }
+  }
+  if (due.empty()) co_return;
+  const size_t workers = std::min(kMostWorkers, 1 + due.size() / kHomesForAWorker);
+  const auto pause = static_cast<Nanos>(duration * workers / due.size());
+  Group group(memory_.scheduler());
+  for (size_t i = 0; i < workers; ++i) group.spawn(work_on(due, pause));
+  co_await group.join();
+}
+
+Task<> Sweep::work_on(std::vector<HomeId>& due, Nanos pause) {
+  Scheduler& scheduler = memory_.scheduler();
+  while (!due.empty()) {
+    const HomeId home = due.back();
+    due.pop_back();
+    const Nanos began = scheduler.now();
+    co_await visit(home);
+    co_await scheduler.sleep(began + pause - scheduler.now());
+  }
+}
+
+// Most loose slots are in the hands of a live client, so only those that stay loose from one visit
+// to the next are worth a search.
+Task<> Sweep::visit(HomeId home) {
+  const Era horizon = eras_.horizon();
+  const Shelf& shelf = slots_.shelf();
+  // About as many slots as a node reads in one round trip's time, so that nobody queues for long.
+  const auto step = static_cast<uint32_t>(std::max<Nanos>(256, memory_.pace().round_trip() / 100));
+  std::vector<Held> loose;
+  for (uint32_t first = shelf.first; first < shelf.end; first += step) {
+    const Shelf run{shelf.stride, first, std::min(shelf.end, first + step)};
+    if (!co_await inspect(home, run, loose)) co_return;
+  }
+
+  HomeState& state = homes_[home];
+  if (loose.empty()) state.tidy_below = horizon;
+  const std::vector<uint64_t> suspects = std::exchange(state.suspects, {});
+  Group group(memory_.scheduler());
+  for (const Held& block : loose) {
+    state.suspects.push_back(fingerprint(block));
+    if (block.claim.era() < horizon && std::ranges::binary_search(suspects, fingerprint(block))) {
+      group.spawn(judge(block));
+      if (group.size() >= kJudgedAtOnce) co_await group.join();
+    }
+  }
+  std::ranges::sort(state.suspects);
+  co_await group.join();
+}
+
+Task<bool> Sweep::inspect(HomeId home, Shelf run, std::vector<Held>& loose) {
+  Op op = memory_.begin();
+  const auto census = co_await Census::take(memory_, op, home, run, Census::kBothLinks);
+  if (!census) co_return false;
+  for (size_t i = 0; i < census->size(); ++i) {
+    const Census::State state = census->state(i);
+    if (state == Census::kLoose) loose.push_back(census->block(i));
+    // A change that its author left on the mirror would otherwise surface at some later failover.
+    if (state == Census::kLive && census->copies_differ(i)) {
+      const Address link = slot_word(census->block(i).pointer, Slot::kLinkWord);
+      const auto confirmed = co_await memory_.confirm(op, link, census->link(i).word());
+      if (!confirmed) co_return false;
+    }
+  }
+  co_return true;
+}
+
+// Whatever interrupts this, the slot is still loose at the next visit.
+Task<> Sweep::judge(Held block) {
+  Op op = memory_.begin();
+  Slot slot{.self = block.pointer};
+  Round round(memory_, op);
+  read_slot(round, slot);
+  const bool served = co_await round.run();
+  if (!served || slot.claim != block.claim) co_return;
+
+  std::optional<bool> linked = false;  // What was never written was never linked.
+  if (slot.intact()) linked = co_await is_linked(op, slot);
+  if (!linked) co_return;
+  if (*linked) {
+    flag(memory_, op, slot_word(slot.self, Slot::kOwnerWord), slot.owner);
+  } else {
+    slots_.retire(block);
+    ++memory_.stats().slots_swept;
+  }
+}
+
+// Nothing, if interrupted.
+Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
+  if (slot.owner.kind() == Owner::kHead) {
+    const Name name = Name::of_head(slot);
+    const Result<uint64_t> head = co_await chains_.find(op, name.catalogue(), name.key);
+    if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
+    co_return head&&* head == slot.self.block();
+  }
+  Search search(memory_, op, slot.owner.list(), slot.key);
+  for (bool clear = false; !clear;) {
+    bool searched = co_await chains_.unlink(search);
+    if (searched) searched = co_await chains_.settle(search);
+    if (!searched && op.hopeless == Error::kNoSuchList) co_return false;
+    if (!searched) co_return std::nullopt;
+    clear = !search.passed_marked();
+  }
+  co_return search.next() == slot.self;
+}
+
+}  // namespace farlist

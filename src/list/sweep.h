@@ -1,0 +1,42 @@
+// Recovers the slots that crashed or idle clients left claimed, marked, or linked but not flagged.
+//
+// I1: A slot is judged only once every floor has passed its claim, so no CAS can still link it
+// (E4). I2: It is retired only if a search for its key, settled on the mirror too, does not lead to
+// it.
+//     Otherwise a slot that is linked on the mirror alone would be freed.
+#pragma once
+
+#include <vector>
+
+#include "list/catalogue.h"
+
+namespace farlist {
+
+class Sweep {
+ public:
+  Sweep(Memory& memory, Eras& eras, Pool& slots, Chains& chains)
+      : memory_(memory), eras_(eras), slots_(slots), chains_(chains) {}
+
+  // Visits every home that has changed since it was last found tidy, spread over about `duration`.
+  Task<> pass(Nanos duration);
+
+ private:
+  struct HomeState {
+    Era tidy_below = 0;
+    std::vector<uint64_t> suspects;  // Those loose at the last visit, sorted.
+  };
+
+  Task<> work_on(std::vector<HomeId>& due, Nanos pause);
+  Task<> visit(HomeId home);
+  Task<bool> inspect(HomeId home, Shelf run, std::vector<Held>& loose);
+  Task<> judge(Held block);
+  Task<std::optional<bool>> is_linked(Op& op, const Slot& slot);
+
+  Memory& memory_;
+  Eras& eras_;
+  Pool& slots_;
+  Chains& chains_;
+  std::vector<HomeState> homes_;
+};
+
+}  // namespace farlist

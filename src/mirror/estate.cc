@@ -1,0 +1,204 @@
+#include "mirror/estate.h"
+
+#include <algorithm>
+#include <map>
+
+namespace farlist {
+namespace {
+
+// A node is given copies only once it has answered this often, so that a flapping one is left be.
+constexpr int kAnswersToTrust = 3;
+// A move stops its home for the time of a copy, so moves are spaced out.
+constexpr int kMovesAtOnce = 8;
+constexpr Nanos kPauseBetweenMoves = 10 * kMillisecond;
+
+// The share of its regions that a node would use with `extra` more.
+double load(const Inventory& node, int extra = 0) {
+  const auto regions = static_cast<double>(node.keys.size());
+  return (regions - static_cast<double>(node.spare()) + extra) / regions;
+}
+
+void record(std::vector<Inventory>& nodes, Site site, RegionKey key) {
+  std::ranges::find(nodes, site.node, [](const Inventory& n) {
+    return n.node.id;
+  })->keys[site.region] = key;
+}
+
+}  // namespace
+
+Task<bool> Estate::tend() {
+  if (!co_await homes_.reload_nodes()) co_return false;
+  nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  std::vector<int> answered(fabric::kMaxNodes);
+  for (const Inventory& node : nodes_) {
+    answered[node.node.id] = answered_.empty() ? 1 : answered_[node.node.id] + 1;
+  }
+  answered_ = std::move(answered);
+
+  co_await collect();
+  if (co_await rebalance()) co_return true;
+  // A cluster is founded on purpose, once all its first nodes are there.
+  if (homes_.count() != 0) co_await make_homes();
+  co_return false;
+}
+
+Task<bool> Estate::grow() {
+  if (!co_await homes_.reload()) co_return false;
+  nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  co_return co_await make_homes();
+}
+
+// A region is garbage once the directory has reached its key's epoch without naming it. A claim for
+// an epoch still to come is left alone: its repairer may be only slow.
+Task<> Estate::collect() {
+  for (Inventory& node : nodes_) {
+    for (size_t region = 0; region < node.keys.size(); ++region) {
+      const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
+      if (copy.key.spare()) continue;
+      const Route known = homes_.route(copy.key.home());
+      const bool named = copy.site == known.at.primary || copy.site == known.at.mirror;
+      if (named && copy.key.epoch() + 1 >= known.at.epoch) continue;
+      if (copy.key.epoch() > known.at.epoch) {
+        co_await homes_.look_up(known.home);
+      } else if (co_await memory_.regions().rekey(copy, RegionKey::free())) {
+        node.keys[region] = RegionKey::free();
+      }
+    }
+  }
+}
+
+size_t Estate::room_for_homes() const {
+  std::map<std::string, size_t> machines;
+  size_t regions = 0;
+  for (const Inventory& node : nodes_) {
+    if (node.node.draining) continue;
+    machines[node.node.machine] += node.keys.size();
+    regions += node.keys.size();
+  }
+  std::vector<size_t> sizes;
+  for (const auto& [name, size] : machines) sizes.push_back(size);
+  if (sizes.size() < 2) return 0;
+  std::ranges::sort(sizes, std::greater{});
+  // Two machines have no third to rebuild on, so they need keep no room for it.
+  if (sizes.size() > 2) {
+    regions -= sizes.front();
+    sizes.erase(sizes.begin());
+  }
+  const size_t pairs = std::min(regions / 2, regions - sizes.front());
+  return std::min(kMaxHomes, pairs - pairs / 8);  // The margin is for racing repairers.
+}
+
+// The two emptiest nodes on different machines, with ties broken by chance so that every node has
+// many partners to be rebuilt from.
+std::optional<Estate::Plan> Estate::plan_home(std::vector<size_t>& primaries) {
+  const auto emptiest = [&](const Inventory* partner) {
+    Inventory* best = nullptr;
+    double least = 1;
+    for (Inventory& node : nodes_) {
+      const double used = load(node) + 1e-9 * static_cast<double>(memory_.random().below(1000));
+      if (used >= least || node.node.draining) continue;
+      if (partner != nullptr && partner->node.machine == node.node.machine) continue;
+      best = &node;
+      least = used;
+    }
+    return best;
+  };
+  Inventory* first = emptiest(nullptr);
+  Inventory* second = first == nullptr ? nullptr : emptiest(first);
+  if (second == nullptr) return std::nullopt;
+  if (primaries[first->node.id] > primaries[second->node.id]) std::swap(first, second);
+  ++primaries[first->node.id];
+  const Plan plan{first->draw_spare(memory_.random()), second->draw_spare(memory_.random())};
+  for (const Copy& copy : {plan.primary, plan.mirror}) {
+    record(nodes_, copy.site, RegionKey::claimed(0, 1, 0));
+  }
+  return plan;
+}
+
+Task<bool> Estate::prepare(Route route, Plan plan) {
+  const RegionKey claim = RegionKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  for (const Copy& spare : std::array{plan.primary, plan.mirror}) {
+    if (!co_await memory_.regions().rekey(spare, claim)) co_return false;
+    if (spare.key.state() == RegionKey::kPristine) continue;
+    const Copy used{spare.site, claim};
+    if (!co_await memory_.regions().fill(used, std::nullopt)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Estate::make_homes() {
+  std::vector<size_t> primaries(fabric::kMaxNodes + 1);
+  size_t lost = 0;
+  for (size_t home = 0; home < homes_.count(); ++home) {
+    ++primaries[homes_.route(home).at.primary.node];
+    lost += static_cast<size_t>(homes_.lost(home));
+    // Mending comes before growing.
+    if (!homes_.lost(home) && !homes_.writable(home)) co_return false;
+  }
+  const size_t wanted = std::min(kMaxHomes, room_for_homes() + lost);
+  while (homes_.count() < wanted) {
+    const std::optional<Plan> plan = plan_home(primaries);
+    if (!plan) break;
+    const auto nonce = static_cast<uint32_t>(memory_.random().below(RegionKey::kNonces));
+    const Route route{static_cast<HomeId>(homes_.count()),
+                      {1, plan->primary.site, plan->mirror.site, nonce}};
+    if (!co_await prepare(route, *plan)) co_return false;
+    const std::optional<Route> accepted = co_await homes_.advance(route);
+    if (!accepted) co_return false;
+    co_await memory_.regions().open(*accepted);
+    if (accepted->at != route.at) co_return co_await homes_.reload();  // Another is at it.
+  }
+  co_return true;
+}
+
+// Some copy on `from` whose partner is not on the machine of `to`.
+std::optional<Estate::Move> Estate::choose_copy(const Inventory& from, const Inventory& to) {
+  const size_t start = memory_.random().below(from.keys.size());
+  for (size_t i = 0; i < from.keys.size(); ++i) {
+    const Site site{from.node.id, static_cast<RegionId>((start + i) % from.keys.size())};
+    const Route route = homes_.route(from.keys[site.region].home());
+    if (!homes_.writable(route.home)) continue;
+    if (site != route.at.primary && site != route.at.mirror) continue;
+    const Site stays = site == route.at.primary ? route.at.mirror : route.at.primary;
+    const NodeInfo* partner = homes_.node(stays.node);
+    if (partner == nullptr || partner->machine == to.node.machine) continue;
+    return Move{route.home, site, to.draw_spare(memory_.random())};
+  }
+  return std::nullopt;
+}
+
+std::optional<Estate::Move> Estate::choose_move() {
+  struct Rank {
+    double load;  // Draining counts as fuller than full.
+    const Inventory* node;
+  };
+  std::vector<Rank> ranks;
+  for (const Inventory& node : nodes_)
+    ranks.push_back({node.node.draining ? 2 : load(node), &node});
+  std::ranges::stable_sort(ranks, {}, &Rank::load);
+  for (auto from = ranks.rbegin(); from != ranks.rend(); ++from) {
+    const double after = from->node->node.draining ? 1 : load(*from->node, -1);
+    for (const Rank& to : ranks) {
+      if (to.node->node.draining || load(*to.node, 1) > after) break;
+      if (answered_[to.node->node.id] < kAnswersToTrust) continue;
+      if (const std::optional<Move> move = choose_copy(*from->node, *to.node)) return move;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns whether it moved anything.
+Task<bool> Estate::rebalance() {
+  int moves = 0;
+  for (; moves < kMovesAtOnce; ++moves) {
+    const std::optional<Move> move = choose_move();
+    if (!move) break;
+    if (!co_await memory_.repair().move(move->home, move->from, move->to)) break;
+    record(nodes_, move->to.site, RegionKey::claimed(move->home, 0, 0));
+    record(nodes_, move->from, RegionKey::free());  // As it will be once collected.
+    co_await memory_.scheduler().sleep(kPauseBetweenMoves);
+  }
+  co_return moves != 0;
+}
+
+}  // namespace farlist

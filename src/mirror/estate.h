@@ -1,0 +1,47 @@
+// Upkeep of the cluster's regions, by a janitor. Nothing here is needed for a right answer, and any
+// number of janitors may do it at once.
+#pragma once
+
+#include <vector>
+
+#include "mirror/memory.h"
+
+namespace farlist {
+
+class Estate {
+ public:
+  explicit Estate(Memory& memory) : memory_(memory), homes_(memory.homes()) {}
+
+  // Frees deposed regions, makes homes while there is room, and moves copies off nodes that are
+  // draining or have more than their share. Returns whether more remains to be done.
+  Task<bool> tend();
+  // Makes homes for as long as they would all still have two copies after any machine's loss.
+  Task<bool> grow();
+
+ private:
+  struct Plan {
+    Copy primary;
+    Copy mirror;
+  };
+  struct Move {
+    HomeId home;
+    Site from;
+    Copy to;
+  };
+
+  Task<> collect();
+  std::optional<Plan> plan_home(std::vector<size_t>& primaries);
+  Task<bool> prepare(Route route, Plan plan);
+  Task<bool> make_homes();
+  Task<bool> rebalance();
+  std::optional<Move> choose_move();
+  std::optional<Move> choose_copy(const Inventory& from, const Inventory& to);
+  size_t room_for_homes() const;
+
+  Memory& memory_;
+  Homes& homes_;
+  std::vector<Inventory> nodes_;  // Those that answered.
+  std::vector<int> answered_;     // By node: how many inventories in a row.
+};
+
+}  // namespace farlist

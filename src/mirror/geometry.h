@@ -1,0 +1,87 @@
+// The layout of a region, and so of the home that it is a copy of.
+//
+//   | header 64 B | slots of 64 B, two thirds | hint pages of 1 KiB, the rest |
+//
+// The header takes the place of slot 0.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+#include "directory/directory.h"
+
+namespace farlist {
+
+using Era = uint64_t;
+
+// A chain with this era passes any floor.
+constexpr Era kTimeless = ~Era{0};
+// A floor is this many eras behind the era from which it was raised.
+constexpr Era kLag = 6;
+
+constexpr uint32_t kWordBytes = 8;
+
+// One word of one home.
+struct Address {
+  HomeId home = 0;
+  uint32_t offset = 0;
+
+  constexpr Address word(uint32_t index) const { return {home, offset + index * kWordBytes}; }
+};
+
+namespace header {
+constexpr uint32_t kKey = fabric::kKeyOffset;
+constexpr uint32_t kFloor = fabric::kFloorOffset;
+constexpr uint32_t kEra = 16;      // Mirrored. Only the first home that is not lost uses it.
+constexpr uint32_t kTouched = 24;  // On the mirror: about when a word here was last swapped.
+constexpr uint32_t kIntent = 32;   // Advice: somebody is repairing this home.
+}  // namespace header
+
+// The equal blocks of one kind in every home. Those from `first` up to `end` can be claimed.
+struct Shelf {
+  uint32_t stride = 0;
+  uint32_t first = 0;
+  uint32_t end = 0;
+
+  constexpr uint32_t size() const { return end - first; }
+  constexpr bool has(uint32_t index) const { return index >= first && index < end; }
+};
+
+class Geometry {
+ public:
+  static constexpr uint32_t kSlotBytes = 64;
+  static constexpr uint32_t kPageBytes = 1024;
+  // Slot 1 of each of the first homes is the head of one part of the catalogue of lists.
+  static constexpr uint32_t kCatalogueSlot = 1;
+
+  // Small regions are repaired sooner and fit small nodes; large ones are fewer to keep track of.
+  static constexpr uint32_t region_bytes_for(uint64_t node_bytes, size_t nodes) {
+    constexpr uint64_t kKiB = 1024;
+    const uint64_t few_to_a_node = node_bytes / (nodes > 32 ? 8 : 32);
+    const uint64_t fewest_allowed =
+        std::max(node_bytes * nodes / (2 * kMaxHomes), node_bytes / fabric::kMaxRegions);
+    const uint64_t bytes = std::clamp(std::bit_floor(few_to_a_node), 256 * kKiB, 1024 * kKiB);
+    return std::min(std::max(bytes, std::bit_ceil(fewest_allowed)), 4096 * kKiB);
+  }
+
+  explicit constexpr Geometry(uint32_t region_bytes)
+      : Geometry(region_bytes, region_bytes / kPageBytes / 3) {}
+  constexpr Geometry(uint32_t region_bytes, uint32_t pages)
+      : Geometry(region_bytes, pages, (region_bytes - pages * kPageBytes) / kSlotBytes - 2) {}
+  constexpr Geometry(uint32_t region_bytes, uint32_t pages, uint32_t slots)
+      : region_bytes_(region_bytes),
+        slots_{kSlotBytes, kCatalogueSlot + 1, kCatalogueSlot + 1 + slots},
+        pages_{kPageBytes, region_bytes / kPageBytes - pages, region_bytes / kPageBytes} {}
+
+  constexpr uint32_t region_bytes() const { return region_bytes_; }
+  constexpr const Shelf& slots() const { return slots_; }
+  constexpr const Shelf& pages() const { return pages_; }
+
+ private:
+  uint32_t region_bytes_;
+  Shelf slots_;
+  Shelf pages_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,96 @@
+#include "mirror/homes.h"
+
+#include <algorithm>
+
+namespace farlist {
+
+bool Homes::writable(HomeId home) const {
+  const Placement at = route(home).at;
+  return !messenger_.silent(at.primary.node) && !messenger_.silent(at.mirror.node);
+}
+
+bool Homes::worth_trying(HomeId home) {
+  return home < count() ? !lost(home) : scheduler_.now() - reloaded_at_ > kSecond;
+}
+
+const NodeInfo* Homes::node(NodeId id) const {
+  const auto found = std::ranges::lower_bound(nodes_, id, {}, &NodeInfo::id);
+  return found != nodes_.end() && found->id == id ? &*found : nullptr;
+}
+
+bool Homes::learn(HomeId home, const Placement& at) {
+  if (home > count() || at.epoch <= route(home).at.epoch) return false;
+  if (home == count()) homes_.emplace_back();
+  homes_[home].at = at;
+  homes_[home].news = ++news_;
+  return true;
+}
+
+// Only a placement that the directory has accepted is ever opened, so an open key can be believed.
+bool Homes::learn(const Receipt& refusal) {
+  if (refusal.fate != Receipt::kWrongKey) return false;
+  const std::optional<Placement> at = refusal.key().placement(refusal.site);
+  return at && learn(refusal.key().home(), *at);
+}
+
+template <typename T>
+Task<std::optional<T>> Homes::ask(Question<T> question) {
+  // Shared with the job, which may outlive this frame on another thread.
+  const auto answer = std::make_shared<std::optional<Directory::Answer<T>>>();
+  Signal answered;
+  ++scheduler_.stats().directory_calls;
+  ++visits_open_;
+  directory_.submit([answer, question](Directory& directory) { *answer = question(directory); },
+                    [this, &answered] { answered.notify_all(scheduler_); });
+  co_await answered.wait();
+  --visits_open_;
+  if (answer->value()) co_return std::move(*answer->value());
+  last_error_ = answer->value().error();
+  co_return std::nullopt;
+}
+
+Task<bool> Homes::reload_nodes() {
+  auto nodes = co_await ask<std::vector<NodeInfo>>(&Directory::nodes);
+  if (!nodes) co_return false;
+  for (const NodeInfo& info : *nodes) {
+    const NodeInfo* before = node(info.id);
+    if (before == nullptr || before->endpoint != info.endpoint) messenger_.introduce(info);
+  }
+  nodes_ = std::move(*nodes);
+  std::ranges::sort(nodes_, {}, &NodeInfo::id);
+  co_return true;
+}
+
+Task<bool> Homes::reload() {
+  // Nodes second, so that they include all that the placements name.
+  const auto placements = co_await ask<std::vector<Placement>>(&Directory::placements);
+  if (!placements) co_return false;
+  if (!co_await reload_nodes()) co_return false;
+  for (size_t home = 0; home < placements->size(); ++home) learn(home, (*placements)[home]);
+  reloaded_at_ = scheduler_.now();
+  co_return true;
+}
+
+Task<std::optional<Route>> Homes::ask_about(HomeId home, Question<Placement> question) {
+  const std::optional<Placement> at = co_await ask<Placement>(std::move(question));
+  if (!at) co_return std::nullopt;
+  learn(home, *at);
+  co_return Route{home, *at};
+}
+
+Task<std::optional<Route>> Homes::look_up(HomeId home) {
+  return ask_about(home, [home](Directory& directory) { return directory.placement(home); });
+}
+
+Task<std::optional<Route>> Homes::advance(Route next) {
+  return ask_about(next.home,
+                   [next](Directory& directory) { return directory.advance(next.home, next.at); });
+}
+
+Task<bool> Homes::has_ended(NodeId node) {
+  Question<bool> question = [node](Directory& directory) { return directory.has_ended(node); };
+  const std::optional<bool> ended = co_await ask<bool>(std::move(question));
+  co_return ended.value_or(false);
+}
+
+}  // namespace farlist

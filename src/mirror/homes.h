@@ -1,0 +1,90 @@
+// What one client believes about the cluster: its nodes, where each home is, and the era. Any of it
+// may be out of date. The nodes' access check is what keeps that from mattering.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "directory/directory.h"
+#include "mirror/messenger.h"
+
+namespace farlist {
+
+class Homes {
+ public:
+  Homes(Messenger& messenger, DirectoryRunner& directory)
+      : messenger_(messenger), scheduler_(messenger.scheduler()), directory_(directory) {}
+
+  size_t count() const { return homes_.size(); }
+  Route route(HomeId home) const { return {home, home < count() ? homes_[home].at : Placement{}}; }
+  bool lost(HomeId home) const { return home < count() && homes_[home].at.lost(); }
+  // Whether both copies exist and their nodes have been answering.
+  bool writable(HomeId home) const;
+  // Whether a hint into `home` is worth following. An unknown home is garbage, or else is new.
+  bool worth_trying(HomeId home);
+
+  const std::vector<NodeInfo>& nodes() const { return nodes_; }
+  const NodeInfo* node(NodeId id) const;
+
+  // No newer than the true era. Every answer carries a floor, so keeping it fresh costs nothing.
+  Era era() const { return era_; }
+  Nanos era_since() const { return era_since_; }
+  void learn_era(Era era) {
+    if (era <= era_) return;
+    era_ = era;
+    era_since_ = scheduler_.now();
+  }
+
+  // Each returns whether the placement was news.
+  bool learn(HomeId home, const Placement& at);
+  bool learn(const Receipt& refusal);
+  // Counts the placements learned, which tells whether a refusal has been explained already.
+  uint32_t news() const { return news_; }
+  bool moved_since(HomeId home, uint32_t news) const {
+    return home < count() && homes_[home].news > news;
+  }
+
+  // Visits to the directory. Each gives false or nothing if it could not be reached.
+  Task<bool> reload();
+  Task<bool> reload_nodes();
+  Task<std::optional<Route>> look_up(HomeId home);
+  // Returns the home's route afterwards, which is `next` only if this call, or its twin, won.
+  Task<std::optional<Route>> advance(Route next);
+  Task<bool> has_ended(NodeId node);
+  size_t visits_open() const { return visits_open_; }
+  const std::string& last_error() const { return last_error_; }
+
+  // Lets a round probe a home only once. True the first time.
+  bool first_probe(HomeId home, uint32_t round) {
+    return home >= count() || std::exchange(homes_[home].probed_in, round) != round;
+  }
+
+ private:
+  struct Home {
+    Placement at;
+    uint32_t probed_in = 0;
+    uint32_t news = 0;
+  };
+
+  template <typename T>
+  using Question = std::function<Directory::Answer<T>(Directory&)>;
+  template <typename T>
+  Task<std::optional<T>> ask(Question<T> question);
+  Task<std::optional<Route>> ask_about(HomeId home, Question<Placement> question);
+
+  Messenger& messenger_;
+  Scheduler& scheduler_;
+  DirectoryRunner& directory_;
+  std::vector<Home> homes_;
+  std::vector<NodeInfo> nodes_;  // By rising id.
+  uint32_t news_ = 0;
+  Era era_ = kLag;
+  Nanos era_since_ = 0;
+  Nanos reloaded_at_ = 0;
+  size_t visits_open_ = 0;
+  std::string last_error_;
+};
+
+}  // namespace farlist

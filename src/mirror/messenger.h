@@ -1,0 +1,259 @@
+// Gathers the chains of all of a client's operations into one message for each node, and gives each
+// operation its answers, or word that there will be none.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstring>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/ring.h"
+#include "mirror/geometry.h"
+#include "mirror/pace.h"
+#include "mirror/region_key.h"
+#include "mirror/scheduler.h"
+
+namespace farlist {
+
+// Messages cost and verbs hardly do, so work that nobody waits for rides with work that somebody
+// does. It leaves by itself only after some round trips' time (kSoon), or after many (kLater).
+enum class Urgency : uint8_t { kNow, kSoon, kLater };
+
+// What became of one chain.
+struct Receipt {
+  enum Fate : uint8_t {
+    kServed,
+    kWrongKey,    // Did not run.
+    kExpired,     // Did not run: its era is below the floor.
+    kUnsent,      // Did not run: the node is suspected, or there is no such copy.
+    kUnanswered,  // May have run, or may yet.
+  };
+
+  Fate fate = kUnsent;
+  HomeId home = 0;
+  Site site;
+  uint64_t detail = 0;
+
+  bool served() const { return fate == kServed; }
+  bool answered() const { return fate <= kExpired; }
+  RegionKey key() const { return RegionKey(detail); }  // After kWrongKey.
+  Era floor() const { return detail; }                 // After kServed or kExpired.
+};
+
+class Batch;
+class Chain;
+
+class Messenger final : private fabric::Receiver {
+ public:
+  // A chain takes at most this many reads, or half as many writes, or a quarter as many CASes.
+  static constexpr uint32_t kMaxReads = 2048;
+
+  Messenger(fabric::Transport& transport, Scheduler& scheduler)
+      : transport_(transport), scheduler_(scheduler) {}
+
+  void introduce(const NodeInfo& node);
+
+  // A chain whose answer nobody wants.
+  Chain post(const Copy& copy, Era era, Urgency urgency);
+
+  // Whether `node` has failed to answer, and not been heard from since.
+  bool silent(NodeId node) const { return node >= peers_.size() || peers_[node].silent_since != 0; }
+  Nanos silent_for(NodeId node);
+  // Asks a silent node, at a bounded rate, whether it is back.
+  void inquire(NodeId node);
+
+  // The two halves of a turn. Each returns whether it did anything.
+  bool receive();
+  bool send_due();
+  void send_all();
+  Nanos idle_for();
+
+  const Pace& pace() const { return pace_; }
+  Scheduler& scheduler() { return scheduler_; }
+
+ private:
+  friend class Batch;
+  friend class Chain;
+
+  static constexpr Nanos kNever = INT64_MAX;
+
+  struct Expected {
+    Batch* batch;  // Null: nobody is waiting.
+    void* results;
+    uint32_t receipt;
+    uint32_t words;
+  };
+  struct Outbox {
+    std::unique_ptr<std::byte[]> bytes;
+    uint32_t used = 0;
+    uint32_t capacity = 0;
+    uint32_t chains = 0;
+    uint32_t reply_words = 0;
+    Nanos due = kNever;
+
+    std::byte* extend(size_t size) {
+      if (used + size > capacity) grow(used + size);
+      return bytes.get() + std::exchange(used, used + size);
+    }
+    void grow(size_t size);
+  };
+  struct Peer {
+    Outbox outbox;
+    Ring<Expected> expected;   // Of the messages in flight, and then of the outbox.
+    Ring<uint32_t> in_flight;  // The number of chains in each message, oldest first.
+    uint32_t next_id = 0;
+    bool known = false;
+    bool listed_lazy = false;
+    Nanos heard_at = 0;
+    Nanos silent_since = 0;
+    Nanos shunned_until = 0;
+    Nanos asked_at = 0;
+
+    uint32_t oldest_id() const { return next_id - in_flight.size(); }
+  };
+  struct Departure {
+    NodeId node;
+    uint32_t id;
+    Nanos at;
+  };
+
+  Chain open(const Copy& copy, Era era, Urgency urgency, const Expected& expected);
+  Chain open_anyway(NodeId node, const fabric::ChainHeader& header, Urgency urgency,
+                    const Expected& expected);
+  void hasten(NodeId node, Urgency urgency);
+  void send(NodeId node);
+  void on_reply(NodeId node, std::span<const uint64_t> reply) override;
+  void on_broken(NodeId node) override;
+  void deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> answers);
+  void fail(Peer& peer, uint32_t chains, Receipt::Fate fate);
+  void conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail);
+  void suspect(NodeId node);
+  void watch_departures();
+
+  fabric::Transport& transport_;
+  Scheduler& scheduler_;
+  Pace pace_;
+  std::vector<Peer> peers_;
+  std::vector<NodeId> urgent_;
+  std::vector<NodeId> lazy_;
+  Nanos lazy_due_ = kNever;
+  std::vector<NodeId> broken_;
+  Ring<Departure> departures_;
+  uint32_t undated_ = 0;  // The newest departures, which get their time at the next turn.
+  bool heard_ = false;
+  Outbox nowhere_;  // Takes the verbs of chains that will not be sent.
+};
+
+// Appends verbs to one chain, which ends when this object does. Only one may be open at a time.
+class Chain {
+ public:
+  Chain(const Chain&) = delete;
+  Chain& operator=(const Chain&) = delete;
+  ~Chain() {
+    const auto verbs = static_cast<uint16_t>(verbs_);
+    std::memcpy(outbox_.bytes.get() + header_at_ + offsetof(fabric::ChainHeader, verbs), &verbs, 2);
+    outbox_.reply_words += words_;
+    if (expected_ != nullptr) expected_->words = words_;
+    stats_.verbs += verbs_;
+  }
+
+  // One read for each of `words` consecutive words.
+  Chain& read(uint32_t offset, uint32_t words = 1) { return read_each(offset, words, kWordBytes); }
+  Chain& read_each(uint32_t offset, uint32_t count, uint32_t stride) {
+    std::byte* at = outbox_.extend(count * sizeof(fabric::Verb));
+    for (uint32_t i = 0; i < count; ++i) {
+      at = put(at, fabric::Verb(fabric::Verb::kRead, offset + i * stride));
+    }
+    return counted(count, count);
+  }
+
+  Chain& write(uint32_t offset, uint64_t value) { return write(offset, std::span(&value, 1)); }
+  Chain& write(uint32_t offset, std::span<const uint64_t> values) {
+    std::byte* at = outbox_.extend(values.size() * (sizeof(fabric::Verb) + kWordBytes));
+    for (const uint64_t value : values) {
+      at = put(put(at, fabric::Verb(fabric::Verb::kWrite, offset)), value);
+      offset += kWordBytes;
+    }
+    return counted(values.size(), 0);
+  }
+
+  Chain& cas(uint32_t offset, uint64_t expected, uint64_t desired) {
+    std::byte* at = outbox_.extend(sizeof(fabric::Verb) + sizeof expected + sizeof desired);
+    put(put(put(at, fabric::Verb(fabric::Verb::kCas, offset)), expected), desired);
+    return counted(1, 1);
+  }
+
+ private:
+  friend class Messenger;
+
+  Chain(Messenger::Outbox& outbox, const fabric::ChainHeader& header, Messenger::Expected* expected,
+        Stats& stats)
+      : outbox_(outbox), expected_(expected), stats_(stats), header_at_(outbox.used) {
+    put(outbox.extend(sizeof header), header);
+  }
+
+  template <typename T>
+  static std::byte* put(std::byte* at, const T& value) {
+    std::memcpy(at, &value, sizeof value);
+    return at + sizeof value;
+  }
+  Chain& counted(uint32_t verbs, uint32_t words) {
+    verbs_ += verbs;
+    words_ += words;
+    return *this;
+  }
+
+  Messenger::Outbox& outbox_;
+  Messenger::Expected* expected_;
+  Stats& stats_;
+  uint32_t header_at_;
+  uint32_t verbs_ = 0;
+  uint32_t words_ = 0;
+};
+
+// Chains that leave together and are awaited together: one round trip. Once it has a chain, a batch
+// must be awaited. The wait is bounded by Pace::patience.
+class [[nodiscard]] Batch {
+ public:
+  explicit Batch(Messenger& messenger, Urgency urgency = Urgency::kNow)
+      : messenger_(messenger), urgency_(urgency) {}
+  Batch(const Batch&) = delete;
+  Batch& operator=(const Batch&) = delete;
+
+  // If the chain is served, what its reads and CASes found is stored from `results` on.
+  Chain add(const Copy& copy, Era era, void* results = nullptr) {
+    const auto index = static_cast<uint32_t>(receipts_.size());
+    receipts_.push_back({.home = copy.key.home(), .site = copy.site});
+    return messenger_.open(copy, era, urgency_, {this, results, index, 0});
+  }
+
+  // In the order of the chains.
+  std::span<const Receipt> receipts() const { return receipts_; }
+  const Receipt& operator[](size_t chain) const { return receipts_[chain]; }
+
+  struct Wait {
+    Batch& batch;
+    bool await_ready() const { return batch.open_ == 0; }
+    void await_suspend(std::coroutine_handle<> waiter) const { batch.waiter_ = waiter; }
+    // Whether every chain was served.
+    bool await_resume() const {
+      ++batch.messenger_.scheduler_.stats().round_trips;
+      return batch.served_ == batch.receipts_.size();
+    }
+  };
+  Wait run() { return {*this}; }
+
+ private:
+  friend class Messenger;
+
+  Messenger& messenger_;
+  Urgency urgency_;
+  uint32_t open_ = 0;
+  uint32_t served_ = 0;
+  std::coroutine_handle<> waiter_;
+  absl::InlinedVector<Receipt, 8> receipts_;
+};
+
+}  // namespace farlist

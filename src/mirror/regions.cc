@@ -1,0 +1,127 @@
+#include "mirror/regions.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+constexpr size_t kNodesToCompare = 4;
+constexpr uint32_t kChunkWords = Messenger::kMaxReads / 2;
+constexpr uint32_t kRoundWords = 16 * kChunkWords;
+
+void shuffle(std::vector<NodeInfo>& nodes, Random& random) {
+  for (size_t i = nodes.size(); i > 1; --i) std::swap(nodes[i - 1], nodes[random.below(i)]);
+}
+
+}  // namespace
+
+Copy Inventory::draw_spare(Random& random) const {
+  size_t region = random.below(keys.size());
+  while (!keys[region].spare()) region = (region + 1) % keys.size();
+  return {{node.id, static_cast<RegionId>(region)}, keys[region]};
+}
+
+Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
+  // A probe under the pristine key is either served, or refused with the true key.
+  Batch batch(messenger_);
+  for (const NodeInfo& node : nodes) {
+    for (uint32_t region = 0; region < node.regions; ++region) {
+      batch.add({{node.id, static_cast<RegionId>(region)}, RegionKey()}, kTimeless);
+    }
+  }
+  co_await batch.run();
+
+  std::vector<Inventory> inventories;
+  std::span<const Receipt> rest = batch.receipts();
+  for (NodeInfo& node : nodes) {
+    const std::span<const Receipt> receipts = rest.first(node.regions);
+    rest = rest.subspan(node.regions);
+    if (!std::ranges::all_of(receipts, &Receipt::answered)) continue;
+    Inventory& inventory = inventories.emplace_back(Inventory{std::move(node), {}});
+    for (const Receipt& receipt : receipts) {
+      homes_.learn(receipt);
+      inventory.keys.push_back(receipt.served() ? RegionKey() : receipt.key());
+    }
+  }
+  co_return inventories;
+}
+
+Task<std::vector<Copy>> Regions::find_spares(NodeId partner) {
+  std::vector<Copy> spares;
+  const NodeInfo* beside = homes_.node(partner);
+  if (beside == nullptr) co_return spares;
+  std::vector<NodeInfo> untried;
+  for (const NodeInfo& node : homes_.nodes()) {
+    if (node.machine == beside->machine || node.draining) continue;
+    if (messenger_.silent(node.id)) {
+      messenger_.inquire(node.id);
+    } else {
+      untried.push_back(node);
+    }
+  }
+  Random& random = messenger_.scheduler().random();
+  shuffle(untried, random);
+  for (size_t width = kNodesToCompare; spares.empty() && !untried.empty(); width *= 4) {
+    std::vector<NodeInfo> some(untried.end() - std::min(width, untried.size()), untried.end());
+    untried.resize(untried.size() - some.size());
+    std::vector<Inventory> found = co_await inventory(std::move(some));
+    std::ranges::stable_sort(found, std::greater{}, &Inventory::spare);
+    for (const Inventory& node : found) {
+      for (size_t i = 0; i < std::min<size_t>(node.spare(), 3); ++i) {
+        spares.push_back(node.draw_spare(random));
+      }
+    }
+  }
+  co_return spares;
+}
+
+Task<bool> Regions::rekey(Copy copy, RegionKey next) {
+  Batch batch(messenger_);
+  batch.add(copy, kTimeless).cas(header::kKey, copy.key.word(), next.word());
+  if (co_await batch.run()) co_return true;
+  co_return batch[0].fate == Receipt::kWrongKey&& batch[0].key() == next;
+}
+
+// Each round trip writes what the one before it read.
+Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
+  const uint32_t end = geometry_.region_bytes() / kWordBytes;
+  std::vector<uint64_t> words(std::min(end, kRoundWords));
+  const auto each_chunk = [&](uint32_t from, uint32_t to, auto&& act) {
+    for (uint32_t at = from; at < to; at += kChunkWords) {
+      act(at * kWordBytes, std::span(words).subspan(at - from, std::min(kChunkWords, to - at)));
+    }
+  };
+  for (uint32_t written = 1, read = 1; written < end;) {
+    Batch batch(messenger_);
+    each_chunk(written, read, [&](uint32_t offset, std::span<uint64_t> chunk) {
+      batch.add(target, kTimeless).write(offset, chunk);
+    });
+    written = std::exchange(read, std::min(end, read + kRoundWords));
+    if (source) {
+      each_chunk(written, read, [&](uint32_t offset, std::span<uint64_t> chunk) {
+        batch.add(*source, kTimeless, chunk.data()).read(offset, chunk.size());
+      });
+      // A sign of life for those who would take over.
+      const uint64_t intent = Intent(source->key.epoch(), messenger_.scheduler().random()).word();
+      batch.add(*source, kTimeless).write(header::kIntent, intent);
+    }
+    if (!co_await batch.run()) co_return false;
+  }
+  co_return true;
+}
+
+// A copy is either the fresh region, claimed under the recorded nonce (R3), or was sealed in the
+// epoch before. A node that has restarted is neither, and so never passes for a copy.
+Task<> Regions::open(Route route) {
+  const RegionKey fresh = RegionKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  const RegionKey survivor = RegionKey::sealed(route.home, route.at.epoch - 1);
+  Batch batch(messenger_);
+  for (const Copy& copy : std::array{route.primary(), route.mirror()}) {
+    for (const RegionKey before : std::array{fresh, survivor}) {
+      batch.add({copy.site, before}, kTimeless).cas(header::kKey, before.word(), copy.key.word());
+    }
+  }
+  co_await batch.run();
+}
+
+}  // namespace farlist

@@ -1,0 +1,62 @@
+// Whole regions: finding spare ones, and claiming, filling, sealing and opening them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mirror/homes.h"
+
+namespace farlist {
+
+// The keys of one node's regions, at about one time.
+struct Inventory {
+  NodeInfo node;
+  std::vector<RegionKey> keys;
+
+  size_t spare() const { return std::ranges::count_if(keys, &RegionKey::spare); }
+  // Requires a spare region.
+  Copy draw_spare(Random& random) const;
+};
+
+// Says that somebody is repairing a home in this epoch. It is no lock: it only spares the directory
+// and the nodes a crowd of repairers, and whoever sees it stand still replaces it (R4).
+//
+//   High to low: | epoch 32 | changed at every sign of life 32 |
+class Intent {
+ public:
+  explicit constexpr Intent(uint64_t word) : word_(word) {}
+  Intent(uint32_t epoch, Random& random) : word_(uint64_t{epoch} << 32 | random.next() >> 32) {}
+
+  constexpr uint32_t epoch() const { return word_ >> 32; }
+  constexpr uint64_t word() const { return word_; }
+
+ private:
+  uint64_t word_;
+};
+
+class Regions {
+ public:
+  Regions(Messenger& messenger, Homes& homes, const Geometry& geometry)
+      : messenger_(messenger), homes_(homes), geometry_(geometry) {}
+
+  // Leaves out the nodes that do not answer.
+  Task<std::vector<Inventory>> inventory(std::vector<NodeInfo> nodes);
+  // Spare regions on roomy nodes of any machine but that of `partner`, the best first.
+  Task<std::vector<Copy>> find_spares(NodeId partner);
+
+  // Changes the key from exactly that of `copy` (R2). True if it is `next` afterwards.
+  Task<bool> rekey(Copy copy, RegionKey next);
+  // Copies all but the key, or without a source writes zeros. `source` must be sealed.
+  Task<bool> fill(Copy target, std::optional<Copy> source);
+  // Gives both copies the keys of the route's epoch. Anyone may, any number of times (R4), but only
+  // with a route that came from the directory.
+  Task<> open(Route route);
+
+ private:
+  Messenger& messenger_;
+  Homes& homes_;
+  Geometry geometry_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,208 @@
+#include "mirror/repair.h"
+
+namespace farlist {
+namespace {
+
+// A client takes on few homes at a time, so that a dead node's homes spread over all who noticed.
+constexpr size_t kMostAtOnce = 2;
+constexpr Nanos kShortestWatch = 200 * kMicrosecond;
+constexpr Nanos kRetryPause = 10 * kMillisecond;
+constexpr Nanos kReloadPause = 250 * kMillisecond;
+// Going on with one copy forgets the other, so mere silence has to last before it counts.
+constexpr Nanos kSilenceBeforeAlone = kSecond;
+
+}  // namespace
+
+void Repair::attend(HomeId home) {
+  if (attending_.insert(home).second) scheduler_.spawn(see_to(home));
+}
+
+Task<> Repair::see_to(HomeId home) {
+  const Route route = homes_.route(home);
+  bool solved = true;
+  if (home >= homes_.count()) {
+    solved = co_await homes_.reload();
+  } else if (co_await await_turn(route)) {
+    solved = co_await repair(route);
+    --repairing_;
+  }
+  if (!solved) {
+    // Perhaps a node has joined or moved. Either way, failing again at once helps nobody (R5).
+    if (scheduler_.now() >= next_reload_) {
+      next_reload_ = scheduler_.now() + kReloadPause;
+      co_await homes_.reload_nodes();
+    }
+    co_await scheduler_.sleep(kRetryPause + scheduler_.random().below(kRetryPause));
+  }
+  attending_.erase(home);
+}
+
+// Watches the home until it serves again (false), or until this client should repair it (true).
+Task<bool> Repair::await_turn(Route route) {
+  uint64_t watched = 0;
+  Nanos watched_since = 0;
+  for (;;) {
+    const Examination found = co_await examine(route);
+    if (found.sound() || homes_.route(route.home).at.epoch != route.at.epoch) co_return false;
+
+    const Finding& survivor = found.survivor();
+    if (std::exchange(watched, survivor.intent) != survivor.intent)
+      watched_since = scheduler_.now();
+    const bool in_hand = Intent(watched).epoch() == route.at.epoch &&
+                         scheduler_.now() - watched_since < 2 * messenger_.pace().patience();
+    if (!in_hand && repairing_ < kMostAtOnce) {
+      ++repairing_;
+      if (!survivor.holds()) co_return true;
+      uint64_t before = 0;
+      Batch batch(messenger_);
+      batch.add(survivor.copy, kTimeless, &before)
+          .cas(header::kIntent, watched, Intent(route.at.epoch, scheduler_.random()).word());
+      const bool served = co_await batch.run();
+      if (served && before == watched) co_return true;
+      --repairing_;
+    }
+    co_await scheduler_.sleep(std::max(kShortestWatch, 2 * messenger_.pace().round_trip()));
+  }
+}
+
+Task<Repair::Examination> Repair::examine(Route route) {
+  const RegionKey sealed = RegionKey::sealed(route.home, route.at.epoch);
+  Examination found{route, {route.primary()}, {route.mirror()}};
+  const std::array findings{&found.primary, &found.mirror};
+  Batch batch(messenger_);
+  for (Finding* finding : findings) {
+    batch.add(finding->copy, kTimeless, &finding->intent).read(header::kIntent);
+    batch.add({finding->copy.site, sealed}, kTimeless, &finding->intent).read(header::kIntent);
+  }
+  co_await batch.run();
+
+  for (size_t i = 0; i < findings.size(); ++i) {
+    Finding& finding = *findings[i];
+    const Receipt& as_sealed = batch[2 * i + 1];
+    homes_.learn(as_sealed);
+    if (as_sealed.served()) {
+      finding.state = Finding::kSealed;
+      finding.copy.key = sealed;
+    } else if (batch[2 * i].served()) {
+      finding.state = Finding::kOpen;
+    } else if (as_sealed.fate == Receipt::kWrongKey) {
+      // A key of this home may be that of a copy that waits to be opened, which proves no loss.
+      const RegionKey key = as_sealed.key();
+      const bool unopened = key == finding.copy.key ||
+                            key == RegionKey::sealed(route.home, route.at.epoch - 1) ||
+                            key == RegionKey::claimed(route.home, route.at.epoch, route.at.nonce);
+      if (!unopened) finding.state = Finding::kForeign;
+    }
+  }
+  co_return found;
+}
+
+// The directory comes first: a seal is not to be left behind by one who cannot finish (R4).
+Task<bool> Repair::repair(Route suspected) {
+  const std::optional<Route> route = co_await homes_.look_up(suspected.home);
+  if (!route) co_return false;
+  co_await regions_.open(*route);
+  if (route->at.epoch != suspected.at.epoch || route->at.lost()) co_return true;
+
+  for (const Site site : std::array{route->at.primary, route->at.mirror}) {
+    if (site.exists() && homes_.node(site.node) == nullptr)
+      co_return co_await homes_.reload_nodes();
+  }
+  const Examination found = co_await examine(*route);
+  if (found.sound()) {
+    messenger_.post(route->primary(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
+    messenger_.post(route->mirror(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
+    co_return true;
+  }
+  if (!found.survivor().holds()) co_return co_await declare_lost(found);
+  if (found.other().holds()) co_return co_await renew(found);
+
+  const Copy survivor = found.survivor().copy;
+  std::vector<Copy> spares = co_await regions_.find_spares(survivor.site.node);
+  if (spares.empty()) co_return co_await go_alone(found);
+  co_return co_await remirror(*route, survivor, std::move(spares));
+}
+
+// The null repair: both copies answer, so the seal was needless, and the same pair goes on.
+Task<bool> Repair::renew(const Examination& found) {
+  if (!co_await seal(found.route, found.primary.copy)) co_return false;
+  if (!co_await seal(found.route, found.mirror.copy)) co_return false;
+  Route next = found.route;
+  ++next.at.epoch;
+  co_return co_await commit(next);
+}
+
+// A crash anywhere in here leaves a sealed copy, which makes the next client finish the job, and
+// perhaps a claimed region, which is collected once the epoch has passed.
+Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares) {
+  if (!co_await seal(route, survivor)) co_return false;
+  survivor.key = RegionKey::sealed(route.home, route.at.epoch);
+
+  Route next = route;
+  ++next.at.epoch;
+  next.at.nonce = scheduler_.random().below(RegionKey::kNonces);
+  const RegionKey claim = RegionKey::claimed(next.home, next.at.epoch, next.at.nonce);
+  for (const Copy& spare : spares) {
+    if (!co_await regions_.rekey(spare, claim)) continue;
+    const Copy fresh{spare.site, claim};
+    if (!co_await regions_.fill(fresh, survivor)) break;
+    (survivor.site == route.at.primary ? next.at.mirror : next.at.primary) = spare.site;
+    co_return co_await commit(next);
+  }
+  co_return false;
+}
+
+// With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
+Task<bool> Repair::go_alone(const Examination& found) {
+  if (!found.route.mirrored()) co_return false;
+  if (messenger_.silent_for(found.other().copy.site.node) < kSilenceBeforeAlone) {
+    if (!co_await is_gone(found.other())) co_return false;
+  }
+  if (!co_await seal(found.route, found.survivor().copy)) co_return false;
+  const Route next{found.route.home, {found.route.at.epoch + 1, found.survivor().copy.site}};
+  co_return co_await commit(next);
+}
+
+// If the copies were collected because the epoch has passed, the directory refuses this.
+Task<bool> Repair::declare_lost(const Examination& found) {
+  if (!co_await is_gone(found.primary)) co_return false;
+  if (!co_await is_gone(found.mirror)) co_return false;
+  const Route next{found.route.home, {found.route.at.epoch + 1}};
+  co_return co_await commit(next);
+}
+
+Task<bool> Repair::is_gone(const Finding& finding) {
+  if (!finding.copy.site.exists() || finding.state == Finding::kForeign) co_return true;
+  co_return co_await homes_.has_ended(finding.copy.site.node);
+}
+
+Task<bool> Repair::seal(Route route, Copy copy) {
+  return regions_.rekey(copy, RegionKey::sealed(route.home, route.at.epoch));
+}
+
+Task<bool> Repair::commit(Route next) {
+  const std::optional<Route> accepted = co_await homes_.advance(next);
+  if (!accepted) co_return false;
+  if (accepted->at == next.at) ++scheduler_.stats().repairs;
+  co_await regions_.open(*accepted);
+  co_return true;
+}
+
+Task<bool> Repair::move(HomeId home, Site from, Copy to) {
+  const std::optional<Route> route = co_await homes_.look_up(home);
+  if (!route || (from != route->at.primary && from != route->at.mirror)) co_return false;
+  const Copy survivor = from == route->at.primary ? route->mirror() : route->primary();
+  const NodeInfo* stays = homes_.node(survivor.site.node);
+  const NodeInfo* joins = homes_.node(to.site.node);
+  if (stays == nullptr || joins == nullptr || stays->machine == joins->machine) co_return false;
+
+  Batch batch(messenger_);
+  const uint64_t intent = Intent(route->at.epoch, scheduler_.random()).word();
+  batch.add(route->primary(), kTimeless).write(header::kIntent, intent);
+  batch.add(route->mirror(), kTimeless).write(header::kIntent, intent);
+  if (!co_await batch.run()) co_return false;
+  std::vector<Copy> spares(1, to);
+  co_return co_await remirror(*route, survivor, std::move(spares));
+}
+
+}  // namespace farlist

@@ -1,0 +1,76 @@
+// Failover that trusts no clock. Whoever suspects a copy seals the other, copies it to a spare
+// region on another machine, advances the directory, and opens both under the next epoch's keys.
+//
+// I1: Before the directory leaves an epoch, one of its copies is sealed, or both are gone. Every
+//     write and every trusted read needs both, so none succeeds in that epoch from then on.
+// I2: The next epoch's copies hold what a sealed copy held, and so all that was ever acknowledged.
+// I3: Timeouts decide only when to try. A wrong suspicion costs a copy and nothing else.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+
+#include "mirror/regions.h"
+
+namespace farlist {
+
+class Repair {
+ public:
+  Repair(Messenger& messenger, Homes& homes, Regions& regions)
+      : messenger_(messenger),
+        scheduler_(messenger.scheduler()),
+        homes_(homes),
+        regions_(regions) {}
+
+  // Starts finding out, in the background, why `home` did not serve, and putting it right.
+  void attend(HomeId home);
+  bool attending(HomeId home) const { return attending_.contains(home); }
+
+  // Moves the copy at `from` of a sound home to the spare region `to`. True if it did.
+  Task<bool> move(HomeId home, Site from, Copy to);
+
+ private:
+  // What one copy turned out to be.
+  struct Finding {
+    enum State : uint8_t { kSilent, kOpen, kSealed, kForeign };
+
+    Copy copy;  // With the key that it has now, if it holds the home.
+    State state = kSilent;
+    uint64_t intent = 0;
+
+    bool holds() const { return state == kOpen || state == kSealed; }
+  };
+  struct Examination {
+    Route route;
+    Finding primary;
+    Finding mirror;
+
+    bool sound() const { return primary.state == Finding::kOpen && mirror.state == Finding::kOpen; }
+    // The mirror is preferred: it has every change that is under way.
+    const Finding& survivor() const { return mirror.holds() ? mirror : primary; }
+    const Finding& other() const { return mirror.holds() ? primary : mirror; }
+  };
+
+  Task<> see_to(HomeId home);
+  Task<bool> await_turn(Route route);
+  Task<Examination> examine(Route route);
+  Task<bool> repair(Route suspected);
+  Task<bool> renew(const Examination& found);
+  Task<bool> remirror(Route route, Copy survivor, std::vector<Copy> spares);
+  Task<bool> go_alone(const Examination& found);
+  Task<bool> declare_lost(const Examination& found);
+  Task<bool> is_gone(const Finding& finding);
+  Task<bool> seal(Route route, Copy copy);
+  Task<bool> commit(Route next);
+
+  Messenger& messenger_;
+  Scheduler& scheduler_;
+  Homes& homes_;
+  Regions& regions_;
+  absl::flat_hash_set<HomeId> attending_;
+  size_t repairing_ = 0;
+  Nanos next_reload_ = 0;
+};
+
+}  // namespace farlist
