@@ -1,0 +1,7 @@
+find_package(benchmark REQUIRED)
+
+add_executable(fabric_bench fabric_bench.cc)
+target_link_libraries(fabric_bench PRIVATE fabric_rig benchmark::benchmark)
+
+add_executable(fabric_crowd fabric_crowd.cc)
+target_link_libraries(fabric_crowd PRIVATE fabric_rig)
