@@ -46,7 +46,8 @@ void serve(benchmark::State& state, AddVerbs add_verbs) {
   std::vector<uint64_t> reply(kMaxReplyBytes / sizeof(uint64_t));
   size_t next = 0;
   for ([[maybe_unused]] auto turn : state) {
-    benchmark::DoNotOptimize(memory.serve(messages[next++ % messages.size()].bytes(), reply.data()));
+    benchmark::DoNotOptimize(
+        memory.serve(messages[next++ % messages.size()].bytes(), reply.data()));
   }
   state.SetItemsProcessed(state.iterations() * memory.check(messages[0].bytes())->verbs);
 }

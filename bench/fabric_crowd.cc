@@ -28,7 +28,8 @@ struct Options {
   double rounds_per_s = 0;
   double seconds = 3;
   bool tcp = false;
-  bool own_session = false;
+  size_t hot_percent = 0;
+  bool sessions = false;
 };
 
 struct Tally {
@@ -49,22 +50,21 @@ class Client final : Receiver {
     const RigSettings shape;
     for (size_t i = 0; i < kMessageChoices; ++i) {
       const uint32_t slot = random_.below(shape.region_bytes / kLineBytes);
-      messages_.push_back(Message().chain(random_.below(shape.regions)).read_words(slot * kLineBytes, kSlotWords));
+      messages_.push_back(
+          Message().chain(random_.below(shape.regions)).read_words(slot * kLineBytes, kSlotWords));
     }
   }
 
   [[noreturn]] void run(const Signals& signals, Tally& tally) {
-    for (Nanos due = transport_->now();;) {
-      due = options_.rounds_per_s > 0 ? due + draw_gap() : transport_->now();
+    for (Nanos due = transport_->now();; due += draw_gap()) {
+      // A gateway overlaps its rounds, so the time spent on earlier ones is not counted.
+      const Nanos began = std::max(due, transport_->now());
       for (Nanos now = 0; (now = transport_->now()) < due;) transport_->wait(due - now);
       make_round();
-      if (!signals.measuring) {
-        due = transport_->now();
-        continue;
-      }
+      if (!signals.measuring) continue;
       const uint64_t seen = tally.rounds++;
       const uint64_t at = seen < kSamplesPerClient ? seen : random_.below(seen + 1);
-      if (at < kSamplesPerClient) tally.waits[at] = transport_->now() - due;
+      if (at < kSamplesPerClient) tally.waits[at] = transport_->now() - began;
     }
   }
 
@@ -72,13 +72,16 @@ class Client final : Receiver {
   static constexpr size_t kMessageChoices = 64;
 
   Nanos draw_gap() {
+    if (options_.rounds_per_s == 0) return 0;
     const double uniform = std::ldexp(static_cast<double>(random_.next() | 1), -64);
     return std::llround(-std::log(uniform) * kSecond / options_.rounds_per_s);
   }
 
   void make_round() {
     for (unanswered_ = 0; unanswered_ < options_.fan_out; ++unanswered_) {
-      transport_->send(random_.below(options_.nodes), messages_[random_.below(kMessageChoices)].bytes());
+      const NodeId node =
+          random_.below(100) < options_.hot_percent ? 0 : random_.below(options_.nodes);
+      transport_->send(node, messages_[random_.below(kMessageChoices)].bytes());
     }
     transport_->flush();
     while (unanswered_ > 0) {
@@ -135,27 +138,31 @@ void report_waits(std::span<const Tally> tallies, size_t fan_out, double seconds
   }
   if (waits.empty()) return;
   std::ranges::sort(waits);
-  const auto us = [&](size_t per_mille) { return static_cast<double>(waits[(waits.size() - 1) * per_mille / 1000]) / kMicrosecond; };
+  const auto us = [&](size_t per_mille) {
+    return static_cast<double>(waits[(waits.size() - 1) * per_mille / 1000]) / kMicrosecond;
+  };
   fmt::print("{:.3f}M messages/s; a round waits p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f} us; ",
              static_cast<double>(rounds * fan_out) / seconds / 1e6, us(500), us(990), us(999));
 }
 
 void measure(const Options& options) {
   const Nanos began = monotonic_now();
-  Rig rig({.kind = options.tcp ? Kind::kTcp : Kind::kShm});
+  Rig rig({.kind = options.tcp ? Kind::kTcp : Kind::kShm, .session_per_node = options.sessions});
   std::vector<pid_t> processes;
   for (NodeId node = 0; node < options.nodes; ++node) {
     rig.start(node);
     processes.push_back(rig.process(node).pid());
   }
-  if (options.own_session && setsid() < 0) fmt::print(stderr, "a group's leader cannot leave its session\n");
 
   auto& signals = *static_cast<Signals*>(shared_zeros(sizeof(Signals)));
-  const std::span tallies(static_cast<Tally*>(shared_zeros(options.clients * sizeof(Tally))), options.clients);
+  const std::span tallies(static_cast<Tally*>(shared_zeros(options.clients * sizeof(Tally))),
+                          options.clients);
   std::list<Child> clients;
   for (Tally& tally : tallies) {
     clients.emplace_back([&] {
+      if (options.sessions) setsid();
       Client client(options, rig, getpid());
+      tally.waits.fill(0);  // Takes the page faults now.
       ++signals.ready;
       while (!signals.started) usleep(20'000);
       client.run(signals, tally);
@@ -177,7 +184,8 @@ void measure(const Options& options) {
   for (const Child& client : clients) kill(client.pid(), SIGSTOP);
 
   report_waits(tallies, options.fan_out, seconds);
-  fmt::print("{:.3f} cores; page tables {} MiB; start-up {:.1f} s\n", cores, page_table_mib(processes), start_up);
+  fmt::print("{:.3f} cores; page tables {} MiB; start-up {:.1f} s\n", cores,
+             page_table_mib(processes), start_up);
 }
 
 }  // namespace
@@ -187,13 +195,16 @@ int main(int argc, char** argv) {
   farlist::fabric::Options options;
   CLI::App app("Measures the fabric among many processes.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--nodes", options.nodes)->check(CLI::Range(size_t{1}, farlist::fabric::kMaxNodes));
+  app.add_option("--nodes", options.nodes)
+      ->check(CLI::Range(size_t{1}, farlist::fabric::kMaxNodes));
   app.add_option("--clients", options.clients)->check(CLI::PositiveNumber);
   app.add_option("--fan-out", options.fan_out, "Messages in a round");
   app.add_option("--rate", options.rounds_per_s, "Rounds a second of each client; 0 is flat out");
   app.add_option("--seconds", options.seconds);
   app.add_flag("--tcp", options.tcp);
-  app.add_flag("--own-session", options.own_session, "Runs the clients apart from the nodes' session");
+  app.add_option("--hot-percent", options.hot_percent, "Of messages, which go to one node");
+  app.add_flag("--sessions", options.sessions,
+               "Gives each process a session, and so a scheduling group");
   CLI11_PARSE(app, argc, argv);
   farlist::fabric::measure(options);
 }

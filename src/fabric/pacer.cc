@@ -1,9 +1,12 @@
 #include "fabric/pacer.h"
 
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace farlist::fabric {
 namespace {
@@ -16,14 +19,13 @@ constexpr Nanos kBusyPatience = 20 * kMillisecond;
 constexpr Nanos kQuickYield = 1'500;
 constexpr Nanos kSpinBetweenYields = 20 * kMicrosecond;
 
-// A yield is no use against a thread that never yields, or one in another scheduling group: each
-// then keeps the core for a whole tick. Sleepers are let in sooner, so among such neighbours we
-// sleep.
-constexpr Nanos kLostTurn = 2 * kMillisecond;
-constexpr uint32_t kLostTurnsWhenCrowded = 4;
-constexpr Nanos kLostTurnWindow = 50 * kMillisecond;
-constexpr Nanos kCrowdedFor = 500 * kMillisecond;
-constexpr uint32_t kYieldsWhenCrowded = 8;
+// On a crowded core one yield can outlast any patience. Sleeping then would only add the cost of
+// waking to the overload, so idleness is also counted in turns.
+constexpr uint32_t kYieldsBeforeSleep = 4;
+
+// The scheduler charges a whole time slice for a yield, 3 ms by default, and a neighbour that never
+// yields then keeps the core for as long. Longer than a usual turn, so that turns stay equal.
+constexpr Nanos kTimeSlice = 300 * kMicrosecond;
 
 // A sleep ends late by the timer's slack and the time to wake a core.
 constexpr Nanos kOversleep = 80 * kMicrosecond;
@@ -35,6 +37,21 @@ void pause_core() {
 #elif defined(__aarch64__)
   asm volatile("yield");
 #endif
+}
+
+// Linux 6.12 and later let any thread ask this for itself. Earlier kernels ignore it.
+void shorten_time_slice() {
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime, deadline, period;
+  } attributes{};  // The kernel's sched_attr, which glibc 2.36 does not declare.
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  if (attributes.policy != SCHED_OTHER) return;
+  attributes.runtime = kTimeSlice;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace
@@ -49,7 +66,7 @@ void Pacer::note_work(Nanos now) {
 bool Pacer::busy() const { return std::popcount(worked_) >= kBusyMilliseconds; }
 
 bool Pacer::tired(Nanos now, Nanos patience) const {
-  if (now < crowded_until_ && yields_since_work_ >= kYieldsWhenCrowded) return true;
+  if (yields_since_work_ < kYieldsBeforeSleep) return false;
   const Nanos idle = now - last_work_;
   return idle > patience && (idle > kBusyPatience || !busy());
 }
@@ -65,23 +82,14 @@ Nanos Pacer::relax(Nanos now) {
     pause_core();
     return monotonic_now();
   }
+  if (!std::exchange(has_yielded_, true)) shorten_time_slice();
   sched_yield();
   const Nanos after = monotonic_now();
-  note_yield(now, after);
+  yields_since_work_ = std::min(yields_since_work_ + 1, kYieldsBeforeSleep);
+  quick_yields_ =
+      after - now < kQuickYield ? std::min(quick_yields_ + 1, kQuickYieldsWhenAlone) : 0;
+  if (!shares_core()) spin_until_ = after + kSpinBetweenYields;
   return after;
-}
-
-void Pacer::note_yield(Nanos began, Nanos ended) {
-  ++yields_since_work_;
-  const Nanos took = ended - began;
-  quick_yields_ = took < kQuickYield ? std::min(quick_yields_ + 1, kQuickYieldsWhenAlone) : 0;
-  if (!shares_core() && ended >= crowded_until_) spin_until_ = ended + kSpinBetweenYields;
-  if (took < kLostTurn) return;
-  if (ended - first_lost_turn_ > kLostTurnWindow) {
-    first_lost_turn_ = ended;
-    lost_turns_ = 0;
-  }
-  if (++lost_turns_ >= kLostTurnsWhenCrowded) crowded_until_ = ended + kCrowdedFor;
 }
 
 }  // namespace farlist::fabric

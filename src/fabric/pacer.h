@@ -23,7 +23,8 @@ class Pacer {
   // How long a thread that has nothing to do for `idle` can sleep without being late. May be zero.
   Nanos safe_sleep(Nanos now, Nanos idle) const;
 
-  // Passes a moment between two polls, and returns the time.
+  // Passes a moment between two polls, and returns the time. The first call shortens the thread's
+  // time slice.
   Nanos relax(Nanos now);
 
   bool shares_core() const { return quick_yields_ < kQuickYieldsWhenAlone; }
@@ -32,7 +33,6 @@ class Pacer {
   static constexpr uint32_t kQuickYieldsWhenAlone = 4;
 
   bool busy() const;
-  void note_yield(Nanos began, Nanos ended);
 
   Nanos last_work_ = 0;
   uint64_t worked_ = 0;  // Bit i: there was work i milliseconds before the last.
@@ -40,10 +40,7 @@ class Pacer {
 
   uint32_t quick_yields_ = 0;  // In a row, and so quick that nobody else can have run.
   Nanos spin_until_ = 0;
-
-  uint32_t lost_turns_ = 0;
-  Nanos first_lost_turn_ = 0;
-  Nanos crowded_until_ = 0;
+  bool has_yielded_ = false;
 };
 
 inline timespec to_timespec(Nanos span) { return {span / kSecond, span % kSecond}; }

@@ -69,6 +69,7 @@ void Rig::start(NodeId node) {
 }
 
 void Rig::be_node(NodeId node, Board& board) const {
+  if (settings_.session_per_node) setsid();
   Memory memory = must(Memory::create(settings_.regions, settings_.region_bytes));
   const std::unique_ptr<Server> server =
       must(settings_.kind == Kind::kShm

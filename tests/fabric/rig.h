@@ -45,6 +45,7 @@ struct RigSettings {
   size_t region_bytes = size_t{256} << 10;
   Nanos latency = 2 * kMicrosecond;
   std::string secret;
+  bool session_per_node = false;
 };
 
 // Each node is a process, so that it can be killed and frozen.
