@@ -4,6 +4,8 @@
 #include <array>
 #include <coroutine>
 #include <cstddef>
+#include <cstdio>
+#include <cstdlib>
 #include <exception>
 #include <new>
 #include <optional>
@@ -34,11 +36,17 @@ class FramePool {
     }
   }
 
-  void* take(size_t bytes) {
-    const size_t shelf = shelf_for(bytes);
-    if (shelf >= kShelves) return ::operator new(bytes);
-    if (shelves_[shelf] == nullptr) return ::operator new(shelf* kStep);
-    return std::exchange(shelves_[shelf], shelves_[shelf]->next);
+  void* take(size_t bytes) { return newest_ = find(bytes); }
+
+  // g++ 12 lays out wrongly the frame of a coroutine that has no variable and awaits in a
+  // condition (its bug 106188). Such a task would silently never run.
+  void check_layout([[maybe_unused]] std::coroutine_handle<> newest) const {
+#if __GNUC__ == 12
+    if (newest.address() == newest_) return;
+    std::fputs("g++ 12 miscompiled a coroutine: name the result of its `if (co_await ...)`\n",
+               stderr);
+    std::abort();
+#endif
   }
 
   void give(void* frame, size_t bytes) {
@@ -59,7 +67,15 @@ class FramePool {
 #endif
   static constexpr size_t shelf_for(size_t bytes) { return (bytes + kStep - 1) / kStep; }
 
+  void* find(size_t bytes) {
+    const size_t shelf = shelf_for(bytes);
+    if (shelf >= kShelves) return ::operator new(bytes);
+    if (shelves_[shelf] == nullptr) return ::operator new(shelf* kStep);
+    return std::exchange(shelves_[shelf], shelves_[shelf]->next);
+  }
+
   std::array<Spare*, kShelves> shelves_{};
+  void* newest_ = nullptr;
 };
 
 struct PromiseBase {
@@ -107,7 +123,9 @@ class [[nodiscard]] Task {
   using promise_type = detail::Promise<T>;
 
   explicit Task(promise_type& promise)
-      : frame_(std::coroutine_handle<promise_type>::from_promise(promise)) {}
+      : frame_(std::coroutine_handle<promise_type>::from_promise(promise)) {
+    detail::FramePool::of_this_thread().check_layout(frame_);
+  }
   Task(Task&& other) noexcept : frame_(std::exchange(other.frame_, {})) {}
   Task& operator=(Task&& other) noexcept {
     std::swap(frame_, other.frame_);

@@ -31,7 +31,8 @@ Engine::Engine(std::unique_ptr<fabric::Transport> transport,
 Engine::~Engine() { scheduler_.drop_tasks(); }
 
 Task<Result<void>> Engine::join() {
-  if (!co_await memory_.homes().reload()) co_return tl::unexpected(Error::kUnavailable);
+  const bool loaded = co_await memory_.homes().reload();
+  if (!loaded) co_return tl::unexpected(Error::kUnavailable);
   scheduler_.spawn(upkeep_.run());
   co_return Result<void>();
 }

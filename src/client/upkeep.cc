@@ -70,7 +70,8 @@ Task<bool> Upkeep::tick() {
 }
 
 Task<bool> Upkeep::advance(EraWord seen) {
-  if (!co_await eras_.advance(seen, !janitor_)) co_return false;
+  const bool advanced = co_await eras_.advance(seen, !janitor_);
+  if (!advanced) co_return false;
   advanced_to_ = seen.era() + 1;
   on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
   if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
@@ -89,7 +90,8 @@ Task<> Upkeep::keep_sweeping() {
 Task<> Upkeep::keep_tending() {
   co_await scheduler_.sleep(kTendingPeriod);
   while (scheduler_.now() < on_duty_until_) {
-    if (!co_await estate_.tend()) co_await scheduler_.sleep(kTendingPeriod);
+    const bool more = co_await estate_.tend();
+    if (!more) co_await scheduler_.sleep(kTendingPeriod);
   }
   tending_ = false;
 }

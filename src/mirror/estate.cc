@@ -43,7 +43,8 @@ Task<bool> Estate::tend() {
 }
 
 Task<bool> Estate::grow() {
-  if (!co_await homes_.reload()) co_return false;
+  const bool loaded = co_await homes_.reload();
+  if (!loaded) co_return false;
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   co_return co_await make_homes();
 }
