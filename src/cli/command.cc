@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <absl/strings/numbers.h>
+
 namespace farlist::cli {
 
 CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run) {
@@ -17,6 +19,27 @@ CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster) {
   return command
       .add_option("--cluster", cluster, "The cluster's folder, or etcd://HOST:PORT[,...]/NAME")
       ->required();
+}
+
+void add_folder_option(CLI::App& command, std::string& folder) {
+  command.add_option("--cluster", folder, "The cluster's folder")
+      ->required()
+      ->check([](const std::string& text) {
+        return text.empty() || text.find("://") != std::string::npos ? "this command needs a folder"
+                                                                     : "";
+      });
+}
+
+CLI::Validator decimal_between(uint64_t least, uint64_t most) {
+  const auto check = [least, most](std::string& text) {
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(text, &number) || number < least || number > most) {
+      return fmt::format("{} is not a whole number from {} to {}", text, least, most);
+    }
+    text = std::to_string(number);
+    return std::string();
+  };
+  return {check, ""};
 }
 
 void add_secret_option(CLI::App& command, std::string& secret_file) {

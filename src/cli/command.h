@@ -33,6 +33,16 @@ inline Answer<Exit> to_exit(const Answer<void>& outcome) {
 
 // --cluster, required. Call `required(false)` on the result where it is not.
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster);
+// --cluster, for a command that works only on this machine's cluster.
+void add_folder_option(CLI::App& command, std::string& folder);
 void add_secret_option(CLI::App& command, std::string& secret_file);
+
+// Stricter than CLI11, which would take -1 for a huge number and 010 for eight.
+CLI::Validator decimal_between(uint64_t least, uint64_t most);
+
+CLI::Option* add_number(CLI::App& command, const std::string& name, auto& number,
+                        const std::string& meaning, uint64_t least, uint64_t most) {
+  return command.add_option(name, number, meaning)->transform(decimal_between(least, most));
+}
 
 }  // namespace farlist::cli

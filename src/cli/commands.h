@@ -5,5 +5,15 @@
 namespace farlist::cli {
 
 // Each adds one command to the program, and is defined in the file of that name.
+void add_check(CLI::App& program);
+void add_down(CLI::App& program);
+void add_drain(CLI::App& program);
+void add_init(CLI::App& program);
+void add_janitor(CLI::App& program);
+void add_node(CLI::App& program);
+void add_restart(CLI::App& program);
+void add_shell(CLI::App& program);
+void add_status(CLI::App& program);
+void add_up(CLI::App& program);
 
 }  // namespace farlist::cli

@@ -1,12 +1,24 @@
 #include <exception>
 
 #include "cli/commands.h"
+#include "cluster/host_limits.h"
 
 namespace farlist::cli {
 namespace {
 
 // In the order in which --help lists them.
-void add_commands([[maybe_unused]] CLI::App& program) {}
+void add_commands(CLI::App& program) {
+  add_up(program);
+  add_status(program);
+  add_shell(program);
+  add_restart(program);
+  add_down(program);
+  add_init(program);
+  add_node(program);
+  add_janitor(program);
+  add_drain(program);
+  add_check(program);
+}
 
 int run(int argc, char** argv) {
   CLI::App program("Sorted linked lists in the memories of many machines.", "farlist");
@@ -14,6 +26,7 @@ int run(int argc, char** argv) {
   program.footer("`farlist COMMAND --help` explains a command, with an example.");
   program.require_subcommand(0, 1);
   add_commands(program);
+  allow_many_open_files();
   try {
     program.parse(argc, argv);
   } catch (const CLI::RuntimeError& finished) {

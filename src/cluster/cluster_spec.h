@@ -20,18 +20,17 @@ struct ClusterSpec {
   uint32_t machines = 0;  // Node i is on machine i % machines. Zero: one for each node.
   TransportKind transport = TransportKind::kShm;
   DirectoryKind directory = DirectoryKind::kEmbedded;
-  uint32_t memory_mib = kDefaultMemoryMib;  // Of each node.
+  uint32_t memory_mib = 0;  // Of each node. Zero: the default, or less if there are many nodes.
   Nanos latency = 2 * kMicrosecond;
   uint32_t janitors = 2;
   uint32_t clients = 0;  // How many client processes to check this host's limits for.
   Lifetime lifetime = Lifetime::kDetached;
+
+  uint32_t machine_count() const { return machines == 0 ? nodes : machines; }
+  uint32_t node_memory_mib() const;
 };
 
 // Refuses a cluster that cannot exist.
 Answer<void> validate(const ClusterSpec& spec);
-
-// Raises the limits of this process and its future children as far as is allowed, and refuses, with
-// the remedy, a cluster that this host still could not carry.
-Answer<void> prepare_host(const ClusterSpec& spec);
 
 }  // namespace farlist

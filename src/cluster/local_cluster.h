@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "cluster/cluster_spec.h"
+#include "cluster/folder.h"
+#include "cluster/panel.h"
 #include "cluster/process.h"
 
 namespace farlist {
@@ -17,26 +19,29 @@ struct LocalNode {
   Process process;  // The latest, which may have ended.
 };
 
-// What a node's latest process has served.
+// What a node has served since the cluster started, its earlier processes included.
 struct NodeCounters {
   uint64_t messages = 0;
   uint64_t verbs = 0;
 };
 
-// Holds no state but the folder's name: any process may open the cluster and act on it. Nothing
+// All state is in the folder, so any process may open the cluster and act on it. Nothing
 // stops when this object goes.
 class LocalCluster {
  public:
   // Returns once the cluster serves. Validates the spec and prepares the host first, and leaves no
   // process or shared memory behind if it fails. This process must be the farlist program.
-  static Answer<LocalCluster> start(const std::filesystem::path& folder, const ClusterSpec& spec);
-  static Answer<LocalCluster> open(const std::filesystem::path& folder);
+  static Answer<LocalCluster> start(const std::filesystem::path& path, const ClusterSpec& spec);
+  static Answer<LocalCluster> open(const std::filesystem::path& path,
+                                   Lifetime lifetime = Lifetime::kDetached);
 
-  // Ends every process and frees the shared memory. Only the logs stay.
-  Answer<void> stop() const;
+  // Ends every process and frees the shared memory. Only the logs stay. Works whatever state the
+  // cluster is in.
+  static Answer<void> stop(const std::filesystem::path& path);
+  Answer<void> stop() const { return stop(folder_.path()); }
 
   // For AsyncClient::connect, `survey` and --cluster.
-  std::string address() const { return folder_; }
+  std::string address() const { return folder_.path(); }
 
   // Ascending by id. In a cluster that nobody has added to, the id is the index.
   Answer<std::vector<LocalNode>> nodes() const;
@@ -55,10 +60,11 @@ class LocalCluster {
   Answer<void> heal(NodeId node) const;
 
  private:
-  LocalCluster(std::filesystem::path folder, Lifetime lifetime)
-      : folder_(std::move(folder)), lifetime_(lifetime) {}
+  LocalCluster(Folder folder, std::shared_ptr<Panel> panel, Lifetime lifetime)
+      : folder_(std::move(folder)), panel_(std::move(panel)), lifetime_(lifetime) {}
 
-  std::filesystem::path folder_;
+  Folder folder_;
+  std::shared_ptr<Panel> panel_;
   Lifetime lifetime_;  // Of the processes that this object starts.
 };
 

@@ -10,15 +10,15 @@ namespace farlist {
 
 // Asks `condition`, often at first and then less so, until it holds or `limit` has passed.
 template <typename Condition>
-[[nodiscard]] bool wait_until(Nanos limit, const Condition& condition) {
+[[nodiscard]] bool wait_until(Nanos limit, const Condition& condition,
+                              Nanos longest_pause = 50 * kMillisecond) {
   constexpr Nanos kFirstPause = 200 * kMicrosecond;
-  constexpr Nanos kLongestPause = 50 * kMillisecond;
   const Nanos start = monotonic_now();
   while (!condition()) {
     const Nanos waited = monotonic_now() - start;
     if (waited >= limit) return false;
     std::this_thread::sleep_for(
-        std::chrono::nanoseconds(std::clamp(waited / 4, kFirstPause, kLongestPause)));
+        std::chrono::nanoseconds(std::clamp(waited / 4, kFirstPause, longest_pause)));
   }
   return true;
 }

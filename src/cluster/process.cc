@@ -22,12 +22,15 @@ constexpr Nanos kDyingTime = 30 * kSecond;  // Giving back gigabytes on a busy m
 
 // Calls only what is safe between fork and exec.
 void part_from(pid_t parent, Lifetime lifetime) {
-  setsid();
+  // Not a session of its own: the kernel schedules each session as a group, and processes that wait
+  // by yielding to each other are then many times slower.
+  setpgid(0, 0);
   if (lifetime == Lifetime::kTied) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) _exit(kCouldNotRun);  // It ended before the line above.
   }
   for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
+  if (lifetime == Lifetime::kDetached) std::signal(SIGHUP, SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -17,8 +17,8 @@ enum class Lifetime : uint8_t {
   kTied,      // It is killed when the thread that started it ends, however that ends.
 };
 
-// Names a process, and does not own it: copy it freely. Children get a session of their own, so
-// Ctrl-C reaches their starter alone, and they begin with no signal blocked or handled.
+// Names a process, and does not own it: copy it freely. Children get a process group of their own,
+// so Ctrl-C reaches their starter alone, and they begin with no signal blocked or handled.
 class Process {
  public:
   // Runs `arguments[0]`, looked up in $PATH, with no input, its output appended to `log`, and no

@@ -14,7 +14,7 @@ namespace farlist {
 struct SlotCounts {
   uint64_t total = 0;
   uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
-  uint64_t awaiting_reuse = 0;
+  uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
 };
 
@@ -32,12 +32,15 @@ struct Survey {
   uint32_t homes_lost = 0;
   SlotCounts slots;
   std::vector<std::string> lists_affected;  // By lost homes. A sampled survey leaves this empty.
+  bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
 };
 
 enum class SurveyDepth : uint8_t {
-  kFull,     // Reads every slot that has ever been used.
+  kFull,     // Reads every slot.
   kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
 };
+
+class Observer;
 
 // A connection for surveys. Dead and stopped nodes delay each by a bounded time.
 class Surveyor {
@@ -50,10 +53,9 @@ class Surveyor {
   Answer<Survey> survey(SurveyDepth depth);
 
  private:
-  struct Parts;
-  explicit Surveyor(std::unique_ptr<Parts> parts);
+  explicit Surveyor(std::unique_ptr<Observer> observer);
 
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Observer> observer_;
 };
 
 }  // namespace farlist

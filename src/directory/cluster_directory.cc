@@ -26,6 +26,8 @@ Answer<std::optional<T>> decode_if_present(const Answer<Record>& record,
   return record.and_then(decode);
 }
 
+NodeId id_of(const Registration& registration) { return registration.node.id; }
+
 }  // namespace
 
 Answer<std::vector<Placement>> ClusterDirectory::placements() {
@@ -64,6 +66,13 @@ Answer<std::optional<ClusterSettings>> ClusterDirectory::settings() {
   return decode_if_present(store_->get(records::kSettingsKey), records::decode_settings);
 }
 
+Answer<ClusterSettings> ClusterDirectory::required_settings() {
+  const Answer<std::optional<ClusterSettings>> held = settings();
+  FARLIST_TRY(held);
+  if (!*held) return failure("the directory holds no such cluster; `farlist init` founds one");
+  return **held;
+}
+
 Answer<ClusterSettings> ClusterDirectory::propose(const ClusterSettings& settings) {
   return store_->put(records::kSettingsKey, records::encode(settings), 0)
       .and_then(records::decode_settings);
@@ -88,7 +97,7 @@ Answer<std::vector<Registration>> ClusterDirectory::registrations() {
     FARLIST_TRY(registration);
     all.push_back(std::move(*registration));
   }
-  std::ranges::sort(all, {}, [](const Registration& one) { return one.node.id; });
+  std::ranges::sort(all, {}, id_of);
   return all;
 }
 
@@ -100,7 +109,9 @@ Answer<std::vector<NodeInfo>> ClusterDirectory::nodes() {
   return registrations().map([](std::vector<Registration> all) {
     std::vector<NodeInfo> nodes;
     nodes.reserve(all.size());
-    for (Registration& one : all) nodes.push_back(std::move(one.node));
+    for (Registration& one : all) {
+      if (one.node.regions != 0) nodes.push_back(std::move(one.node));
+    }
     return nodes;
   });
 }
@@ -112,11 +123,11 @@ Answer<bool> ClusterDirectory::has_ended(NodeId node) {
 }
 
 Answer<NodeId> ClusterDirectory::add_node(const Registration& newcomer) {
-  const Answer<std::vector<NodeInfo>> known = nodes();
+  const Answer<std::vector<Registration>> known = registrations();
   FARLIST_TRY(known);
   const std::string value = records::encode(newcomer);  // Nobody else's, as it names the process.
   for (NodeId id = 0; id < fabric::kMaxNodes; ++id) {
-    if (std::ranges::binary_search(*known, id, {}, &NodeInfo::id)) continue;
+    if (std::ranges::binary_search(*known, id, {}, id_of)) continue;
     const Answer<Record> held = store_->put(records::node_key(id), value, 0);
     FARLIST_TRY(held);
     if (held->value == value) return id;

@@ -49,11 +49,14 @@ class ClusterDirectory final : public Directory {
 
   // Nothing, until somebody has proposed some.
   Answer<std::optional<ClusterSettings>> settings();
+  // Fails instead.
+  Answer<ClusterSettings> required_settings();
   // The first proposal stands for ever. Returns it.
   Answer<ClusterSettings> propose(const ClusterSettings& settings);
   Answer<void> declare_founded();
 
-  // Ascending by id, like `nodes`. There may be gaps.
+  // Ascending by id, like `nodes`. There may be gaps. One without regions only reserves its id for
+  // a node that is starting, and `nodes` leaves it out.
   Answer<std::vector<Registration>> registrations();
   Answer<std::optional<Registration>> registration(NodeId node);
   // Registers a node under the least id that nobody has had, and returns that id.

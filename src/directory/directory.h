@@ -66,8 +66,8 @@ class Directory {
   // Indexed by home. Homes are numbered from zero without gaps, and never removed.
   virtual Answer<std::vector<Placement>> placements() = 0;
   virtual Answer<Placement> placement(HomeId home) = 0;
-  // Installs `next` if the home's epoch is one less than its. Returns what the directory then holds.
-  // After an error it may or may not be installed.
+  // Installs `next` if the home's epoch is one less than its. Returns what the directory then
+  // holds. After an error it may or may not be installed.
   virtual Answer<Placement> advance(HomeId home, const Placement& next) = 0;
 };
 

@@ -3,9 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdlib>
 
-#include <absl/strings/ascii.h>
 #include <httplib.h>
 #include <nlohmann/json.hpp>
 
@@ -17,11 +15,6 @@ namespace {
 using nlohmann::json;
 
 constexpr std::chrono::milliseconds kConnectPatience{500};
-
-std::string environment(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
 
 // Writing to a member that has died raises SIGPIPE, whose handling belongs to the application.
 class SigpipeShield {
@@ -46,9 +39,8 @@ class SigpipeShield {
 
 Answer<std::string> read_credentials(const std::string& file) {
   if (file.empty()) return "";
-  Answer<std::string> credentials = read_file(file);
+  Answer<std::string> credentials = read_secret_file(file);
   FARLIST_TRY(credentials);
-  absl::StripTrailingAsciiWhitespace(&*credentials);
   if (credentials->find(':') == std::string::npos)
     return failure("{} must hold USER:PASSWORD", file);
   return credentials;

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 namespace farlist {
 
@@ -24,6 +25,18 @@ Answer<std::string> read_file(const std::filesystem::path& path) {
   return contents;
 }
 
+Answer<std::string> read_secret_file(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  Answer<std::string> secret = read_file(path);
+  FARLIST_TRY(secret);
+  if (std::error_code error;
+      (status(path, error).permissions() & perms::others_read) != perms::none) {
+    return failure("everybody can read {0}; make it private with `chmod o= {0}`", path.string());
+  }
+  absl::StripTrailingAsciiWhitespace(&*secret);
+  return secret;
+}
+
 Answer<void> write_private_file(const std::filesystem::path& path, std::string_view contents) {
   std::string draft = path.parent_path() / ".draft-XXXXXX";
   const int file = mkostemp(draft.data(), O_CLOEXEC);
@@ -38,6 +51,18 @@ Answer<void> write_private_file(const std::filesystem::path& path, std::string_v
     return system_failure("cannot write {}", path.string());
   }
   return {};
+}
+
+Answer<void> make_private_folder(const std::filesystem::path& path) {
+  std::error_code error;
+  if (create_directories(path, error)) permissions(path, std::filesystem::perms::owner_all, error);
+  if (error) return failure("cannot make the folder {}: {}", path.string(), error.message());
+  return {};
+}
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
 }
 
 }  // namespace farlist

@@ -1,7 +1,5 @@
 #include "directory/location.h"
 
-#include <cstdlib>
-
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
 #include "directory/files.h"
@@ -41,11 +39,15 @@ Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory() const {
   });
 }
 
-std::string Location::secret_file(const std::string& given) const {
-  if (!given.empty()) return given;
-  const char* named = std::getenv("FARLIST_SECRET_FILE");
-  if (named != nullptr && *named != '\0') return named;
-  return folder_.empty() ? "" : folder_ / kSecretFile;
+Answer<std::string> Location::read_secret(std::string file) const {
+  constexpr size_t kLeastBytes = 16;  // A recorded handshake lets an attacker guess at leisure.
+  if (file.empty()) file = environment("FARLIST_SECRET_FILE");
+  if (file.empty() && !folder_.empty()) file = folder_ / kSecretFile;
+  if (file.empty()) return "";
+  Answer<std::string> secret = read_secret_file(file);
+  if (secret && secret->size() < kLeastBytes)
+    return failure("the secret in {} is shorter than {} bytes", file, kLeastBytes);
+  return secret;
 }
 
 Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster) {

@@ -24,8 +24,8 @@ class Location {
   Answer<std::unique_ptr<Store>> open_store() const;
   Answer<std::unique_ptr<ClusterDirectory>> open_directory() const;
 
-  // The first there is of: `given`, $FARLIST_SECRET_FILE, the folder's own. Or else empty.
-  std::string secret_file(const std::string& given) const;
+  // From the first there is of: `file`, $FARLIST_SECRET_FILE, the folder's own. Or else empty.
+  Answer<std::string> read_secret(std::string file) const;
 
  private:
   std::filesystem::path folder_;

@@ -17,6 +17,9 @@ Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment
 // `secret` is the nodes', or empty if they have none.
 Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
 
+// How an error of `check_tcp_endpoint` ends if the node answered, and holds another secret.
+constexpr std::string_view kWrongSecret = "its secret is not the one given";
+
 // Says in words why a node cannot be used, such as a wrong secret, where a transport would only
 // report a broken connection. Blocks for at most `limit`, apart from looking up a host name.
 Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "fabric/connect.h"
+
 namespace farlist::fabric::tcp {
 namespace {
 
@@ -79,7 +81,7 @@ Answer<void> ClientSession::enter(std::span<const std::byte> frame) {
   const std::optional<Admission> admission = decode<Admission>(frame);
   if (!admission) return not_a_node();
   if (!secret_->trusts(challenge_, response_, *admission)) {
-    return failure("its secret is not the one given");
+    return failure("{}", kWrongSecret);
   }
   pipes_.out = std::exchange(held_back_, {});  // The node has read all that was there.
   stage_ = Stage::kAdmitted;

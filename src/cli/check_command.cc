@@ -1,0 +1,51 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/audit.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  std::string secret_file;
+  uint32_t patience_s = 10;
+};
+
+Answer<Exit> check(const Arguments& arguments) {
+  constexpr size_t kFlawsShown = 50;
+  const Answer<Findings> findings =
+      audit(arguments.cluster, arguments.secret_file, arguments.patience_s * kSecond);
+  FARLIST_TRY(findings);
+  if (findings->flaws.empty()) {
+    fmt::print(
+        "Sound: {} lists with {} entries are in order and on two machines, and nothing is "
+        "leaked.\n",
+        findings->lists, findings->entries);
+    return Exit::kOk;
+  }
+  size_t shown = 0;
+  for (const std::string& flaw : findings->flaws) {
+    if (shown++ < kFlawsShown) fmt::print("{}\n", flaw);
+  }
+  fmt::print("Not sound: {} flaws.\n", findings->flaws.size());
+  return Exit::kFoundFault;
+}
+
+}  // namespace
+
+void add_check(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"check", "Verify the lists' order, their two copies, and that no memory is leaked",
+       "--cluster /tmp/book"},
+      [arguments] { return check(*arguments); });
+  add_cluster_option(command, arguments->cluster);
+  add_number(command, "--patience-s", arguments->patience_s,
+             "How long a flaw must last not to be taken for work in progress", 0, UINT32_MAX)
+      ->capture_default_str();
+  add_secret_option(command, arguments->secret_file);
+}
+
+}  // namespace farlist::cli

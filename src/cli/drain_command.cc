@@ -1,0 +1,60 @@
+#include <algorithm>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/patience.h"
+#include "directory/location.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  NodeId node = 0;
+  bool undo = false;
+  uint32_t wait_s = 60;
+};
+
+// Only the flag is set here. The janitors see it, and move the homes.
+Answer<void> drain(const Arguments& arguments) {
+  constexpr Nanos kPause = 250 * kMillisecond;
+  const auto directory = open_directory(arguments.cluster);
+  FARLIST_TRY(directory);
+  FARLIST_TRY((*directory)->set_draining(arguments.node, !arguments.undo));
+  if (arguments.undo) return {};
+
+  const auto is_empty = [&] {
+    const Answer<std::vector<Placement>> homes = (*directory)->placements();
+    return homes && std::ranges::none_of(*homes, [&](const Placement& home) {
+             return home.primary.node == arguments.node || home.mirror.node == arguments.node;
+           });
+  };
+  if (!wait_until(arguments.wait_s * kSecond, is_empty, kPause)) {
+    return failure(
+        "node {} still holds homes, and goes on draining. That takes a running janitor, and "
+        "room on the other machines. --undo calls it off",
+        arguments.node);
+  }
+  fmt::print("Node {} holds nothing, and may be stopped.\n", arguments.node);
+  return {};
+}
+
+}  // namespace
+
+void add_drain(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"drain", "Move everything off a node, for maintenance", "--cluster /tmp/book --node 2"},
+      [arguments] { return to_exit(drain(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  add_number(command, "--node", arguments->node, "Its id, as status shows it", 0,
+             fabric::kMaxNodes - 1)
+      ->required();
+  command.add_flag("--undo", arguments->undo, "Let the node take its share again");
+  add_number(command, "--wait-s", arguments->wait_s, "How long to wait until it is empty", 0,
+             UINT32_MAX)
+      ->capture_default_str();
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,71 @@
+#include <memory>
+#include <set>
+
+#include "cli/commands.h"
+#include "cluster/founding.h"
+#include "cluster/patience.h"
+#include "directory/location.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  ClusterSpec spec{.transport = TransportKind::kTcp, .memory_mib = kDefaultMemoryMib, .latency = 0};
+  uint32_t wait_s = 300;
+  std::string secret_file;
+};
+
+Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments) {
+  constexpr Nanos kPause = 250 * kMillisecond;
+  std::vector<NodeInfo> nodes;
+  const auto enough_have_joined = [&] {
+    nodes = directory.nodes().value_or(nodes);
+    return nodes.size() >= arguments.spec.nodes;
+  };
+  if (!wait_until(arguments.wait_s * kSecond, enough_have_joined, kPause)) {
+    return failure("only {} of {} nodes have joined; start the others, and run this again",
+                   nodes.size(), arguments.spec.nodes);
+  }
+  std::set<std::string> machines;
+  for (const NodeInfo& node : nodes) machines.insert(node.machine);
+  ClusterSpec joined = arguments.spec;
+  joined.nodes = nodes.size();
+  joined.machines = machines.size();
+  return validate(joined);
+}
+
+Answer<void> init(const Arguments& arguments) {
+  FARLIST_TRY(validate(arguments.spec));
+  const auto directory = open_directory(arguments.cluster);
+  FARLIST_TRY(directory);
+  FARLIST_TRY(propose_settings(**directory, arguments.spec, ""));
+  fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
+  FARLIST_TRY(await_nodes(**directory, arguments));
+  FARLIST_TRY(found_cluster(arguments.cluster, arguments.secret_file));
+  fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");
+  return {};
+}
+
+}  // namespace
+
+void add_init(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      add_command(program,
+                  {"init", "Found a cluster of many machines on etcd, once its nodes have joined",
+                   "--cluster etcd://10.0.0.1:2379/floor --nodes 8 --secret-file secret"},
+                  [arguments] { return to_exit(init(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  add_number(command, "--nodes", arguments->spec.nodes, "How many to wait for", 1,
+             fabric::kMaxNodes)
+      ->required();
+  add_number(command, "--memory-mib", arguments->spec.memory_mib,
+             "Of a typical node; it decides the size of a home", kMinMemoryMib, kMaxMemoryMib)
+      ->capture_default_str();
+  add_number(command, "--wait-s", arguments->wait_s, "How long to wait for them", 0, UINT32_MAX)
+      ->capture_default_str();
+  add_secret_option(command, arguments->secret_file);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,33 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/founding.h"
+#include "cluster/janitor.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  Options options;
+};
+
+Answer<void> serve(const Arguments& arguments) {
+  FARLIST_TRY(await_stage(arguments.cluster, Stage::kFounded));
+  return serve_as_janitor(arguments.cluster, arguments.options);
+}
+
+}  // namespace
+
+void add_janitor(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"janitor", "Do a cluster's upkeep, until stopped: reuse memory, repair, rebalance",
+       "--cluster etcd://10.0.0.1:2379/floor --secret-file secret"},
+      [arguments] { return to_exit(serve(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  add_secret_option(command, arguments->options.secret_file);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,47 @@
+#include "cli/line_reader.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <span>
+#include <utility>
+
+namespace farlist::cli {
+
+bool LineReader::ready() {
+  if (!has_news()) take_in(0);
+  return has_news();
+}
+
+std::optional<std::string> LineReader::next() {
+  constexpr int kForEver = -1;
+  while (!has_news()) take_in(kForEver);
+  if (lines_.empty()) return std::nullopt;
+  std::string line = std::move(lines_.front());
+  lines_.pop_front();
+  return line;
+}
+
+void LineReader::take_in(int timeout_ms) {
+  pollfd readable{.fd = file_, .events = POLLIN};
+  if (poll(&readable, 1, timeout_ms) <= 0) return;
+  std::array<char, 16384> buffer;
+  const ssize_t bytes = read(file_, buffer.data(), buffer.size());
+  if (bytes < 0 && (errno == EINTR || errno == EAGAIN)) return;
+  if (bytes <= 0) {
+    ended_ = true;
+    if (!unfinished_.empty()) lines_.push_back(unfinished_);
+    return;
+  }
+  for (const char letter : std::span(buffer).first(bytes)) {
+    if (letter == '\n') {
+      lines_.push_back(std::exchange(unfinished_, {}));
+    } else if (unfinished_.size() < kept_bytes_) {
+      unfinished_ += letter;
+    }
+  }
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+
+namespace farlist::cli {
+
+// Reads lines from a file descriptor, and can tell whether one has come without waiting for it.
+class LineReader {
+ public:
+  // Only the first `kept_bytes` of a line are kept, so no input can exhaust memory.
+  LineReader(int file, size_t kept_bytes) : file_(file), kept_bytes_(kept_bytes) {}
+
+  // Whether `next` would return at once.
+  bool ready();
+  // Without its newline, which the last line may lack. Nothing at the end of the input.
+  std::optional<std::string> next();
+
+ private:
+  bool has_news() const { return ended_ || !lines_.empty(); }
+  void take_in(int timeout_ms);
+
+  int file_;
+  size_t kept_bytes_;
+  std::deque<std::string> lines_;
+  std::string unfinished_;
+  bool ended_ = false;
+};
+
+}  // namespace farlist::cli

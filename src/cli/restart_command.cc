@@ -1,0 +1,40 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string folder;
+  std::optional<NodeId> node;
+  std::optional<uint16_t> janitor;
+};
+
+Answer<void> restart(const Arguments& arguments) {
+  if (arguments.node.has_value() == arguments.janitor.has_value())
+    return failure("give either --node or --janitor");
+  const Answer<LocalCluster> cluster = LocalCluster::open(arguments.folder);
+  FARLIST_TRY(cluster);
+  return arguments.node ? cluster->restart_node(*arguments.node)
+                        : cluster->restart_janitor(*arguments.janitor);
+}
+
+}  // namespace
+
+void add_restart(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"restart", "Start a dead node of this machine's cluster again, with empty memory",
+       "--cluster /tmp/book --node 1"},
+      [arguments] { return to_exit(restart(*arguments)); });
+  add_folder_option(command, arguments->folder);
+  add_number(command, "--node", arguments->node, "Its id, as status shows it", 0,
+             fabric::kMaxNodes - 1);
+  add_number(command, "--janitor", arguments->janitor, "A janitor instead, by its id", 0,
+             UINT16_MAX);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,86 @@
+#include "cli/shell.h"
+
+#include <algorithm>
+
+namespace farlist::cli {
+namespace {
+
+constexpr uint64_t kWalkBatch = 1024;
+
+std::string error_line(Error error, std::string_view explanation) {
+  if (error == Error::kExists || error == Error::kAbsent) return std::string(code(error));
+  return fmt::format("error {} {}", code(error), explanation);
+}
+
+template <typename T>
+Result<std::string> acknowledge(const Result<T>& outcome) {
+  if (!outcome) return tl::unexpected(outcome.error());
+  return "ok";
+}
+
+std::string found_line(uint64_t value) { return fmt::format("ok {}", value); }
+
+std::string replaced_line(const Replaced& replaced) {
+  return replaced.done ? "ok" : fmt::format("differs {}", replaced.value);
+}
+
+}  // namespace
+
+Task<> Shell::answer(std::string line) {
+  const Answer<Request> request = parse_request(line);
+  if (!request) co_return print(error_line(Error::kInvalid, request.error()));
+  const Result<std::string> last_line = co_await carry_out(*request);
+  print(last_line ? *last_line : error_line(last_line.error(), explain(last_line.error())));
+}
+
+Task<Result<std::string>> Shell::carry_out(const Request& request) {
+  using Kind = Request::Kind;
+  if (request.kind == Kind::kCreate) co_return acknowledge(co_await client_.create(request.list));
+  const Result<List> list = co_await open(request.list);
+  if (!list) co_return tl::unexpected(list.error());
+
+  switch (request.kind) {
+    case Kind::kInsert:
+      co_return acknowledge(co_await client_.insert(*list, request.key, request.value));
+    case Kind::kCancel:
+      co_return acknowledge(co_await client_.cancel(*list, request.key));
+    case Kind::kFind:
+      co_return (co_await client_.find(*list, request.key)).map(found_line);
+    case Kind::kReplace:
+      co_return (co_await client_.replace(*list, request.key, request.expected, request.value))
+          .map(replaced_line);
+    default:
+      co_return co_await walk(*list, request.limit);
+  }
+}
+
+Task<Result<std::string>> Shell::walk(List list, uint64_t limit) {
+  uint64_t count = 0;
+  std::vector<Entry> batch;
+  for (std::optional<Key> from = Key::min(); from && count < limit; count += batch.size()) {
+    batch.clear();
+    const auto rest =
+        co_await client_.scan(list, *from, std::min(limit - count, kWalkBatch), batch);
+    for (const auto& [key, value] : batch) {
+      print(fmt::format("entry {} {} {} {}", key.price, key.time, key.id, value));
+    }
+    if (!rest) co_return tl::unexpected(rest.error());
+    from = *rest;
+  }
+  co_return fmt::format("end {}", count);
+}
+
+Task<Result<List>> Shell::open(const std::string& name) {
+  if (const auto known = opened_.find(name); known != opened_.end()) co_return known->second;
+  const Result<List> list = co_await client_.open(name);
+  if (list) opened_.emplace(name, *list);
+  co_return list;
+}
+
+// A failure to write is noticed by whoever flushes; an exception must not leave a task.
+void Shell::print(const std::string& line) {
+  std::fputs(line.c_str(), out_);
+  std::fputc('\n', out_);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdio>
+#include <string>
+#include <unordered_map>
+
+#include "cli/request.h"
+#include "farlist/async_client.h"
+
+namespace farlist::cli {
+
+// Carries out the shell's commands, one at a time, and prints their answers.
+class Shell {
+ public:
+  Shell(AsyncClient& client, std::FILE* out) : client_(client), out_(out) {}
+
+  Task<> answer(std::string line);
+
+ private:
+  // Each returns the answer's last line.
+  Task<Result<std::string>> carry_out(const Request& request);
+  Task<Result<std::string>> walk(List list, uint64_t limit);
+
+  Task<Result<List>> open(const std::string& name);
+  void print(const std::string& line);
+
+  AsyncClient& client_;
+  std::FILE* out_;
+  std::unordered_map<std::string, List>
+      opened_;  // Never stale: a list lives as long as its cluster.
+};
+
+}  // namespace farlist::cli

@@ -1,0 +1,85 @@
+#include <unistd.h>
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/line_reader.h"
+#include "cli/shell.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  uint32_t deadline_ms = 2000;
+  Options options;
+};
+
+// Lets the client tidy up after its updates, for as long as that keeps no command waiting.
+class IdleWork {
+ public:
+  explicit IdleWork(AsyncClient& client) : client_(client) {}
+
+  void run_until_ready(LineReader& input) {
+    constexpr std::chrono::microseconds kLongestDeafness{200};
+    if (input.ready()) return;
+    wanted_ = true;
+    if (!running_) client_.spawn(settle());
+    while (running_ && !input.ready()) {
+      if (!client_.poll()) client_.wait(kLongestDeafness);
+    }
+  }
+
+ private:
+  Task<> settle() {
+    running_ = true;
+    while (std::exchange(wanted_, false)) co_await client_.settle();
+    running_ = false;
+  }
+
+  AsyncClient& client_;
+  bool wanted_ = false;
+  bool running_ = false;
+};
+
+Answer<void> converse(const Arguments& arguments) {
+  Options options = arguments.options;
+  options.deadline = std::chrono::milliseconds(arguments.deadline_ms);
+  Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, options);
+  FARLIST_TRY(client);
+
+  const bool prompts = isatty(STDIN_FILENO) == 1 && isatty(STDOUT_FILENO) == 1;
+  if (prompts) fmt::print("{}\nCtrl-D leaves.\n", request_usage());
+  Shell shell(*client, stdout);
+  LineReader input(STDIN_FILENO, kLongestRequest + 1);
+  IdleWork idle(*client);
+  while (true) {
+    if (prompts) fmt::print("farlist> ");
+    if (std::fflush(stdout) != 0) return system_failure("cannot write the answer");
+    idle.run_until_ready(input);
+    const std::optional<std::string> line = input.next();
+    if (!line) break;
+    client->run(shell.answer(*line));
+  }
+  client->run(client->settle());
+  return {};
+}
+
+}  // namespace
+
+void add_shell(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(program,
+                                  {"shell", "Read commands on lists, one a line, and answer each",
+                                   "--cluster /tmp/book <<< $'create asks\\ninsert asks 995 1 7 "
+                                   "100\\nwalk asks'\n\nCommands:\n" +
+                                       request_usage()},
+                                  [arguments] { return to_exit(converse(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  add_number(command, "--deadline-ms", arguments->deadline_ms, "How long a command may try", 1,
+             UINT32_MAX)
+      ->capture_default_str();
+  add_secret_option(command, arguments->options.secret_file);
+}
+
+}  // namespace farlist::cli

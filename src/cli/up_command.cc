@@ -1,0 +1,59 @@
+#include <cmath>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string folder;
+  ClusterSpec spec;
+  std::string transport = "shm";
+  std::string directory = "embedded";
+  double latency_us = 2;
+};
+
+Answer<Exit> up(const Arguments& arguments) {
+  ClusterSpec spec = arguments.spec;
+  spec.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
+  spec.directory = arguments.directory == "etcd" ? DirectoryKind::kEtcd : DirectoryKind::kEmbedded;
+  spec.latency = std::llround(arguments.latency_us * kMicrosecond);
+  FARLIST_TRY(LocalCluster::start(arguments.folder, spec));
+  fmt::print("{} nodes of {} MiB on {} machines are serving {} over {}.\n", spec.nodes,
+             spec.node_memory_mib(), spec.machine_count(), arguments.folder, arguments.transport);
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void add_up(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  ClusterSpec& spec = arguments->spec;
+  CLI::App& command = add_command(program,
+                                  {"up", "Start a cluster on this machine, and leave it running",
+                                   "--cluster /tmp/book --nodes 3"},
+                                  [arguments] { return up(*arguments); });
+  add_folder_option(command, arguments->folder);
+  add_number(command, "--nodes", spec.nodes, "How many nodes, each a process", 1, fabric::kMaxNodes)
+      ->required();
+  add_number(command, "--machines", spec.machines,
+             "Node i is on machine i % this; by default each has its own", 1, fabric::kMaxNodes);
+  command.add_option("--transport", arguments->transport, "How clients reach nodes")
+      ->check(CLI::IsMember({"shm", "tcp"}))
+      ->capture_default_str();
+  command.add_option("--directory", arguments->directory, "Where the directory is kept")
+      ->check(CLI::IsMember({"embedded", "etcd"}))
+      ->capture_default_str();
+  add_number(
+      command, "--memory-mib", spec.memory_mib,
+      fmt::format("Of each node; by default {}, or less if there are many", kDefaultMemoryMib),
+      kMinMemoryMib, kMaxMemoryMib);
+  command.add_option("--latency-us", arguments->latency_us, "Injected into each reply on shm")
+      ->capture_default_str();
+  add_number(command, "--janitors", spec.janitors, "How many upkeep processes", 0, 64)
+      ->capture_default_str();
+}
+
+}  // namespace farlist::cli

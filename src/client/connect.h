@@ -1,0 +1,22 @@
+// From a cluster's address to a client of it: the one place that knows both transports and both
+// directories.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/answer.h"
+#include "client/engine.h"
+
+namespace farlist {
+
+enum class Purpose : uint8_t {
+  kUse,
+  kObserve,  // Never stands in for a janitor.
+  kFound,    // The cluster need not have homes yet.
+};
+
+Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,
+                                               Purpose purpose);
+
+}  // namespace farlist

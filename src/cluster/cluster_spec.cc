@@ -1,0 +1,29 @@
+#include "cluster/cluster_spec.h"
+
+#include <algorithm>
+
+namespace farlist {
+
+uint32_t ClusterSpec::node_memory_mib() const {
+  constexpr uint32_t kDefaultTotalMib = 2048;  // A node's memory is resident from the start.
+  if (memory_mib != 0) return memory_mib;
+  return std::clamp(kDefaultTotalMib / std::max(nodes, 1U), kMinMemoryMib, kDefaultMemoryMib);
+}
+
+Answer<void> validate(const ClusterSpec& spec) {
+  if (spec.nodes > fabric::kMaxNodes)
+    return failure("a cluster has at most {} nodes", fabric::kMaxNodes);
+  if (spec.machine_count() < 2) {
+    return failure("a cluster needs at least 2 machines, since it keeps everything on two");
+  }
+  if (spec.machines > spec.nodes) {
+    return failure("{} machines need at least as many nodes, not {}", spec.machines, spec.nodes);
+  }
+  if (spec.node_memory_mib() < kMinMemoryMib || spec.node_memory_mib() > kMaxMemoryMib) {
+    return failure("a node's memory is from {} to {} MiB", kMinMemoryMib, kMaxMemoryMib);
+  }
+  if (spec.latency < 0 || spec.latency > kSecond) return failure("the latency is from 0 to 1 s");
+  return {};
+}
+
+}  // namespace farlist

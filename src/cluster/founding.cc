@@ -1,0 +1,50 @@
+#include "cluster/founding.h"
+
+#include "client/connect.h"
+#include "cluster/patience.h"
+#include "directory/location.h"
+
+namespace farlist {
+
+Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& spec,
+                              const std::string& shm_name) {
+  const uint32_t region_bytes =
+      Geometry::region_bytes_for(uint64_t{spec.node_memory_mib()} << 20, spec.nodes);
+  const Answer<ClusterSettings> standing =
+      directory.propose({spec.transport, region_bytes, spec.latency, shm_name});
+  FARLIST_TRY(standing);
+  if (standing->founded) return failure("this cluster is founded already");
+  return {};
+}
+
+Answer<void> found_cluster(const std::string& cluster, const std::string& secret_file) {
+  const auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kFound);
+  FARLIST_TRY(engine);
+  const Result<void> founded = (*engine)->run((*engine)->found());
+  if (!founded && founded.error() == Error::kFull) {
+    return failure("the nodes that answer have too little memory for a cluster's first homes");
+  }
+  if (!founded)
+    return failure("cannot make the first homes: the nodes or the directory do not answer");
+  return open_directory(cluster).and_then(
+      [](const auto& directory) { return directory->declare_founded(); });
+}
+
+Answer<void> await_stage(const std::string& cluster, Stage stage) {
+  constexpr Nanos kForEver = INT64_MAX;
+  constexpr Nanos kPause = 500 * kMillisecond;
+  const auto directory = open_directory(cluster);
+  FARLIST_TRY(directory);
+  std::string told;
+  const auto reached = [&] {
+    const Answer<ClusterSettings> settings = (*directory)->required_settings();
+    if (settings && (settings->founded || stage == Stage::kProposed)) return true;
+    const std::string why = settings ? "`farlist init` has not finished" : settings.error();
+    if (std::exchange(told, why) != why) fmt::print(stderr, "Waiting: {}.\n", why);
+    return false;
+  };
+  std::ignore = wait_until(kForEver, reached, kPause);
+  return {};
+}
+
+}  // namespace farlist

@@ -1,0 +1,106 @@
+#include "cluster/launcher.h"
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+
+#include "cluster/local_etcd.h"
+#include "cluster/patience.h"
+#include "cluster/stop_signals.h"
+#include "directory/etcd_store.h"
+#include "directory/files.h"
+#include "directory/location.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kEtcdMembers = 3;
+constexpr Nanos kStartingTime = 120 * kSecond;
+
+std::string last_line_of(const std::filesystem::path& log) {
+  std::string text = read_file(log).value_or("");
+  absl::StripTrailingAsciiWhitespace(&text);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+}  // namespace
+
+Answer<std::string> Launcher::start_etcd() const {
+  const Answer<EtcdPlan> plan = plan_local_etcd(folder_.etcd_data(), kEtcdMembers);
+  FARLIST_TRY(plan);
+  FARLIST_TRY(make_private_folder(folder_.etcd_data()));
+  Starting members;
+  for (size_t index = 0; index < kEtcdMembers; ++index) {
+    const Answer<Process> member = launch(Role::kEtcd, index, plan->commands[index]);
+    FARLIST_TRY(member);
+    members.emplace(index, *member);
+  }
+  const Answer<std::unique_ptr<Store>> store = open_etcd_store(plan->url, {});
+  FARLIST_TRY(store);
+  FARLIST_TRY(await(Role::kEtcd, members, [&](Starting& starting) {
+    if ((*store)->get("any key")) starting.clear();
+  }));
+  return plan->url;
+}
+
+Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
+  const auto directory = open_directory(folder_.path());
+  FARLIST_TRY(directory);
+  Starting processes;
+  for (const NodeOptions& node : nodes) {
+    std::vector<std::string> command = own_command("node");
+    command.insert(command.end(),
+                   {"--id", std::to_string(*node.id), "--machine", node.machine, "--memory-mib",
+                    std::to_string(node.memory_mib), "--listen", node.listen});
+    const Answer<Process> process = launch(Role::kNode, *node.id, command);
+    FARLIST_TRY(process);
+    processes.emplace(*node.id, *process);
+  }
+  return await(Role::kNode, processes, [&](Starting& starting) {
+    const Answer<std::vector<Registration>> registered = (*directory)->registrations();
+    if (!registered) return;
+    for (const auto& [node, process] : *registered) {
+      const auto ours = starting.find(node.id);
+      if (ours != starting.end() && ours->second.identity() == process) starting.erase(ours);
+    }
+  });
+}
+
+Answer<void> Launcher::start_janitor(size_t index) const {
+  FARLIST_TRY(launch(Role::kJanitor, index, own_command("janitor")));
+  return {};
+}
+
+Answer<Process> Launcher::launch(Role role, size_t index,
+                                 const std::vector<std::string>& command) const {
+  Answer<Process> process = Process::spawn(command, folder_.log(role, index), lifetime_);
+  FARLIST_TRY(process);
+  if (const Answer<void> recorded = folder_.record(role, index, *process); !recorded) {
+    std::ignore = kill_all({*process});  // Nobody could stop it later.
+    return tl::unexpected(recorded.error());
+  }
+  return process;
+}
+
+std::vector<std::string> Launcher::own_command(const char* name) const {
+  return {this_program(),       name, "--cluster", folder_.path(), "--secret-file",
+          folder_.secret_file()};
+}
+
+Answer<void> Launcher::await(Role role, Starting starting,
+                             const std::function<void(Starting&)>& strike_off) const {
+  const auto first_ended = [&] {
+    return std::ranges::find_if(starting, [](const auto& one) { return !one.second.alive(); });
+  };
+  const bool in_time = wait_until(kStartingTime, [&] {
+    strike_off(starting);
+    return starting.empty() || StopSignals::pending() || first_ended() != starting.end();
+  });
+  if (starting.empty()) return {};
+  if (StopSignals::pending()) return failure("interrupted");
+  const std::string log = folder_.log(role, (in_time ? first_ended() : starting.begin())->first);
+  if (!in_time) return failure("a process took too long to start; see {}", log);
+  return failure("a process ended as it started, and {} says: {}", log, last_line_of(log));
+}
+
+}  // namespace farlist

@@ -1,0 +1,206 @@
+#include "cluster/local_cluster.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "cluster/founding.h"
+#include "cluster/host_limits.h"
+#include "cluster/launcher.h"
+#include "cluster/stop_signals.h"
+#include "directory/embedded_store.h"
+#include "directory/files.h"
+#include "directory/location.h"
+#include "fabric/segment.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kShmNameDigits = 16;
+constexpr size_t kSecretDigits = 64;
+// Whoever restarts a process has often killed it a moment before.
+constexpr Nanos kDyingGrace = 2 * kSecond;
+
+// In memory, so that no repair ever waits for a disk. What it describes is no more durable.
+std::string embedded_store_path(const std::string& shm_name) {
+  return "/dev/shm/" + shm_name + ".directory";
+}
+
+std::string random_digits(size_t count) {
+  std::random_device entropy("/dev/urandom");
+  std::string digits;
+  while (digits.size() < count) digits += fmt::format("{:x}", entropy() % 16);
+  return digits;
+}
+
+Answer<void> tear_down(const Folder& folder) {
+  const Answer<std::string> shm_name = folder.shm_name();
+  if (!shm_name) return {};
+  FARLIST_TRY(kill_all(folder.all_processes()));
+  fabric::remove_shm_segment(*shm_name);
+  Panel::remove(*shm_name);
+  unlink(embedded_store_path(*shm_name).c_str());
+  folder.vacate();
+  return {};
+}
+
+// Clears away a cluster of which no process is left, as after a reboot.
+Answer<void> make_way(const Folder& folder) {
+  if (std::ranges::any_of(folder.all_processes(), &Process::alive)) {
+    return failure("a cluster is running in {0}; `farlist down --cluster {0}` stops it",
+                   folder.path().string());
+  }
+  return tear_down(folder);
+}
+
+Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
+                              const std::string& shm_name) {
+  Answer<std::string> address = embedded_store_path(shm_name);
+  if (spec.directory == DirectoryKind::kEtcd) {
+    address = Launcher(folder, spec.lifetime).start_etcd();
+    FARLIST_TRY(address);
+  } else {
+    FARLIST_TRY(create_embedded_store(*address));
+  }
+  FARLIST_TRY(write_private_file(folder.path() / Location::kStoreAddressFile, *address));
+  const auto directory = open_directory(folder.path());
+  FARLIST_TRY(directory);
+  return propose_settings(**directory, spec, shm_name);
+}
+
+Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
+  const std::string shm_name = "farlist-" + random_digits(kShmNameDigits);
+  FARLIST_TRY(folder.occupy(shm_name));
+  FARLIST_TRY(write_private_file(folder.secret_file(), random_digits(kSecretDigits) + '\n'));
+  FARLIST_TRY(Panel::create(shm_name));
+  if (spec.transport == TransportKind::kShm) FARLIST_TRY(fabric::create_shm_segment(shm_name));
+  FARLIST_TRY(set_up_directory(folder, spec, shm_name));
+
+  std::vector<NodeOptions> nodes;
+  for (NodeId id = 0; id < spec.nodes; ++id) {
+    nodes.push_back({.machine = fmt::format("m{}", id % spec.machine_count()),
+                     .id = id,
+                     .memory_mib = spec.node_memory_mib()});
+  }
+  const Launcher launcher(folder, spec.lifetime);
+  FARLIST_TRY(launcher.start_nodes(nodes));
+  FARLIST_TRY(found_cluster(folder.path(), folder.secret_file()));
+  for (size_t index = 0; index < spec.janitors; ++index) FARLIST_TRY(launcher.start_janitor(index));
+  if (StopSignals::pending()) return failure("interrupted");
+  return {};
+}
+
+Answer<void> check_ended(const Process& process, const std::string& name) {
+  if (process.wait(kDyingGrace)) return {};
+  return failure("{} is still running, as process {}", name, process.pid());
+}
+
+Answer<void> start_successor(const Launcher& launcher, const NodeInfo& last,
+                             const ClusterSettings& settings) {
+  constexpr uint64_t kMib = 1 << 20;
+  const auto memory_mib =
+      static_cast<uint32_t>((uint64_t{last.regions} * settings.region_bytes + kMib - 1) / kMib);
+  const NodeOptions anywhere{.machine = last.machine, .id = last.id, .memory_mib = memory_mib};
+  // On its old port, clients find it without a visit to the directory. But the port may be taken.
+  NodeOptions in_place = anywhere;
+  in_place.listen = last.endpoint;
+  if (settings.transport == TransportKind::kTcp && launcher.start_nodes({&in_place, 1})) return {};
+  return launcher.start_nodes({&anywhere, 1});
+}
+
+std::vector<Process> in_order(const std::map<size_t, Process>& by_index) {
+  std::vector<Process> processes;
+  processes.reserve(by_index.size());
+  for (const auto& [index, process] : by_index) processes.push_back(process);
+  return processes;
+}
+
+}  // namespace
+
+Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
+                                         const ClusterSpec& spec) {
+  FARLIST_TRY(validate(spec));
+  FARLIST_TRY(prepare_host(spec));
+  FARLIST_TRY(make_private_folder(path));
+  const Folder folder(path);
+  FARLIST_TRY(folder.exclusively([&]() -> Answer<void> {
+    FARLIST_TRY(make_way(folder));
+    const StopSignals held_until_tidy;
+    return bring_up(folder, spec).or_else([&](const std::string&) {
+      std::ignore = tear_down(folder);
+    });
+  }));
+  return open(path, spec.lifetime);
+}
+
+Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, Lifetime lifetime) {
+  const Folder folder(path);
+  Answer<Panel> panel = folder.shm_name().and_then(Panel::open);
+  FARLIST_TRY(panel);
+  return LocalCluster(folder, std::make_shared<Panel>(std::move(*panel)), lifetime);
+}
+
+Answer<void> LocalCluster::stop(const std::filesystem::path& path) {
+  const Folder folder(path);
+  return folder.exclusively([&] { return tear_down(folder); });
+}
+
+Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
+  const auto directory = open_directory(address());
+  FARLIST_TRY(directory);
+  return (*directory)->registrations().map([](const std::vector<Registration>& registrations) {
+    std::vector<LocalNode> nodes;
+    for (const auto& [node, process] : registrations) {
+      if (node.regions != 0) nodes.push_back({node.id, node.machine, Process(process)});
+    }
+    return nodes;
+  });
+}
+
+std::vector<Process> LocalCluster::janitors() const {
+  return in_order(folder_.processes(Role::kJanitor));
+}
+std::vector<Process> LocalCluster::etcd_members() const {
+  return in_order(folder_.processes(Role::kEtcd));
+}
+
+Answer<void> LocalCluster::restart_node(NodeId node) const {
+  const auto directory = open_directory(address());
+  FARLIST_TRY(directory);
+  return folder_.exclusively([&]() -> Answer<void> {
+    const Answer<ClusterSettings> settings = (*directory)->required_settings();
+    FARLIST_TRY(settings);
+    const Answer<std::optional<Registration>> last = (*directory)->registration(node);
+    FARLIST_TRY(last);
+    if (!*last) return failure("there is no node {}", node);
+    FARLIST_TRY(check_ended(folder_.process(Role::kNode, node), fmt::format("node {}", node)));
+    return start_successor(Launcher(folder_, lifetime_), (*last)->node, *settings);
+  });
+}
+
+Answer<void> LocalCluster::restart_janitor(size_t index) const {
+  return folder_.exclusively([&]() -> Answer<void> {
+    const Process last = folder_.process(Role::kJanitor, index);
+    if (last.pid() == 0) return failure("there is no janitor {}", index);
+    FARLIST_TRY(check_ended(last, fmt::format("janitor {}", index)));
+    return Launcher(folder_, lifetime_).start_janitor(index);
+  });
+}
+
+Answer<NodeCounters> LocalCluster::counters(NodeId node) const {
+  const fabric::ServerCounters& served = panel_->of(node).counters;
+  return NodeCounters{served.messages.load(), served.verbs.load()};
+}
+
+Answer<void> LocalCluster::cut_off(NodeId node) const {
+  panel_->of(node).cut_off = true;
+  return {};
+}
+
+Answer<void> LocalCluster::heal(NodeId node) const {
+  panel_->of(node).cut_off = false;
+  return {};
+}
+
+}  // namespace farlist

@@ -1,0 +1,123 @@
+#include "cluster/node.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include "cluster/folder.h"
+#include "directory/location.h"
+
+namespace farlist {
+namespace {
+
+Answer<fabric::TcpServerSettings> tcp_settings(const NodeOptions& options,
+                                               const Location& location) {
+  const size_t colon = options.listen.rfind(':');
+  uint32_t port = 0;
+  if (colon == 0 || colon == std::string::npos ||
+      !absl::SimpleAtoi(options.listen.substr(colon + 1), &port) || port > UINT16_MAX) {
+    return failure("the address to listen on, {}, is not HOST:PORT", options.listen);
+  }
+  std::string host = options.listen.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  if ((host == "0.0.0.0" || host == "::") && options.advertised_host.empty()) {
+    return failure("nobody can connect to {}; say with --advertise how this machine is reached",
+                   host);
+  }
+  return location.read_secret(options.secret_file).map([&](std::string secret) {
+    return fabric::TcpServerSettings{host, static_cast<uint16_t>(port), options.advertised_host,
+                                     std::move(secret)};
+  });
+}
+
+// Empty unless it is known before listening.
+std::string fixed_endpoint(const fabric::TcpServerSettings& tcp) {
+  if (tcp.port == 0) return "";
+  const std::string& host = tcp.advertised_host.empty() ? tcp.host : tcp.advertised_host;
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", is_ipv6 ? '[' + host + ']' : host, tcp.port);
+}
+
+// A server needs its id before it starts, so a new one is reserved by a record without regions.
+Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reservation) {
+  const Answer<std::vector<Registration>> known = directory.registrations();
+  FARLIST_TRY(known);
+  const NodeInfo& self = reservation.node;
+  for (const auto& [node, process] : *known) {
+    if (!self.endpoint.empty() && node.endpoint == self.endpoint && node.machine == self.machine)
+      return node.id;
+  }
+  return directory.add_node(reservation);
+}
+
+Answer<void> check_vacant(ClusterDirectory& directory, NodeId id, const ProcessIdentity& self) {
+  const Answer<std::optional<Registration>> last = directory.registration(id);
+  FARLIST_TRY(last);
+  if (!*last || (*last)->process == self || !Process((*last)->process).alive()) return {};
+  return failure("node {} is still running, as process {}", id, (*last)->process.pid);
+}
+
+Answer<fabric::Memory> make_memory(uint32_t mib, size_t region_bytes) {
+  const size_t regions = (size_t{mib} << 20) / region_bytes;
+  if (regions == 0 || regions > fabric::kMaxRegions) {
+    return failure(
+        "a node of this cluster has from 1 to {} regions of {} KiB, which {} MiB are not",
+        fabric::kMaxRegions, region_bytes >> 10, mib);
+  }
+  return fabric::Memory::create(regions, region_bytes);
+}
+
+}  // namespace
+
+Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
+  if (options.machine.empty() || !std::ranges::all_of(options.machine, absl::ascii_isgraph)) {
+    return failure("a machine's name is printable ASCII without spaces");
+  }
+  const Answer<Location> location = Location::resolve(options.cluster);
+  FARLIST_TRY(location);
+  Answer<fabric::TcpServerSettings> tcp = tcp_settings(options, *location);
+  FARLIST_TRY(tcp);
+  const auto directory = location->open_directory();
+  FARLIST_TRY(directory);
+  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  FARLIST_TRY(settings);
+
+  const bool in_folder = !location->folder().empty();
+  Answer<fabric::Memory> memory = make_memory(options.memory_mib, settings->region_bytes);
+  Answer<Panel> panel = in_folder ? Panel::open(settings->shm_name) : Panel::unshared();
+  FARLIST_TRY(memory);
+  FARLIST_TRY(panel);
+  auto node = std::make_unique<Node>(std::move(*memory), std::move(*panel));
+
+  const ProcessIdentity self = ProcessIdentity::of(getpid());
+  NodeInfo& info = node->info_;
+  info = {.machine = options.machine, .endpoint = fixed_endpoint(*tcp)};
+  const Answer<NodeId> id = options.id ? *options.id : choose_id(**directory, {info, self});
+  FARLIST_TRY(id);
+  FARLIST_TRY(check_vacant(**directory, *id, self));
+  info.id = *id;
+
+  FARLIST_TRY(node->serve(*settings, *tcp));
+  FARLIST_TRY((*directory)->put_node({info, self}));
+  if (in_folder) FARLIST_TRY(Folder(location->folder()).record(Role::kNode, *id, Process(self)));
+  return node;
+}
+
+Answer<void> Node::serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp) {
+  Instruments& instruments = panel_.of(info_.id);
+  tcp.cut_off = &instruments.cut_off;
+  auto server = settings.transport == TransportKind::kTcp
+                    ? fabric::start_tcp_server(tcp, memory_, instruments.counters)
+                    : fabric::start_shm_server({settings.shm_name, info_.id, settings.latency},
+                                               memory_, instruments.counters);
+  FARLIST_TRY(server);
+  server_ = std::move(*server);
+  info_.endpoint = server_->endpoint();
+  info_.regions = memory_.regions();
+  return {};
+}
+
+}  // namespace farlist

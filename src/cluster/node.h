@@ -1,0 +1,47 @@
+// A node: memory, a thread that serves it, and a record in the directory. It knows nothing of
+// lists.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/cluster_spec.h"
+#include "cluster/panel.h"
+#include "fabric/memory.h"
+#include "fabric/server.h"
+
+namespace farlist {
+
+struct NodeOptions {
+  std::string cluster;
+  std::string machine;
+  // Without one, a node takes the id of its machine's node at the same endpoint, or else a new one.
+  std::optional<NodeId> id;
+  uint32_t memory_mib = kDefaultMemoryMib;
+  std::string listen = "127.0.0.1:0";  // HOST:PORT. Port 0 is any that is free.
+  std::string advertised_host;         // Under which clients reach it, if not the host above.
+  std::string secret_file;
+};
+
+// Serves until it is destroyed. It starts empty, and so answers for nothing until a client has
+// given it fresh copies: no region has any home's key.
+class Node {
+ public:
+  // Requires that the cluster has its settings.
+  static Answer<std::unique_ptr<Node>> join(const NodeOptions& options);
+
+  Node(fabric::Memory memory, Panel panel) : memory_(std::move(memory)), panel_(std::move(panel)) {}
+
+  const NodeInfo& info() const { return info_; }
+
+ private:
+  Answer<void> serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp);
+
+  NodeInfo info_;
+  fabric::Memory memory_;
+  Panel panel_;
+  std::unique_ptr<fabric::Server> server_;
+};
+
+}  // namespace farlist

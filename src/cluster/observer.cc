@@ -1,0 +1,137 @@
+#include "cluster/observer.h"
+
+#include <numeric>
+
+#include "client/connect.h"
+#include "directory/location.h"
+
+namespace farlist {
+namespace {
+
+// A busy node must not show as down, so one that is not known to be stopped gets this long.
+constexpr Nanos kPatience = kSecond;
+constexpr Nanos kPauseBetweenAskings = 20 * kMillisecond;
+constexpr int kTries = 4;
+constexpr size_t kHomesAtOnce = 4;
+constexpr uint32_t kReadsInChain = 1024;
+
+bool may_answer(const Registration& node) {
+  const ProcessIdentity::Fate fate = node.process.fate();
+  return fate != ProcessIdentity::Fate::kEnded && fate != ProcessIdentity::Fate::kStopped;
+}
+
+}  // namespace
+
+Answer<Observer> Observer::connect(const std::string& cluster, const std::string& secret_file) {
+  auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kObserve);
+  FARLIST_TRY(engine);
+  auto directory = open_directory(cluster);
+  FARLIST_TRY(directory);
+  return Observer(std::move(*engine), std::move(*directory));
+}
+
+Answer<size_t> Observer::tour(const Visit& visit) {
+  FARLIST_TRY(take_stock());
+  std::vector<HomeId> due(homes().count());
+  std::iota(due.begin(), due.end(), 0);
+  size_t unreadable = 0;
+  for (int tries = 1;; ++tries) {
+    std::erase_if(due, [&](HomeId home) { return homes().lost(home); });
+    unreadable += std::erase_if(
+        due, [&](HomeId home) { return !copies(home).primary && !copies(home).mirror; });
+    engine_->run(visit_all(visit, due));
+    if (due.empty() || tries == kTries) return unreadable + due.size();
+    FARLIST_TRY(take_stock());
+  }
+}
+
+// Leaves in `homes` those whose visits failed.
+Task<> Observer::visit_all(const Visit& visit, std::vector<HomeId>& homes) {
+  std::vector<HomeId> due = std::exchange(homes, {});
+  Group group(engine_->scheduler());
+  for (size_t i = 0; i < kHomesAtOnce; ++i) group.spawn(visit_some(visit, due, homes));
+  co_await group.join();
+}
+
+Task<> Observer::visit_some(const Visit& visit, std::vector<HomeId>& due,
+                            std::vector<HomeId>& failed) {
+  while (!due.empty()) {
+    const HomeId home = due.back();
+    due.pop_back();
+    const bool visited = co_await visit(home);
+    if (!visited) failed.push_back(home);
+  }
+}
+
+Answer<void> Observer::take_stock() {
+  Answer<std::vector<Registration>> registered = directory_->registrations();
+  FARLIST_TRY(registered);
+  nodes_ = std::move(*registered);
+  std::erase_if(nodes_, [](const Registration& one) { return one.node.regions == 0; });
+  if (!engine_->run(engine_->memory().homes().reload())) return failure("{}", homes().last_error());
+
+  std::vector<NodeInfo> worth_asking;
+  for (const Registration& one : nodes_) {
+    if (may_answer(one)) worth_asking.push_back(one.node);
+  }
+  engine_->run(ask_for_keys(std::move(worth_asking)));
+  return {};
+}
+
+Task<> Observer::ask_for_keys(std::vector<NodeInfo> nodes) {
+  Scheduler& scheduler = engine_->scheduler();
+  keys_.assign(Site::kNowhere + 1, {});
+  for (const Nanos until = scheduler.attended() + kPatience;;) {
+    std::vector<Inventory> answered = co_await engine_->memory().regions().inventory(nodes);
+    for (Inventory& one : answered) keys_[one.node.id] = std::move(one.keys);
+    std::erase_if(nodes, [this](const NodeInfo& node) { return answers(node.id); });
+    if (nodes.empty() || scheduler.attended() > until) co_return;
+    co_await scheduler.sleep(kPauseBetweenAskings);
+  }
+}
+
+Copies Observer::copies(HomeId home) const {
+  const Route route = homes().route(home);
+  return {copy_at(route.at.primary, route), copy_at(route.at.mirror, route)};
+}
+
+// A copy that the directory names is whole, even before it is opened. But its node may have
+// restarted since, and then the key is another.
+std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
+  if (site.region >= keys_[site.node].size()) return std::nullopt;
+  const RegionKey key = keys_[site.node][site.region];
+  if (key.spare() || key.home() != route.home || key.epoch() + 1 < route.at.epoch)
+    return std::nullopt;
+  return Copy{site, key};
+}
+
+Task<std::optional<Reading>> Observer::read(Copy copy, std::span<const uint32_t> words,
+                                            uint32_t first, uint32_t step) {
+  const uint32_t count = first < shelf().end ? (shelf().end - first + step - 1) / step : 0;
+  const uint32_t stride = step * shelf().stride;
+  std::vector<uint64_t> columns(size_t{Slot::kWords} * count);
+  Batch batch(engine_->memory().messenger());
+  batch.add(copy, kTimeless);  // For the floor.
+  for (uint32_t done = 0; done < count; done += kReadsInChain) {
+    for (const uint32_t word : words) {
+      batch.add(copy, kTimeless, &columns[word * count + done])
+          .read_each(first * shelf().stride + done * stride + word * kWordBytes,
+                     std::min(kReadsInChain, count - done), stride);
+    }
+  }
+  const bool served = co_await batch.run();
+  if (!served) co_return std::nullopt;
+
+  Reading reading{std::vector<Slot>(count), batch[0].floor()};
+  for (uint32_t i = 0; i < count; ++i) {
+    Slot& slot = reading.slots[i];
+    for (const uint32_t word : words) {
+      std::memcpy(reinterpret_cast<std::byte*>(&slot) + word * kWordBytes,
+                  &columns[word * count + i], kWordBytes);
+    }
+    slot.self = Pointer(copy.key.home(), first + i * step, slot.claim.generation());
+  }
+  co_return reading;
+}
+
+}  // namespace farlist

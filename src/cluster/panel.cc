@@ -1,0 +1,46 @@
+#include "cluster/panel.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/check.h"
+#include "directory/files.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kBytes = (fabric::kMaxNodes + 1) * sizeof(Instruments);  // Whole pages.
+
+std::string path_of(const std::string& shm_name) { return "/dev/shm/" + shm_name + ".panel"; }
+
+}  // namespace
+
+Answer<void> Panel::create(const std::string& shm_name) {
+  return write_private_file(path_of(shm_name), std::string(kBytes, '\0'));
+}
+
+Answer<Panel> Panel::open(const std::string& shm_name) {
+  const int file = ::open(path_of(shm_name).c_str(), O_RDWR | O_CLOEXEC);
+  if (file < 0) return system_failure("cannot open {}", path_of(shm_name));
+  const absl::Cleanup closer = [file] { close(file); };
+  Answer<fabric::Mapping> mapping = fabric::Mapping::of_file(file, 0, kBytes);
+  FARLIST_TRY(mapping);
+  return Panel(std::move(*mapping));
+}
+
+void Panel::remove(const std::string& shm_name) { unlink(path_of(shm_name).c_str()); }
+
+Answer<Panel> Panel::unshared() {
+  Answer<fabric::Mapping> mapping = fabric::Mapping::anonymous(kBytes);
+  FARLIST_TRY(mapping);
+  return Panel(std::move(*mapping));
+}
+
+Instruments& Panel::of(fabric::NodeId node) const {
+  FARLIST_CHECK(node < fabric::kMaxNodes);
+  return reinterpret_cast<Instruments*>(mapping_.data())[node];
+}
+
+}  // namespace farlist

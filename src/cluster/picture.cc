@@ -1,0 +1,141 @@
+#include "cluster/picture.h"
+
+#include <array>
+
+namespace farlist {
+namespace {
+
+constexpr std::array<uint32_t, Slot::kWords> kAllWords = {0, 1, 2, 3, 4, 5, 6};
+
+std::string describe(const Slot& slot) {
+  return fmt::format("slot {} of home {} (claim {:x}, link {:x})", slot.self.index(),
+                     slot.self.home(), slot.claim.word(), slot.link.word());
+}
+
+bool is_catalogue_head(const Slot& slot) {
+  return slot.self.index() == Geometry::kCatalogueSlot && slot.self.home() < Name::kParts;
+}
+
+// A replaced entry is marked, and leads to its replacement, which has the same key.
+bool in_order(const Slot& entry, const Slot& next) {
+  return entry.link.marked() ? entry.key <= next.key : entry.key < next.key;
+}
+
+}  // namespace
+
+Answer<Findings> Picture::take_and_study(Observer& observer) {
+  Picture picture(observer);
+  const Answer<size_t> unreadable = observer.tour([&](HomeId home) { return picture.take(home); });
+  FARLIST_TRY(unreadable);
+  if (*unreadable != 0) picture.findings_.flaws.insert("some homes could not be read");
+  for (size_t home = 0; home < observer.homes().count(); ++home) picture.check_placement(home);
+  for (uint32_t part = 0; part < Name::kParts; ++part) picture.trace_catalogue(part);
+  for (const auto& [block, slot] : picture.slots_) picture.account_for(slot);
+  return std::move(picture.findings_);
+}
+
+Task<bool> Picture::take(HomeId home) {
+  const Copies copies = observer_.copies(home);
+  std::vector<Reading> readings;
+  for (const std::optional<Copy>& copy : std::array{copies.primary, copies.mirror}) {
+    if (!copy) continue;
+    std::optional<Reading> reading =
+        co_await observer_.read(*copy, kAllWords, Geometry::kCatalogueSlot);
+    if (!reading) co_return false;
+    readings.push_back(std::move(*reading));
+  }
+  for (size_t i = 0; i < readings.front().slots.size(); ++i) {
+    const Slot& slot = readings.front().slots[i];
+    compare(slot, readings.back().slots[i]);
+    if (slot.claim.held() || is_catalogue_head(slot)) slots_[slot.self.block()] = slot;
+  }
+  co_return true;
+}
+
+void Picture::compare(const Slot& on_primary, const Slot& on_mirror) {
+  const bool in_use = on_primary.claim.held() || is_catalogue_head(on_primary);
+  // A claim that is ahead on the mirror alone holds nothing yet. The next to want the slot
+  // completes it.
+  if (!in_use) return;
+  if (on_primary.claim != on_mirror.claim || on_primary.link != on_mirror.link ||
+      on_primary.key != on_mirror.key || on_primary.value != on_mirror.value) {
+    findings_.flaws.insert(describe(on_primary) + " differs between its two copies");
+  }
+}
+
+void Picture::check_placement(HomeId home) {
+  const Homes& homes = observer_.homes();
+  const Copies copies = observer_.copies(home);
+  if (homes.lost(home)) {
+    findings_.flaws.insert(fmt::format("home {} is lost", home));
+  } else if (!copies.primary || !copies.mirror) {
+    findings_.flaws.insert(fmt::format("home {} lacks a copy", home));
+  } else if (homes.node(copies.primary->site.node)->machine ==
+             homes.node(copies.mirror->site.node)->machine) {
+    findings_.flaws.insert(fmt::format("home {} has both copies on one machine", home));
+  }
+}
+
+void Picture::trace_catalogue(uint32_t part) {
+  std::vector<const Slot*> entries;
+  if (trace(Name{.part = part}.catalogue(), entries) == Ending::kLost) findings_.names_lost = true;
+  for (const Slot* entry : entries)
+    trace_list(Name::of_entry(*entry), {static_cast<uint32_t>(entry->value)});
+}
+
+void Picture::trace_list(const Name& name, List list) {
+  std::vector<const Slot*> entries;
+  if (trace(list, entries) == Ending::kLost) findings_.lists_affected.insert(name.text());
+  ++findings_.lists;
+  findings_.entries += entries.size();
+}
+
+Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
+  Ending& ending = endings_[list.id];
+  const Slot* previous = nullptr;
+  const auto flawed = [&](std::string_view how) {
+    findings_.flaws.insert(fmt::format(
+        "{} leads {}",
+        previous != nullptr ? describe(*previous) : fmt::format("the name of list {}", list.id),
+        how));
+    return ending = Ending::kFlawed;
+  };
+  for (Pointer next = head_of(list); next; next = previous->link.target()) {
+    if (observer_.homes().lost(next.home())) return ending = Ending::kLost;
+    const auto found = slots_.find(next.block());
+    if (found == slots_.end()) return flawed("to a slot that is not in use");
+    if (!reached_.insert(next.block()).second) return flawed("to a slot that was reached before");
+
+    const Slot& slot = found->second;
+    if (previous != nullptr) {
+      if (slot.self != next || !slot.intact()) return flawed("to a slot that has been reused");
+      if (slot.owner.list() != list || slot.owner.kind() != Owner::kEntry)
+        return flawed("out of its list");
+      if (previous->self.block() != list.id && !in_order(*previous, slot))
+        return flawed("to a key that is out of order");
+      if (!slot.link.marked()) entries.push_back(&slot);
+    }
+    previous = &slot;
+  }
+  return ending = Ending::kWhole;
+}
+
+void Picture::account_for(const Slot& slot) {
+  if (is_catalogue_head(slot)) return;
+  const bool reached = reached_.contains(slot.self.block());
+  if (reached && !slot.link.marked()) return;
+  if (!reached && slot.intact()) {
+    // What lies beyond a break in its list has been accounted for with the break.
+    const bool is_head = slot.owner.kind() == Owner::kHead;
+    const List list = is_head ? Name::of_head(slot).catalogue() : slot.owner.list();
+    const auto traced = endings_.find(list.id);
+    const Ending if_untraced = findings_.names_lost ? Ending::kLost : Ending::kWhole;
+    const Ending ending = traced == endings_.end() ? if_untraced : traced->second;
+    if (is_head && ending == Ending::kLost)
+      findings_.lists_affected.insert(Name::of_head(slot).text());
+    if (ending != Ending::kWhole) return;
+  }
+  findings_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");
+}
+
+}  // namespace farlist

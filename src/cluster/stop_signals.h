@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+
+namespace farlist {
+
+// While one lives, Ctrl-C and its like are held back, in this thread and those that it starts. Any
+// that nobody has taken is delivered when it goes.
+class StopSignals {
+ public:
+  StopSignals() {
+    sigemptyset(&held_);
+    for (const int number : kNumbers) sigaddset(&held_, number);
+    pthread_sigmask(SIG_BLOCK, &held_, &before_);
+  }
+  StopSignals(const StopSignals&) = delete;
+  StopSignals& operator=(const StopSignals&) = delete;
+  ~StopSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+  static bool pending() {
+    sigset_t pending;
+    sigpending(&pending);
+    return std::ranges::any_of(kNumbers,
+                               [&](int number) { return sigismember(&pending, number) == 1; });
+  }
+
+  // Sleeps until one comes, and takes it.
+  void take() const {
+    int number = 0;
+    sigwait(&held_, &number);
+  }
+
+ private:
+  static constexpr std::array kNumbers = {SIGINT, SIGTERM};
+
+  sigset_t held_{};
+  sigset_t before_{};
+};
+
+}  // namespace farlist

@@ -1,0 +1,101 @@
+#include "cluster/survey.h"
+
+#include <array>
+
+#include "cluster/picture.h"
+
+namespace farlist {
+namespace {
+
+constexpr uint64_t kSlotsInSample = 16384;
+constexpr std::array kStateWords = {Slot::kOwnerWord, Slot::kLinkWord, Slot::kClaimWord};
+
+void count(const Slot& slot, Era floor, uint64_t weight, SlotCounts& counts) {
+  const bool in_a_list =
+      slot.claim.held() && slot.intact() && slot.owner.flagged() && !slot.link.marked();
+  if (in_a_list && (slot.owner.kind() != Owner::kEntry || is_catalogue(slot.owner.list()))) return;
+  counts.total += weight;
+  if (in_a_list) {
+    counts.live += weight;
+  } else if (slot.claim.free(floor)) {
+    counts.free += weight;
+  } else {
+    counts.awaiting_reuse += weight;
+  }
+}
+
+class Tally {
+ public:
+  Tally(Observer& observer, SurveyDepth depth)
+      : observer_(observer), live_by_node_(fabric::kMaxNodes) {
+    const uint64_t slots = observer.homes().count() * observer.shelf().size();
+    if (depth == SurveyDepth::kSampled)
+      step_ = std::clamp<uint64_t>(slots / kSlotsInSample, 1, observer.shelf().size());
+  }
+
+  Task<bool> visit(HomeId home) {
+    const Copies copies = observer_.copies(home);
+    const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
+    const uint32_t first = observer_.shelf().first + observer_.random().below(step_);
+    const std::optional<Reading> reading = co_await observer_.read(copy, kStateWords, first, step_);
+    if (!reading) co_return false;
+    const uint64_t live_before = slots_.live;
+    for (const Slot& slot : reading->slots) count(slot, reading->floor, step_, slots_);
+    live_by_node_[copy.site.node] += slots_.live - live_before;
+    co_return true;
+  }
+
+  Survey conclude() const {
+    const Homes& homes = observer_.homes();
+    Survey survey{.homes = static_cast<uint32_t>(homes.count()), .slots = slots_};
+    std::vector<uint32_t> homes_by_node(Site::kNowhere + 1);
+    for (size_t home = 0; home < homes.count(); ++home) {
+      const Copies copies = observer_.copies(home);
+      if (copies.primary) ++homes_by_node[copies.primary->site.node];
+      if (copies.mirror) ++homes_by_node[copies.mirror->site.node];
+      if (homes.lost(home)) {
+        ++survey.homes_lost;
+      } else if (!copies.primary || !copies.mirror) {
+        ++survey.homes_without_mirror;
+      }
+    }
+    for (const Registration& one : observer_.nodes()) {
+      const NodeId id = one.node.id;
+      survey.nodes.push_back({one, observer_.answers(id), homes_by_node[id], live_by_node_[id]});
+    }
+    return survey;
+  }
+
+ private:
+  Observer& observer_;
+  uint32_t step_ = 1;
+  SlotCounts slots_;
+  std::vector<uint64_t> live_by_node_;
+};
+
+}  // namespace
+
+Surveyor::Surveyor(std::unique_ptr<Observer> observer) : observer_(std::move(observer)) {}
+Surveyor::Surveyor(Surveyor&&) noexcept = default;
+Surveyor::~Surveyor() = default;
+
+Answer<Surveyor> Surveyor::connect(const std::string& cluster, const std::string& secret_file) {
+  Answer<Observer> observer = Observer::connect(cluster, secret_file);
+  FARLIST_TRY(observer);
+  return Surveyor(std::make_unique<Observer>(std::move(*observer)));
+}
+
+Answer<Survey> Surveyor::survey(SurveyDepth depth) {
+  Tally tally(*observer_, depth);
+  FARLIST_TRY(observer_->tour([&](HomeId home) { return tally.visit(home); }));
+  Survey survey = tally.conclude();
+  if (survey.homes_lost == 0 || depth == SurveyDepth::kSampled) return survey;
+
+  const Answer<Findings> findings = Picture::take_and_study(*observer_);
+  FARLIST_TRY(findings);
+  survey.lists_affected.assign(findings->lists_affected.begin(), findings->lists_affected.end());
+  survey.list_names_lost = findings->names_lost;
+  return survey;
+}
+
+}  // namespace farlist
