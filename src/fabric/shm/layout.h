@@ -131,6 +131,9 @@ struct NodeSign {
 struct alignas(2 * kLineBytes) NodeDesk {
   static constexpr size_t kPlacesPerBell = 64;
 
+  static constexpr size_t bell_of(PlaceId place) { return place / kPlacesPerBell; }
+  static constexpr uint64_t bit_of(PlaceId place) { return uint64_t{1} << place % kPlacesPerBell; }
+
   // A bit for each place whose ring the node is to watch. Clients set them; the node clears them.
   std::array<std::atomic<uint64_t>, kMaxPlaces / kPlacesPerBell> bells;
   // The ticket of each place that the node serves next. Clients read it only to connect.
@@ -143,12 +146,12 @@ struct alignas(kHugePageBytes) Lobby {
   // Makes `node` look at the ring of `place`. Requires a full fence since the ticket was posted.
   void ring_bell(NodeId node, PlaceId place) {
     std::atomic<uint64_t>& bell = bell_of(node, place);
-    const uint64_t bit = uint64_t{1} << place % NodeDesk::kPlacesPerBell;
+    const uint64_t bit = NodeDesk::bit_of(place);
     if ((bell.load() & bit) == 0) bell.fetch_or(bit);
     if (signs[node].sleep.load() != NodeSign::kAwake) signs[node].rouse();
   }
   std::atomic<uint64_t>& bell_of(NodeId node, PlaceId place) {
-    return desks[node].bells[place / NodeDesk::kPlacesPerBell];
+    return desks[node].bells[NodeDesk::bell_of(place)];
   }
 
   uint64_t magic;

@@ -23,6 +23,9 @@ namespace {
 constexpr size_t kBatchMessages = 16;
 constexpr size_t kPrefetchBytes = 16 * kLineBytes;  // The processor's own prefetcher takes over.
 
+// A client's turn ends with the message that passes this, so a bulk sender delays others by one.
+constexpr size_t kTurnBytes = 2048;
+
 // A bell stays rung this long, so that a busy client need not ring it for each message.
 constexpr Nanos kBellRingsFor = 100 * kMicrosecond;
 
@@ -119,21 +122,25 @@ class ShmServer final : public Server {
     now_ = monotonic_now();
   }
 
-  // Serves one message of each client that has any, so a bulk sender delays the rest by only one.
+  // Gives each client that has anything one turn.
   bool serve_round(bool clear_bells) {
     list_callers(clear_bells);
-    bool served = false;
-    for (const PlaceId caller : callers_) {
-      const Sequence next = desk_.next[caller].load(std::memory_order_relaxed);
-      const Ticket ticket = place(caller).ring(settings_.node)[next].load();
-      if (!ticket.is(life_, next)) continue;
-      served = true;
-      may_have_more_[caller / NodeDesk::kPlacesPerBell] |= uint64_t{1}
-                                                           << caller % NodeDesk::kPlacesPerBell;
+    for (const PlaceId caller : callers_) take_turn(caller);
+    if (batch_.empty()) return false;
+    serve_batch();
+    return true;
+  }
+
+  void take_turn(PlaceId caller) {
+    Ring& ring = place(caller).ring(settings_.node);
+    Sequence next = desk_.next[caller].load(std::memory_order_relaxed);
+    for (size_t taken = 0, bytes = 0; taken < kRingTickets && bytes < kTurnBytes; ++taken, ++next) {
+      const Ticket ticket = ring[next].load();
+      if (!ticket.is(life_, next)) return;
       add_to_batch(caller, ticket);
+      bytes += ticket.message_bytes();
     }
-    if (served) serve_batch();
-    return served;
+    may_have_more_[NodeDesk::bell_of(caller)] |= NodeDesk::bit_of(caller);
   }
 
   void list_callers(bool clear_bells) {
@@ -152,7 +159,9 @@ class ShmServer final : public Server {
   void add_to_batch(PlaceId caller, Ticket ticket) {
     if (batch_.size() == kBatchMessages || batch_bytes_ >= kMaxMessageBytes) serve_batch();
     prefetch_block(place(caller).block(ticket.block_offset()), ticket.message_bytes());
-    batch_.push_back({caller, ticket, std::nullopt});
+    Job& job = batch_.emplace_back();
+    job.place = caller;
+    job.ticket = ticket;
     batch_bytes_ += ticket.message_bytes();
   }
 
