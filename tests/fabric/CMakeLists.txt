@@ -5,3 +5,10 @@ target_link_libraries(fabric_rig PUBLIC farlist_fabric)
 farlist_test(fabric_test
   SOURCES memory_test.cc shm_test.cc tcp_test.cc transport_test.cc
   LIBRARIES fabric_rig)
+
+# `.ci/run fuzz` builds and runs it.
+if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+  add_executable(fabric_fuzz fabric_fuzz.cc)
+  target_link_libraries(fabric_fuzz PRIVATE farlist_server)
+  target_link_options(fabric_fuzz PRIVATE -fsanitize=fuzzer)
+endif()

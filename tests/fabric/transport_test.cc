@@ -4,6 +4,7 @@
 
 #include <list>
 #include <thread>
+#include <utility>
 
 #include "base/random.h"
 #include "rig.h"
@@ -131,6 +132,40 @@ TEST_P(TransportTest, ARestartedNodeRunsNothingThatWasSentToTheOldOne) {
   caller.transport().set_endpoint(0, rig_.endpoint(0));
   ASSERT_TRUE(caller.poll_until([&] { return caller.breaks(0) == 1; }));
   EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
+}
+
+TEST_P(TransportTest, ANodeThatKeepsCrashingUnderLoadNeverGarblesAnyReply) {
+  constexpr size_t kReads = 300;
+  Caller caller(rig_.connect());
+  caller.call(0, Message().chain(0).write(kWord, 5));
+  uint32_t sent = 0;
+  const auto send_to_both = [&](size_t count) {
+    for (; count > 0; --count) {
+      const Message message = Message(++sent).chain(0).read_words(kWord, kReads);
+      caller.send(1, message);
+      caller.send(0, message);
+    }
+  };
+  Random random(5);
+  for (int life = 0; life < 40; ++life) {
+    rig_.start(1);
+    caller.transport().set_endpoint(1, rig_.endpoint(1));
+    send_to_both(random.below(4));  // Before the client can know of the last crash.
+    caller.poll_for(0);
+    ASSERT_THAT(caller.call(1, read_word()), testing::Not(IsEmpty()));
+    send_to_both(random.below(12));
+    rig_.kill(1);
+  }
+  ASSERT_TRUE(caller.poll_until([&] { return caller.replies(0).size() == 1 + sent; }));
+  for (uint32_t id = 1; id <= sent; ++id) {
+    ASSERT_THAT(std::span(caller.replies(0)[id]).first(3), ElementsAre(id, kServed, 5));
+  }
+  uint64_t last_id = 0;
+  for (const Caller::Reply& reply : caller.replies(1)) {
+    ASSERT_THAT(std::span(reply).subspan(1, 2), ElementsAre(kServed, 0));
+    if (reply.size() < kReads) continue;
+    ASSERT_LT(std::exchange(last_id, reply[0]), reply[0]);
+  }
 }
 
 TEST_P(TransportTest, FrozenNodesLeaveRoomForTheOthersAndServeWhenTheyWake) {

@@ -14,7 +14,8 @@ namespace tcp {
 namespace {
 
 // TCP retransmits ever more rarely during a partition, so a fresh connection recovers far sooner.
-constexpr Nanos kSilenceLimit = kSecond;
+// Silence is counted in checks, so that a client does not take its own pause for the node's.
+constexpr uint32_t kSilentChecksAllowed = 10;
 constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
 // After a failed attempt, so that clients do not hammer a dead node's machine.
 constexpr Nanos kRedialDelay = 5 * kMillisecond;
@@ -42,7 +43,7 @@ struct Link {
   std::future<Answer<Address>> address;  // Being looked up, for the next attempt.
   Descriptor socket;
   ClientSession session;
-  Nanos heard = 0;  // Or when it began to be owed a reply, if that is later.
+  uint32_t silent_checks = 0;  // While it was owed a reply.
   Nanos redial_at = 0;
   bool unflushed = false;
 };
@@ -64,7 +65,7 @@ class TcpTransport final : public Transport {
     FARLIST_CHECK(message.size() <= kMaxMessageBytes);
     Link& link = link_to(node);
     if (!link.session.awaits_reply()) {
-      link.heard = now();
+      link.silent_checks = 0;
       ++links_owed_;
     }
     link.session.send(message);
@@ -80,11 +81,10 @@ class TcpTransport final : public Transport {
   }
 
   void poll(Receiver& receiver) override {
-    const Nanos began = now();
     for (const epoll_event& event : poller_.ready()) {
-      attend(static_cast<NodeId>(event.data.u64), event.events, began, receiver);
+      attend(static_cast<NodeId>(event.data.u64), event.events, receiver);
     }
-    if (began >= next_silence_check_) hang_up_silent(began);
+    if (now() >= next_silence_check_) hang_up_silent();
     flush();
     for (const NodeId node : std::exchange(broken_, {})) {
       forget_messages(links_[node]);
@@ -135,22 +135,22 @@ class TcpTransport final : public Transport {
     return true;
   }
 
-  void attend(NodeId node, uint32_t events, Nanos now, Receiver& receiver) {
+  void attend(NodeId node, uint32_t events, Receiver& receiver) {
     Link& link = links_[node];
     if (!link.socket) return;
     const bool was_owed = link.session.awaits_reply();
     const Answer<void> exchanged = exchange(link.socket, events, link.session, node, receiver);
     if (was_owed && !link.session.awaits_reply()) --links_owed_;
-    if ((events & EPOLLIN) != 0) link.heard = now;
+    if ((events & EPOLLIN) != 0) link.silent_checks = 0;
     worked_ = true;
     if (!exchanged) hang_up(node);
   }
 
-  void hang_up_silent(Nanos now) {
-    next_silence_check_ = now + kSilenceCheckPeriod;
+  void hang_up_silent() {
+    next_silence_check_ = now() + kSilenceCheckPeriod;
     for (NodeId node = 0; node < links_.size(); ++node) {
-      if (links_[node].session.awaits_reply() && now - links_[node].heard > kSilenceLimit)
-        hang_up(node);
+      Link& link = links_[node];
+      if (link.session.awaits_reply() && ++link.silent_checks > kSilentChecksAllowed) hang_up(node);
     }
   }
 
