@@ -8,3 +8,4 @@ endfunction()
 
 add_subdirectory(fabric)
 add_subdirectory(directory)
+add_subdirectory(sim)

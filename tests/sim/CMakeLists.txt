@@ -1,0 +1,31 @@
+find_package(CLI11 REQUIRED)
+
+set(SIM_SOURCES
+  audit.cc caller.cc history.cc linearizability.cc market.cc monitor.cc network.cc node.cc plan.cc
+  process.cc registry.cc saboteur.cc schedule.cc timeline.cc world.cc)
+
+# simulator(NAME ENGINE) makes the library NAME and the program farlist_NAME.
+function(simulator name engine)
+  add_library(${name} STATIC ${SIM_SOURCES})
+  target_include_directories(${name} PUBLIC ..)
+  target_link_libraries(${name} PUBLIC ${engine} farlist_server absl::flat_hash_map)
+  add_executable(farlist_${name} main.cc)
+  target_link_libraries(farlist_${name} PRIVATE ${name} CLI11::CLI11)
+  add_test(NAME ${name} COMMAND farlist_${name} --schedules 3000 --threads 2)
+endfunction()
+
+# The same sources once more, with tags so narrow that they wrap all the time.
+add_library(narrow_engine STATIC)
+foreach(layer farlist_mirror farlist_slots farlist_list farlist_engine)
+  get_target_property(folder ${layer} SOURCE_DIR)
+  get_target_property(sources ${layer} SOURCES)
+  list(TRANSFORM sources PREPEND ${folder}/)
+  target_sources(narrow_engine PRIVATE ${sources})
+  get_target_property(libraries ${layer} LINK_LIBRARIES)
+  list(FILTER libraries EXCLUDE REGEX "^farlist_")
+  target_link_libraries(narrow_engine PUBLIC farlist_base ${libraries})
+endforeach()
+target_compile_definitions(narrow_engine PUBLIC FARLIST_VERSION_BITS=4 FARLIST_GENERATION_BITS=1)
+
+simulator(sim farlist_engine)
+simulator(sim_narrow narrow_engine)

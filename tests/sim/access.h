@@ -1,0 +1,88 @@
+// Reads a message as the simulator needs to: verb by verb, and knowing what each word is for.
+#pragma once
+
+#include <cstring>
+#include <span>
+
+#include "mirror/region_key.h"
+#include "slots/slot.h"
+
+namespace farlist::sim {
+
+// One verb, with the header of its chain.
+struct Access {
+  RegionId region = 0;
+  RegionKey key;
+  Era era = 0;
+  fabric::Verb verb{0};
+  uint64_t expected = 0;  // Of a CAS.
+  uint64_t desired = 0;   // Of a CAS or a write.
+
+  bool reads() const { return verb.kind() == fabric::Verb::kRead; }
+  bool writes() const { return verb.kind() == fabric::Verb::kWrite; }
+  bool swaps() const { return verb.kind() == fabric::Verb::kCas; }
+  uint32_t offset() const { return verb.offset(); }
+  bool on_mirror() const { return key.state() == RegionKey::kMirror; }
+  bool on_primary() const { return key.state() == RegionKey::kPrimary; }
+  bool changes_check() const { return !reads() && offset() <= header::kFloor; }
+  bool at_slot_word(const Geometry& geometry, uint32_t word) const {
+    const uint32_t slot = offset() / Geometry::kSlotBytes;
+    return slot != 0 && slot < geometry.slots().end &&
+           offset() % Geometry::kSlotBytes == word * kWordBytes;
+  }
+};
+
+// Requires a well-formed message.
+class Cursor {
+ public:
+  explicit Cursor(std::span<const std::byte> message)
+      : next_(message.data() + sizeof(fabric::MessageHeader)),
+        end_(message.data() + message.size()) {}
+
+  bool done() const { return next_ == end_; }
+  bool between_chains() const { return verbs_left_ == 0; }
+  RegionId region() const { return access_.region; }
+
+  void open_chain() {
+    const auto chain = take<fabric::ChainHeader>();
+    access_ = {chain.region, RegionKey(chain.key), chain.era};
+    verbs_left_ = chain.verbs;
+  }
+  const Access& next_verb() {
+    --verbs_left_;
+    access_.verb = fabric::Verb(take<uint32_t>());
+    if (access_.swaps()) access_.expected = take<uint64_t>();
+    if (!access_.reads()) access_.desired = take<uint64_t>();
+    return access_;
+  }
+  void skip_chain() {
+    while (!between_chains()) next_verb();
+  }
+
+ private:
+  template <typename T>
+  T take() {
+    T value;
+    std::memcpy(&value, std::exchange(next_, next_ + sizeof value), sizeof value);
+    return value;
+  }
+
+  const std::byte* next_;
+  const std::byte* end_;
+  Access access_;
+  uint32_t verbs_left_ = 0;
+};
+
+template <typename Predicate>
+bool any_access(std::span<const std::byte> message, Predicate matches) {
+  for (Cursor cursor(message); !cursor.done();) {
+    if (cursor.between_chains()) {
+      cursor.open_chain();
+    } else if (matches(cursor.next_verb())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace farlist::sim

@@ -1,0 +1,137 @@
+#include "sim/audit.h"
+
+#include <algorithm>
+
+namespace farlist::sim {
+namespace {
+
+class Auditor {
+ public:
+  explicit Auditor(World& world)
+      : world_(world), shelf_(world.geometry().slots()), reached_(world.homes() * shelf_.end) {}
+
+  Audit run() {
+    for (Name name; name.part < Name::kParts; ++name.part) follow(name.catalogue());
+    for (HomeId home = 0; home < world_.homes(); ++home) inspect(home);
+    for (const Node& node : world_.network().nodes()) inspect(node);
+    return audit_;
+  }
+
+ private:
+  template <typename... Args>
+  static void note(std::optional<std::string>& finding, fmt::format_string<Args...> format,
+                   Args&&... args) {
+    if (!finding) finding = fmt::format(format, std::forward<Args>(args)...);
+  }
+  static void note(std::optional<std::string>& finding, Pointer slot, std::string_view what) {
+    note(finding, "slot {}:{} {}", slot.home(), slot.index(), what);
+  }
+
+  auto reached(Pointer slot) { return reached_[slot.home() * shelf_.end + slot.index()]; }
+
+  // Nothing, if it is out of sight or not what a list may lead to.
+  std::optional<Slot> visit(List list, Pointer at) {
+    if (at.home() >= world_.homes() || at.index() >= shelf_.end || reached(at)) {
+      note(audit_.damage, at, "is linked twice, or does not exist");
+      return std::nullopt;
+    }
+    if (!world_.sound(at.home())) {
+      broken_.push_back(list);
+      return std::nullopt;
+    }
+    reached(at) = true;
+    const Placement sites = world_.route(at.home()).at;
+    const Slot slot = world_.slot(sites.primary, at);
+    compare(slot, world_.slot(sites.mirror, at));
+    if (at.index() == Geometry::kCatalogueSlot) return slot;
+
+    const bool head = at == head_of(list);
+    if (!slot.claim.held() || !slot.owner.written_under(slot.claim) || (!head && !slot.intact()) ||
+        slot.owner.list() != list || slot.owner.kind() != (head ? Owner::kHead : Owner::kEntry)) {
+      note(audit_.damage, at, "is in a list, and retired or reused");
+      return std::nullopt;
+    }
+    if (!slot.owner.flagged() && !slot.link.marked()) unflagged_.push_back(slot);
+    audit_.live_slots += static_cast<size_t>(!slot.link.marked());
+    return slot;
+  }
+
+  void compare(const Slot& primary, const Slot& mirror) {
+    const bool ahead =
+        mirror.link.marked() || mirror.link == primary.link.pointing_to(mirror.link.target());
+    if (primary.key != mirror.key || primary.value != mirror.value ||
+        primary.claim != mirror.claim ||
+        primary.owner.with_flag().word() != mirror.owner.with_flag().word() ||
+        (primary.link != mirror.link && (primary.link.marked() || !ahead))) {
+      note(audit_.damage, primary.self, "differs between its copies");
+    }
+    if (primary.link != mirror.link) untidy_.push_back(primary);
+  }
+
+  void follow(List list) {
+    std::optional<Slot> slot = visit(list, head_of(list));
+    std::optional<Key> last;
+    while (slot && slot->link.target()) {
+      slot = visit(list, slot->link.target());
+      if (!slot) return;
+      if (last && slot->key <= *last) return note(audit_.damage, slot->self, "is out of order");
+      if (slot->link.marked()) {
+        untidy_.push_back(*slot);
+        continue;
+      }
+      last = slot->key;
+      if (is_catalogue(list)) follow(List{static_cast<uint32_t>(slot->value)});
+    }
+  }
+
+  // Nobody can tell whether a slot is still in a list that has lost a part, or lost its name.
+  bool excused(const Slot& slot) {
+    if (broken_.empty() || !slot.owner.written_under(slot.claim)) return false;
+    const auto is_broken = [&](List list) { return std::ranges::count(broken_, list) != 0; };
+    if (slot.owner.kind() == Owner::kHead) return is_broken(Name::of_head(slot).catalogue());
+    return is_broken(slot.owner.list()) || !reached(head_of(slot.owner.list()));
+  }
+
+  void inspect(HomeId home) {
+    const Placement at = world_.route(home).at;
+    if (at.lost()) return;
+    if (!world_.sound(home)) return note(audit_.litter, "home {} lacks a copy", home);
+    audit_.usable_slots += shelf_.size();
+    for (uint32_t index = shelf_.first; index < shelf_.end; ++index) {
+      const Slot slot = world_.slot(at.primary, Pointer(home, index, 0));
+      if (!slot.claim.held() || reached(slot.self)) continue;
+      if (!excused(slot)) note(audit_.litter, slot.self, "has leaked");
+      --audit_.usable_slots;
+    }
+    for (const Slot& slot : untidy_) {
+      if (!excused(slot)) note(audit_.litter, slot.self, "has a change half done");
+    }
+    for (const Slot& slot : unflagged_) {
+      if (!excused(slot)) note(audit_.litter, slot.self, "is in a list and not flagged");
+    }
+  }
+
+  void inspect(const Node& node) {
+    for (RegionId region = 0; node.info.draining && region < node.info.regions; ++region) {
+      const Site site{node.info.id, region};
+      const Placement at = world_.route(node.key(region).home()).at;
+      if (site == at.primary || site == at.mirror) {
+        note(audit_.litter, "node {} is not drained", node.info.id);
+      }
+    }
+  }
+
+  World& world_;
+  Shelf shelf_;
+  std::vector<bool> reached_;
+  std::vector<List> broken_;
+  std::vector<Slot> untidy_;
+  std::vector<Slot> unflagged_;
+  Audit audit_;
+};
+
+}  // namespace
+
+Audit audit(World& world) { return Auditor(world).run(); }
+
+}  // namespace farlist::sim

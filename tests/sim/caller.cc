@@ -1,0 +1,134 @@
+#include "sim/caller.h"
+
+namespace farlist::sim {
+namespace {
+
+// A `create` in doubt does not know its list, so the history says only that the name is taken.
+constexpr uint64_t kTaken = 1;
+
+History::Subject subject_of(const Name& name) { return {name.catalogue().id, name.key}; }
+
+}  // namespace
+
+History::Call& Caller::begin(std::string_view verb, History::Subject subject, uint64_t before,
+                             std::optional<uint64_t> after) {
+  History::Call& call = history_.begin(process_.id, subject, before, after);
+  if (world_.timeline().traced()) {
+    world_.timeline().trace("p{} begins {} {} of {}", process_.id, verb, show(subject.second),
+                            show(List{subject.first}));
+  }
+  return call;
+}
+
+template <typename T>
+Result<T> Caller::end(History::Call& call, Result<T> result, Error refusal) {
+  world_.timeline().trace("p{} ends #{}: {}", process_.id, call.step.began,
+                          result ? "ok" : code(result.error()));
+  if (result) {
+    history_.took_effect(call);
+  } else if (result.error() == refusal) {
+    history_.only_saw(call, refusal == Error::kExists ? kAnyValue : kNothing);
+  } else {
+    history_.failed(call, result.error());
+    note(result.error());
+  }
+  return result;
+}
+
+void Caller::note(Error error) {
+  Tally& tally = world_.tally();
+  if (error == Error::kUnknown) {
+    ++tally[Rare::kUnknown];
+  } else if (error == Error::kUnavailable) {
+    ++tally[Rare::kUnavailable];
+  } else if (error == Error::kFull) {
+    ++tally[Rare::kFull];
+  } else if (error == Error::kLost && world_.anything_lost()) {
+    ++tally[Rare::kLost];
+  } else {
+    world_.timeline().fail("p{} was told `{}` without cause", process_.id, code(error));
+  }
+}
+
+Task<Result<List>> Caller::create(std::string name) {
+  History::Call& call = begin("create", subject_of(*Name::parse(name)), kNothing, kTaken);
+  co_return end(call, co_await process_.client().create(name), Error::kExists);
+}
+
+Task<Result<List>> Caller::open(std::string name) {
+  History::Call& call = begin("open", subject_of(*Name::parse(name)), kTaken, std::nullopt);
+  co_return end(call, co_await process_.client().open(name), Error::kNoSuchList);
+}
+
+Task<Result<std::vector<std::string>>> Caller::names() {
+  const Moment began = world_.timeline().moment();
+  const Result<std::vector<std::string>> names = co_await process_.client().names();
+  if (!names) {
+    note(names.error());
+    co_return names;
+  }
+  for (Name part; part.part < Name::kParts; ++part.part) {
+    History::Walk walk{process_.id, part.catalogue(), began, Key::min()};
+    for (const std::string& text : *names) {
+      const Name name = Name::parse(text).value_or(Name());
+      if (name.part == part.part) walk.entries.push_back({name.key, kTaken});
+    }
+    std::ranges::sort(walk.entries, {}, &Entry::key);
+    history_.walked(std::move(walk));
+  }
+  co_return names;
+}
+
+Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value) {
+  History::Call& call = begin("insert", {list.id, key}, kNothing, value);
+  co_return end(call, co_await process_.client().insert(list, key, value), Error::kExists);
+}
+
+Task<Result<void>> Caller::cancel(Handle handle) {
+  History::Call& call = begin("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
+  co_return end(call, co_await process_.client().cancel(handle), Error::kAbsent);
+}
+
+Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, uint64_t value) {
+  History::Call& call = begin("replace", {list.id, key}, expected, value);
+  const Result<Replaced> result = co_await process_.client().replace(list, key, expected, value);
+  if (result && (result->done ? result->value != value : result->value == expected)) {
+    world_.timeline().fail("p{}'s replace reported the wrong value", process_.id);
+  }
+  if (result && !result->done) {
+    call.step.before = result->value;
+    call.step.after.reset();
+  }
+  co_return end(call, result, Error::kAbsent);
+}
+
+Task<Result<uint64_t>> Caller::find(List list, Key key) {
+  History::Call& call = begin("find", {list.id, key}, kAnyValue, std::nullopt);
+  const Result<uint64_t> result = co_await process_.client().find(list, key);
+  if (result) call.step.before = *result;
+  co_return end(call, result, Error::kAbsent);
+}
+
+Task<Result<std::vector<Entry>>> Caller::walk(List list, Key from, size_t batch) {
+  std::vector<Entry> all;
+  for (std::optional<Key> next = from; next;) {
+    History::Walk walk{process_.id, list, world_.timeline().moment(), *next};
+    world_.timeline().trace("p{} begins a walk", process_.id);
+    const auto result = co_await process_.client().scan(list, walk.from, batch, walk.entries);
+    world_.timeline().trace("p{} ends #{}: {} entries, {}", process_.id, walk.began,
+                            walk.entries.size(), result ? "ok" : code(result.error()));
+    if (walk.entries.size() > batch) world_.timeline().fail("a batch was longer than asked");
+    // What came before an error is a correct beginning.
+    const auto after_last = walk.entries.empty() ? walk.from : walk.entries.back().key.successor();
+    next = walk.until = result.value_or(after_last);
+    all.insert(all.end(), walk.entries.begin(), walk.entries.end());
+    history_.walked(std::move(walk));
+    if (!result) {
+      note(result.error());
+      co_return tl::unexpected(result.error());
+    }
+  }
+  co_return all;
+}
+
+}  // namespace farlist::sim

@@ -1,0 +1,40 @@
+// A process's client, with every call and every answer entered in the history.
+#pragma once
+
+#include "sim/world.h"
+
+namespace farlist::sim {
+
+// Must outlive its tasks.
+class Caller {
+ public:
+  Caller(World& world, Process& process)
+      : world_(world), history_(world.history()), process_(process) {}
+
+  Task<Result<List>> create(std::string name);
+  Task<Result<List>> open(std::string name);
+  Task<Result<std::vector<std::string>>> names();
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value);
+  Task<Result<void>> cancel(List list, Key key) { return cancel({.list = list, .key = key}); }
+  Task<Result<void>> cancel(Handle handle);
+  Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value);
+  Task<Result<uint64_t>> find(List list, Key key);
+  // To the end of the list, in batches of at most `batch`.
+  Task<Result<std::vector<Entry>>> walk(List list, Key from = Key::min(), size_t batch = SIZE_MAX);
+
+  Process& process() const { return process_; }
+
+ private:
+  History::Call& begin(std::string_view verb, History::Subject subject, uint64_t before,
+                       std::optional<uint64_t> after);
+  // `refusal` is the error that says that the key was not as the call needed it.
+  template <typename T>
+  Result<T> end(History::Call& call, Result<T> result, Error refusal);
+  void note(Error error);
+
+  World& world_;
+  History& history_;
+  Process& process_;
+};
+
+}  // namespace farlist::sim

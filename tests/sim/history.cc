@@ -1,0 +1,124 @@
+#include "sim/history.h"
+
+#include <algorithm>
+
+#include "list/search.h"
+
+namespace farlist::sim {
+namespace {
+
+std::string show_value(uint64_t value) {
+  if (value == kNothing) return "nothing";
+  return value == kAnyValue ? "a value" : std::to_string(value);
+}
+
+std::string show_steps(std::vector<Step> steps) {
+  std::ranges::sort(steps, {}, &Step::began);
+  std::string text;
+  for (const Step& step : steps) {
+    text += fmt::format("\n  #{} to #{}: {}{} {}{}", step.began, static_cast<int64_t>(step.ended),
+                        step.certain ? "" : "perhaps ", step.settles ? "found" : "walked past",
+                        show_value(step.before),
+                        step.after ? " and left " + show_value(*step.after) : "");
+  }
+  return text;
+}
+
+bool is_ascending_within_bounds(const History::Walk& walk) {
+  const auto& entries = walk.entries;
+  if (entries.empty()) return !walk.until || walk.from <= *walk.until;
+  return std::ranges::adjacent_find(entries, std::greater_equal{}, &Entry::key) == entries.end() &&
+         walk.from <= entries.front().key && (!walk.until || entries.back().key < *walk.until);
+}
+
+}  // namespace
+
+std::string show(const Key& key) { return fmt::format("({} {} {})", key.price, key.time, key.id); }
+std::string show(List list) {
+  return fmt::format("list {}:{}", head_of(list).home(), head_of(list).index());
+}
+
+History::Call& History::begin(ProcessId process, Subject subject, uint64_t before,
+                              std::optional<uint64_t> after) {
+  const Step step{.began = timeline_.moment(), .before = before, .after = after, .certain = false};
+  return calls_.emplace_back(Call{process, subject, step, after.has_value()});
+}
+
+void History::took_effect(Call& call) {
+  call.step.ended = timeline_.moment();
+  call.step.certain = call.counts = true;
+}
+
+void History::only_saw(Call& call, uint64_t value) {
+  call.step.before = value;
+  call.step.after.reset();
+  took_effect(call);
+}
+
+void History::failed(Call& call, Error error) {
+  call.step.ended = timeline_.moment();
+  if (error != Error::kUnknown) {
+    call.counts = false;
+  } else if (call.step.after) {
+    doubts_.push_back(&call);
+  } else {
+    timeline_.fail("p{} was told `unknown` of a call that changes nothing", call.process);
+  }
+}
+
+void History::walked(Walk walk) {
+  walk.ended = timeline_.moment();
+  if (!is_ascending_within_bounds(walk)) {
+    timeline_.fail("p{}'s walk of {} is out of order", walk.process, show(walk.list));
+  }
+  walks_.push_back(std::move(walk));
+}
+
+void History::abandon(ProcessId process) {
+  for (Call& call : calls_) {
+    if (call.process != process || call.step.ended != kForever) continue;
+    failed(call, call.step.after ? Error::kUnknown : Error::kUnavailable);
+  }
+}
+
+void History::landed(ProcessId process, Moment sent) {
+  for (Call* call : doubts_) {
+    if (call->process != process || sent < call->step.began || sent > call->step.ended) continue;
+    call->step.ended = timeline_.moment();
+  }
+}
+
+// A walk is a look at every key in its range, each at some time of its own during the batch.
+void History::add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps) {
+  auto entry = walk.entries.begin();
+  for (auto at = steps.lower_bound({walk.list.id, walk.from}); at != steps.end(); ++at) {
+    const auto& [list, key] = at->first;
+    if (list != walk.list.id || (walk.until && key >= *walk.until)) break;
+    const bool shown = entry != walk.entries.end() && entry->key == key;
+    at->second.push_back({.began = walk.began,
+                          .ended = walk.ended,
+                          .before = shown ? (entry++)->value : kNothing,
+                          .settles = false});
+  }
+  if (entry != walk.entries.end()) {
+    timeline_.fail("p{}'s walk of {} showed {}, which nobody inserted", walk.process,
+                   show(walk.list), show(entry->key));
+  }
+}
+
+void History::check() {
+  std::map<Subject, std::vector<Step>> steps;
+  for (const Call& call : calls_) {
+    if (call.counts) steps[call.subject].push_back(call.step);
+  }
+  for (const Walk& walk : walks_) add_walk(walk, steps);
+  for (const auto& [subject, of_key] : steps) {
+    const std::optional<size_t> wrong = find_unexplained(of_key);
+    if (!wrong) continue;
+    return timeline_.fail("no order of the calls on {} of {} explains the one that began at #{}:{}",
+                          show(subject.second), show(List{subject.first}), of_key[*wrong].began,
+                          show_steps(of_key));
+  }
+}
+
+}  // namespace farlist::sim

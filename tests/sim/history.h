@@ -1,0 +1,64 @@
+// What every client asked and was told, and the check of that against the promises.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "farlist/types.h"
+#include "sim/linearizability.h"
+#include "sim/network.h"
+
+namespace farlist::sim {
+
+class History {
+ public:
+  // A key of a list. A list's name counts as a key of its part of the catalogue.
+  using Subject = std::pair<uint32_t, Key>;
+  struct Call {
+    ProcessId process;
+    Subject subject;
+    Step step;
+    bool counts = true;
+  };
+  // One batch of a walk, which claims to be all there was from `from` to just before `until`.
+  struct Walk {
+    ProcessId process;
+    List list;
+    Moment began;
+    Key from;
+    std::optional<Key> until;
+    std::vector<Entry> entries;
+    Moment ended = 0;
+  };
+
+  explicit History(Timeline& timeline) : timeline_(timeline) {}
+
+  // An update is in doubt until it ends in one of the ways below.
+  Call& begin(ProcessId process, Subject subject, uint64_t before, std::optional<uint64_t> after);
+  void took_effect(Call& call);
+  void only_saw(Call& call, uint64_t value);
+  void failed(Call& call, Error error);
+  void walked(Walk walk);
+
+  // The process's open calls will never end.
+  void abandon(ProcessId process);
+  // A change of a link that was sent at `sent` has now won on a mirror.
+  void landed(ProcessId process, Moment sent);
+
+  // Fails the timeline if some answer was wrong.
+  void check();
+
+ private:
+  void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
+
+  Timeline& timeline_;
+  std::deque<Call> calls_;
+  std::vector<Call*> doubts_;
+  std::vector<Walk> walks_;
+};
+
+std::string show(const Key& key);
+std::string show(List list);
+
+}  // namespace farlist::sim

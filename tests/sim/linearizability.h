@@ -1,0 +1,32 @@
+// Whether the calls on one key could have happened one at a time, each between its two ends.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "sim/timeline.h"
+
+namespace farlist::sim {
+
+constexpr Moment kForever = UINT64_MAX;
+
+// A key is absent, or holds a value. Entries never hold these two.
+constexpr uint64_t kNothing = UINT64_MAX;
+constexpr uint64_t kAnyValue = UINT64_MAX - 1;
+
+// What one call claims: that it found `before`, and perhaps left `after`.
+struct Step {
+  Moment began = 0;
+  Moment ended = kForever;
+  uint64_t before = kNothing;
+  std::optional<uint64_t> after;
+  // False: nobody knows whether it took effect. It may do so even after `ended`, by which time its
+  // messages have all landed, but not after a call that began later and settled the key (M6).
+  bool certain = true;
+  bool settles = true;  // Walks do not.
+};
+
+// The index of a step that no order explains, if there is one.
+std::optional<size_t> find_unexplained(std::span<const Step> steps);
+
+}  // namespace farlist::sim

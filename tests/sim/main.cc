@@ -1,0 +1,129 @@
+// Runs many schedules on all cores, or replays one.
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+
+#include "sim/monitor.h"
+#include "sim/schedule.h"
+
+namespace farlist::sim {
+namespace {
+
+// Fewer schedules than this may miss a rare thing by chance.
+constexpr uint64_t kSchedulesToReachAll = 2000;
+
+thread_local uint64_t current_seed = 0;
+
+// The core's own checks abort, and the seed must not be lost with the process.
+void report_crash(int signal) {
+  std::array<char, 64> text{};
+  const char* end = fmt::format_to(text.data(), "FAILED: seed {}: crashed\n", current_seed);
+  std::ignore = write(STDOUT_FILENO, text.data(), end - text.data());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+struct Campaign {
+  uint64_t first_seed = std::random_device()() * uint64_t{1'000'000'000};
+  uint64_t schedules = 100'000;
+  uint64_t most_failures = 1;
+  unsigned threads = std::thread::hardware_concurrency();
+};
+
+class Run {
+ public:
+  explicit Run(const Campaign& campaign) : campaign_(campaign) {}
+
+  bool passes() {
+    fmt::print("{} schedules from seed {}, with versions of {} bits and generations of {}\n",
+               campaign_.schedules, campaign_.first_seed, FARLIST_VERSION_BITS,
+               FARLIST_GENERATION_BITS);
+    std::fflush(stdout);
+    const auto began = std::chrono::steady_clock::now();
+    std::vector<std::jthread> workers;
+    for (unsigned i = 0; i < campaign_.threads; ++i) workers.emplace_back([this] { work(); });
+    workers.clear();
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+    fmt::print("{} schedules and {} events in {:.1f} s on {} threads: {} failed\n", finished_,
+               events_, took.count(), campaign_.threads, failures_.load());
+    return failures_ == 0 && reached_all();
+  }
+
+ private:
+  void work() {
+    for (uint64_t i = begun_++; i < campaign_.schedules; i = begun_++) {
+      if (failures_ >= campaign_.most_failures) return;
+      current_seed = campaign_.first_seed + i;
+      record(run_schedule(current_seed));
+    }
+  }
+
+  void record(const Verdict& verdict) {
+    const std::scoped_lock lock(mutex_);
+    ++finished_;
+    events_ += verdict.events;
+    for (size_t i = 0; i < kRareInfos.size(); ++i) {
+      times_.counts[i] += verdict.tally.counts[i];
+      schedules_with_.counts[i] += static_cast<uint64_t>(verdict.tally.counts[i] != 0);
+    }
+    if (!verdict.failure) return;
+    ++failures_;
+    fmt::print("FAILED: seed {}: {}\n", current_seed, *verdict.failure);
+    std::fflush(stdout);
+  }
+
+  bool reached_all() const {
+    bool all = true;
+    fmt::print("{:>12} {:>10}\n", "times", "schedules");
+    for (size_t i = 0; i < kRareInfos.size(); ++i) {
+      if (kRareInfos[i].narrow_only && !kNarrowTags) continue;
+      const bool missed = times_.counts[i] == 0 && finished_ >= kSchedulesToReachAll;
+      fmt::print("{:>12} {:>10}  {}{}\n", times_.counts[i], schedules_with_.counts[i],
+                 kRareInfos[i].text, missed ? ": NEVER REACHED" : "");
+      all &= !missed;
+    }
+    return all;
+  }
+
+  Campaign campaign_;
+  std::atomic<uint64_t> begun_ = 0;
+  std::atomic<uint64_t> failures_ = 0;
+  std::mutex mutex_;  // For the rest.
+  uint64_t finished_ = 0;
+  uint64_t events_ = 0;
+  Tally times_;
+  Tally schedules_with_;
+};
+
+bool replay(uint64_t seed) {
+  current_seed = seed;
+  const Verdict verdict = run_schedule(seed, true);
+  fmt::print("seed {}: {}\n", seed, verdict.failure.value_or("passed"));
+  return !verdict.failure;
+}
+
+}  // namespace
+}  // namespace farlist::sim
+
+int main(int argc, char** argv) {
+  using namespace farlist::sim;
+  Campaign campaign;
+  std::optional<uint64_t> replayed;
+  CLI::App app("Runs farlist's clients against a simulated cluster that is full of faults.");
+  app.add_option("--schedules", campaign.schedules, "How many to run")->capture_default_str();
+  app.add_option("--from", campaign.first_seed, "The first seed (default: a fresh one)");
+  app.add_option("--threads", campaign.threads)->check(CLI::PositiveNumber)->capture_default_str();
+  app.add_option("--failures", campaign.most_failures, "Stop after so many")->capture_default_str();
+  app.add_option("--replay", replayed, "Run this seed alone, and print all that happens");
+  CLI11_PARSE(app, argc, argv);
+
+  for (const int signal : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE}) std::signal(signal, report_crash);
+  return (replayed ? replay(*replayed) : Run(campaign).passes()) ? 0 : 1;
+}

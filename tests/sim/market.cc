@@ -1,0 +1,222 @@
+#include "sim/market.h"
+
+#include <algorithm>
+
+#include "sim/audit.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Nanos kRetryPause = 20 * kMillisecond;
+
+// Ascending, with ties in price and time, and with the two extremes.
+std::vector<Key> draw_keys(size_t count, Dice& dice) {
+  std::vector<Key> keys;
+  for (size_t i = 0; i < count; ++i) keys.push_back({static_cast<int64_t>(i / 4) - 1, i / 2, i});
+  if (dice.one_in(4)) keys.front() = Key::min();
+  if (dice.one_in(4)) keys.back() = Key::max();
+  return keys;
+}
+
+Task<> run_janitor(Process& process) {
+  process.engine().become_janitor();
+  co_await join(process);
+}
+
+}  // namespace
+
+Market::Market(World& world, const Plan& plan)
+    : world_(world), dice_(world.timeline().dice()), plan_(plan), calls_left_(plan.calls) {
+  for (size_t i = 0; i < plan.lists; ++i) {
+    books_.push_back({.name = fmt::format("{}-{}", i, dice_.below(100)),
+                      .keys = draw_keys(plan.keys, dice_),
+                      .guesses = std::vector<uint64_t>(plan.keys)});
+  }
+}
+
+Market::Member& Market::enrol(Process& process, Role role) {
+  return members_.emplace_back(Member{Caller(world_, process), role});
+}
+
+Task<> Market::stock(Process& process) {
+  Caller& caller = enrol(process, Role::kOther).caller;
+  co_await join(process);
+  Book& book = books_.front();
+  learn(book, co_await caller.create(book.name));
+  for (size_t i = 0; book.list && i < plan_.prefilled; ++i) {
+    co_await insert(caller, book, dice_.below(plan_.keys));
+  }
+  if (dice_.one_in(2)) co_await process.client().settle();
+}
+
+void Market::open() {
+  for (size_t i = 0; i < plan_.traders; ++i) start(Role::kTrader);
+  for (size_t i = 0; i < plan_.janitors; ++i) start(Role::kJanitor);
+  for (size_t i = 0; i < plan_.hasty_janitors; ++i) start(Role::kHastyJanitor);
+}
+
+void Market::succeed(const Process& crashed) {
+  for (const Member& member : members_) {
+    if (&member.caller.process() != &crashed) continue;
+    // Not at once, since the crashed one is in the middle of its turn.
+    world_.timeline().after(0, [this, role = member.role] { start(role); });
+  }
+}
+
+void Market::start(Role role) {
+  Temperament temperament = plan_.draw_temperament(dice_);
+  if (role == Role::kHastyJanitor) temperament.latency /= dice_.spread(1, 16);
+  Process& process = world_.add_process(temperament);
+  Member& member = enrol(process, role);
+  constexpr std::array kRoles{"", "trader", "janitor", "hasty janitor"};
+  world_.timeline().trace("p{} is a {}, its clock at {}%, with a deadline of {} ms", process.id,
+                          kRoles[static_cast<size_t>(role)], temperament.clock_percent,
+                          temperament.deadline / kMillisecond);
+  if (role == Role::kTrader) process.spawn(run_trader(member));
+  if (role == Role::kJanitor) process.spawn(run_janitor(process));
+  if (role == Role::kHastyJanitor) process.spawn(run_hasty_janitor(process));
+}
+
+bool Market::all_calls_ended() const {
+  return std::ranges::all_of(members_, [](const Member& member) {
+    return member.open_calls == 0 || member.caller.process().crashed();
+  });
+}
+
+bool Market::is_trader(const Process& process) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    return member.role == Role::kTrader && &member.caller.process() == &process;
+  });
+}
+
+Task<> Market::run_trader(Member& member) {
+  Process& process = member.caller.process();
+  co_await join(process);
+  for (size_t i = 0; i < plan_.calls_at_once; ++i) process.spawn(trade(member));
+}
+
+Task<> Market::trade(Member& member) {
+  Scheduler& scheduler = member.caller.process().engine().scheduler();
+  while (calls_left_ != 0) {
+    --calls_left_;
+    ++member.open_calls;
+    co_await call(member.caller, dice_.among(books_));
+    --member.open_calls;
+    if (dice_.strikes(plan_.rest_odds)) {
+      co_await scheduler.sleep(dice_.spread(plan_.latency, plan_.longest_delay / 2));
+    }
+  }
+}
+
+Task<> Market::call(Caller& caller, Book& book) {
+  const uint64_t choice = dice_.below(32);
+  const size_t i = dice_.below(plan_.keys);
+  const Key key = book.keys[i];
+  if (!book.list || choice == 0) {
+    co_await look_up(caller, book);
+  } else if (choice < 12) {
+    co_await insert(caller, book, i);
+  } else if (choice < 16 || (choice < 21 && book.handles.empty())) {
+    co_await caller.cancel(*book.list, key);
+  } else if (choice < 21) {
+    const size_t age = dice_.spread(1, book.handles.size());
+    co_await caller.cancel(book.handles[book.handles.size() - age]);
+  } else if (choice < 25) {
+    const auto replaced = co_await caller.replace(*book.list, key, book.guesses[i], ++values_);
+    if (replaced) book.guesses[i] = replaced->value;
+  } else if (choice < 28) {
+    co_await caller.find(*book.list, key);
+  } else {
+    const Key from = dice_.one_in(4) ? key : Key::min();
+    const size_t batch = dice_.one_in(2) ? SIZE_MAX : dice_.spread(1, plan_.keys);
+    co_await caller.walk(*book.list, from, batch);
+  }
+}
+
+Task<> Market::look_up(Caller& caller, Book& book) {
+  const uint64_t choice = dice_.below(8);
+  if (choice < 5) {
+    learn(book, co_await caller.create(book.name));
+  } else if (choice < 7) {
+    learn(book, co_await caller.open(book.name));
+  } else {
+    co_await caller.names();
+  }
+}
+
+Task<> Market::insert(Caller& caller, Book& book, size_t key) {
+  const uint64_t value = ++values_;
+  const Result<Handle> handle = co_await caller.insert(*book.list, book.keys[key], value);
+  if (handle) book.handles.push_back(*handle);
+  if (handle || handle.error() == Error::kUnknown) book.guesses[key] = value;
+}
+
+void Market::learn(Book& book, const Result<List>& list) {
+  if (!list) return;
+  if (book.list && *book.list != *list) world_.timeline().fail("{} names two lists", book.name);
+  book.list = *list;
+}
+
+// Nothing may depend on how long an era lasts. This one never joins, so it has no upkeep of its
+// own.
+Task<> Market::run_hasty_janitor(Process& process) {
+  Engine& engine = process.engine();
+  while (calls_left_ != 0) {
+    co_await engine.scheduler().sleep(dice_.spread(4, 128) * plan_.latency);
+    if (engine.memory().homes().count() == 0) {
+      co_await engine.memory().homes().reload();
+      continue;
+    }
+    for (int64_t ticks = dice_.spread(1, 2 * kLag); ticks != 0; --ticks) {
+      co_await engine.upkeep().tick();
+    }
+    for (uint64_t passes = dice_.below(3); passes != 0; --passes) co_await engine.sweep().pass(0);
+    co_await engine.slots().stamp();
+  }
+}
+
+template <typename T>
+Task<Result<T>> Market::insist(Caller& caller, const char* what,
+                               std::function<Task<Result<T>>()> call) {
+  for (demand_ = what;;) {
+    const Result<T> result = co_await call();
+    if (result) co_return result;
+    const Error error = result.error();
+    if (error == Error::kFull) {
+      const Audit found = audit(world_);
+      constexpr size_t kNeededByACall = 2;
+      if (found.live_slots + kNeededByACall > found.usable_slots) co_return result;
+    } else if (error != Error::kUnavailable && error != Error::kUnknown) {
+      co_return result;
+    }
+    demand_ = fmt::format("{}, which ends in `{}`", what, code(error));
+    co_await caller.process().engine().scheduler().sleep(kRetryPause);
+  }
+}
+
+Task<> Market::demand_progress(Process& process) {
+  Caller& caller = enrol(process, Role::kOther).caller;
+  demand_ = "joining";
+  while (process.engine().memory().homes().count() == 0) {
+    co_await process.engine().scheduler().sleep(kRetryPause);
+  }
+  for (Book& book : books_) co_await demand_of(caller, book);
+}
+
+Task<> Market::demand_of(Caller& caller, Book& book) {
+  // Named first, since g++ 12 mishandles temporaries with destructors in a co_await expression.
+  const std::function open = [&] { return caller.open(book.name); };
+  learn(book, co_await insist(caller, "an open", open));
+  if (!book.list) co_return;
+
+  const List list = *book.list;
+  const Key key = dice_.among(book.keys);
+  const std::function walk = [&] { return caller.walk(list); };
+  const std::function cancel = [&] { return caller.cancel(list, key); };
+  const std::function insert = [&] { return caller.insert(list, key, ++values_); };
+  co_await insist(caller, "a walk", walk);
+  co_await insist(caller, "a cancel", cancel);
+  co_await insist(caller, "an insert", insert);
+}
+
+}  // namespace farlist::sim

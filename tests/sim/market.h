@@ -1,0 +1,70 @@
+// The work of a schedule: traders who fight over a few keys of a few lists, and janitors.
+#pragma once
+
+#include <deque>
+
+#include "sim/caller.h"
+#include "sim/plan.h"
+
+namespace farlist::sim {
+
+class Market {
+ public:
+  Market(World& world, const Plan& plan);
+
+  // Creates and fills the first list, and leaves the others to be raced for.
+  Task<> stock(Process& process);
+  // Starts the plan's processes.
+  void open();
+  // Starts another of the same kind.
+  void succeed(const Process& crashed);
+  // Calls that have begun go on to their end.
+  void close() { calls_left_ = 0; }
+  bool all_calls_begun() const { return calls_left_ == 0; }
+  bool all_calls_ended() const;
+  bool is_trader(const Process& process) const;
+
+  // Reads every list, and cancels and inserts in it, repeating each call until it is answered.
+  Task<> demand_progress(Process& process);
+  // What that is waiting for.
+  const std::string& demand() const { return demand_; }
+
+ private:
+  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor };
+  struct Member {
+    Caller caller;
+    Role role;
+    size_t open_calls = 0;
+  };
+  struct Book {
+    std::string name;
+    std::optional<List> list;
+    std::vector<Key> keys;
+    std::vector<Handle> handles;    // Every one that was ever given, to anyone.
+    std::vector<uint64_t> guesses;  // By key: the value last offered.
+  };
+
+  Member& enrol(Process& process, Role role);
+  void start(Role role);
+  Task<> run_trader(Member& member);
+  Task<> trade(Member& member);
+  Task<> call(Caller& caller, Book& book);
+  Task<> look_up(Caller& caller, Book& book);
+  Task<> insert(Caller& caller, Book& book, size_t key);
+  Task<> run_hasty_janitor(Process& process);
+  Task<> demand_of(Caller& caller, Book& book);
+  template <typename T>
+  Task<Result<T>> insist(Caller& caller, const char* what, std::function<Task<Result<T>>()> call);
+  void learn(Book& book, const Result<List>& list);
+
+  World& world_;
+  Dice& dice_;
+  const Plan& plan_;
+  std::deque<Member> members_;
+  std::vector<Book> books_;
+  size_t calls_left_;
+  uint64_t values_ = 0;
+  std::string demand_;
+};
+
+}  // namespace farlist::sim

@@ -1,0 +1,162 @@
+#include "sim/monitor.h"
+
+namespace farlist::sim {
+namespace {
+
+std::string show(Site site) {
+  return site.exists() ? fmt::format("n{}r{}", site.node, site.region) : "none";
+}
+
+std::string show(Link link) {
+  return fmt::format("{}:{}{} {:#x}", link.target().home(), link.target().index(),
+                     link.marked() ? " marked" : "", link.word());
+}
+
+std::string show(Claim claim) {
+  return fmt::format("generation {} {} era {}", claim.generation(),
+                     claim.held() ? "held in" : "stamped with", claim.era());
+}
+
+std::string show(RegionKey key) {
+  constexpr std::array kStates{"pristine", "free", "claimed", "primary", "mirror", "sealed"};
+  return fmt::format("{} h{}e{}", kStates.at(key.state()), key.home(), key.epoch());
+}
+
+}  // namespace
+
+Monitor::Monitor(World& world) : world_(world), tally_(world.tally()) {
+  world.network().watchers.emplace_back([this](const Effect& effect) { on_effect(effect); });
+  world.registry().watchers.emplace_back(std::bind_front(&Monitor::on_advance, this));
+}
+
+void Monitor::on_effect(const Effect& effect) {
+  const Access& access = effect.access;
+  if (world_.timeline().traced()) trace(effect);
+  if (!access.swaps()) return;
+  if (access.offset() == header::kKey) return on_key(effect);
+  if (access.offset() == header::kFloor && access.desired < access.expected) {
+    return world_.timeline().fail("p{} lowered a floor", effect.process);
+  }
+  if (!access.on_mirror()) return;
+  if (access.offset() == header::kEra) {
+    newest_era_ = std::max(newest_era_, EraWord{access.key.home(), access.desired}.era());
+  }
+  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) on_link(effect);
+  if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
+}
+
+// The version's bound: a link changes fewer than 2^bits times while an operation that saw it is
+// still admitted. Real tags leave millions to spare. Narrow ones do not, so the schedule ends
+// there.
+void Monitor::on_link(const Effect& effect) {
+  const Access& access = effect.access;
+  world_.history().landed(effect.process, effect.sent);
+  if (Link(access.expected).marked()) world_.timeline().fail("a marked link changed");
+  if (!kNarrowTags) return;
+
+  constexpr size_t kVersions = size_t{1} << FARLIST_VERSION_BITS;
+  std::vector<Era>& changes = link_changes_[{access.key.home(), access.offset()}];
+  changes.push_back(newest_era_);
+  if (changes.size() < kVersions) return;
+  const Route route = world_.route(access.key.home());
+  Era floor = kTimeless;
+  for (const Site site : {route.at.primary, route.at.mirror}) {
+    if (!holds(site, route.home)) continue;
+    floor = std::min(floor, world_.words(site)[header::kFloor / kWordBytes]);
+  }
+  // A value can be read on the primary until the mirror has changed twice.
+  if (changes[changes.size() - kVersions + 1] < floor) {
+    tally_[Rare::kVersionWrap] += static_cast<uint64_t>(changes.size() % kVersions == 0);
+    return;
+  }
+  ++tally_[Rare::kBeyondBounds];
+  world_.timeline().stop();
+}
+
+void Monitor::on_claim(const Access& access) {
+  const Claim claim(access.desired);
+  if (!claim.held() || claim.generation() == 1) return;
+  ++tally_[Rare::kReuse];
+  tally_[Rare::kGenerationWrap] +=
+      static_cast<uint64_t>(claim.generation() > (1U << FARLIST_GENERATION_BITS));
+  constexpr uint32_t kToLink = (Slot::kClaimWord - Slot::kLinkWord) * kWordBytes;
+  link_changes_.erase({access.key.home(), access.offset() - kToLink});
+}
+
+void Monitor::on_key(const Effect& effect) {
+  const RegionKey key(effect.access.desired);
+  if (key.state() == RegionKey::kSealed) sealers_.emplace(key.word(), effect.process);
+  if (key.state() == RegionKey::kFree) ++tally_[Rare::kCollection];
+}
+
+void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) {
+  const Placement before = world_.route(home).at;
+  world_.timeline().trace("p{} advances h{} to e{}: {} and {}", process, home, next.epoch,
+                          show(next.primary), show(next.mirror));
+  if (next.mirror.exists() &&
+      world_.node(next.primary).machine == world_.node(next.mirror).machine) {
+    return world_.timeline().fail("both copies of home {} are on one machine", home);
+  }
+  if (before.lost()) return world_.timeline().fail("home {} came back from being lost", home);
+  const auto sealer = sealers_.find(RegionKey::sealed(home, before.epoch).word());
+  if (sealer != sealers_.end() && sealer->second != process) ++tally_[Rare::kTakeover];
+
+  if (before.epoch == 0) {
+    tally_[Rare::kGrowth] += static_cast<uint64_t>(process != 0);
+  } else if (next.lost()) {
+    check_loss(home);
+  } else if (!next.mirror.exists()) {
+    ++tally_[Rare::kAlone];
+    gave_up_a_copy_ |= holds(next.primary == before.primary ? before.mirror : before.primary, home);
+  } else {
+    const bool same_pair = next.primary == before.primary && next.mirror == before.mirror;
+    ++tally_[same_pair ? Rare::kNullRepair : Rare::kRemirror];
+  }
+}
+
+void Monitor::check_loss(HomeId home) {
+  const Placement at = world_.route(home).at;
+  if (holds(at.primary, home) || holds(at.mirror, home)) {
+    world_.timeline().fail("home {} was declared lost though it has a copy", home);
+  } else if (world_.deaths() < (gave_up_a_copy_ ? 1 : 2)) {
+    world_.timeline().fail("home {} did not survive {} deaths", home, world_.deaths());
+  }
+}
+
+// Whether the site that the directory names has the home's memory, opened or not.
+bool Monitor::holds(Site site, HomeId home) {
+  if (!site.exists()) return false;
+  const Placement at = world_.route(home).at;
+  const RegionKey key = world_.node(site).key(site.region);
+  if (key.state() == RegionKey::kClaimed)
+    return key == RegionKey::claimed(home, at.epoch, at.nonce);
+  return !key.spare() && key.home() == home;
+}
+
+void Monitor::trace(const Effect& effect) {
+  const Access& access = effect.access;
+  const uint32_t slot = access.offset() / Geometry::kSlotBytes;
+  std::string what;
+  if (access.offset() == header::kKey) {
+    what = "key " + show(RegionKey(access.desired));
+  } else if (access.key.state() == RegionKey::kClaimed) {
+    return;  // A repair's copying.
+  } else if (access.offset() == header::kFloor && access.on_mirror()) {
+    what = fmt::format("floor {}", access.desired);
+  } else if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
+    what = fmt::format("slot {} {} {}", slot, access.swaps() ? "link" : "first link",
+                       show(Link(access.desired)));
+  } else if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) {
+    what = fmt::format("slot {} claim {}", slot, show(Claim(access.desired)));
+  } else if (access.at_slot_word(world_.geometry(), Slot::kOwnerWord)) {
+    if (!Owner(access.desired).flagged()) return;
+    what = fmt::format("slot {} flagged", slot);
+  } else {
+    return;
+  }
+  world_.timeline().trace("  p{} in era {} on {} ({}): {}", effect.process,
+                          static_cast<int64_t>(access.era), show(Site{effect.node, access.region}),
+                          show(access.key), what);
+}
+
+}  // namespace farlist::sim

@@ -1,0 +1,72 @@
+#include "sim/plan.h"
+
+#include <algorithm>
+#include <array>
+
+namespace farlist::sim {
+namespace {
+
+constexpr Nanos kLatenciesInADeadline = 128;
+
+Shape draw_shape(Dice& dice) {
+  static constexpr std::array<size_t, 8> kMachines{2, 3, 3, 3, 3, 4, 4, 5};
+  return {.machines = dice.among(kMachines),
+          .nodes_per_machine = dice.one_in(4) ? 2U : 1U,
+          .slots_per_home = static_cast<uint32_t>(dice.spread(2, 14)),
+          .pages_per_home = 0};
+}
+
+}  // namespace
+
+Plan Plan::draw(Dice& dice) {
+  // In one schedule out of `rarity`, a number from `least` to `most`. Otherwise zero.
+  const auto perhaps = [&](uint32_t rarity, int64_t least, int64_t most) -> uint32_t {
+    return dice.one_in(rarity) ? dice.spread(least, most) : 0;
+  };
+  Plan plan{};
+  plan.shape = draw_shape(dice);
+  plan.latency = dice.spread(500 * kMicrosecond, 4 * kMillisecond);
+  plan.longest_delay = dice.spread(50 * kMillisecond, 2 * kSecond);
+  plan.uneven_clocks = dice.one_in(3);
+  plan.short_deadlines = dice.one_in(3);
+  plan.deaths_are_heard = dice.one_in(2);
+
+  plan.lists = dice.one_in(3) ? dice.between(2, 3) : 1;
+  plan.keys = dice.spread(1, 8);
+  plan.prefilled = dice.below(plan.keys + 1);
+  plan.traders = dice.between(2, 4);
+  plan.calls_at_once = dice.one_in(3) ? 2 : 1;
+  plan.calls = dice.spread(16, 96);
+  plan.rest_odds = perhaps(2, 4, 16);
+  plan.janitors = dice.below(3);
+  plan.hasty_janitors = perhaps(2, 1, 2);
+
+  plan.loss_odds = perhaps(3, 40, 400);
+  plan.delay_odds = perhaps(2, 40, 400);
+  plan.pause_odds = perhaps(2, 40, 400);
+  plan.crash_odds = perhaps(3, 100, 1000);
+  plan.aimed = dice.one_in(2);
+  plan.interleave_odds = perhaps(2, 16, 256);
+  plan.directory_odds = perhaps(4, 3, 12);
+
+  plan.deaths = perhaps(3, 1, 3);
+  plan.freezes = perhaps(4, 1, 2);
+  plan.partitions = perhaps(3, 1, 3);
+  plan.outages = perhaps(8, 1, 2);
+  plan.additions = perhaps(16, 1, 2);
+  plan.drains = plan.shape.machines > 2 ? perhaps(24, 1, 1) : 0;
+  plan.reckless = dice.one_in(4);
+  return plan;
+}
+
+// Even a short deadline leaves time for a call that meets no trouble.
+Temperament Plan::draw_temperament(Dice& dice) const {
+  Temperament temperament{.latency = dice.spread(latency / 2, 2 * latency),
+                          .clock_percent = uneven_clocks ? dice.spread(25, 400) : 100};
+  const Nanos needed =
+      kLatenciesInADeadline * temperament.latency * temperament.clock_percent / 100;
+  temperament.deadline = short_deadlines ? needed : std::max(2 * needed, temperament.deadline);
+  return temperament;
+}
+
+}  // namespace farlist::sim

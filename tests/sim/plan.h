@@ -1,0 +1,50 @@
+// The character of one schedule, drawn from its seed. Each kind of trouble is left out of many
+// schedules altogether, since a bug that needs two kinds is often masked by a third.
+#pragma once
+
+#include "sim/world.h"
+
+namespace farlist::sim {
+
+// Odds are one in so many, and zero for never.
+struct Plan {
+  static Plan draw(Dice& dice);
+  Temperament draw_temperament(Dice& dice) const;
+
+  Shape shape;
+  Nanos latency;
+  Nanos longest_delay;  // Of a pause, a partition, a freeze or a late message.
+  bool uneven_clocks;
+  bool short_deadlines;
+  bool deaths_are_heard;
+
+  size_t lists;
+  size_t keys;       // Of each list.
+  size_t prefilled;  // Keys that are inserted before the trouble starts.
+  size_t traders;
+  size_t calls_at_once;  // By each trader.
+  size_t calls;          // By all together.
+  uint32_t rest_odds;
+  size_t janitors;
+  size_t hasty_janitors;  // Those that advance eras and sweep without waiting for any clock.
+
+  // For each message.
+  uint32_t loss_odds;
+  uint32_t delay_odds;
+  uint32_t pause_odds;
+  uint32_t crash_odds;
+  bool aimed;                // Whether these strike messages with a CAS far more often than others.
+  uint32_t interleave_odds;  // For each verb.
+  uint32_t directory_odds;   // For each visit.
+
+  // How many of each, at random times.
+  size_t deaths;
+  size_t freezes;
+  size_t partitions;
+  size_t outages;  // Of the directory.
+  size_t additions;
+  size_t drains;
+  bool reckless;  // Whether a machine may die before the last death has been made good.
+};
+
+}  // namespace farlist::sim

@@ -1,0 +1,53 @@
+// The simulated directory: linearizable, as the contract demands, and otherwise as bad as it may
+// be.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "sim/network.h"
+
+namespace farlist::sim {
+
+class Registry {
+ public:
+  // How one visit goes.
+  enum class Luck : uint8_t {
+    kAnswered,
+    kRefused,    // An error, and no effect.
+    kUnheard,    // An error, after the effect.
+    kPostponed,  // An error, and the effect long afterwards.
+  };
+  // Told of each accepted change, before it is made.
+  using Watcher = std::function<void(ProcessId, HomeId, const Placement& next)>;
+
+  Registry(Timeline& timeline, Network& network) : timeline_(timeline), network_(network) {}
+
+  const std::vector<Placement>& placements() const { return placements_; }
+  Placement placement(HomeId home) const {
+    return home < placements_.size() ? placements_[home] : Placement{};
+  }
+  uint64_t races_lost() const { return races_lost_; }
+
+  // How long one leg of a visit takes.
+  Nanos travel(const Port& from);
+  void visit(ProcessId visitor, const std::function<void(Directory&)>& job);
+
+  bool down = false;
+  uint32_t error_odds = 0;
+  uint32_t stall_odds = 0;
+  std::vector<Watcher> watchers;
+
+ private:
+  class Visit;
+
+  Luck draw_luck();
+  Placement advance(ProcessId visitor, HomeId home, const Placement& next);
+
+  Timeline& timeline_;
+  Network& network_;
+  std::vector<Placement> placements_;
+  uint64_t races_lost_ = 0;
+};
+
+}  // namespace farlist::sim

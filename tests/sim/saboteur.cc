@@ -1,0 +1,150 @@
+#include "sim/saboteur.h"
+
+#include <algorithm>
+
+namespace farlist::sim {
+namespace {
+
+constexpr uint32_t kAimFactor = 8;
+
+// Floors are left out, or their many CASes would draw all the fire.
+bool is_decisive(const Access& access) {
+  return access.swaps() && access.offset() != header::kFloor && access.offset() != header::kEra;
+}
+
+}  // namespace
+
+void Saboteur::start(Nanos duration) {
+  active_ = true;
+  world_.network().interleave_odds = plan_.interleave_odds;
+  world_.registry().error_odds = world_.registry().stall_odds = plan_.directory_odds;
+  world_.meddler = [this](Process& process, NodeId /*node*/, std::span<const std::byte> message) {
+    return meddle(process, message);
+  };
+  const std::initializer_list<std::pair<size_t, Trouble>> troubles{
+      {plan_.deaths, &Saboteur::kill_machine},  {plan_.freezes, &Saboteur::freeze_machine},
+      {plan_.partitions, &Saboteur::partition}, {plan_.outages, &Saboteur::stop_directory},
+      {plan_.additions, &Saboteur::add_node},   {plan_.drains, &Saboteur::drain_node}};
+  for (const auto& [count, trouble] : troubles) {
+    for (size_t i = 0; i < count; ++i) later(dice_.below(duration), std::bind_front(trouble, this));
+  }
+}
+
+void Saboteur::relent() {
+  timeline_.trace("the trouble ends");
+  active_ = false;
+  world_.meddler = nullptr;
+  world_.network().interleave_odds = 0;
+  Registry& registry = world_.registry();
+  registry.down = false;
+  registry.error_odds = registry.stall_odds = 0;
+  for (Process& process : world_.processes()) {
+    process.mute = process.deaf = 0;
+    process.cut_from_directory = false;
+  }
+  // After two deaths, a home may have only a silent copy, which is neither usable nor surely lost.
+  const bool sure_of_a_copy = world_.deaths() <= 1 && world_.tally()[Rare::kAlone] == 0;
+  size_t troubled = 0;
+  for (size_t machine = 0; machine < world_.machines(); ++machine) {
+    troubled += static_cast<size_t>(world_.state_of(machine) != Node::kUp);
+  }
+  const bool room = plan_.shape.machines > 2 && plan_.drains == 0;
+  if (room && sure_of_a_copy && troubled == 1 && world_.deaths() == 0) return;
+  for (size_t machine = 0; machine < world_.machines(); ++machine) {
+    const bool stays_dead = room && sure_of_a_copy && world_.state_of(machine) == Node::kDead;
+    if (!stays_dead) world_.set_state(machine, Node::kUp);
+  }
+}
+
+Fate Saboteur::meddle(Process& process, std::span<const std::byte> message) {
+  static constexpr std::array kLosses{Fate::kLost, Fate::kUnanswered, Fate::kSevered};
+  static constexpr std::array kDelays{Fate::kStalled, Fate::kStraggling};
+  const bool target = plan_.aimed && any_access(message, is_decisive);
+  const auto strikes = [&](uint32_t odds) {
+    return dice_.strikes(!plan_.aimed ? odds : target ? odds / kAimFactor : odds * 2);
+  };
+  if (strikes(plan_.crash_odds)) {
+    process.crash();
+    on_crash_(process);
+  } else if (strikes(plan_.pause_odds)) {
+    process.pause();
+    later(a_while(), [&process] { process.resume(); });
+  } else if (strikes(plan_.loss_odds)) {
+    return dice_.among(kLosses);
+  } else if (strikes(plan_.delay_odds)) {
+    return dice_.among(kDelays);
+  }
+  return Fate::kDelivered;
+}
+
+void Saboteur::later(Nanos delay, std::function<void()> deed) {
+  timeline_.after(delay, [this, deed = std::move(deed)] {
+    if (active_) deed();
+  });
+}
+
+void Saboteur::kill_machine() {
+  for (HomeId home = 0; home < world_.homes() && world_.deaths() != 0 && !plan_.reckless; ++home) {
+    if (!world_.sound(home)) return later(a_while(), [this] { kill_machine(); });
+  }
+  const size_t machine = dice_.below(world_.machines());
+  world_.set_state(machine, Node::kDead);
+  later(a_while(), [this, machine] {
+    if (world_.state_of(machine) == Node::kDead) world_.set_state(machine, Node::kUp);
+  });
+}
+
+void Saboteur::freeze_machine() {
+  const size_t machine = dice_.below(world_.machines());
+  if (world_.state_of(machine) != Node::kUp) return;
+  world_.set_state(machine, Node::kFrozen);
+  later(a_while(), [this, machine] {
+    if (world_.state_of(machine) == Node::kFrozen) world_.set_state(machine, Node::kUp);
+  });
+}
+
+// Some processes lose one machine or several, one way or both, and perhaps the directory.
+void Saboteur::partition() {
+  NodeSet nodes = world_.nodes_of(dice_.below(world_.machines()));
+  if (dice_.one_in(4)) nodes = ~nodes;
+  const uint64_t ways = dice_.between(1, 3);
+  const Nanos duration = a_while();
+  for (Process& process : world_.processes()) {
+    if (process.crashed() || dice_.one_in(2)) continue;
+    if ((ways & 1) != 0) process.mute |= nodes;
+    if ((ways & 2) != 0) process.deaf |= nodes;
+    process.cut_from_directory = dice_.one_in(4);
+    timeline_.trace("p{} is mute to {:#b} and deaf to {:#b}", process.id, process.mute.to_ulong(),
+                    process.deaf.to_ulong());
+    later(duration, [this, &process] {
+      timeline_.trace("p{} is in touch again", process.id);
+      process.mute = process.deaf = 0;
+      process.cut_from_directory = false;
+    });
+  }
+}
+
+void Saboteur::stop_directory() {
+  timeline_.trace("the directory is down");
+  world_.registry().down = true;
+  later(a_while(), [this] {
+    timeline_.trace("the directory is up");
+    world_.registry().down = false;
+  });
+}
+
+void Saboteur::add_node() {
+  const size_t machine = dice_.below(world_.machines() + 1);
+  if (machine < world_.machines() && world_.state_of(machine) != Node::kUp) return;
+  timeline_.trace("n{} joins on m{}", world_.network().nodes().size(), machine);
+  world_.add_node(machine);
+}
+
+void Saboteur::drain_node() {
+  Node& node = dice_.among(world_.network().nodes());
+  timeline_.trace("n{} is to be drained", node.info.id);
+  node.info.draining = true;
+  ++world_.tally()[Rare::kDrain];
+}
+
+}  // namespace farlist::sim

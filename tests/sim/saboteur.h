@@ -1,0 +1,47 @@
+// Makes the trouble that a plan calls for.
+#pragma once
+
+#include "sim/plan.h"
+
+namespace farlist::sim {
+
+class Saboteur {
+ public:
+  // `on_crash` is told of each process that it kills.
+  Saboteur(World& world, const Plan& plan, std::function<void(Process&)> on_crash)
+      : world_(world),
+        timeline_(world.timeline()),
+        dice_(timeline_.dice()),
+        plan_(plan),
+        on_crash_(std::move(on_crash)) {}
+
+  // Spreads the machines' troubles over about `duration`.
+  void start(Nanos duration);
+  // Mends the network and the directory. Paused processes stay paused, and one machine may stay
+  // dead or frozen, if the rest have room for its copies.
+  void relent();
+
+ private:
+  using Trouble = void (Saboteur::*)();
+
+  Fate meddle(Process& process, std::span<const std::byte> message);
+  // Does `deed` after a while, unless the trouble has ended by then.
+  void later(Nanos delay, std::function<void()> deed);
+  Nanos a_while() { return dice_.spread(8 * plan_.latency, plan_.longest_delay); }
+
+  void kill_machine();
+  void freeze_machine();
+  void partition();
+  void stop_directory();
+  void add_node();
+  void drain_node();
+
+  World& world_;
+  Timeline& timeline_;
+  Dice& dice_;
+  const Plan& plan_;
+  std::function<void(Process&)> on_crash_;
+  bool active_ = false;
+};
+
+}  // namespace farlist::sim

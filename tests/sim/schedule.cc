@@ -1,0 +1,136 @@
+#include "sim/schedule.h"
+
+#include "sim/audit.h"
+#include "sim/market.h"
+#include "sim/monitor.h"
+#include "sim/saboteur.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Nanos kLongestStorm = 4 * kSecond;
+// Only an unmistakable hang is to reach this, even for a client whose clock is slow.
+constexpr Nanos kLongestWait = 60 * kSecond;
+constexpr Nanos kAuditPeriod = 100 * kMillisecond;
+constexpr Nanos kLatenciesInACall = 24;
+
+Plan plan_for(uint64_t seed) {
+  Dice dice(seed);
+  return Plan::draw(dice);
+}
+
+class Schedule {
+ public:
+  Schedule(uint64_t seed, bool traced) : plan_(plan_for(seed)), world_(seed, plan_.shape, traced) {}
+
+  Verdict run() {
+    world_.network().longest_delay = plan_.longest_delay;
+    world_.network().deaths_are_heard = plan_.deaths_are_heard;
+    if (world_.found() && stock() && storm() && demand_progress() && await_tidiness()) {
+      wake_the_rest();
+    }
+    world_.history().check();
+    count();
+    return {timeline_.failure(), world_.tally(), timeline_.moment()};
+  }
+
+ private:
+  static Task<> signal_end(Task<> task, bool& ended) {
+    co_await task;
+    ended = true;
+  }
+
+  bool complete(Process& process, Task<> task) {
+    ended_ = false;
+    process.spawn(signal_end(std::move(task), ended_));
+    return timeline_.run_until([this] { return ended_; }, kLongestWait);
+  }
+
+  bool stock() {
+    Process& process = world_.add_process({.latency = plan_.latency / 4});
+    complete(process, market_.stock(process));
+    process.crash();
+    return !timeline_.stopped();
+  }
+
+  bool storm() {
+    market_.open();
+    const size_t calls_in_a_row = plan_.calls / (plan_.traders * plan_.calls_at_once);
+    saboteur_.start(static_cast<Nanos>(calls_in_a_row) * kLatenciesInACall * plan_.latency);
+    const auto over = [this] { return market_.all_calls_begun(); };
+    for (const Nanos end = timeline_.now() + kLongestStorm; timeline_.now() < end;) {
+      if (timeline_.run_until(over, kAuditPeriod) || !undamaged(audit(world_))) break;
+    }
+    market_.close();
+    saboteur_.relent();
+    return !timeline_.stopped();
+  }
+
+  // While every paused process stays paused. An old process has old beliefs to get over.
+  bool demand_progress() {
+    Process* process = &timeline_.dice().among(world_.processes());
+    if (!process->running() || !market_.is_trader(*process)) {
+      process = &world_.add_process({.latency = plan_.latency});
+      process->spawn(join(*process));
+    }
+    timeline_.trace("p{} must make progress", process->id);
+    if (complete(*process, market_.demand_progress(*process))) return true;
+    if (!timeline_.stopped()) timeline_.fail("p{} is stuck in {}", process->id, market_.demand());
+    return false;
+  }
+
+  bool await_tidiness() {
+    for (const Nanos end = timeline_.now() + kLongestWait;; timeline_.run_for(kAuditPeriod)) {
+      const Audit found = audit(world_);
+      if (!undamaged(found)) return false;
+      if (!found.litter) return true;
+      if (timeline_.now() > end) timeline_.fail("long after the trouble, {}", *found.litter);
+    }
+  }
+
+  // What the sleepers held has been taken from them. They must do no harm with it.
+  void wake_the_rest() {
+    if (market_.all_calls_ended()) return;
+    for (Process& process : world_.processes()) process.resume();
+    for (size_t machine = 0; machine < world_.machines(); ++machine) {
+      world_.set_state(machine, Node::kUp);
+    }
+    if (timeline_.run_until([this] { return market_.all_calls_ended(); }, kLongestWait)) {
+      if (demand_progress()) undamaged(audit(world_));
+    } else if (!timeline_.stopped()) {
+      timeline_.fail("a call never ended");
+    }
+  }
+
+  bool undamaged(const Audit& found) {
+    if (found.damage && !timeline_.stopped()) timeline_.fail("{}", *found.damage);
+    return !timeline_.stopped();
+  }
+
+  void count() {
+    Tally& tally = world_.tally();
+    tally[Rare::kRepairRace] = world_.registry().races_lost();
+    for (const Process& process : world_.processes()) {
+      const Stats& stats = process.stats();
+      tally[Rare::kLostRace] += stats.failed_cas;
+      tally[Rare::kHelp] += stats.helps;
+      tally[Rare::kDoubt] += stats.doubts;
+      tally[Rare::kExpiry] += stats.expired;
+      tally[Rare::kSweep] += stats.slots_swept;
+    }
+  }
+
+  Plan plan_;
+  World world_;
+  Timeline& timeline_ = world_.timeline();
+  Monitor monitor_{world_};
+  Market market_{world_, plan_};
+  Saboteur saboteur_{world_, plan_, [this](Process& crashed) { market_.succeed(crashed); }};
+  bool ended_ = false;
+};
+
+}  // namespace
+
+Verdict run_schedule(uint64_t seed, bool traced) { return Schedule(seed, traced).run(); }
+
+}  // namespace farlist::sim

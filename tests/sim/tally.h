@@ -1,0 +1,72 @@
+// How often each rare thing happened. A run that never reaches one has not tested it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace farlist::sim {
+
+enum class Rare : uint8_t {
+  kLostRace,
+  kHelp,
+  kDoubt,
+  kExpiry,
+  kReuse,
+  kSweep,
+  kUnknown,
+  kUnavailable,
+  kFull,
+  kLost,
+  kRemirror,
+  kNullRepair,
+  kAlone,
+  kTakeover,
+  kRepairRace,
+  kCollection,
+  kGrowth,
+  kDrain,
+  kGenerationWrap,
+  kVersionWrap,
+  kBeyondBounds,
+};
+
+struct RareInfo {
+  std::string_view text;
+  bool narrow_only = false;
+};
+
+// In the order of Rare.
+constexpr std::array kRareInfos{
+    RareInfo{"a CAS lost to a rival's"},
+    RareInfo{"a client completed another's change"},
+    RareInfo{"a CAS was in doubt"},
+    RareInfo{"a floor refused an attempt"},
+    RareInfo{"a slot was reused"},
+    RareInfo{"the sweep recovered a slot"},
+    RareInfo{"the answer was `unknown`"},
+    RareInfo{"the answer was `unavailable`"},
+    RareInfo{"the answer was `full`"},
+    RareInfo{"the answer was `lost`"},
+    RareInfo{"a home got a new copy"},
+    RareInfo{"a null repair undid a seal"},
+    RareInfo{"a home went on with one copy"},
+    RareInfo{"a repair was taken over"},
+    RareInfo{"a repairer lost the race for the directory"},
+    RareInfo{"a deposed region was collected"},
+    RareInfo{"a home was made after the founding"},
+    RareInfo{"a node was drained"},
+    RareInfo{"a pointer's generation wrapped", true},
+    RareInfo{"a link's version wrapped", true},
+    RareInfo{"a schedule was cut short at the version's bound", true},
+};
+static_assert(kRareInfos.size() == static_cast<size_t>(Rare::kBeyondBounds) + 1);
+
+struct Tally {
+  std::array<uint64_t, kRareInfos.size()> counts{};
+
+  uint64_t& operator[](Rare rare) { return counts[static_cast<size_t>(rare)]; }
+  bool operator==(const Tally&) const = default;
+};
+
+}  // namespace farlist::sim

@@ -1,0 +1,74 @@
+// A whole cluster in one thread: nodes, network, directory and client processes, with the record of
+// what the clients were told, and a view of memory that none of them has.
+#pragma once
+
+#include "sim/history.h"
+#include "sim/process.h"
+#include "sim/tally.h"
+
+namespace farlist::sim {
+
+// The defaults give the eight homes that a cluster needs.
+struct Shape {
+  size_t machines = 3;
+  size_t nodes_per_machine = 1;
+  uint32_t slots_per_home = 8;
+  uint32_t pages_per_home = 1;
+
+  uint32_t regions_per_node() const;
+  Geometry geometry() const;
+};
+
+class World {
+ public:
+  World(uint64_t seed, const Shape& shape, bool traced);
+
+  // Registers the nodes and makes the homes. False if that failed.
+  bool found();
+  Node& add_node(size_t machine);
+  Process& add_process(const Temperament& temperament);
+
+  size_t machines() const { return machines_; }
+  NodeSet nodes_of(size_t machine);
+  Node::State state_of(size_t machine);
+  // Death wipes the memory, so a dead machine comes up empty.
+  void set_state(size_t machine, Node::State state);
+  size_t deaths() const { return deaths_; }
+
+  Route route(HomeId home) const { return {home, registry_.placement(home)}; }
+  size_t homes() const { return registry_.placements().size(); }
+  Node& node(Site site) { return network_.nodes()[site.node]; }
+  std::span<uint64_t> words(Site site) { return node(site).memory.region(site.region); }
+  Slot slot(Site site, Pointer pointer);
+  // Whether both copies are open, on nodes that run.
+  bool sound(HomeId home);
+  bool anything_lost() const;
+
+  Timeline& timeline() { return timeline_; }
+  Network& network() { return network_; }
+  Registry& registry() { return registry_; }
+  History& history() { return history_; }
+  Tally& tally() { return tally_; }
+  const Geometry& geometry() const { return geometry_; }
+  std::deque<Process>& processes() { return processes_; }
+
+  // Decides what becomes of each message, and may pause or crash its sender before it leaves.
+  std::function<Fate(Process&, NodeId, std::span<const std::byte>)> meddler;
+
+ private:
+  Shape shape_;
+  Geometry geometry_;
+  Timeline timeline_;
+  Network network_{timeline_};
+  Registry registry_{timeline_, network_};
+  History history_{timeline_};
+  Tally tally_;
+  size_t machines_ = 0;
+  size_t deaths_ = 0;
+  std::deque<Process> processes_;
+};
+
+// Loads the directory, however many tries it takes.
+Task<> join(Process& process);
+
+}  // namespace farlist::sim
