@@ -26,6 +26,7 @@ add_subdirectory(src/slots)
 add_subdirectory(src/list)
 add_subdirectory(src/client)
 add_subdirectory(src/cluster)
+add_subdirectory(src/floor)
 add_subdirectory(src/cli)
 
 include(CTest)

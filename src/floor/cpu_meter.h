@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <fstream>
+#include <numeric>
+#include <string>
+
+namespace farlist::floor {
+
+// How busy all of this machine's processors have been since the meter was made.
+class CpuMeter {
+ public:
+  double busy_share() const {
+    const Ticks now = read();
+    if (now.all == start_.all) return 0;
+    return 1 - static_cast<double>(now.idle - start_.idle) / static_cast<double>(now.all - start_.all);
+  }
+
+ private:
+  struct Ticks {
+    uint64_t all;
+    uint64_t idle;
+  };
+
+  // The first line of /proc/stat: cpu user nice system idle iowait irq softirq steal
+  static Ticks read() {
+    std::ifstream stat("/proc/stat");
+    std::string label;
+    std::array<uint64_t, 8> ticks{};
+    stat >> label;
+    for (uint64_t& column : ticks) stat >> column;
+    return {std::accumulate(ticks.begin(), ticks.end(), uint64_t{0}), ticks[3] + ticks[4]};
+  }
+
+  Ticks start_ = read();
+};
+
+}  // namespace farlist::floor

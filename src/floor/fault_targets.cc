@@ -1,0 +1,138 @@
+#include "floor/fault_targets.h"
+
+#include <csignal>
+
+namespace farlist::floor {
+namespace {
+
+using Kind = Fault::Kind;
+
+int signal_for(Kind kind) { return kind == Kind::kKill ? SIGKILL : SIGSTOP; }
+
+class WorkerTarget final : public FaultTarget {
+ public:
+  explicit WorkerTarget(Worker& worker) : worker_(worker) {}
+
+  std::string name() const override { return worker_.name(); }
+
+  Answer<void> strike(Kind kind) override {
+    worker_.seat().hold.begin(monotonic_now());
+    worker_.signal(signal_for(kind));
+    return {};
+  }
+
+  Answer<void> relieve(Kind kind) override {
+    worker_.seat().hold.end(monotonic_now());
+    if (kind == Kind::kKill) return worker_.start();
+    worker_.signal(SIGCONT);
+    return {};
+  }
+
+  // Whatever it had open is then in doubt.
+  Answer<void> conclude(Kind) override {
+    worker_.kill();
+    return {};
+  }
+
+ private:
+  Worker& worker_;
+};
+
+class JanitorTarget final : public FaultTarget {
+ public:
+  JanitorTarget(const LocalCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
+
+  std::string name() const override { return fmt::format("janitor {}", index_); }
+
+  Answer<void> strike(Kind kind) override {
+    cluster_.janitors().at(index_).signal(signal_for(kind));
+    return {};
+  }
+
+  Answer<void> relieve(Kind kind) override {
+    const Process janitor = cluster_.janitors().at(index_);
+    if (kind != Kind::kKill) {
+      janitor.signal(SIGCONT);
+      return {};
+    }
+    FARLIST_TRY(kill_all({janitor}));
+    return cluster_.restart_janitor(index_);
+  }
+
+  // Leaks are counted once the janitors have had their chance.
+  Answer<void> conclude(Kind kind) override { return relieve(kind); }
+
+ private:
+  const LocalCluster& cluster_;
+  size_t index_;
+};
+
+class MachineTarget final : public FaultTarget {
+ public:
+  MachineTarget(Venue& venue, std::string machine) : venue_(venue), machine_(std::move(machine)) {}
+
+  // A cluster that was lent to us is not left frozen.
+  ~MachineTarget() override {
+    if (lasting_ && *lasting_ != Kind::kKill) std::ignore = MachineTarget::relieve(*lasting_);
+  }
+
+  std::string name() const override { return "machine " + machine_; }
+
+  Answer<void> strike(Kind kind) override {
+    Answer<std::vector<LocalNode>> nodes = venue_.local()->nodes();
+    FARLIST_TRY(nodes);
+    std::erase_if(*nodes, [&](const LocalNode& node) { return node.machine != machine_; });
+    nodes_ = std::move(*nodes);
+    lasting_ = kind;
+    for (const LocalNode& node : nodes_) {
+      if (kind == Kind::kPartition) {
+        FARLIST_TRY(venue_.local()->cut_off(node.id));
+      } else {
+        node.process.signal(signal_for(kind));
+      }
+    }
+    return {};
+  }
+
+  Answer<void> relieve(Kind kind) override {
+    lasting_.reset();
+    if (kind == Kind::kKill) venue_.load();  // Before a new life resets the counters.
+    for (const LocalNode& node : nodes_) FARLIST_TRY(relieve(node, kind));
+    return {};
+  }
+
+  // The lists' final contents are read without it.
+  Answer<void> conclude(Kind) override { return {}; }
+
+ private:
+  Answer<void> relieve(const LocalNode& node, Kind kind) {
+    if (kind == Kind::kPartition) return venue_.local()->heal(node.id);
+    if (kind == Kind::kPause) {
+      node.process.signal(SIGCONT);
+      return {};
+    }
+    FARLIST_TRY(kill_all({node.process}));
+    return venue_.restart_node(node.id);
+  }
+
+  Venue& venue_;
+  std::string machine_;
+  std::vector<LocalNode> nodes_;
+  std::optional<Kind> lasting_;
+};
+
+}  // namespace
+
+std::unique_ptr<FaultTarget> worker_target(Worker& worker) {
+  return std::make_unique<WorkerTarget>(worker);
+}
+
+std::unique_ptr<FaultTarget> janitor_target(const LocalCluster& cluster, size_t index) {
+  return std::make_unique<JanitorTarget>(cluster, index);
+}
+
+std::unique_ptr<FaultTarget> machine_target(Venue& venue, std::string machine) {
+  return std::make_unique<MachineTarget>(venue, std::move(machine));
+}
+
+}  // namespace farlist::floor

@@ -1,0 +1,27 @@
+// The things that a fault can befall, and what each kind of fault does to them.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "floor/venue.h"
+
+namespace farlist::floor {
+
+class FaultTarget {
+ public:
+  virtual ~FaultTarget() = default;
+
+  virtual std::string name() const = 0;
+  virtual Answer<void> strike(Fault::Kind kind) = 0;
+  virtual Answer<void> relieve(Fault::Kind kind) = 0;
+  // Deals with a fault that was never to end, once trading has.
+  virtual Answer<void> conclude(Fault::Kind kind) = 0;
+};
+
+std::unique_ptr<FaultTarget> worker_target(Worker& worker);
+std::unique_ptr<FaultTarget> janitor_target(const LocalCluster& cluster, size_t index);
+std::unique_ptr<FaultTarget> machine_target(Venue& venue, std::string machine);
+
+}  // namespace farlist::floor

@@ -1,0 +1,221 @@
+#include "floor/floor.h"
+
+#include <thread>
+
+#include "floor/checker.h"
+#include "floor/collect.h"
+#include "floor/cpu_meter.h"
+#include "floor/gateway.h"
+#include "floor/injector.h"
+#include "floor/rendezvous.h"
+#include "floor/steward.h"
+
+namespace farlist::floor {
+namespace {
+
+// An update that is due at the last moment may wait one deadline for its turn and run for another.
+// The rest is for a worker's tidying, on a machine that may be very busy.
+constexpr Nanos kTimeToFinish = 2 * kDeadline + 30 * kSecond;
+
+class Floor {
+ public:
+  Floor(Stage& stage, Venue& venue, Findings& findings)
+      : stage_(stage),
+        venue_(venue),
+        findings_(findings),
+        host_(findings.hosts.emplace_back(
+            Host{.part = stage.part().index, .cores = std::thread::hardware_concurrency()})),
+        rendezvous_(venue.directory().store(), stage.part()),
+        steward_(stage, venue.address()),
+        gateways_(hire_gateways()),
+        checkers_(hire_checkers()),
+        injector_(stage, venue, gateways_, checkers_) {}
+
+  Answer<void> run() {
+    if (Answer<void> outcome = take_steps(); !outcome) {
+      rendezvous_.give_up(outcome.error());
+      return outcome;
+    }
+    collect(stage_, schedule_.start, findings_);
+    steward_.report(findings_);
+    findings_.memory.busiest_list_nodes = nodes_of_deepest_list(
+        stage_, venue_.directory().placements().value_or(std::vector<Placement>()));
+    findings_.incidents = injector_.incidents();
+    return {};
+  }
+
+ private:
+  Answer<void> take_steps() {
+    FARLIST_TRY(injector_.check());
+    FARLIST_TRY(prepare());
+    FARLIST_TRY(fill());
+    FARLIST_TRY(trade());
+    return finish();
+  }
+
+  std::vector<Worker> hire_gateways() {
+    std::vector<Worker> workers;
+    for (GatewaySeat* const seat : stage_.gateways()) {
+      workers.emplace_back(fmt::format("gateway {}", seat->seat.number), seat->seat, venue_.address(),
+                           [=, this](AsyncClient& client) { return run_gateway(stage_, *seat, client); });
+    }
+    return workers;
+  }
+
+  std::vector<Worker> hire_checkers() {
+    std::vector<Worker> workers;
+    for (CheckerSeat* const seat : stage_.checkers()) {
+      workers.emplace_back(fmt::format("checker {}", seat->seat.number), seat->seat, venue_.address(),
+                           [=, this](AsyncClient& client) { return run_checker(stage_, *seat, client); });
+    }
+    return workers;
+  }
+
+  Answer<void> prepare() {
+    const Answer<uint64_t> run = rendezvous_.join(stage_.workload().terms);
+    FARLIST_TRY(run);
+    findings_.setting.run = *run;
+    fmt::print(stderr, "Creating {} lists.\n", stage_.market().books());
+    FARLIST_TRY(steward_.prepare_lists());
+    FARLIST_TRY(rendezvous_.meet("prepared"));
+    FARLIST_TRY(steward_.open_lists());
+    host_.round_trip = steward_.round_trip();
+    return rendezvous_.meet("opened");
+  }
+
+  Answer<void> fill() {
+    fmt::print(stderr, "Filling them with {} orders.\n", stage_.market().resting_orders());
+    for (Worker& gateway : gateways_) FARLIST_TRY(gateway.start());
+    FARLIST_TRY(await_ready(gateways_));
+    for (Worker& checker : checkers_) FARLIST_TRY(checker.start());
+    return await_ready(checkers_);
+  }
+
+  Answer<void> trade() {
+    const Answer<Nanos> start = rendezvous_.agree_on_start(host_);
+    FARLIST_TRY(start);
+    stage_.open_at(*start);
+    schedule_ = stage_.schedule();
+    findings_.setting.moment = schedule_.moment;
+    injector_.plan(schedule_);
+    Worker watcher = steward_.memory_watcher(schedule_);
+    if (stage_.part().index == 0) FARLIST_TRY(watcher.start());
+    fmt::print(stderr, "Trading: {} s to warm up, {} s measured.\n", stage_.workload().warmup_seconds,
+               stage_.workload().seconds);
+
+    FARLIST_TRY(nap_until(schedule_.from));
+    const CpuMeter cpu;
+    const std::vector<NodeLoad> before = venue_.load();
+    FARLIST_TRY(inject_faults());
+    host_.busy_cores = cpu.busy_share() * host_.cores;
+    findings_.nodes = venue_.load();
+    for (size_t i = 0; i < before.size(); ++i) {
+      findings_.nodes[i].messages -= before[i].messages;
+      findings_.nodes[i].verbs -= before[i].verbs;
+    }
+    return {};
+  }
+
+  Answer<void> inject_faults() {
+    for (Nanos second = schedule_.from; second < schedule_.until; second += kSecond) {
+      const Nanos end = std::min(second + kSecond, schedule_.until);
+      while (injector_.next_step() < end) {
+        FARLIST_TRY(nap_until(injector_.next_step()));
+        FARLIST_TRY(injector_.take_steps(injector_.next_step()));
+      }
+      FARLIST_TRY(nap_until(end));
+      show_progress(end - second, end - schedule_.from);
+    }
+    return {};
+  }
+
+  void show_progress(Nanos span, Nanos elapsed) {
+    Totals now;
+    for (const GatewaySeat* gateway : stage_.gateways()) {
+      now.updates += gateway->tally.acked + gateway->tally.acked_while_held;
+      now.errors += gateway->tally.errors;
+    }
+    for (const CheckerSeat* checker : stage_.checkers()) now.entries += checker->tally.entries;
+    const auto rate = [&](uint64_t count) { return static_cast<double>(count) / to_seconds(span); };
+    fmt::print(stderr, "{:6.1f} s {:10.0f} updates/s {:11.0f} entries/s {:8} errors\n",
+               to_seconds(elapsed), rate(now.updates - shown_.updates),
+               rate(now.entries - shown_.entries), now.errors - shown_.errors);
+    shown_ = now;
+  }
+
+  Answer<void> finish() {
+    FARLIST_TRY(injector_.conclude());
+    for (std::vector<Worker>* const workers : {&gateways_, &checkers_}) {
+      FARLIST_TRY(await_end(*workers, schedule_.until + kTimeToFinish));
+      dismiss(*workers, findings_.verdict);
+    }
+    FARLIST_TRY(rendezvous_.agree_on_end(host_));
+    fmt::print(stderr, "Reading the lists, and waiting for memory to drain.\n");
+    return steward_.audit();
+  }
+
+  struct Totals {
+    uint64_t updates = 0;
+    uint64_t entries = 0;
+    uint64_t errors = 0;
+  };
+
+  Stage& stage_;
+  Venue& venue_;
+  Findings& findings_;
+  Host& host_;
+  Rendezvous rendezvous_;
+  Steward steward_;
+  std::vector<Worker> gateways_;
+  std::vector<Worker> checkers_;
+  Injector injector_;
+  Schedule schedule_;
+  Totals shown_;
+};
+
+Answer<std::unique_ptr<Venue>> find_venue(const Stage& stage, const FloorOptions& options,
+                                          Setting& setting) {
+  if (!options.address.cluster.empty()) return Venue::visit(options.address);
+  const Workload& workload = stage.workload();
+  const uint32_t given_mib = workload.cluster.memory_mib;
+  setting.memory_mib = given_mib != 0 ? given_mib : enough_memory_mib(stage.market());
+  const ClusterSpec spec = {.nodes = workload.cluster.nodes,
+                            .machines = workload.cluster.machines,
+                            .transport = options.transport.value_or(TransportKind::kShm),
+                            .memory_mib = setting.memory_mib,
+                            .clients = stage.market().dealers() + workload.checkers.count,
+                            .lifetime = Lifetime::kTied};
+  FARLIST_TRY(check_transport(workload, spec.transport));
+  fmt::print(stderr, "Starting {} nodes of {} MiB on {}.\n", spec.nodes, spec.memory_mib,
+             name_of(spec.transport));
+  return Venue::start(spec);
+}
+
+}  // namespace
+
+Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options) {
+  catch_interrupts();
+  Stage stage(workload, options.part);
+  Findings findings;
+  findings.setting = {.workload = workload.name,
+                                   .seed = workload.seed,
+                                   .gateways = workload.gateways.count,
+                                   .checkers = workload.checkers.count,
+                                   .lists = stage.market().books(),
+                                   .parts = options.part.count,
+                                   .warmup = from_seconds(workload.warmup_seconds),
+                                   .measured = from_seconds(workload.seconds)};
+  const Answer<std::unique_ptr<Venue>> found = find_venue(stage, options, findings.setting);
+  FARLIST_TRY(found);
+  Venue& venue = **found;
+  if (options.transport && options.transport != venue.transport()) {
+    return failure("the cluster runs on {}, not {}", name_of(venue.transport()),
+                   name_of(*options.transport));
+  }
+  findings.setting.transport = name_of(venue.transport());
+  findings.setting.nodes = venue.nodes();
+  FARLIST_TRY(Floor(stage, venue, findings).run());
+  return findings;
+}
+
+}  // namespace farlist::floor

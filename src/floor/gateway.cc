@@ -1,0 +1,189 @@
+#include "floor/gateway.h"
+
+#include <algorithm>
+#include <queue>
+
+#include <fmt/format.h>
+
+#include "floor/desk.h"
+#include "floor/side_by_side.h"
+
+namespace farlist::floor {
+namespace {
+
+// A gateway that is never idle still offers its core, which it may share, this often.
+constexpr Nanos kLongestTurn = 100 * kMicrosecond;
+
+// The cancel that is to follow an insert.
+struct OwedCancel {
+  Nanos due = 0;
+  OrderId order = 0;
+  TicketId ticket = 0;
+  BookId book = 0;
+
+  bool operator<(const OwedCancel& other) const { return due > other.due; }  // Earliest on top.
+};
+
+class Gateway {
+ public:
+  Gateway(const Stage& stage, GatewaySeat& seat, AsyncClient& client)
+      : stage_(stage),
+        seat_(seat),
+        client_(client),
+        desk_(stage, seat, client),
+        flow_(stage.market(), seat.seat.number, seat.seat.life),
+        in_flight_(stage.workload().gateways.in_flight),
+        owed_(std::less<OwedCancel>(), touched_room(stage.forecast().tickets)) {}
+
+  Answer<void> fill_books() {
+    // All gateways fill at once, and too many inserts in flight only fight over the short lists.
+    constexpr uint32_t kInFlightInAll = 2048;
+    const uint32_t width = std::clamp(kInFlightInAll / stage_.market().dealers(), 2U, 128U);
+    const std::vector<Order> orders = flow_.resting_orders();
+    seat_.next_serial = orders.size();
+    const Result<void> filled = side_by_side(client_, orders.size(), width,
+                                             [&](size_t i) { return enter_resting(orders[i]); });
+    if (filled) return {};
+    return tl::unexpected(fmt::format("cannot fill the lists: {}{}", explain(filled.error()),
+                                      filled.error() == Error::kFull ? " Raise memory_mib." : ""));
+  }
+
+  void trade(const Schedule& schedule) {
+    schedule_ = schedule;
+    desk_.give_up_at(schedule.until + kDeadline);
+    StatsMeter meter(client_.stats(), seat_.tally.stats);
+    Nanos now = monotonic_now();
+    Nanos waited_at = now;
+    if (!flow_.flat_out()) advance_arrival(seat_.seat.life == 0 ? schedule.start : now);
+    for (; open_ > 0 || next_due(now) < schedule.until || now < schedule.until;
+         now = monotonic_now()) {
+      meter.update(schedule, now);
+      admit(now);
+      const bool busy = client_.poll();
+      if (busy && now - waited_at < kLongestTurn) continue;
+      const Nanos next = open_ < in_flight_ ? next_due(now) : kNever;
+      const Nanos wake = next < schedule.until ? next : now + kMillisecond;
+      client_.wait(std::chrono::nanoseconds(busy ? 1 : std::max<Nanos>(wake - monotonic_now(), 0)));
+      waited_at = monotonic_now();
+    }
+    meter.take(schedule, now);
+  }
+
+ private:
+  static std::vector<OwedCancel> touched_room(size_t count) {
+    std::vector<OwedCancel> room(count);
+    room.clear();
+    return room;
+  }
+
+  Task<Result<void>> enter_resting(Order order) {
+    constexpr int kAttempts = 3;
+    for (int attempt = 1;; ++attempt) {
+      Desk::Call call = {.clock = monotonic_now()};
+      desk_.give_up_at(call.clock + kAttempts * kDeadline);
+      const Result<TicketId> ticket = co_await desk_.insert(order, call);
+      if (ticket) co_return Result<void>();
+      if (ticket.error() != Error::kUnavailable || attempt == kAttempts) {
+        co_return tl::unexpected(ticket.error());
+      }
+    }
+  }
+
+  void advance_arrival(Nanos previous) {
+    const Nanos elapsed = flow_.next_arrival(previous - schedule_.start);
+    next_insert_ = elapsed == kNever ? kNever : schedule_.start + elapsed;
+  }
+
+  Nanos next_cancel() const { return owed_.empty() ? kNever : owed_.top().due; }
+  Nanos next_due(Nanos now) const {
+    return flow_.flat_out() ? now : std::min(next_insert_, next_cancel());
+  }
+
+  // Starts what is due, oldest first. What must wait for its turn needs no queue: it is simply drawn
+  // later, with the time at which it was due.
+  void admit(Nanos now) {
+    // Updates that end without waiting, as errors may, must not keep the loop from its clock.
+    for (uint32_t started = 0; started < in_flight_ && open_ < in_flight_;) {
+      const Nanos due = next_due(now);
+      if (due > now || due >= schedule_.until) return;
+      const bool is_cancel = next_cancel() <= due;
+      // During the run a late cancel is still sent, or the lists would grow without end.
+      const bool too_late = now - due > kDeadline && (!is_cancel || now >= schedule_.until);
+      if (too_late) {
+        ++seat_.tally.never_sent;
+        count(is_cancel ? Update::kCancel : Update::kInsert, due, {.clock = due}, false);
+      } else {
+        ++started;
+        ++open_;
+      }
+      if (is_cancel) {
+        const OwedCancel owed = owed_.top();
+        owed_.pop();
+        if (!too_late) client_.spawn(cancel(owed, due, now));
+      } else {
+        if (!flow_.flat_out()) advance_arrival(due);
+        if (!too_late) client_.spawn(insert(due, now));
+      }
+    }
+  }
+
+  Task<> insert(Nanos due, Nanos now) {
+    const Order order = flow_.next_order(due - schedule_.start, seat_.next_serial++);
+    Desk::Call call = {.clock = now};
+    const Result<TicketId> ticket = co_await desk_.insert(order, call);
+    count(Update::kInsert, due, call, ticket.has_value());
+    if (ticket) owed_.push({call.clock + flow_.next_lifetime(), order.key.id, *ticket, order.book});
+    --open_;
+  }
+
+  Task<> cancel(OwedCancel owed, Nanos due, Nanos now) {
+    const Victim victim = flow_.next_victim();
+    Desk::Cancelled outcome = Desk::Cancelled::kMissed;
+    while (outcome == Desk::Cancelled::kMissed && due < schedule_.until) {
+      Desk::Call call = {.clock = now};
+      outcome = co_await cancel_one(owed, victim, call);
+      count(Update::kCancel, due, call, outcome != Desk::Cancelled::kFailed);
+      due = now = call.clock;
+    }
+    --open_;
+  }
+
+  // A gateway that has no order left on the list takes the first, so that the list keeps its depth.
+  Task<Desk::Cancelled> cancel_one(const OwedCancel& owed, Victim victim, Desk::Call& call) {
+    const std::pmr::vector<TicketId>& own = desk_.blotter().resting(owed.book);
+    if (victim == Victim::kFirst || own.empty()) return desk_.fill(owed.book, call);
+    const bool young =
+        victim == Victim::kYoung && desk_.blotter().is_resting(owed.ticket, owed.order);
+    const TicketId ticket = young ? owed.ticket : own[flow_.pick(own.size())];
+    return desk_.cancel(ticket, flow_.next_is_by_key(), call);
+  }
+
+  void count(Update kind, Nanos due, const Desk::Call& call, bool acked) {
+    seat_.tally.count({kind, due, call.clock, acked, call.cost}, schedule_, seat_.seat.hold);
+  }
+
+  const Stage& stage_;
+  GatewaySeat& seat_;
+  AsyncClient& client_;
+  Desk desk_;
+  OrderFlow flow_;
+  uint32_t in_flight_;
+  std::priority_queue<OwedCancel> owed_;
+  Schedule schedule_;
+  Nanos next_insert_ = kNever;
+  uint32_t open_ = 0;
+};
+
+}  // namespace
+
+Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, AsyncClient& client) {
+  Gateway gateway(stage, seat, client);
+  if (seat.seat.life == 0) {
+    if (Answer<void> filled = gateway.fill_books(); !filled) return filled;
+  }
+  const Schedule schedule = stage.await_opening(client, seat.seat);
+  if (stage.workload().gateways.count > 0) gateway.trade(schedule);
+  return {};
+}
+
+}  // namespace farlist::floor

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "base/answer.h"
+#include "farlist/async_client.h"
+
+namespace farlist::floor {
+namespace detail {
+
+struct Jobs {
+  size_t count = 0;
+  size_t next = 0;
+  size_t lanes = 0;
+  Result<void> outcome;
+};
+
+template <typename Job>
+Task<> run_lane(Jobs& jobs, Job& job) {
+  while (jobs.outcome && jobs.next < jobs.count) {
+    const Result<void> outcome = co_await job(jobs.next++);
+    if (!outcome) jobs.outcome = outcome;
+  }
+  --jobs.lanes;
+}
+
+}  // namespace detail
+
+constexpr size_t kSideBySide = 64;
+
+inline Answer<void> explained(const Result<void>& outcome) {
+  return outcome.map_error([](Error error) { return std::string(explain(error)); });
+}
+
+// Runs the tasks `job(0)` to `job(count - 1)`, `width` at a time, and starts no more after an error.
+template <typename Job>
+Result<void> side_by_side(AsyncClient& client, size_t count, size_t width, Job job) {
+  detail::Jobs jobs = {.count = count, .lanes = width};
+  for (size_t lane = 0; lane < width; ++lane) client.spawn(detail::run_lane(jobs, job));
+  while (jobs.lanes > 0) {
+    if (!client.poll()) client.wait(std::chrono::seconds(1));
+  }
+  return jobs.outcome;
+}
+
+}  // namespace farlist::floor

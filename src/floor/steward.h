@@ -1,0 +1,53 @@
+// The work before, beside and after trading: readying the lists, watching memory, and the last walk.
+// Each call runs in a process of its own, and leaves what it finds in the steward's seat.
+#pragma once
+
+#include "floor/crew.h"
+#include "floor/findings.h"
+
+namespace farlist::floor {
+
+// The median of a lone 8-byte read, or zero if none was answered.
+Nanos measure_round_trip(AsyncClient& client);
+Task<Result<List>> open_or_create(AsyncClient& client, std::string name);
+
+class Steward {
+ public:
+  Steward(Stage& stage, Address address);
+
+  // Creates this part's lists, or empties them of what an earlier floor left.
+  Answer<void> prepare_lists();
+  // Requires: every part has prepared its lists.
+  Answer<void> open_lists();
+  // Follows the slots that await reuse, until the measured seconds end.
+  Worker memory_watcher(const Schedule& schedule);
+  // Requires: every part has stopped trading.
+  Answer<void> audit();
+
+  Nanos round_trip() const { return seat_.round_trip; }
+  void report(Findings& findings) const;
+
+ private:
+  struct StewardSeat {
+    Log<LedgerLine> ledger;
+    Seat seat;
+    Nanos round_trip = 0;
+    uint64_t strangers = 0;  // Entries of lists that are not this floor's.
+    MemoryUse memory;
+  };
+
+  Answer<void> in_process(std::string name, Worker::Body body);
+  Answer<void> for_own_books(AsyncClient& client,
+                             Task<Result<void>> (Steward::*job)(AsyncClient&, BookId));
+  Task<Result<void>> prepare(AsyncClient& client, BookId book);
+  Task<Result<void>> open(AsyncClient& client, BookId book);
+  Task<Result<void>> read_finally(AsyncClient& client, BookId book);
+  Answer<void> count_leaks();
+
+  Stage& stage_;
+  Address address_;
+  StewardSeat& seat_;
+  std::vector<Order> leftovers_;
+};
+
+}  // namespace farlist::floor

@@ -1,0 +1,88 @@
+#include "floor/tally.h"
+
+#include <algorithm>
+
+namespace farlist::floor {
+namespace {
+
+void add(Stats& total, const Stats& more) {
+  for (const StatField& field : kStatFields) total.*field.member += more.*field.member;
+}
+
+}  // namespace
+
+Schedule Schedule::of(Nanos start, Nanos warmup, Nanos measured) {
+  constexpr Nanos kStep = 100 * kMillisecond;
+  constexpr auto kSpanPerStep = static_cast<Nanos>(kMostMoments) * kStep;
+  const Nanos from = start + warmup;
+  return {start, from, from + measured, (measured + kSpanPerStep - 1) / kSpanPerStep * kStep};
+}
+
+void StatsMeter::take(const Schedule& schedule, Nanos now) {
+  if (schedule.measures(taken_at_)) {
+    for (const StatField& field : kStatFields) {
+      total_.*field.member += running_.*field.member - taken_.*field.member;
+    }
+  }
+  taken_ = running_;
+  taken_at_ = now;
+  next_ = now + kMillisecond;
+}
+
+void UpdateTally::count(const Ending& ending, const Schedule& schedule, const Hold& hold) {
+  const bool held = hold.covers(ending.due, ending.done);
+  if (ending.acked && schedule.measures(ending.done)) {
+    ++(held ? acked_while_held : acked);
+    if (!held) ++timeline[schedule.moment_of(ending.done)].acked;
+  }
+  if (held || !schedule.measures(ending.due)) return;
+
+  OfKind& kind = kinds[static_cast<size_t>(ending.kind)];
+  Moment& moment = timeline[schedule.moment_of(ending.due)];
+  const Nanos wait = std::max(ending.done - ending.due, ending.acked ? 0 : kDeadline);
+  kind.waits.add(wait);
+  moment.waits.add(wait);
+  if (ending.acked) {
+    kind.round_trips.add(ending.cost.round_trips);
+    kind.failed_cas += ending.cost.failed_cas;
+  } else {
+    ++errors;
+    ++moment.errors;
+  }
+}
+
+void UpdateTally::merge(const UpdateTally& other) {
+  for (size_t i = 0; i < kinds.size(); ++i) {
+    kinds[i].waits.merge(other.kinds[i].waits);
+    kinds[i].round_trips.merge(other.kinds[i].round_trips);
+    kinds[i].failed_cas += other.kinds[i].failed_cas;
+  }
+  for (size_t i = 0; i < timeline.size(); ++i) {
+    timeline[i].acked += other.timeline[i].acked;
+    timeline[i].errors += other.timeline[i].errors;
+    timeline[i].waits.merge(other.timeline[i].waits);
+  }
+  for (size_t i = 0; i < answers.size(); ++i) answers[i] += other.answers[i];
+  acked += other.acked;
+  acked_while_held += other.acked_while_held;
+  errors += other.errors;
+  never_sent += other.never_sent;
+  add(stats, other.stats);
+}
+
+Histogram UpdateTally::waits() const {
+  Histogram all;
+  for (const OfKind& kind : kinds) all.merge(kind.waits);
+  return all;
+}
+
+void WalkTally::merge(const WalkTally& other) {
+  for (size_t i = 0; i < timeline.size(); ++i) timeline[i] += other.timeline[i];
+  entries += other.entries;
+  round_trips += other.round_trips;
+  errors += other.errors;
+  checked += other.checked;
+  add(stats, other.stats);
+}
+
+}  // namespace farlist::floor

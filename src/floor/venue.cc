@@ -1,0 +1,80 @@
+#include "floor/venue.h"
+
+#include <cstdlib>
+
+#include "directory/location.h"
+
+namespace farlist::floor {
+
+Answer<std::unique_ptr<Venue>> Venue::start(const ClusterSpec& spec) {
+  std::string folder = std::filesystem::temp_directory_path() / "farlist-floor-XXXXXX";
+  if (mkdtemp(folder.data()) == nullptr) return system_failure("cannot make {}", folder);
+  std::unique_ptr<Venue> venue(new Venue);
+  venue->own_folder_ = folder;
+  Answer<LocalCluster> cluster = LocalCluster::start(folder, spec);
+  FARLIST_TRY(cluster);
+  venue->address_ = {.cluster = cluster->address()};
+  venue->local_ = std::move(*cluster);
+  FARLIST_TRY(venue->look_around());
+  return venue;
+}
+
+Answer<std::unique_ptr<Venue>> Venue::visit(const Address& address) {
+  std::unique_ptr<Venue> venue(new Venue);
+  venue->address_ = address;
+  if (Answer<LocalCluster> cluster = LocalCluster::open(address.cluster)) {
+    venue->local_ = std::move(*cluster);
+  }
+  FARLIST_TRY(venue->look_around());
+  return venue;
+}
+
+Venue::~Venue() {
+  if (own_folder_.empty()) return;
+  directory_.reset();
+  if (const Answer<void> stopped = local_ ? local_->stop() : Answer<void>(); !stopped) {
+    fmt::print(stderr, "The cluster in {} did not stop: {}\n", own_folder_.string(), stopped.error());
+    return;
+  }
+  std::error_code ignored;
+  std::filesystem::remove_all(own_folder_, ignored);
+}
+
+Answer<void> Venue::look_around() {
+  Answer<std::unique_ptr<ClusterDirectory>> directory = open_directory(address_.cluster);
+  FARLIST_TRY(directory);
+  directory_ = std::move(*directory);
+  const Answer<std::optional<ClusterSettings>> settings = directory_->settings();
+  FARLIST_TRY(settings);
+  if (!*settings) return failure("there is no cluster at {}", address_.cluster);
+  transport_ = (*settings)->transport;
+
+  const Answer<std::vector<NodeInfo>> nodes = directory_->nodes();
+  FARLIST_TRY(nodes);
+  for (const NodeInfo& node : *nodes) {
+    load_.push_back({.id = node.id, .machine = node.machine});
+    last_seen_.push_back(local_ ? local_->counters(node.id).value_or(NodeCounters()) : NodeCounters());
+  }
+  return {};
+}
+
+const std::vector<NodeLoad>& Venue::load() {
+  for (size_t i = 0; local_ && i < load_.size(); ++i) {
+    const NodeCounters seen = local_->counters(load_[i].id).value_or(last_seen_[i]);
+    // Counters that fell belong to a new life, which somebody else began.
+    if (seen.messages < last_seen_[i].messages) last_seen_[i] = {};
+    load_[i].messages += seen.messages - last_seen_[i].messages;
+    load_[i].verbs += seen.verbs - last_seen_[i].verbs;
+    last_seen_[i] = seen;
+  }
+  return load_;
+}
+
+Answer<void> Venue::restart_node(NodeId node) {
+  const auto place = std::ranges::find(load_, node, &NodeLoad::id) - load_.begin();
+  FARLIST_TRY(local_->restart_node(node));
+  last_seen_.at(place) = {};
+  return {};
+}
+
+}  // namespace farlist::floor

@@ -1,0 +1,48 @@
+#include "floor/part_file.h"
+
+#include <gmock/gmock.h>
+
+namespace farlist::floor {
+namespace {
+
+Findings some_findings() {
+  Findings findings;
+  findings.setting = {.workload = "w", .parts = 2, .run = 5};
+  findings.hosts = {{.part = 1}};
+  findings.updates.kinds[1].waits.add(12'345);
+  findings.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kFilled}};
+  findings.history = {.operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
+                                     {.key = Key::max(), .began = 5'001}},
+                      .walks = {{.began = 10, .ended = 20, .added = 2, .removed = 1}},
+                      .changes = {order_id(1, 0), 5, 3}};
+  return findings;
+}
+
+TEST(PartFile, KeepsEverythingAndOnlyWidensSpans) {
+  const Findings sent = some_findings();
+  const Findings got = decode_part(encode_part(sent).value()).value();
+  EXPECT_EQ(got.setting, sent.setting);
+  EXPECT_EQ(got.hosts.at(0).part, 1U);
+  EXPECT_EQ(got.updates.waits().max, 12'345U);
+  EXPECT_EQ(got.ledger.at(0).order, order_id(3, 9));
+  EXPECT_THAT(got.history.changes, testing::ElementsAre(5, order_id(1, 0), 3));
+  const std::vector<Operation>& operations = got.history.operations;
+  EXPECT_EQ(operations.at(0).key, sent.history.operations[0].key);
+  EXPECT_EQ(operations.at(0).began, -5'120);
+  EXPECT_EQ(operations.at(0).ended, -2'048);
+  EXPECT_EQ(operations.at(1).key, Key::max());
+  EXPECT_EQ(operations.at(1).ended, kNever);
+}
+
+TEST(PartFile, RefusesAnyDamage) {
+  const std::string bytes = encode_part(some_findings()).value();
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string damaged = bytes;
+    damaged[i] ^= 0x10;
+    EXPECT_FALSE(decode_part(damaged)) << i;
+    EXPECT_FALSE(decode_part(bytes.substr(0, i))) << i;
+  }
+}
+
+}  // namespace
+}  // namespace farlist::floor

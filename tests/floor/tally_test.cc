@@ -1,0 +1,58 @@
+#include "floor/tally.h"
+
+#include <memory>
+
+#include <gtest/gtest.h>
+
+namespace farlist::floor {
+namespace {
+
+TEST(Histogram, AQuantileErrsUpwardsByOneBucketAtMost) {
+  for (uint64_t value = 1; value < (1ULL << 39); value = value * 9 / 8 + 1) {
+    Histogram histogram;
+    histogram.add(value);
+    histogram.add(1ULL << 39);
+    EXPECT_GE(histogram.quantile(0.5), value);
+    EXPECT_LE(histogram.quantile(0.5), value + value / 64);
+  }
+}
+
+class Accounting : public testing::Test {
+ protected:
+  void count(Nanos due, Nanos done, bool acked = true) {
+    tally_->count({Update::kInsert, due, done, acked}, schedule_, hold_);
+  }
+
+  Schedule schedule_ = Schedule::of(0, 100, 900);
+  Hold hold_;
+  std::unique_ptr<UpdateTally> tally_ = std::make_unique<UpdateTally>();
+};
+
+TEST_F(Accounting, AWaitCountsByWhenItWasDueAndAnAcknowledgementByWhenItCame) {
+  count(50, 150);
+  EXPECT_EQ(tally_->acked, 1U);
+  EXPECT_EQ(tally_->waits().count, 0U);
+  count(950, 5000);
+  EXPECT_EQ(tally_->acked, 1U);
+  EXPECT_EQ(tally_->waits().max, 4050U);
+}
+
+TEST_F(Accounting, AnErrorWaitedTheWholeDeadline) {
+  count(200, 201, false);
+  EXPECT_EQ(tally_->errors, 1U);
+  EXPECT_EQ(tally_->waits().max, kDeadline);
+}
+
+TEST_F(Accounting, AHoldLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
+  hold_.begin(300);
+  hold_.end(400);
+  count(290, 410);
+  count(500, 510);
+  EXPECT_EQ(tally_->waits().count, 0U);
+  count(290, 299);
+  count(501, 510);
+  EXPECT_EQ(tally_->waits().count, 2U);
+}
+
+}  // namespace
+}  // namespace farlist::floor
