@@ -1,0 +1,168 @@
+"""`floor` and `merge`, at rates that two cores can hold."""
+
+import json
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import command_line, eventually, farlist, is_running, process_fields
+
+SMALL = """
+warmup_seconds = 0.2
+seconds = 1.5
+[cluster]
+nodes = 4
+[books]
+instruments = 5
+deepest = 200
+shallowest = 10
+[gateways]
+count = 2
+rate = 2000
+[checkers]
+count = 2
+rate = 10000
+"""
+
+
+def fault(at_s, kind, target, for_ms):
+    return f"[[fault]]\nat_s = {at_s}\nkind = '{kind}'\ntarget = '{target}'\nfor_ms = {for_ms}\n"
+
+
+@pytest.fixture
+def workload(tmp_path):
+    def write(*more):
+        path = tmp_path / "small.toml"
+        path.write_text(SMALL + "".join(more))
+        return path
+
+    return write
+
+
+@pytest.fixture
+def report_of(tmp_path):
+    """Runs a command that must find nothing wrong, and returns its report."""
+
+    def run(*arguments):
+        farlist(*arguments, "--report", tmp_path / "report.json")
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert report["check"]["violations"] == 0
+        return report
+
+    return run
+
+
+def children_of(pid):
+    processes = (int(folder.name) for folder in Path("/proc").glob("[0-9]*"))
+    return [child for child in processes if (process_fields(child) or "--")[1] == str(pid)]
+
+
+def await_trading(floor):
+    assert any(line.startswith("Trading") for line in floor.stderr)
+
+
+def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, transport, tmp_path):
+    page = tmp_path / "floor.html"
+    report = report_of("floor", workload(), "--transport", transport, "--html", page)
+    assert report["processes"] == {"nodes": 4, "gateways": 2, "checkers": 2}
+    assert report["updates"]["acked_per_s"] > 0
+    assert report["check"]["operations"] > 200
+    assert report["check"]["walks_against_history"] > 0
+    assert report["check"]["final_lists"] == 10
+    assert report["memory"]["leaked_slots"] == 0
+    assert "Chart.js" in page.read_text() and "GOES_HERE" not in page.read_text()
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        "gateways.count=0",
+        "checkers.count=0 gateways.rate=0 gateways.in_flight=2",
+        "gateways.fills=1 checkers.depth=5",
+        "books.deepest=0 books.shallowest=0 gateways.fills=0.5 gateways.cancel_after_ms=0",
+        "books.price_levels=1 books.drift_ticks_per_s=0 gateways.cancel_by_key=1",
+        "books.rerank_every_s=0.2 books.drift_ticks_per_s=1000 gateways.clock_skew_us=20000",
+    ],
+)
+def test_rough_flow_gives_no_wrong_answer(workload, report_of, overrides):
+    report_of("floor", workload(), *(f"--set={line}" for line in overrides.split()))
+
+
+@pytest.mark.parametrize(
+    "kind, transport", [("pause", "shm"), ("kill", "shm"), ("kill", "tcp"), ("partition", "tcp")]
+)
+def test_each_fault_befalls_each_target(workload, report_of, kind, transport):
+    faults = [fault(0.1, kind, target, 300) for target in ("gateway", "checker", "janitor")]
+    faults += [fault(0.5, kind, "busiest_machine", 500), fault(1.2, kind, "gateway", 0)]
+    report = report_of("floor", workload(*faults), "--transport", transport)
+    targets = [happened["target"].split()[0] for happened in report["faults"]]
+    assert targets == ["gateway", "checker", "janitor", "machine", "gateway"]
+    assert report["memory"]["leaked_slots"] == 0
+
+
+def test_bad_input_is_refused_before_anything_starts(workload):
+    assert "line 16: `checkers.dept`" in farlist("floor", workload("dept = 1"), exits=2)
+    assert "tcp" in farlist("floor", workload(fault(1, "partition", "machine", 1)), exits=2)
+    assert "cannot write" in farlist("floor", workload(), "--report", "/no/where", exits=2)
+    assert "cannot read" in farlist("floor", "/no/where.toml", exits=2)
+
+
+def test_a_second_floor_on_one_cluster_starts_afresh(workload, report_of, up):
+    cluster = up(nodes=4)
+    cluster.perform(["create mine", "insert mine 1 2 3 4"])
+    for _ in range(2):
+        report = report_of("floor", workload(), "--cluster", cluster.address)
+        assert report["memory"]["leaked_slots"] == 0
+    assert cluster.script(["find mine 1 2 3"]) == ["ok 4"]
+
+
+@pytest.mark.parametrize("meddling", ["insert floor.5.ask 1 2 3 4", "cancel floor.5.ask {key}"])
+def test_an_outsider_who_changes_a_list_is_a_wrong_answer(workload, up, meddling):
+    cluster = up(nodes=4)
+    idle = ["--set=gateways.count=0", "--set=seconds=0.1", "--set=warmup_seconds=1"]
+    floor = cluster.start("floor", workload(), *idle, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    await_trading(floor)
+    floor.send_signal(signal.SIGSTOP)  # So that the last walk comes after, however slow we are.
+    key = " ".join(cluster.script(["walk floor.5.ask 1"])[0].split()[1:4])
+    cluster.perform([meddling.format(key=key)])
+    floor.send_signal(signal.SIGCONT)
+    assert "WRONG ANSWERS" in floor.communicate()[0]
+    assert floor.returncode == 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_an_interrupted_floor_leaves_nothing_behind(workload, number, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    line = command_line("floor", workload(), "--set=seconds=600")
+    with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as floor:
+        await_trading(floor)
+        children = children_of(floor.pid)
+        maps = "".join(Path(f"/proc/{child}/maps").read_text() for child in children)
+        floor.send_signal(number)
+    shared = {word for word in maps.split() if word.startswith("/dev/shm/")}
+    assert len(children) >= 10 and shared
+    eventually(lambda: not any(map(is_running, children)))
+    eventually(lambda: not any(Path(path).exists() for path in shared))
+    eventually(lambda: not list(tmp_path.glob("farlist-floor-*")))
+
+
+def test_parts_start_together_and_merge_into_one_checked_report(workload, report_of, up, tmp_path):
+    cluster = up(nodes=4, transport="tcp", directory="etcd")
+    path = workload(fault(0.3, "kill", "gateway", 200))
+    for run in ("first", "second"):
+        files = [tmp_path / f"{run}{index}.part" for index in range(3)]
+        parts = [
+            cluster.start("floor", path, f"--part={index}/3", "--out", files[index])
+            for index in (2, 1, 0)
+        ]
+        assert [part.wait() for part in parts] == [0, 0, 0]
+        report = report_of("merge", *files)
+        assert len(report["hosts"]) == 3 and len(report["faults"]) == 1
+        assert report["check"]["operations"] > 200 and report["check"]["final_lists"] == 10
+        for host in report["hosts"]:  # All have one clock in truth.
+            assert abs(host["clock_offset_us"]) <= host["clock_error_us"] + 1000
+
+    assert "part 2 is missing" in farlist("merge", *files[:2], exits=2)
+    assert "different runs" in farlist("merge", tmp_path / "first0.part", *files[1:], exits=2)
