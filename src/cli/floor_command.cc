@@ -63,7 +63,7 @@ void add_floor(CLI::App& program) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_command(
       program,
-      {"floor", "Trades a workload while things fail, measures the waits, and checks the answers",
+      {"floor", "Trade a workload while things fail, measure the waits, and check the answers",
        "workloads/faults.toml --set gateways.rate=200000 --html floor.html"},
       [arguments] { return run(*arguments); });
   command.add_option("WORKLOAD", arguments->workload, "A file like workloads/harlow.toml")->required();

@@ -28,7 +28,7 @@ void add_merge(CLI::App& program) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_command(
       program,
-      {"merge", "Joins the parts of a floor that ran on several machines, and checks the answers",
+      {"merge", "Join the parts of a floor that ran on several machines, and check the answers",
        "parts/*.part --report floor.json"},
       [arguments] { return run(*arguments); });
   command.add_option("PART", arguments->files, "The file of each `floor --part`")->required();

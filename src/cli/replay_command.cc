@@ -40,7 +40,7 @@ void add_replay(CLI::App& program) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command =
       add_command(program,
-                  {"replay", "Sends recorded order flow to a cluster, and measures the waits",
+                  {"replay", "Send recorded order flow to a cluster, and measure the waits",
                    "trace.csv --cluster /tmp/books --gateways 4 --speed 10"},
                   [arguments] { return run(*arguments); });
   floor::ReplayOptions& options = arguments->options;

@@ -1,16 +1,49 @@
 #include "floor/venue.h"
 
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
 #include <cstdlib>
 
 #include "directory/location.h"
 
 namespace farlist::floor {
+namespace {
+
+void clear_away(const std::filesystem::path& folder) {
+  if (const Answer<void> stopped = LocalCluster::stop(folder); !stopped) {
+    fmt::print(stderr, "The cluster in {} did not stop: {}\n", folder.string(), stopped.error());
+    return;
+  }
+  std::error_code ignored;
+  std::filesystem::remove_all(folder, ignored);
+}
+
+// If the floor is killed outright, its processes die with it, but its shared memory would stay.
+int clear_away_after_parent(const std::filesystem::path& folder) {
+  sigset_t parent_died;
+  sigemptyset(&parent_died);
+  sigaddset(&parent_died, SIGUSR1);
+  sigaddset(&parent_died, SIGHUP);
+  sigprocmask(SIG_BLOCK, &parent_died, nullptr);
+  const pid_t parent = getppid();
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  while (getppid() == parent) sigwaitinfo(&parent_died, nullptr);
+  clear_away(folder);
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
 
 Answer<std::unique_ptr<Venue>> Venue::start(const ClusterSpec& spec) {
   std::string folder = std::filesystem::temp_directory_path() / "farlist-floor-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) return system_failure("cannot make {}", folder);
   std::unique_ptr<Venue> venue(new Venue);
   venue->own_folder_ = folder;
+  const Answer<Process> undertaker = Process::fork([&] { return clear_away_after_parent(folder); });
+  FARLIST_TRY(undertaker);
+  venue->undertaker_ = *undertaker;
   Answer<LocalCluster> cluster = LocalCluster::start(folder, spec);
   FARLIST_TRY(cluster);
   venue->address_ = {.cluster = cluster->address()};
@@ -31,13 +64,8 @@ Answer<std::unique_ptr<Venue>> Venue::visit(const Address& address) {
 
 Venue::~Venue() {
   if (own_folder_.empty()) return;
-  directory_.reset();
-  if (const Answer<void> stopped = local_ ? local_->stop() : Answer<void>(); !stopped) {
-    fmt::print(stderr, "The cluster in {} did not stop: {}\n", own_folder_.string(), stopped.error());
-    return;
-  }
-  std::error_code ignored;
-  std::filesystem::remove_all(own_folder_, ignored);
+  clear_away(own_folder_);
+  std::ignore = kill_all({undertaker_});
 }
 
 Answer<void> Venue::look_around() {

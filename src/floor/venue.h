@@ -34,6 +34,7 @@ class Venue {
 
   Address address_;
   std::filesystem::path own_folder_;
+  Process undertaker_;
   std::optional<LocalCluster> local_;
   std::unique_ptr<ClusterDirectory> directory_;
   TransportKind transport_ = TransportKind::kShm;
