@@ -26,13 +26,15 @@ Answer<floor::Part> parse_part(const std::string& text) {
   std::istringstream in(text);
   char slash = 0;
   in >> part.index >> slash >> part.count;
-  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts) return part;
+  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts)
+    return part;
   return failure("--part must be I/N, with I from 0 to N - 1, not `{}`", text);
 }
 
 Answer<Exit> run(Arguments arguments) {
   if (!arguments.seed.empty()) arguments.overrides.push_back("seed=" + arguments.seed);
-  const Answer<floor::Workload> workload = floor::load_workload(arguments.workload, arguments.overrides);
+  const Answer<floor::Workload> workload =
+      floor::load_workload(arguments.workload, arguments.overrides);
   FARLIST_TRY(workload);
   const Answer<floor::Part> part = parse_part(arguments.part);
   FARLIST_TRY(part);
@@ -66,17 +68,20 @@ void add_floor(CLI::App& program) {
       {"floor", "Trade a workload while things fail, measure the waits, and check the answers",
        "workloads/faults.toml --set gateways.rate=200000 --html floor.html"},
       [arguments] { return run(*arguments); });
-  command.add_option("WORKLOAD", arguments->workload, "A file like workloads/harlow.toml")->required();
-  CLI::Option* const cluster = add_cluster_option(command, arguments->address.cluster)->required(false);
+  command.add_option("WORKLOAD", arguments->workload, "A file like workloads/harlow.toml")
+      ->required();
+  CLI::Option* const cluster =
+      add_cluster_option(command, arguments->address.cluster)->required(false);
   add_secret_option(command, arguments->address.secret_file);
   command.add_option("--transport", arguments->transport, "Of its own cluster; shm by default")
       ->check(CLI::IsMember({"shm", "tcp"}));
   command.add_option("--seed", arguments->seed, "Takes the place of the workload's");
-  command.add_option("--set", arguments->overrides, "Overrides one key, such as books.deepest=1000")
+  command
+      .add_option("--set", arguments->overrides, "Overrides one key, such as books.deepest=1000")
       ->allow_extra_args(false);
   arguments->outputs.add_options(command);
-  CLI::Option* const part =
-      command.add_option("--part", arguments->part, "I/N: runs one of N machines' shares, I from 0");
+  CLI::Option* const part = command.add_option("--part", arguments->part,
+                                               "I/N: runs one of N machines' shares, I from 0");
   CLI::Option* const part_file =
       command.add_option("--out", arguments->part_file, "Where a part leaves its file for `merge`");
   part->needs(cluster, part_file)->excludes("--report", "--html");

@@ -13,6 +13,9 @@ void add_commands(CLI::App& program) {
   add_shell(program);
   add_restart(program);
   add_down(program);
+  add_floor(program);
+  add_merge(program);
+  add_replay(program);
   add_init(program);
   add_node(program);
   add_janitor(program);

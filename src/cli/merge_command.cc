@@ -33,8 +33,9 @@ void add_merge(CLI::App& program) {
       [arguments] { return run(*arguments); });
   command.add_option("PART", arguments->files, "The file of each `floor --part`")->required();
   command
-      .add_option("--clock-error-us", arguments->clock_error_us,
-                  "The most that two parts' clocks differed; by default, the bound that they measured")
+      .add_option(
+          "--clock-error-us", arguments->clock_error_us,
+          "The most that two parts' clocks differed; by default, the bound that they measured")
       ->check(CLI::Range(0.0, kMostClockErrorUs));
   arguments->outputs.add_options(command);
 }

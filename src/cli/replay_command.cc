@@ -44,7 +44,8 @@ void add_replay(CLI::App& program) {
                    "trace.csv --cluster /tmp/books --gateways 4 --speed 10"},
                   [arguments] { return run(*arguments); });
   floor::ReplayOptions& options = arguments->options;
-  command.add_option("TRACE", arguments->trace, "Columns: at_ns,gateway,list,op,price,time,id,value")
+  command
+      .add_option("TRACE", arguments->trace, "Columns: at_ns,gateway,list,op,price,time,id,value")
       ->required();
   add_cluster_option(command, options.address.cluster);
   add_secret_option(command, options.address.secret_file);

@@ -8,13 +8,13 @@
 
 namespace farlist::floor {
 
-// Checks that each key's operations are linearizable, and that each walk showed every order that was
-// present throughout it and none that was absent throughout it. Any two of the history's clocks may
-// differ by up to `clock_error`.
+// Checks that each key's operations are linearizable, and that each walk showed every order that
+// was present throughout it and none that was absent throughout it. Any two of the history's clocks
+// may differ by up to `clock_error`.
 Verdict check_history(History history, Nanos clock_error);
 
-// Checks that each list ended with exactly the orders that were inserted and not cancelled. It needs
-// no clock.
+// Checks that each list ended with exactly the orders that were inserted and not cancelled. It
+// needs no clock.
 Verdict check_ledger(std::vector<LedgerLine> ledger);
 
 }  // namespace farlist::floor

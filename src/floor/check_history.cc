@@ -5,8 +5,8 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
 #include <fmt/format.h>
+#include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
 
 #include "floor/check.h"
 #include "floor/lifetime.h"
@@ -87,7 +87,8 @@ class BookCheck {
       complete &= operation->ended < complete_until_ || complete_until_ == kNever;
     }
     for (const Operation* operation : operations) {
-      if (operation->kind == Kind::kFirst) lifetime.note_sighting(operation->began, operation->ended);
+      if (operation->kind == Kind::kFirst)
+        lifetime.note_sighting(operation->began, operation->ended);
     }
     std::optional<Lifetime::Objection> objection = lifetime.objection();
     for (const Operation* operation : operations) {
@@ -176,9 +177,9 @@ class BookCheck {
       if (const auto found = by_id_.find(order); found != by_id_.end()) {
         ranks.push_back(found->second);
       } else if (newly_shown) {
-        verdict_.object(Breach::kGarbage,
-                        fmt::format("a walk of book {} showed order {}, which nobody inserted",
-                                    book_, order));
+        verdict_.object(
+            Breach::kGarbage,
+            fmt::format("a walk of book {} showed order {}, which nobody inserted", book_, order));
       }
     }
     if (!std::ranges::is_sorted(ranks)) std::ranges::sort(ranks);
@@ -193,8 +194,9 @@ class BookCheck {
   void object(Breach breach, Rank rank, std::string_view why, const Reading* reading = nullptr) {
     std::string text = fmt::format("{} {}", describe({book_, *keys_[rank]}), why);
     if (reading != nullptr) {
-      text += fmt::format(" ({}from {:.6f} to {:.6f} s)", reading->walk != nullptr ? "" : "`first`, ",
-                          to_seconds(reading->began), to_seconds(reading->ended));
+      text +=
+          fmt::format(" ({}from {:.6f} to {:.6f} s)", reading->walk != nullptr ? "" : "`first`, ",
+                      to_seconds(reading->began), to_seconds(reading->ended));
     }
     verdict_.object(breach, text);
   }

@@ -29,8 +29,9 @@ class Account {
 
     // A repeated insert's second life excuses a second fill, but not outliving its own cancel.
     if (accounted_for > most_entered || of(Kind::kPresent) > std::max(acknowledged, doubted)) {
-      object(Breach::kGhost, of(Kind::kPresent) > 0 ? "was cancelled or never inserted, but is there"
-                                                    : "was cancelled more often than inserted");
+      object(Breach::kGhost, of(Kind::kPresent) > 0
+                                 ? "was cancelled or never inserted, but is there"
+                                 : "was cancelled more often than inserted");
     } else if (of(Kind::kMissed) + of(Kind::kGoneInDoubt) > 0 && of(Kind::kPresent) > 0) {
       object(Breach::kGhost, "is there, although its cancel said `absent`");
     } else if (accounted_for + of(Kind::kFillInDoubt) < least_entered &&
@@ -60,7 +61,8 @@ Verdict check_ledger(std::vector<LedgerLine> ledger) {
   for (auto line = ledger.begin(); line != ledger.end();) {
     const LedgerLine& first = *line;
     Account account;
-    for (; line != ledger.end() && subject(*line) == subject(first); ++line) account.add(line->kind);
+    for (; line != ledger.end() && subject(*line) == subject(first); ++line)
+      account.add(line->kind);
     account.judge(first, !unread.contains(first.book), verdict);
   }
   return verdict;

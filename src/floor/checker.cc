@@ -59,7 +59,8 @@ class Checker {
   }
 
   Task<size_t> walk(BookId book, Nanos began) {
-    const size_t depth = settings_.depth == 0 ? std::numeric_limits<size_t>::max() : settings_.depth;
+    const size_t depth =
+        settings_.depth == 0 ? std::numeric_limits<size_t>::max() : settings_.depth;
     const bool sampled = stage_.is_sampled(book);
     Walker walker(stage_, seat_.seat, client_, book, buffer_);
     shown_.clear();
@@ -77,7 +78,11 @@ class Checker {
     }
     ++seat_.tally.checked;
     if (sampled && walker.is_sound()) {
-      record({.began = began, .ended = now, .book = book, .walker = walker_, .whole = walker.at_end()});
+      record({.began = began,
+              .ended = now,
+              .book = book,
+              .walker = walker_,
+              .whole = walker.at_end()});
     }
     co_return walker.delivered();
   }

@@ -14,7 +14,8 @@ class CpuMeter {
   double busy_share() const {
     const Ticks now = read();
     if (now.all == start_.all) return 0;
-    return 1 - static_cast<double>(now.idle - start_.idle) / static_cast<double>(now.all - start_.all);
+    return 1 -
+           static_cast<double>(now.idle - start_.idle) / static_cast<double>(now.all - start_.all);
   }
 
  private:

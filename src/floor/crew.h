@@ -25,7 +25,10 @@ class Worker {
   using Body = std::function<Answer<void>(AsyncClient&)>;
 
   Worker(std::string name, Seat& seat, Address address, Body body)
-      : name_(std::move(name)), seat_(&seat), address_(std::move(address)), body_(std::move(body)) {}
+      : name_(std::move(name)),
+        seat_(&seat),
+        address_(std::move(address)),
+        body_(std::move(body)) {}
   Worker(Worker&&) = default;
   ~Worker() { kill(); }
 

@@ -47,7 +47,8 @@ Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
       co_return id;
     }
     in_doubt |= answer.error() == Error::kUnknown;
-    if (answer.error() == Error::kExists) object(Breach::kWrongAnswer, order, "was new, yet `exists`");
+    if (answer.error() == Error::kExists)
+      object(Breach::kWrongAnswer, order, "was new, yet `exists`");
     if (!should_repeat(answer.error(), in_doubt, call)) {
       if (!in_doubt) blotter_.free(id);
       co_return tl::unexpected(answer.error());
@@ -110,8 +111,7 @@ Task<Desk::Cancelled> Desk::fill(BookId book, Call& call) {
 }
 
 bool Desk::should_repeat(Error error, bool in_doubt, const Call& call) const {
-  return in_doubt && is_passing(error) &&
-         call.clock < give_up_at_;
+  return in_doubt && is_passing(error) && call.clock < give_up_at_;
 }
 
 // The record is made before the call, as in doubt, which is the truth if the gateway is killed.

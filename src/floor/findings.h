@@ -50,8 +50,8 @@ struct Setting {
 struct Host {
   uint32_t part = 0;
   uint32_t cores = 0;
-  double busy_cores = 0;  // All of the machine's work during the measured seconds.
-  Nanos round_trip = 0;   // The median on the idle cluster.
+  double busy_cores = 0;   // All of the machine's work during the measured seconds.
+  Nanos round_trip = 0;    // The median on the idle cluster.
   Nanos clock_offset = 0;  // Of its wall clock from part 0's, which has been corrected for...
   Nanos clock_error = 0;   // ...to within this.
 };

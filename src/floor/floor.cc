@@ -56,8 +56,9 @@ class Floor {
   std::vector<Worker> hire_gateways() {
     std::vector<Worker> workers;
     for (GatewaySeat* const seat : stage_.gateways()) {
-      workers.emplace_back(fmt::format("gateway {}", seat->seat.number), seat->seat, venue_.address(),
-                           [=, this](AsyncClient& client) { return run_gateway(stage_, *seat, client); });
+      workers.emplace_back(
+          fmt::format("gateway {}", seat->seat.number), seat->seat, venue_.address(),
+          [=, this](AsyncClient& client) { return run_gateway(stage_, *seat, client); });
     }
     return workers;
   }
@@ -65,8 +66,9 @@ class Floor {
   std::vector<Worker> hire_checkers() {
     std::vector<Worker> workers;
     for (CheckerSeat* const seat : stage_.checkers()) {
-      workers.emplace_back(fmt::format("checker {}", seat->seat.number), seat->seat, venue_.address(),
-                           [=, this](AsyncClient& client) { return run_checker(stage_, *seat, client); });
+      workers.emplace_back(
+          fmt::format("checker {}", seat->seat.number), seat->seat, venue_.address(),
+          [=, this](AsyncClient& client) { return run_checker(stage_, *seat, client); });
     }
     return workers;
   }
@@ -100,8 +102,8 @@ class Floor {
     injector_.plan(schedule_);
     Worker watcher = steward_.memory_watcher(schedule_);
     if (stage_.part().index == 0) FARLIST_TRY(watcher.start());
-    fmt::print(stderr, "Trading: {} s to warm up, {} s measured.\n", stage_.workload().warmup_seconds,
-               stage_.workload().seconds);
+    fmt::print(stderr, "Trading: {} s to warm up, {} s measured.\n",
+               stage_.workload().warmup_seconds, stage_.workload().seconds);
 
     FARLIST_TRY(nap_until(schedule_.from));
     const CpuMeter cpu;
@@ -198,13 +200,13 @@ Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options
   Stage stage(workload, options.part);
   Findings findings;
   findings.setting = {.workload = workload.name,
-                                   .seed = workload.seed,
-                                   .gateways = workload.gateways.count,
-                                   .checkers = workload.checkers.count,
-                                   .lists = stage.market().books(),
-                                   .parts = options.part.count,
-                                   .warmup = from_seconds(workload.warmup_seconds),
-                                   .measured = from_seconds(workload.seconds)};
+                      .seed = workload.seed,
+                      .gateways = workload.gateways.count,
+                      .checkers = workload.checkers.count,
+                      .lists = stage.market().books(),
+                      .parts = options.part.count,
+                      .warmup = from_seconds(workload.warmup_seconds),
+                      .measured = from_seconds(workload.seconds)};
   const Answer<std::unique_ptr<Venue>> found = find_venue(stage, options, findings.setting);
   FARLIST_TRY(found);
   Venue& venue = **found;

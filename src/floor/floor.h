@@ -15,8 +15,8 @@ struct FloorOptions {
   Part part;
 };
 
-// Tells of its progress on stderr. The findings are yet to be judged. Requires that this process has
-// one thread, and is the farlist program.
+// Tells of its progress on stderr. The findings are yet to be judged. Requires that this process
+// has one thread, and is the farlist program.
 Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options);
 
 }  // namespace farlist::floor

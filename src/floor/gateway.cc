@@ -99,8 +99,8 @@ class Gateway {
     return flow_.flat_out() ? now : std::min(next_insert_, next_cancel());
   }
 
-  // Starts what is due, oldest first. What must wait for its turn needs no queue: it is simply drawn
-  // later, with the time at which it was due.
+  // Starts what is due, oldest first. What must wait for its turn needs no queue: it is simply
+  // drawn later, with the time at which it was due.
   void admit(Nanos now) {
     // Updates that end without waiting, as errors may, must not keep the loop from its clock.
     for (uint32_t started = 0; started < in_flight_ && open_ < in_flight_;) {

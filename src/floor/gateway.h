@@ -4,8 +4,8 @@
 
 namespace farlist::floor {
 
-// The life of a gateway process: enters its resting orders (unless this is a restart), waits for the
-// opening, and trades until the measured seconds are over.
+// The life of a gateway process: enters its resting orders (unless this is a restart), waits for
+// the opening, and trades until the measured seconds are over.
 Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, AsyncClient& client);
 
 }  // namespace farlist::floor

@@ -37,7 +37,8 @@ Injector::Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gatewa
 
   const bool ours = stage.part().index == 0;
   for (size_t i = 0, count = venue.local()->janitors().size(); i < count; ++i) {
-    pools_[index_of(Target::kJanitor)].push_back({ours ? janitor_target(*venue.local(), i) : nullptr});
+    pools_[index_of(Target::kJanitor)].push_back(
+        {ours ? janitor_target(*venue.local(), i) : nullptr});
   }
   std::set<std::string> machines;
   for (const NodeLoad& node : venue.load()) machines.insert(node.machine);
@@ -73,7 +74,8 @@ Answer<void> Injector::take_steps(Nanos now) {
   while (next_step() <= now && next_step() < schedule_.until) {
     const auto [planned, step] = *steps_.begin();
     steps_.erase(steps_.begin());
-    FARLIST_TRY(step.candidate != nullptr ? relieve(*step.candidate) : strike(*step.fault, planned));
+    FARLIST_TRY(step.candidate != nullptr ? relieve(*step.candidate)
+                                          : strike(*step.fault, planned));
   }
   return {};
 }
@@ -98,7 +100,8 @@ std::vector<Injector::Candidate*> Injector::draw(const Fault& fault) {
 Answer<void> Injector::strike(const Fault& fault, Nanos planned) {
   for (Candidate* const candidate : draw(fault)) {
     candidate->held_by = &fault;
-    if (fault.for_ms > 0) steps_.emplace(planned + from_millis(fault.for_ms), Step{&fault, candidate});
+    if (fault.for_ms > 0)
+      steps_.emplace(planned + from_millis(fault.for_ms), Step{&fault, candidate});
     if (!candidate->target) continue;
     FARLIST_TRY(candidate->target->strike(fault.kind));
     candidate->incident = incidents_.size();

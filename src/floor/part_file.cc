@@ -54,7 +54,9 @@ void span_columns(Archive& archive, Rows& rows) {
       [](const auto& row) {
         return row.ended == kNever ? 0 : (row.ended >> kShift) + 1 - (row.began >> kShift);
       },
-      [](auto& row, Nanos steps) { row.ended = steps == 0 ? kNever : row.began + (steps << kShift); });
+      [](auto& row, Nanos steps) {
+        row.ended = steps == 0 ? kNever : row.began + (steps << kShift);
+      });
 }
 
 template <typename Archive>
@@ -197,7 +199,8 @@ Answer<Findings> merge_part_files(const std::vector<std::string>& paths) {
       return failure("{} and {} are from different runs", paths.front(), path);
     }
     const uint32_t index = part->hosts.front().part;
-    if (!parts.emplace(index, std::move(*part)).second) return failure("part {} is there twice", index);
+    if (!parts.emplace(index, std::move(*part)).second)
+      return failure("part {} is there twice", index);
   }
   for (uint32_t index = 0; index < parts.begin()->second.setting.parts; ++index) {
     if (!parts.contains(index)) return failure("part {} is missing", index);

@@ -42,13 +42,15 @@ class Player {
   };
 
   void skip_to_own_row() {
-    while (next_ < rows_.size() && rows_[next_].gateway % score_.players != seat_.seat.number) ++next_;
+    while (next_ < rows_.size() && rows_[next_].gateway % score_.players != seat_.seat.number)
+      ++next_;
   }
 
   Nanos next_due(Nanos now) const {
     if (next_ == rows_.size()) return kNever;
     if (score_.speed == 0) return now;
-    return schedule_.start + static_cast<Nanos>(static_cast<double>(rows_[next_].at) / score_.speed);
+    return schedule_.start +
+           static_cast<Nanos>(static_cast<double>(rows_[next_].at) / score_.speed);
   }
 
   bool try_to_send(const Turn& turn) {
@@ -72,8 +74,10 @@ class Player {
       in_doubt |= outcome.error() == Error::kUnknown;
       if (!is_passing(outcome.error()) || monotonic_now() > give_up_at) break;
     }
-    const bool acked = outcome || outcome.error() == Error::kExists || outcome.error() == Error::kAbsent;
-    seat_.tally.count({row.update, turn.due, monotonic_now(), acked, cost}, schedule_, seat_.seat.hold);
+    const bool acked =
+        outcome || outcome.error() == Error::kExists || outcome.error() == Error::kAbsent;
+    seat_.tally.count({row.update, turn.due, monotonic_now(), acked, cost}, schedule_,
+                      seat_.seat.hold);
     score_.finished[turn.row] = true;
     --open_;
   }

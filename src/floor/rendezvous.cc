@@ -132,9 +132,9 @@ Answer<void> Rendezvous::agree_on_end(Host& host) {
   });
 }
 
-// Part 0 puts one key again and again, and then publishes when each put began and ended. A read that
-// saw version v ended after put v began, and began before put v + 1 ended. The store is linearizable,
-// so these bounds are certain, however slow or lopsided the network is.
+// Part 0 puts one key again and again, and then publishes when each put began and ended. A read
+// that saw version v ended after put v began, and began before put v + 1 ended. The store is
+// linearizable, so these bounds are certain, however slow or lopsided the network is.
 Answer<Rendezvous::Offset> Rendezvous::compare_clocks(std::string_view step) {
   FARLIST_TRY(meet(step));
   const std::string beats = key(fmt::format("{}.beats", step));
@@ -185,8 +185,10 @@ Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
   Nanos ended = 0;
   for (uint64_t version = 1; log >> began >> ended; ++version) {
     for (const Glance& glance : glances) {
-      if (glance.version >= version) offset.most = std::min(offset.most, glance.ended - first - began);
-      if (glance.version < version) offset.least = std::max(offset.least, glance.began - first - ended);
+      if (glance.version >= version)
+        offset.most = std::min(offset.most, glance.ended - first - began);
+      if (glance.version < version)
+        offset.least = std::max(offset.least, glance.began - first - ended);
     }
   }
   if (offset.least == -kUnbounded) return failure("the directory is too slow to compare clocks");

@@ -49,15 +49,18 @@ class Replay {
   double expected_seconds() const {
     constexpr double kSlowRowsPerSecond = 10'000;
     const std::vector<Row>& rows = score_.trace.rows;
-    const double paced = score_.speed == 0 || rows.empty() ? 0 : to_seconds(rows.back().at) / score_.speed;
+    const double paced =
+        score_.speed == 0 || rows.empty() ? 0 : to_seconds(rows.back().at) / score_.speed;
     return 1 + std::max(paced, static_cast<double>(rows.size()) / kSlowRowsPerSecond);
   }
 
   Answer<void> run(Findings& findings) {
     Nanos& round_trip = arena_.make<Nanos>();
-    FARLIST_TRY(run_to_end(Worker("creating the lists", arena_.make<Seat>(), address_,
-                                  [&](AsyncClient& client) { return open_lists(client, round_trip); })));
-    findings.hosts.push_back({.cores = std::thread::hardware_concurrency(), .round_trip = round_trip});
+    FARLIST_TRY(
+        run_to_end(Worker("creating the lists", arena_.make<Seat>(), address_,
+                          [&](AsyncClient& client) { return open_lists(client, round_trip); })));
+    findings.hosts.push_back(
+        {.cores = std::thread::hardware_concurrency(), .round_trip = round_trip});
     for (uint32_t number = 0; number < score_.players; ++number) FARLIST_TRY(hire(number));
     FARLIST_TRY(await_ready(workers_));
     start_ = monotonic_now() + kNotice;
@@ -98,7 +101,8 @@ class Replay {
       play(score_, schedule(), *seat, client);
       return {};
     };
-    return workers_.emplace_back(fmt::format("gateway {}", number), seat->seat, address_, body).start();
+    return workers_.emplace_back(fmt::format("gateway {}", number), seat->seat, address_, body)
+        .start();
   }
 
   // If one process dies the others would wait for its rows for ever, so that ends the replay.
@@ -142,9 +146,9 @@ Answer<Findings> run_replay(const Trace& trace, const ReplayOptions& options) {
   FARLIST_TRY(venue);
   Findings findings;
   findings.setting = {.workload = trace.name,
-                                   .transport = std::string(name_of((*venue)->transport())),
-                                   .nodes = static_cast<uint32_t>((*venue)->nodes()),
-                                   .gateways = options.gateways};
+                      .transport = std::string(name_of((*venue)->transport())),
+                      .nodes = static_cast<uint32_t>((*venue)->nodes()),
+                      .gateways = options.gateways};
   FARLIST_TRY(replay.run(findings));
   findings.nodes = (*venue)->load();
   return findings;

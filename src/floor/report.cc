@@ -74,13 +74,14 @@ Report fabric_of(const Findings& findings) {
 Report check_of(const Findings& findings) {
   const Verdict& verdict = findings.verdict;
   const Nanos traded = findings.setting.warmup + findings.setting.measured;
-  Report check = {{"operations", verdict.operations},
-                  {"walks", findings.walks.checked},
-                  {"violations", verdict.violations()},
-                  {"walks_against_history", verdict.walks},
-                  {"final_lists", verdict.lists},
-                  {"history_seconds", to_seconds(std::min(findings.history.complete_until, traded))},
-                  {"clock_error_us", micros(findings.clock_error)}};
+  Report check = {
+      {"operations", verdict.operations},
+      {"walks", findings.walks.checked},
+      {"violations", verdict.violations()},
+      {"walks_against_history", verdict.walks},
+      {"final_lists", verdict.lists},
+      {"history_seconds", to_seconds(std::min(findings.history.complete_until, traded))},
+      {"clock_error_us", micros(findings.clock_error)}};
   for (size_t i = 0; i < kBreachNames.size(); ++i) {
     check["by_kind"][std::string(kBreachNames.at(i))] = verdict.breaches.at(i);
   }
@@ -130,10 +131,11 @@ Report hosts_of(const Findings& findings) {
 Report faults_of(const Findings& findings) {
   Report faults = Report::array();
   for (const Incident& incident : findings.incidents) {
-    faults.push_back({{"kind", incident.kind},
-                      {"target", incident.target},
-                      {"at_s", to_seconds(incident.from)},
-                      {"until_s", incident.until == kNever ? Report() : Report(to_seconds(incident.until))}});
+    faults.push_back(
+        {{"kind", incident.kind},
+         {"target", incident.target},
+         {"at_s", to_seconds(incident.from)},
+         {"until_s", incident.until == kNever ? Report() : Report(to_seconds(incident.until))}});
   }
   return faults;
 }

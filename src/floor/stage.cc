@@ -12,7 +12,8 @@ constexpr size_t kMostWalks = 8'000'000;
 constexpr size_t kMostChanges = 128'000'000;
 // And this bounds what is touched beforehand on the strength of a forecast.
 constexpr double kMostForecast = 16e6;
-// Room that is never touched is free, so a log that must not fill up gets far more than its forecast.
+// Room that is never touched is free, so a log that must not fill up gets far more than its
+// forecast.
 constexpr size_t kRoomFactor = 32;
 constexpr size_t kLeastRoom = 1 << 20;
 
@@ -66,7 +67,9 @@ void Stage::seat_gateways(double sampled_share) {
   const auto bounded = [&](double count, double most) {
     return static_cast<size_t>(std::min(count, most / here)) + settings.in_flight;
   };
-  const auto room = [](double count) { return static_cast<size_t>(count) * kRoomFactor + kLeastRoom; };
+  const auto room = [](double count) {
+    return static_cast<size_t>(count) * kRoomFactor + kLeastRoom;
+  };
   forecast_ = {bounded(tickets, kMostForecast), bounded(lines, kMostForecast),
                bounded(operations, kMostOperations)};
   most_orders_ = room(tickets) * market_.dealers();
@@ -89,7 +92,8 @@ void Stage::seat_checkers() {
 }
 
 Schedule Stage::schedule() const {
-  return Schedule::of(start_, from_seconds(workload().warmup_seconds), from_seconds(workload().seconds));
+  return Schedule::of(start_, from_seconds(workload().warmup_seconds),
+                      from_seconds(workload().seconds));
 }
 
 Schedule Stage::await_opening(AsyncClient& client, Seat& seat) const {

@@ -16,7 +16,8 @@
 
 namespace farlist::floor {
 
-// Which of a workload's processes run on this machine: those whose number is `index` modulo `count`.
+// Which of a workload's processes run on this machine: those whose number is `index` modulo
+// `count`.
 struct Part {
   uint32_t index = 0;
   uint32_t count = 1;

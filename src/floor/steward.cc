@@ -58,9 +58,9 @@ Answer<void> Steward::in_process(std::string name, Worker::Body body) {
 Answer<void> Steward::for_own_books(AsyncClient& client,
                                     Task<Result<void>> (Steward::*job)(AsyncClient&, BookId)) {
   const Part part = stage_.part();
-  return explained(side_by_side(client, part.share_of(stage_.market().books()), kSideBySide, [&](size_t i) {
-    return (this->*job)(client, part.index + i * part.count);
-  }));
+  return explained(
+      side_by_side(client, part.share_of(stage_.market().books()), kSideBySide,
+                   [&](size_t i) { return (this->*job)(client, part.index + i * part.count); }));
 }
 
 Answer<void> Steward::prepare_lists() {
@@ -117,7 +117,8 @@ Worker Steward::memory_watcher(const Schedule& schedule) {
     Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
     FARLIST_TRY(surveyor);
     uint64_t& peak = seat_.memory.awaiting_reuse_peak;
-    for (Nanos next = schedule.from; next < schedule.until; next = monotonic_now() + kSurveyPeriod) {
+    for (Nanos next = schedule.from; next < schedule.until;
+         next = monotonic_now() + kSurveyPeriod) {
       FARLIST_TRY(nap_until(next));
       const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
       if (survey) peak = std::max(peak, survey->slots.awaiting_reuse);

@@ -1,5 +1,5 @@
-// The work before, beside and after trading: readying the lists, watching memory, and the last walk.
-// Each call runs in a process of its own, and leaves what it finds in the steward's seat.
+// The work before, beside and after trading: readying the lists, watching memory, and the last
+// walk. Each call runs in a process of its own, and leaves what it finds in the steward's seat.
 #pragma once
 
 #include "floor/crew.h"

@@ -34,26 +34,29 @@ std::string figures(const Report& report) {
       line("updates", fmt::format("{}/s acknowledged of {}/s offered, {} errors",
                                   count(updates["acked_per_s"]), count(updates["offered_per_s"]),
                                   count(updates["errors"])));
-  text += line("waits", fmt::format("median {}, p99 {}, p99.9 {}, longest {}", wait(updates["p50_us"]),
-                                    wait(updates["p99_us"]), wait(updates["p999_us"]),
-                                    wait(updates["max_us"])));
+  text += line("waits", fmt::format("median {}, p99 {}, p99.9 {}, longest {}",
+                                    wait(updates["p50_us"]), wait(updates["p99_us"]),
+                                    wait(updates["p999_us"]), wait(updates["max_us"])));
   for (const std::string_view name : kUpdateNames) {
     const Report& kind = report[std::string(name)];
     if (kind["count"] == 0) continue;
-    text += line(name, fmt::format("median {}, p99 {}; {:.2f} round trips (p99 {}), {:.2f} failed CASes",
-                                   wait(kind["p50_us"]), wait(kind["p99_us"]),
-                                   number(kind["round_trips_mean"]), count(kind["round_trips_p99"]),
-                                   number(kind["failed_cas_mean"])));
+    text += line(
+        name,
+        fmt::format("median {}, p99 {}; {:.2f} round trips (p99 {}), {:.2f} failed CASes",
+                    wait(kind["p50_us"]), wait(kind["p99_us"]), number(kind["round_trips_mean"]),
+                    count(kind["round_trips_p99"]), number(kind["failed_cas_mean"])));
   }
   if (const Report& walks = report["walks"]; report["processes"]["checkers"] != 0) {
-    text += line("walks", fmt::format("{} entries/s, {} a round trip, {} errors",
-                                      count(walks["entries_per_s"]),
-                                      count(walks["entries_per_round_trip"]), count(walks["errors"])));
+    text +=
+        line("walks",
+             fmt::format("{} entries/s, {} a round trip, {} errors", count(walks["entries_per_s"]),
+                         count(walks["entries_per_round_trip"]), count(walks["errors"])));
   }
   const Report& fabric = report["fabric"];
-  text += line("fabric", fmt::format("{} a round trip when idle; {:.1f} messages and {:.0f} verbs an update",
-                                     wait(fabric["round_trip_us"]), number(fabric["messages_per_update"]),
-                                     number(fabric["verbs_per_update"])));
+  text += line("fabric",
+               fmt::format("{} a round trip when idle; {:.1f} messages and {:.0f} verbs an update",
+                           wait(fabric["round_trip_us"]), number(fabric["messages_per_update"]),
+                           number(fabric["verbs_per_update"])));
   if (const Report& memory = report["memory"]; memory["slots"] != 0) {
     text += line("memory", fmt::format("{} slots; at most {} awaited reuse, {} leaked",
                                        count(memory["slots"]), count(memory["awaiting_reuse_peak"]),
@@ -62,7 +65,8 @@ std::string figures(const Report& report) {
   return text;
 }
 
-// The longest wait of the updates that fell due from just before a fault to a second after its start.
+// The longest wait of the updates that fell due from just before a fault to a second after its
+// start.
 double longest_wait_around(const Report& report, double at_s) {
   constexpr double kBefore = 0.1;
   constexpr double kAfter = 1;
@@ -87,31 +91,33 @@ std::string faults(const Report& report) {
   for (size_t i = 0; i < std::min(all.size(), kMostLines); ++i) {
     const Report& fault = all[i];
     const double at_s = fault["at_s"];
-    const std::string span = fault["until_s"].is_null()
-                                 ? "good"
-                                 : wait((number(fault["until_s"]) - at_s) * 1e6);
-    text += fmt::format("At {:.1f} s {} was {} for {}. Meanwhile nobody else waited over {}.\n", at_s,
-                        fault["target"].get<std::string>(), verbs.at(fault["kind"]), span,
+    const std::string span =
+        fault["until_s"].is_null() ? "good" : wait((number(fault["until_s"]) - at_s) * 1e6);
+    text += fmt::format("At {:.1f} s {} was {} for {}. Meanwhile nobody else waited over {}.\n",
+                        at_s, fault["target"].get<std::string>(), verbs.at(fault["kind"]), span,
                         wait(longest_wait_around(report, at_s)));
   }
-  if (all.size() > kMostLines) text += fmt::format("{} more faults followed.\n", all.size() - kMostLines);
+  if (all.size() > kMostLines)
+    text += fmt::format("{} more faults followed.\n", all.size() - kMostLines);
   return text;
 }
 
 std::string verdict(const Report& check) {
   if (check["violations"] != 0) {
     std::string text = fmt::format("WRONG ANSWERS: {}. Among them:\n", count(check["violations"]));
-    for (const Report& example : check["examples"]) text += "  " + example.get<std::string>() + "\n";
+    for (const Report& example : check["examples"])
+      text += "  " + example.get<std::string>() + "\n";
     return text;
   }
   if (check["final_lists"] == 0 && check["operations"] == 0) return "";
   const double clock_error = check["clock_error_us"];
   return fmt::format(
-      "No wrong answer: {} lists ended with just the orders that they should, {} walks were in order,\n"
+      "No wrong answer: {} lists ended with just the orders that they should, {} walks were in "
+      "order,\n"
       "and {} operations and {} walks of the sampled lists agree with their full history{}.\n",
       count(check["final_lists"]), count(check["walks"]), count(check["operations"]),
       count(check["walks_against_history"]),
- clock_error == 0 ? "" : ",\nallowing for clocks " + wait(clock_error) + " apart");
+      clock_error == 0 ? "" : ",\nallowing for clocks " + wait(clock_error) + " apart");
 }
 
 }  // namespace

@@ -17,14 +17,18 @@ constexpr Nanos kDeadline = 2 * kSecond;
 constexpr size_t kMostMoments = 240;
 
 // Whether the same call may yet succeed.
-constexpr bool is_passing(Error error) { return error == Error::kUnavailable || error == Error::kUnknown; }
+constexpr bool is_passing(Error error) {
+  return error == Error::kUnavailable || error == Error::kUnknown;
+}
 
 // When a run's phases begin, on this machine's monotonic clock.
 struct Schedule {
   static Schedule of(Nanos start, Nanos warmup, Nanos measured);
 
   bool measures(Nanos time) const { return time >= from && time < until; }
-  size_t moment_of(Nanos time) const { return std::min<size_t>((time - from) / moment, kMostMoments - 1); }
+  size_t moment_of(Nanos time) const {
+    return std::min<size_t>((time - from) / moment, kMostMoments - 1);
+  }
 
   Nanos start = 0;  // Of trading.
   Nanos from = 0;   // The measured seconds.

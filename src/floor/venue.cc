@@ -81,7 +81,8 @@ Answer<void> Venue::look_around() {
   FARLIST_TRY(nodes);
   for (const NodeInfo& node : *nodes) {
     load_.push_back({.id = node.id, .machine = node.machine});
-    last_seen_.push_back(local_ ? local_->counters(node.id).value_or(NodeCounters()) : NodeCounters());
+    last_seen_.push_back(local_ ? local_->counters(node.id).value_or(NodeCounters())
+                                : NodeCounters());
   }
   return {};
 }

@@ -11,11 +11,11 @@ namespace farlist::floor {
 
 // The ways in which an answer can be wrong.
 enum class Breach : uint8_t {
-  kLost,         // An acknowledged order was missing.
-  kSkipped,      // A walk left out an order that was there throughout.
-  kDisorder,     // A walk was not strictly ascending.
-  kGarbage,      // An entry that nobody inserted, or a torn one.
-  kGhost,        // An order was there after its cancel, or before its insert, or was cancelled twice.
+  kLost,      // An acknowledged order was missing.
+  kSkipped,   // A walk left out an order that was there throughout.
+  kDisorder,  // A walk was not strictly ascending.
+  kGarbage,   // An entry that nobody inserted, or a torn one.
+  kGhost,     // An order was there after its cancel, or before its insert, or was cancelled twice.
   kWrongAnswer,  // An error that cannot be true.
   kCrash,        // A process ended that no fault had ended.
 };

@@ -11,7 +11,8 @@ namespace farlist::floor {
 
 class Walker {
  public:
-  Walker(const Stage& stage, Seat& seat, AsyncClient& client, BookId book, std::vector<Entry>& buffer)
+  Walker(const Stage& stage, Seat& seat, AsyncClient& client, BookId book,
+         std::vector<Entry>& buffer)
       : seat_(seat), client_(client), list_(stage.lists()[book]), book_(book), batch_(buffer) {}
 
   bool at_end() const { return !from_; }

@@ -83,7 +83,8 @@ class Section {
   Section section(std::string_view key) {
     static const toml::table kEmpty;
     const toml::node* node = take(key);
-    if (node != nullptr && !node->is_table()) refuse(key, fmt::format("must be a table, [{}]", key));
+    if (node != nullptr && !node->is_table())
+      refuse(key, fmt::format("must be a table, [{}]", key));
     Section inner(node != nullptr ? *node->as_table() : kEmpty, fmt::format("{}.", key));
     inner.fallback_origin_ = origin();
     return inner;
@@ -111,8 +112,9 @@ class Section {
 
   [[noreturn]] void refuse(std::string_view key, std::string_view why) const {
     const toml::node* node = table_.get(key);
-    throw Refusal{fmt::format("{}: `{}{}` {}", node != nullptr ? origin_of(node->source()) : origin(),
-                              prefix_, key, why)};
+    throw Refusal{fmt::format("{}: `{}{}` {}",
+                              node != nullptr ? origin_of(node->source()) : origin(), prefix_, key,
+                              why)};
   }
 
   std::string origin() const {
@@ -137,7 +139,8 @@ void read_cluster(Section in, Workload::Cluster& cluster) {
   in.read("machines", cluster.machines, {0, kMaxProcesses});
   in.read("memory_mib", cluster.memory_mib, {0, 1 << 20});
   in.finish();
-  if (cluster.machines == 1) in.refuse("machines", "must be 0 or at least 2: a mirror needs its own");
+  if (cluster.machines == 1)
+    in.refuse("machines", "must be 0 or at least 2: a mirror needs its own");
   if (cluster.machines > cluster.nodes) in.refuse("machines", "must not exceed `cluster.nodes`");
   if (cluster.memory_mib != 0 && cluster.memory_mib < kLeastMemoryMib) {
     in.refuse("memory_mib", fmt::format("must be 0 or at least {}", kLeastMemoryMib));
@@ -192,8 +195,8 @@ Fault read_fault(Section in, const Workload& workload) {
   in.finish();
   const auto at_most = [&](uint32_t available) {
     if (fault.count <= available) return;
-    in.refuse("count", fmt::format("is {}, but the target `{}` has only {} to draw from", fault.count,
-                                   name_of(fault.target), available));
+    in.refuse("count", fmt::format("is {}, but the target `{}` has only {} to draw from",
+                                   fault.count, name_of(fault.target), available));
   };
   if (fault.target == Fault::Target::kGateway) at_most(workload.gateways.count);
   if (fault.target == Fault::Target::kChecker) at_most(workload.checkers.count);

@@ -70,7 +70,9 @@ class Story {
   std::map<uint32_t, std::set<OrderId>> previous_;
 };
 
-Story with_orders_1_2_3() { return Story().insert(1, {0, 10}).insert(2, {0, 10}).insert(3, {0, 10}); }
+Story with_orders_1_2_3() {
+  return Story().insert(1, {0, 10}).insert(2, {0, 10}).insert(3, {0, 10});
+}
 
 TEST(Keys, AnAcknowledgedOrderIsNotAbsent) {
   EXPECT_EQ(Story().insert(1, {0, 10}).cancel(1, {5, 30}, Outcome::kAbsent).verdict(), "");
@@ -105,7 +107,8 @@ TEST(Keys, ExistsNeedsAnEarlierAttempt) {
 }
 
 TEST(Keys, AnInsertInDoubtThatWasSeenHasHappened) {
-  const Story doubted = Story().insert(1, {0}, Outcome::kInDoubt).cancel(1, {40, 50}, Outcome::kAbsent);
+  const Story doubted =
+      Story().insert(1, {0}, Outcome::kInDoubt).cancel(1, {40, 50}, Outcome::kAbsent);
   EXPECT_EQ(doubted.verdict(), "");
   EXPECT_EQ(Story(doubted).first(1, {20, 30}).verdict(), "lost");
 }
@@ -143,7 +146,10 @@ TEST(Walks, ShowNothingCancelledBeforeTheyBegan) {
   EXPECT_EQ(Story(walked).cancel(2, {20, 45}).verdict(), "");
   EXPECT_EQ(Story(walked).cancel(2, {20, 30}).verdict(), "ghost");
   EXPECT_EQ(Story(walked).cancel(2, {20}, Outcome::kInDoubt).verdict(), "");
-  EXPECT_EQ(Story(walked).cancel(2, {20}, Outcome::kInDoubt).cancel(2, {25, 30}, Outcome::kAbsent).verdict(),
+  EXPECT_EQ(Story(walked)
+                .cancel(2, {20}, Outcome::kInDoubt)
+                .cancel(2, {25, 30}, Outcome::kAbsent)
+                .verdict(),
             "ghost");
 }
 
@@ -160,7 +166,8 @@ TEST(Walks, AnOrderThatOneHasShownStaysForTheNext) {
 }
 
 TEST(Walks, OfTwoWalkersAreKeptApart) {
-  const Story both = with_orders_1_2_3().walk({1, 2, 3}, {20, 30}, true, 0).walk({1}, {21, 22}, false, 1);
+  const Story both =
+      with_orders_1_2_3().walk({1, 2, 3}, {20, 30}, true, 0).walk({1}, {21, 22}, false, 1);
   EXPECT_EQ(Story(both).walk({1, 2, 3}, {40, 50}, true, 1).verdict(), "");
   EXPECT_EQ(Story(both).walk({1}, {40, 50}, true, 1).verdict(), "skipped");
 }
@@ -190,7 +197,8 @@ TEST(Random, AHistoryOfACorrectListPasses) {
   Story story;
   std::set<OrderId> list;
   for (Nanos now = 100; now < 20'000; ++now) {
-    const Span span = {now - static_cast<Nanos>(random.below(50)), now + static_cast<Nanos>(random.below(50))};
+    const Span span = {now - static_cast<Nanos>(random.below(50)),
+                       now + static_cast<Nanos>(random.below(50))};
     const OrderId order = mix(now - random.below(40)) >> 1;
     if (random.one_in(50)) {
       story.walk(list, span, true, now);

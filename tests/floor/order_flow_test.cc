@@ -34,7 +34,8 @@ TEST(Market, RerankingMovesTrafficToEveryInstrumentOnce) {
 }
 
 TEST(OrderFlow, TheGatewaysRestingOrdersAddUpToEachDepth) {
-  const Market market = harlow_with({"gateways.count=7", "books.instruments=40", "books.deepest=999"});
+  const Market market =
+      harlow_with({"gateways.count=7", "books.instruments=40", "books.deepest=999"});
   std::vector<uint32_t> depths(market.books());
   for (uint32_t gateway = 0; gateway < 7; ++gateway) {
     for (const Order& order : OrderFlow(market, gateway).resting_orders()) ++depths[order.book];

@@ -11,10 +11,11 @@ Findings some_findings() {
   findings.hosts = {{.part = 1}};
   findings.updates.kinds[1].waits.add(12'345);
   findings.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kFilled}};
-  findings.history = {.operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
-                                     {.key = Key::max(), .began = 5'001}},
-                      .walks = {{.began = 10, .ended = 20, .added = 2, .removed = 1}},
-                      .changes = {order_id(1, 0), 5, 3}};
+  findings.history = {
+      .operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
+                     {.key = Key::max(), .began = 5'001}},
+      .walks = {{.began = 10, .ended = 20, .added = 2, .removed = 1}},
+      .changes = {order_id(1, 0), 5, 3}};
   return findings;
 }
 

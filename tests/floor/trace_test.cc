@@ -28,9 +28,10 @@ TEST(Trace, EachRowKnowsTheOneBeforeItOnItsKey) {
 
 TEST(Trace, ABadRowIsRefusedWithItsLine) {
   for (const std::string bad :
-       {"1,0,a,insert,1,1,1", "1,0,a,insert,1,1,1,1,1", "1,0,a,upsert,1,1,1,1", "1,0,a b,insert,1,1,1,1",
-        "1,0,a,insert,1.5,1,1,1", "1,0,a,insert,1,-1,1,1", "1,0,a,insert,1,1,18446744073709551616,1",
-        "x,0,a,insert,1,1,1,1", "1,0,a,replace,1,1,1,"}) {
+       {"1,0,a,insert,1,1,1", "1,0,a,insert,1,1,1,1,1", "1,0,a,upsert,1,1,1,1",
+        "1,0,a b,insert,1,1,1,1", "1,0,a,insert,1.5,1,1,1", "1,0,a,insert,1,-1,1,1",
+        "1,0,a,insert,1,1,18446744073709551616,1", "x,0,a,insert,1,1,1,1",
+        "1,0,a,replace,1,1,1,"}) {
     const Answer<Trace> trace = parse("1,0,a,insert,1,1,1,1\n" + bad);
     ASSERT_FALSE(trace) << bad;
     EXPECT_THAT(trace.error(), testing::StartsWith("t.csv, line 3: "));
