@@ -6,6 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kLeastSlotBatch = 4;
+constexpr size_t kLeastPageBatch = 2;
 // The directory's thread cannot wake the transport's wait.
 constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
 constexpr int kFoundingTries = 5;
@@ -22,10 +23,13 @@ Engine::Engine(std::unique_ptr<fabric::Transport> transport,
       estate_(memory_),
       eras_(memory_),
       slots_(memory_, eras_, settings.geometry.slots(), kLeastSlotBatch),
-      chains_(memory_, slots_),
-      walker_(memory_),
+      pages_(memory_, eras_, settings.geometry.pages(), kLeastPageBatch),
+      tree_(memory_, pages_, settings.cache_bytes),
+      hints_(memory_, tree_),
+      chains_(memory_, slots_, hints_),
+      walker_(memory_, tree_, hints_),
       catalogue_(memory_, slots_, chains_, walker_),
-      sweep_(memory_, eras_, slots_, chains_),
+      sweep_(memory_, eras_, slots_, tree_, hints_, chains_),
       upkeep_(memory_, eras_, slots_, sweep_, estate_) {}
 
 Engine::~Engine() { scheduler_.drop_tasks(); }

@@ -45,6 +45,8 @@ class Engine {
   Memory& memory() { return memory_; }
   Eras& eras() { return eras_; }
   Pool& slots() { return slots_; }
+  Tree& tree() { return tree_; }
+  Hints& hints() { return hints_; }
   Chains& chains() { return chains_; }
   Walker& walker() { return walker_; }
   Catalogue& catalogue() { return catalogue_; }
@@ -61,6 +63,9 @@ class Engine {
   Estate estate_;
   Eras eras_;
   Pool slots_;
+  Pool pages_;
+  Tree tree_;
+  Hints hints_;
   Chains chains_;
   Walker walker_;
   Catalogue catalogue_;

@@ -7,34 +7,46 @@ Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord)
 
 }  // namespace
 
+// Points the predecessor's link at `target`, which also unlinks the marked entries that the search
+// passed. After a loss the search goes on from the winner, never from the head.
+Task<Swap> Chains::swing(Search& search, Pointer target) {
+  const Slot& pred = search.pred();
+  const Link desired = pred.link.pointing_to(target);
+  Link rival = desired;
+  Slot winner;
+  const auto read_winner = [&](Round* round, uint64_t on_mirror) {
+    rival = Link(on_mirror);
+    if (rival == desired || rival.marked() || search.known(rival.target()) != nullptr) return;
+    winner.self = rival.target();
+    read_hinted(memory_, *round, winner);
+  };
+  const Swap swap = co_await memory_.swap(search.op(), link_of(pred), pred.link.word(),
+                                          desired.word(), Memory::Rider(read_winner));
+  if (swap.outcome == Swap::kLost) {
+    ++search.op().cost.failed_cas;
+    const bool linked = Link(swap.found) == rival || winner.owner.flagged();  // M1
+    if (linked && winner.intact() && winner.owner.list() == search.list()) search.know(winner);
+  }
+  if (swap.decided())
+    search.saw(pred.self, swap.outcome == Swap::kWon ? desired : Link(swap.found));
+  co_return swap;
+}
+
 Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
-  Op& op = search.op();
+  search.carry(draft);
   for (;;) {
     if (!co_await search.run()) co_return Try::kInterrupted;
     if (search.found() != nullptr) {
       if (!co_await settle(search)) co_return Try::kInterrupted;
       if (search.found() != nullptr) co_return Try::kRefused;
     }
-    if (!co_await write(op, draft, search.next())) co_return Try::kInterrupted;
-    // A crash before the swap leaves a slot that the sweep recovers. The swap also unlinks the
-    // marked entries that the search passed.
-    const Slot& pred = search.pred();
-    const Link linked = pred.link.pointing_to(draft.slot.self);
-    const Swap swap = co_await memory_.swap(op, link_of(pred), pred.link.word(), linked.word());
-    switch (swap.outcome) {
-      case Swap::kWon:
-        co_return Try::kDone;  // The linearization point was in the swap.
-      case Swap::kLost:
-        ++op.cost.failed_cas;
-        search.saw(pred.self, Link(swap.found));  // Go on from here, never from the head.
-        break;
-      case Swap::kInterrupted:
-        co_return Try::kInterrupted;
-      case Swap::kOvertaken:
-        co_return Try::kOvertaken;
-      case Swap::kUnknown:
-        co_return Try::kInDoubt;
-    }
+    if (!co_await write(search.op(), draft, search.next())) co_return Try::kInterrupted;
+    // Linearization point, if this wins. A crash before it leaves a slot that the sweep recovers.
+    const Swap swap = co_await swing(search, draft.slot.self);
+    if (swap.outcome == Swap::kWon) co_return Try::kDone;
+    if (swap.outcome == Swap::kInterrupted) co_return Try::kInterrupted;
+    if (swap.outcome == Swap::kOvertaken) co_return Try::kOvertaken;
+    if (swap.outcome == Swap::kUnknown) co_return Try::kInDoubt;
   }
 }
 
@@ -73,12 +85,8 @@ Task<bool> Chains::unlink(Search& search) {
   for (;;) {
     if (!co_await search.run()) co_return false;
     if (!search.passed_marked()) co_return true;
-    const Slot& pred = search.pred();
-    const Link past = pred.link.pointing_to(search.next());
-    const Swap swap =
-        co_await memory_.swap(search.op(), link_of(pred), pred.link.word(), past.word());
-    if (swap.outcome != Swap::kWon && swap.outcome != Swap::kLost) co_return false;
-    search.saw(pred.self, swap.outcome == Swap::kWon ? past : Link(swap.found));
+    const Swap swap = co_await swing(search, search.next());
+    if (swap.outcome != Swap::kLost) co_return swap.outcome == Swap::kWon;
   }
 }
 
@@ -116,14 +124,12 @@ Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
 // kRefused: the handle is no help, and the key must be searched for.
 Task<Chains::Try> Chains::mark_by_handle(Op& op, Handle handle) {
   Slot victim{.self = Pointer::to_block(handle.slot, Claim(handle.claim).generation())};
-  if (!memory_.geometry().slots().has(victim.self.index())) co_return Try::kRefused;
-  if (!memory_.homes().worth_trying(victim.self.home())) co_return Try::kRefused;
   Round round(memory_, op);
-  read_slot(round, victim);
+  read_hinted(memory_, round, victim);
   if (!co_await round.run()) co_return Try::kInterrupted;
   // A handle exists only once its entry is linked, so it stands in for the flag.
-  const bool same = victim.claim == Claim(handle.claim) && victim.key == handle.key &&
-                    victim.owner.list() == handle.list;
+  const bool same = victim.claim.held() && victim.claim == Claim(handle.claim) &&
+                    victim.key == handle.key && victim.owner.list() == handle.list;
   if (!same) co_return Try::kRefused;
   co_return co_await mark_at(op, victim, nullptr);
 }
@@ -142,13 +148,13 @@ Task<Chains::Try> Chains::was_linked(Search& search, const Draft& draft) {
     Round round(memory_, op);
     read_slot(round, slot);
     if (!co_await round.run()) continue;
-    if (slot.claim.generation() != draft.block.claim.generation()) co_return Try::kInDoubt;
+    if (slot.claim.generation() != draft.slot.claim.generation()) co_return Try::kInDoubt;
     co_return slot.link.marked() ? Try::kDone : Try::kInterrupted;
   }
 }
 
 Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) {
-  for (Search search(memory_, op, list, entry.key);; search.reset()) {
+  for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
       op.deadline += kSecond;
@@ -164,11 +170,11 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
     if (linked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
     if (linked == Try::kDone) {
       op.era = era;
-      publish(op, *drafted);
-      co_return Handle{list, drafted->slot.self.block(), entry.key, drafted->block.claim.word()};
+      hints_.publish(op, drafted->slot, search.leaf());
+      co_return Handle{list, drafted->slot.self.block(), entry.key, drafted->slot.claim.word()};
     }
     // Never used again, since a write to it may still be on its way (M4).
-    slots_.retire(drafted->block);
+    slots_.retire(drafted->slot.held());
     if (linked == Try::kRefused) co_return tl::unexpected(Error::kExists);
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return tl::unexpected(ready.error());
@@ -177,7 +183,7 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
 }
 
 Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
-  for (Search search(memory_, op, hint.list, hint.key);; search.reset()) {
+  for (Search search(memory_, hints_, op, hint.list, hint.key);; search.reset()) {
     Try marked = co_await mark_by_handle(op, hint);
     if (marked == Try::kRefused) marked = co_await mark(search, std::nullopt, nullptr);
     if (marked == Try::kDone) co_return Result<void>();
@@ -189,7 +195,7 @@ Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
 }
 
 Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t expected) {
-  for (Search search(memory_, op, list, entry.key);; search.reset()) {
+  for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
       op.deadline += kSecond;
@@ -202,10 +208,10 @@ Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t 
     const Try marked = co_await mark(search, expected, &*drafted);
     if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
     if (marked == Try::kDone) {
-      publish(op, *drafted);
+      hints_.publish(op, drafted->slot, search.leaf());
       co_return Replaced{true, entry.value};
     }
-    slots_.retire(drafted->block);
+    slots_.retire(drafted->slot.held());
     if (marked == Try::kRefused) {
       if (search.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
       co_return Replaced{false, search.found()->value};
@@ -216,7 +222,7 @@ Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t 
 }
 
 Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
-  Search search(memory_, op, list, key);
+  Search search(memory_, hints_, op, list, key);
   while (!co_await settle(search)) {
     search.reset();
     const Result<void> ready = co_await memory_.recover(op);
@@ -228,7 +234,8 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
 
 Task<> Chains::bury(List list, Slot victim) {
   Op op = memory_.begin(Urgency::kSoon);
-  Search search(memory_, op, list, victim.key);
+  Search search(memory_, hints_, op, list, victim.key);
+  search.stop_after(victim);
   while (!co_await unlink(search)) {
     search.reset();
     const Result<void> ready = co_await memory_.recover(op);
@@ -237,26 +244,20 @@ Task<> Chains::bury(List list, Slot victim) {
   slots_.retire(victim.held());  // I4
 }
 
-Task<Result<Chains::Draft>> Chains::draft(Op& op, List list, Entry entry) {
+Task<Result<Draft>> Chains::draft(Op& op, List list, Entry entry) {
   const Result<Held> block = co_await slots_.take(op);
   if (!block) co_return tl::unexpected(block.error());
   op.era = block->claim.era();  // E3
   const Owner owner(list, Owner::kEntry, block->claim);
-  co_return Draft{*block, {owner, Link(), entry.key, entry.value, block->claim, block->pointer}};
+  co_return Draft{{owner, Link(), entry.key, entry.value, block->claim, block->pointer}};
 }
 
 // Puts the draft on both machines, leading to `next` (I1).
 Task<bool> Chains::write(Op& op, Draft& draft, Pointer next) {
-  if (draft.written && draft.slot.link.target() == next) co_return true;
-  draft.slot.link = Link(next);
+  if (draft.leads_to(next)) co_return true;
   Round round(memory_, op);
-  write_slot(round, draft.slot);
-  draft.written = true;
+  draft.write(round, next);
   co_return co_await round.run();
-}
-
-void Chains::publish(const Op& op, const Draft& draft) {
-  flag(memory_, op, slot_word(draft.slot.self, Slot::kOwnerWord), draft.slot.owner);
 }
 
 }  // namespace farlist

@@ -14,7 +14,8 @@ namespace farlist {
 
 class Chains {
  public:
-  Chains(Memory& memory, Pool& slots) : memory_(memory), slots_(slots) {}
+  Chains(Memory& memory, Pool& slots, Hints& hints)
+      : memory_(memory), slots_(slots), hints_(hints) {}
 
   // No chain that links the entry is newer than `latest`; once that era has expired, kUnavailable.
   Task<Result<Handle>> insert(Op& op, List list, Entry entry, Era latest = kTimeless);
@@ -25,22 +26,16 @@ class Chains {
 
   // Searches until the answer stands on both copies, with no change under way (M6).
   Task<bool> settle(Search& search);
-  // Searches until no marked entry is left at the key.
+  // Unlinks the marked entries at the key.
   Task<bool> unlink(Search& search);
 
  private:
-  // A claimed slot on its way into a list.
-  struct Draft {
-    Held block;
-    Slot slot;
-    bool written = false;
-  };
   // What one attempt at an update came to. Only kDone and kInDoubt can have changed the list.
   enum class Try : uint8_t { kDone, kRefused, kInterrupted, kOvertaken, kInDoubt };
 
   Task<Result<Draft>> draft(Op& op, List list, Entry entry);
   Task<bool> write(Op& op, Draft& draft, Pointer next);
-  void publish(const Op& op, const Draft& draft);
+  Task<Swap> swing(Search& search, Pointer target);
   Task<Try> link(Search& search, Draft& draft);
   Task<Try> was_linked(Search& search, const Draft& draft);
   Task<Try> mark(Search& search, std::optional<uint64_t> expected, Draft* replacement);
@@ -50,6 +45,7 @@ class Chains {
 
   Memory& memory_;
   Pool& slots_;
+  Hints& hints_;
 };
 
 }  // namespace farlist

@@ -7,7 +7,9 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kLargestWindow = 64;
+constexpr size_t kLargestWindow = 128;
+constexpr size_t kMostToRestore = 1024;
+constexpr size_t kHopsWorthAnIndex = 6;
 
 }  // namespace
 
@@ -19,15 +21,26 @@ Task<bool> Search::run() {
   for (Pointer at = pred_.link.target(); at; at = next_.link.target()) {
     if (const Slot* slot = known(at)) {
       next_ = *slot;
-    } else if (!co_await hop(at, next_)) {
+    } else if (!co_await hop(at)) {
       co_return false;
     }
+    if (at == stop_after_) {
+      next_ = {.self = next_.link.target()};
+      co_return arrive();
+    }
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
-    if (next_.key >= key_) co_return true;
+    if (next_.key >= key_) co_return arrive();
     pred_ = next_;
   }
   next_ = {};
-  co_return true;
+  co_return arrive();
+}
+
+bool Search::arrive() {
+  if (unhinted_.size() >= (leaf_.indexed ? 1 : kHopsWorthAnIndex)) {
+    hints_.restore(op_, std::exchange(unhinted_, {}));
+  }
+  return true;
 }
 
 const Slot* Search::known(Pointer slot) const {
@@ -35,29 +48,29 @@ const Slot* Search::known(Pointer slot) const {
   return found != window_.end() ? &*found : nullptr;
 }
 
-// The last unmarked entry before the key, or else the head.
 bool Search::choose_start() {
-  const Slot* best = nullptr;
-  for (const Slot& slot : window_) {
-    if (slot.link.marked() || slot.key >= key_) continue;
-    if (best == nullptr || slot.key >= best->key) best = &slot;
-  }
+  const Slot* best = last_before(window_, key_);
   if (best == nullptr) best = known(head_of(list_));
   if (best != nullptr) pred_ = *best;
   return best != nullptr;
 }
 
 Task<bool> Search::approach() {
-  if (resume_ && !memory_.homes().lost(resume_.home())) {
-    Slot slot{.self = resume_};
-    Round round(memory_, op_);
-    read_slot(round, slot);
-    if (!co_await round.run()) co_return false;
-    if (slot.vouches_for(list_) && !slot.link.marked()) {
-      window_.push_back(slot);
-      co_return true;
-    }
+  if (key_ != Key::min() && !memory_.homes().lost(head_of(list_).home())) {
+    if (!co_await hints_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
   }
+  if (resume_) {
+    Slot slot{.self = std::exchange(resume_, {})};
+    Round round(memory_, op_);
+    read_hinted(memory_, round, slot);
+    if (!co_await round.run()) co_return false;
+    if (slot.vouches_for(list_)) know(slot);
+  }
+  if (choose_start()) co_return true;
+  co_return co_await read_head();
+}
+
+Task<bool> Search::read_head() {
   Slot head{.self = head_of(list_)};
   Round round(memory_, op_);
   read_slot(round, head);
@@ -67,24 +80,27 @@ Task<bool> Search::approach() {
     co_return false;
   }
   head.key = Key::max();  // Never chosen for its key.
-  window_.push_back(head);
+  know(head);
   co_return true;
 }
 
-Task<bool> Search::hop(Pointer to, Slot& slot) {
+// Reads the target of a link into `next_`.
+Task<bool> Search::hop(Pointer to) {
   if (memory_.late(op_)) co_return false;
-  slot.self = to;
+  next_.self = to;
   Round round(memory_, op_);
-  read_slot(round, slot);
+  read_slot(round, next_);
   if (!co_await round.run()) co_return false;
   // The floor admitted this attempt, so nothing that it can reach has been reused.
-  FARLIST_CHECK(slot.intact() && slot.owner.list() == list_);
+  FARLIST_CHECK(next_.intact() && next_.owner.list() == list_);
   ++memory_.stats().hops;
-  if (window_.size() >= kLargestWindow) {
-    window_.clear();
-    window_.push_back(pred_);
+
+  if (window_.size() >= kLargestWindow) window_.assign(1, pred_);
+  window_.push_back(next_);
+  const bool passed = !next_.link.marked() && next_.key <= key_;
+  if (passed && unhinted_.size() < kMostToRestore && (!leaf_.indexed || hints_.overdue(next_))) {
+    unhinted_.push_back(next_);
   }
-  window_.push_back(slot);
   co_return true;
 }
 
@@ -94,9 +110,19 @@ void Search::saw(Pointer slot, Link link) {
   }
 }
 
+void Search::stop_after(const Slot& marked) {
+  stop_after_ = marked.self;
+  know(marked);
+}
+
+// Only a search that has come a long way by links needs to remember it.
 void Search::reset() {
-  if (pred_.self && pred_.self != head_of(list_)) resume_ = pred_.self;
+  if (unhinted_.size() >= kHopsWorthAnIndex) resume_ = pred_.self;
+  arrive();
+  unhinted_.clear();
   pred_ = next_ = {};
+  wish_.draft = nullptr;
+  leaf_ = {};
   window_.clear();
 }
 

@@ -52,15 +52,19 @@ Task<> Sweep::visit(HomeId home) {
     const Shelf run{shelf.stride, first, std::min(shelf.end, first + step)};
     if (!co_await inspect(home, run, loose)) co_return;
   }
+  const size_t loose_slots = loose.size();
+  if (!co_await inspect_pages(home, loose)) co_return;
 
   HomeState& state = homes_[home];
   if (loose.empty()) state.tidy_below = horizon;
   const std::vector<uint64_t> suspects = std::exchange(state.suspects, {});
   Group group(memory_.scheduler());
-  for (const Held& block : loose) {
+  for (size_t i = 0; i < loose.size(); ++i) {
+    const Held& block = loose[i];
+    const bool is_page = i >= loose_slots;
     state.suspects.push_back(fingerprint(block));
     if (block.claim.era() < horizon && std::ranges::binary_search(suspects, fingerprint(block))) {
-      group.spawn(judge(block));
+      group.spawn(is_page ? tree_.judge(block) : judge(block));
       if (group.size() >= kJudgedAtOnce) co_await group.join();
     }
   }
@@ -85,6 +89,20 @@ Task<bool> Sweep::inspect(HomeId home, Shelf run, std::vector<Held>& loose) {
   co_return true;
 }
 
+// A page that a broken index no longer leads to looks like any other, so one is checked at random.
+Task<bool> Sweep::inspect_pages(HomeId home, std::vector<Held>& loose) {
+  Op op = memory_.begin();
+  const auto census =
+      co_await Census::take(memory_, op, home, memory_.geometry().pages(), Census::kStates);
+  if (!census) co_return false;
+  const size_t audited = memory_.random().below(census->size());
+  for (size_t i = 0; i < census->size(); ++i) {
+    if (census->state(i) == Census::kLoose) loose.push_back(census->block(i));
+    if (census->state(i) == Census::kLive && i == audited) co_await tree_.judge(census->block(i));
+  }
+  co_return true;
+}
+
 // Whatever interrupts this, the slot is still loose at the next visit.
 Task<> Sweep::judge(Held block) {
   Op op = memory_.begin();
@@ -97,7 +115,9 @@ Task<> Sweep::judge(Held block) {
   std::optional<bool> linked = false;  // What was never written was never linked.
   if (slot.intact()) linked = co_await is_linked(op, slot);
   if (!linked) co_return;
-  if (*linked) {
+  if (*linked && slot.owner.kind() == Owner::kEntry) {
+    hints_.publish(op, slot, Leaf());
+  } else if (*linked) {
     flag(memory_, op, slot_word(slot.self, Slot::kOwnerWord), slot.owner);
   } else {
     slots_.retire(block);
@@ -113,7 +133,7 @@ Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
     if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
     co_return head&&* head == slot.self.block();
   }
-  Search search(memory_, op, slot.owner.list(), slot.key);
+  Search search(memory_, hints_, op, slot.owner.list(), slot.key);
   for (bool clear = false; !clear;) {
     bool searched = co_await chains_.unlink(search);
     if (searched) searched = co_await chains_.settle(search);

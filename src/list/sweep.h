@@ -1,4 +1,5 @@
-// Recovers the slots that crashed or idle clients left claimed, marked, or linked but not flagged.
+// Recovers the slots and pages that crashed or idle clients left claimed, marked, or linked but not
+// flagged.
 //
 // I1: A slot is judged only once every floor has passed its claim, so no CAS can still link it
 // (E4). I2: It is retired only if a search for its key, settled on the mirror too, does not lead to
@@ -14,8 +15,8 @@ namespace farlist {
 
 class Sweep {
  public:
-  Sweep(Memory& memory, Eras& eras, Pool& slots, Chains& chains)
-      : memory_(memory), eras_(eras), slots_(slots), chains_(chains) {}
+  Sweep(Memory& memory, Eras& eras, Pool& slots, Tree& tree, Hints& hints, Chains& chains)
+      : memory_(memory), eras_(eras), slots_(slots), tree_(tree), hints_(hints), chains_(chains) {}
 
   // Visits every home that has changed since it was last found tidy, spread over about `duration`.
   Task<> pass(Nanos duration);
@@ -29,12 +30,15 @@ class Sweep {
   Task<> work_on(std::vector<HomeId>& due, Nanos pause);
   Task<> visit(HomeId home);
   Task<bool> inspect(HomeId home, Shelf run, std::vector<Held>& loose);
+  Task<bool> inspect_pages(HomeId home, std::vector<Held>& loose);
   Task<> judge(Held block);
   Task<std::optional<bool>> is_linked(Op& op, const Slot& slot);
 
   Memory& memory_;
   Eras& eras_;
   Pool& slots_;
+  Tree& tree_;
+  Hints& hints_;
   Chains& chains_;
   std::vector<HomeState> homes_;
 };

@@ -1,26 +1,201 @@
 #include "list/walker.h"
 
+#include <algorithm>
+
+#include "base/check.h"
+
 namespace farlist {
+namespace {
+
+constexpr size_t kMostLeaves = 96;
+constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;
+// Fewer entries than this are reached sooner by their links.
+constexpr size_t kLeastWorthHints = 3;
+constexpr size_t kSpareHints = 8;
+constexpr int kMostGapRounds = 64;
+constexpr size_t kMostSpareStretches = 4;
+
+}  // namespace
 
 Task<Result<std::optional<Key>>> Walker::scan(Op& op, List list, Key from, size_t limit,
                                               std::vector<Entry>& out) {
-  Search search(memory_, op, list, from);
-  for (size_t taken = 0; taken < limit;) {
-    if (!co_await search.run()) {
-      search.reset();
-      const Result<void> ready = co_await memory_.recover(op);
-      if (!ready) co_return tl::unexpected(ready.error());
+  if (limit == 0) co_return from;
+  if (spare_.empty()) spare_.push_back(std::make_unique<Stretch>());
+  std::unique_ptr<Stretch> stretch = std::move(spare_.back());
+  spare_.pop_back();
+  stretch->list = list;
+  stretch->from = from;
+  stretch->limit = limit;
+
+  const size_t before = out.size();
+  End end = co_await attempt(op, *stretch, out);
+  while (end == End::kInterrupted && out.size() == before) {
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return tl::unexpected(ready.error());
+    end = co_await attempt(op, *stretch, out);
+  }
+  if (spare_.size() < kMostSpareStretches) spare_.push_back(std::move(stretch));
+  if (end == End::kOfList) co_return std::nullopt;
+  co_return out.back().key.successor();
+}
+
+Task<Walker::End> Walker::attempt(Op& op, Stretch& stretch, std::vector<Entry>& out) {
+  stretch.horizon = Key::max();
+  stretch.leaves.clear();
+  stretch.slots.clear();
+  stretch.trusted.erase(stretch.trusted.begin(), stretch.trusted.end());  // Keeps its table.
+  stretch.hinted = stretch.explored = 0;
+  stretch.unhinted.clear();
+  if (stretch.limit >= kLeastWorthHints) {
+    if (!co_await read_leaves(op, stretch)) co_return End::kInterrupted;
+    choose_hints(stretch);
+    if (!co_await read_hinted_slots(op, stretch)) co_return End::kInterrupted;
+  }
+
+  Search search(memory_, hints_, op, stretch.list, stretch.from);
+  if (const Slot* start = last_before(stretch.slots, stretch.from)) {
+    search.know(*start);
+    if (const Slot* next = stretch.find(start->link.target())) search.know(*next);
+  }
+  if (!co_await search.run()) co_return End::kInterrupted;
+  if (search.next()) {
+    stretch.trusted[search.next().bits()] = stretch.slots.size();
+    stretch.slots.push_back(search.next_slot());
+  }
+  const End end = co_await follow(op, stretch, search.next(), out);
+  if (stretch.unhinted.size() >= (stretch.leaves.empty() ? kSpareHints : 1)) {
+    hints_.restore(op, std::move(stretch.unhinted));
+  }
+  co_return end;
+}
+
+// One round trip for each branch, and one for all their leaves.
+Task<bool> Walker::read_leaves(Op& op, Stretch& stretch) {
+  std::vector<Page>& leaves = stretch.leaves;
+  if (!tree_.has_branches(stretch.list)) {
+    const Lookup lookup =
+        co_await tree_.fetch(op, stretch.list, 0, stretch.from, leaves.emplace_back());
+    if (lookup == Lookup::kFound && !tree_.has_branches(stretch.list)) co_return true;
+    leaves.clear();
+    if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
+  }
+
+  const size_t wanted = std::min(kMostLeaves, 2 + stretch.limit / kFewHintsInLeaf);
+  Page branch;
+  for (std::optional<Key> from = stretch.from; from && leaves.size() < wanted;
+       from = branch.high.successor()) {
+    const Lookup lookup = co_await tree_.fetch(op, stretch.list, 1, *from, branch);
+    if (lookup == Lookup::kInterrupted) co_return false;
+    if (lookup == Lookup::kNoIndex) break;
+    for (const uint32_t index : branch.sorted()) {
+      const Child child = *branch.child(index);
+      if (child.high < *from || leaves.size() == wanted) continue;
+      leaves.emplace_back().self = child.page;
+      stretch.horizon = child.high;
+    }
+  }
+  Round round(memory_, op);
+  for (Page& leaf : leaves) tree_.read_page(round, leaf);
+  co_return co_await round.run();
+}
+
+void Walker::choose_hints(Stretch& stretch) {
+  stretch.sources.clear();
+  const Sketch from = sketch_of(stretch.from);
+  size_t ahead = 0;
+  for (size_t i = 0; i < stretch.leaves.size(); ++i) {
+    const Page& leaf = stretch.leaves[i];
+    if (!leaf.is(stretch.list, 0)) continue;
+    for_each_bit(leaf.occupied(), [&](uint32_t cell) {
+      stretch.sources.push_back({static_cast<uint16_t>(i), static_cast<uint8_t>(cell)});
+      ahead += static_cast<size_t>(leaf.hint(cell).sketch() >= from);
+    });
+    if (ahead > kSpareHints && ahead - kSpareHints >= stretch.limit) {
+      stretch.horizon = leaf.high;
+      break;
+    }
+  }
+}
+
+Task<bool> Walker::read_hinted_slots(Op& op, Stretch& stretch) {
+  if (stretch.sources.empty()) co_return true;
+  std::vector<Slot>& slots = stretch.slots;
+  slots.resize(stretch.sources.size());
+  Round round(memory_, op);
+  for (size_t i = 0; i < slots.size(); ++i) {
+    const auto [leaf, cell] = stretch.sources[i];
+    slots[i].self = stretch.leaves[leaf].hint(cell).slot();
+    read_hinted(memory_, round, slots[i]);
+  }
+  if (!co_await round.run()) co_return false;
+
+  size_t kept = 0;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    const bool vouches = slots[i].vouches_for(stretch.list);
+    if (!vouches || slots[i].link.marked()) {
+      const auto [leaf, cell] = stretch.sources[i];
+      hints_.drop_if_dead(op, stretch.leaves[leaf], cell, slots[i]);
+    }
+    if (vouches && stretch.trusted.emplace(slots[i].self.bits(), kept).second) {
+      slots[kept++] = slots[i];
+    }
+  }
+  slots.resize(kept);
+  stretch.hinted = kept;
+  co_return true;
+}
+
+const Slot* Walker::Stretch::find(Pointer slot) const {
+  const auto found = trusted.find(slot.bits());
+  return found == trusted.end() ? nullptr : &slots[found->second];
+}
+
+// `at` is the first entry to deliver.
+Task<Walker::End> Walker::follow(Op& op, Stretch& stretch, Pointer at, std::vector<Entry>& out) {
+  size_t delivered = 0;
+  for (int gap_rounds = 0; at;) {
+    if (delivered == stretch.limit) co_return End::kOfBatch;
+    if (const Slot* slot = stretch.find(at)) {
+      at = slot->link.target();
+      if (slot->link.marked()) continue;
+      out.push_back({slot->key, slot->value});
+      ++delivered;
       continue;
     }
-    if (!search.next()) co_return std::nullopt;
-    out.push_back({search.next_slot().key, search.next_slot().value});
-    ++taken;
-    op.deadline = memory_.begin().deadline;
-    const std::optional<Key> after = out.back().key.successor();
-    if (!after) co_return std::nullopt;
-    search.aim(*after);
+    const Key reached = out.back().key;
+    if (reached >= stretch.horizon || ++gap_rounds > kMostGapRounds) co_return End::kOfBatch;
+    if (!co_await fill_gaps(op, stretch, at, reached)) co_return End::kInterrupted;
   }
-  co_return search.key();
+  co_return End::kOfList;
+}
+
+// The chain has left the copies. One round trip reads its next entry, and that of every other gap.
+Task<bool> Walker::fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key& reached) {
+  std::vector<Slot>& slots = stretch.slots;
+  const size_t first = slots.size();
+  const auto want = [&](Pointer slot) {
+    if (stretch.trusted.emplace(slot.bits(), slots.size()).second) slots.push_back({.self = slot});
+  };
+  want(needed);
+  for (size_t i = std::exchange(stretch.explored, first); i < first; ++i) {
+    const Link link = slots[i].link;
+    // A marked entry that only a hint led to may have left the list long ago (I2).
+    if (link.marked() && i < stretch.hinted) continue;
+    if (slots[i].key <= reached || slots[i].key >= stretch.horizon) continue;
+    if (link.target() && !memory_.homes().lost(link.target().home())) want(link.target());
+  }
+
+  Round round(memory_, op);
+  for (size_t i = first; i < slots.size(); ++i) read_slot(round, slots[i]);
+  if (!co_await round.run()) co_return false;
+  ++memory_.stats().hops;
+  for (const Slot& slot : std::span(slots).subspan(first)) {
+    FARLIST_CHECK(slot.intact() && slot.owner.list() == stretch.list);
+    if (!slot.link.marked() && slot.key <= stretch.horizon && hints_.overdue(slot)) {
+      stretch.unhinted.push_back(slot);
+    }
+  }
+  co_return true;
 }
 
 }  // namespace farlist

@@ -1,5 +1,17 @@
+// A walk reads up to some thousands of hinted slots in one round trip, and then follows the real
+// chain through those copies (H2).
+//
+// I1: An entry is delivered only when the chain reaches it, and if its own link was unmarked.
+// I2: Every link followed was that of an entry in the list at some time during this attempt. So
+//     nothing that was present all along lies between an entry and its link's target.
+// I3: A copy stands for a link's target only if it vouches for itself under the link's generation,
+// or
+//     was read after that link was.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
 #include <vector>
 
 #include "list/search.h"
@@ -8,14 +20,47 @@ namespace farlist {
 
 class Walker {
  public:
-  explicit Walker(Memory& memory) : memory_(memory) {}
+  Walker(Memory& memory, Tree& tree, Hints& hints) : memory_(memory), tree_(tree), hints_(hints) {}
 
   // See AsyncClient::scan.
   Task<Result<std::optional<Key>>> scan(Op& op, List list, Key from, size_t limit,
                                         std::vector<Entry>& out);
 
  private:
+  // One attempt at one batch. The buffers are large, so they are kept for the next.
+  struct Stretch {
+    struct Source {
+      uint16_t leaf;
+      uint8_t cell;
+    };
+
+    List list;
+    Key from;
+    size_t limit = 0;
+    Key horizon;  // The hints that were read go no further.
+    std::vector<Page> leaves;
+    std::vector<Source> sources;
+    std::vector<Slot> slots;
+    absl::flat_hash_map<uint64_t, uint32_t> trusted;  // By pointer.
+    size_t hinted = 0;    // The slots before this were read by their hints.
+    size_t explored = 0;  // The slots before this have had their links' targets read.
+    std::vector<Slot> unhinted;
+
+    const Slot* find(Pointer slot) const;
+  };
+  enum class End : uint8_t { kOfList, kOfBatch, kInterrupted };
+
+  Task<End> attempt(Op& op, Stretch& stretch, std::vector<Entry>& out);
+  Task<bool> read_leaves(Op& op, Stretch& stretch);
+  static void choose_hints(Stretch& stretch);
+  Task<bool> read_hinted_slots(Op& op, Stretch& stretch);
+  Task<End> follow(Op& op, Stretch& stretch, Pointer at, std::vector<Entry>& out);
+  Task<bool> fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key& reached);
+
   Memory& memory_;
+  Tree& tree_;
+  Hints& hints_;
+  std::vector<std::unique_ptr<Stretch>> spare_;
 };
 
 }  // namespace farlist

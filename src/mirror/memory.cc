@@ -12,9 +12,10 @@ constexpr size_t kChangesInChain = 256;
 
 bool Round::conclude(bool served) {
   Homes& homes = memory_.homes_;
+  if (receipts().empty()) return true;
   ++op_.cost.round_trips;
   if (served) {
-    if (!receipts().empty()) homes.learn_era(batch_[0].floor() + kLag);
+    homes.learn_era(batch_[0].floor() + kLag);
     return true;
   }
   for (const Receipt& receipt : receipts()) {

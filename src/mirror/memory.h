@@ -40,6 +40,8 @@ struct Swap {
 
   Outcome outcome;
   uint64_t found = 0;
+
+  bool decided() const { return outcome == kWon || outcome == kLost; }
 };
 
 // One of many swaps that share two round trips.

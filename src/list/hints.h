@@ -1,0 +1,58 @@
+// Between entries and the index: which hints to try for a key, and keeping them up to date.
+#pragma once
+
+#include <vector>
+
+#include "list/slot_access.h"
+#include "list/tree.h"
+
+namespace farlist {
+
+// Entries that were read during one attempt, each after it had been linked.
+using Window = absl::InlinedVector<Slot, 6>;
+
+// What a search learned of its key's leaf, which spares the insert another look.
+struct Leaf {
+  bool indexed = true;
+  std::optional<Spot> vacant;
+  uint32_t occupied = 0;
+};
+
+class Hints {
+ public:
+  // What the entry after the key is wanted for.
+  struct Wish {
+    bool next = false;
+    Draft* draft = nullptr;  // Is written in the same round trip, to lead to the likely next entry.
+  };
+
+  Hints(Memory& memory, Tree& tree) : memory_(memory), tree_(tree) {}
+
+  // Adds to `window` the entries around `key` that vouch for themselves, until one is unmarked and
+  // before it, or the hints run out. Usually two round trips. False if interrupted.
+  Task<bool> approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf);
+
+  // Flags an entry that was just linked, and enters it in the index.
+  void publish(const Op& op, const Slot& entry, const Leaf& leaf);
+  // Whether an entry that was found without a hint has had time enough to get one.
+  bool overdue(const Slot& entry) { return entry.claim.era() + kLag <= memory_.homes().era(); }
+  // Publishes entries that this attempt reached by their links, if the client has time for it.
+  void restore(const Op& op, std::vector<Slot> entries);
+  // Erases the hint if `slot`, which was read by it, shows that it will never be of use.
+  bool drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot);
+
+ private:
+  Task<bool> try_hints(Op& op, const Page& page, uint64_t cells, Draft* draft, Pointer next,
+                       Window& window);
+  Task<> put_all(std::vector<Slot> entries);
+
+  Memory& memory_;
+  Tree& tree_;
+  size_t restoring_ = 0;
+};
+
+void put_in(Window& window, const Slot& slot);
+// The last unmarked entry before `key`, or null.
+const Slot* last_before(std::span<const Slot> slots, const Key& key);
+
+}  // namespace farlist

@@ -1,0 +1,82 @@
+// The index of a list: a B-link tree of pages whose leaves hold hints to entries. The chain of
+// links is the only truth, so the tree may drop or duplicate a hint; it has only to keep being
+// useful.
+//
+// I1: Each level is a Harris list of pages, linked leftwards. The level above holds hints to it.
+// I2: A split moves the *lower* half away, and a merge absorbs the *left* neighbour. So a page
+// keeps
+//     its `high` for life, and the busy end of a price level stays where clients remember it.
+// I3: Pages are on both copies of their homes, so a failover does not send searches to the head.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "list/tree_cache.h"
+#include "slots/pool.h"
+
+namespace farlist {
+
+enum class Lookup : uint8_t { kFound, kNoIndex, kInterrupted };
+
+class Tree {
+ public:
+  Tree(Memory& memory, Pool& pages, size_t cache_bytes)
+      : memory_(memory), pages_(pages), cache_(cache_bytes) {}
+
+  // Reads the page of `level` that covers `key`: one round trip if the cache is right, and
+  // otherwise one more for each level that is not. Mends what it finds broken.
+  Task<Lookup> fetch(Op& op, List list, uint8_t level, Key key, Page& page);
+  // Whether the list had more than one page when this client last looked.
+  bool has_branches(List list) const { return cache_.root(list).level() != 0; }
+  // Adds the reading of `page.self` to a round, if it could be a page at all.
+  void read_page(Round& round, Page& page);
+
+  // Stores a cell under `key`, giving the list an index or another level if need be.
+  Task<> put(Op op, List list, uint8_t level, Key key, Cell cell);
+  // The same, in one round trip if `vacant`, one of `occupied` cells in the key's leaf, still is.
+  Task<> put_at(Op op, List list, Key key, Cell cell, Spot vacant, uint32_t occupied);
+  // Vacates a cell, without waiting.
+  void erase(const Op& op, const Spot& spot);
+  // Says how many cells `page` has left, so that it can be merged if they are few.
+  void thinned(const Page& page, uint32_t occupied);
+
+  // For the sweep: flags the page if the index leads to it, and retires it if not.
+  Task<> judge(Held block);
+
+ private:
+  struct Cut {
+    Key fence;
+    Page::Indexes moved;
+  };
+
+  Task<bool> read(Op& op, Page& page);
+  Task<std::optional<Root>> read_root(Op& op, List list);
+  Task<Lookup> descend(Op& op, List list, uint8_t level, Key key, Page& page);
+  Task<Lookup> crawl(Op& op, Key key, Page& page);
+  Task<Lookup> uproot(Op& op, List list);
+  Task<bool> mend(Op& op, Page& page);
+  Task<Swap> relink(Op& op, const Page& before, const Page& after);
+
+  Task<bool> store(Op& op, Spot spot, Cell cell);
+  Task<bool> plant(Op& op, List list, uint8_t level);
+  Task<std::optional<Page>> new_page(Op& op, List list, uint8_t level);
+  Task<bool> write(Op& op, const Page& page);
+  bool conclude(const Op& op, const Page& fresh, Swap::Outcome outcome);
+  Task<> relieve(List list, uint8_t level, Key key, uint32_t occupied);
+  Task<bool> split(Op& op, const Page& page, Key key);
+  Task<bool> move_lower_part(Op& op, const Page& page, Key key);
+  Task<std::optional<Cut>> cut_leaf(Op& op, const Page& page, Key key);
+  static Cut cut_branch(const Page& page, Key key);
+  Task<> merge(List list, uint8_t level, Pointer thin);
+  Task<> absorb_left(Op& op, List list, uint8_t level, Pointer thin);
+  Task<bool> bypass(Op& op, const Page& page, const Page& dead);
+  void adopt(const Page& page);
+  Task<> disown(List list, uint8_t level, Child child);
+
+  Memory& memory_;
+  Pool& pages_;
+  TreeCache cache_;
+  absl::flat_hash_set<uint64_t> reshaping_;  // The pages that this client is splitting or merging.
+};
+
+}  // namespace farlist

@@ -1,0 +1,331 @@
+// Filling, splitting and merging pages. All of it runs in the background, and may be dropped at any
+// step: a search that meets a half-done change completes it, and the sweep frees what is left over.
+#include <algorithm>
+#include <bit>
+
+#include "list/slot_access.h"
+#include "list/tree.h"
+
+namespace farlist {
+namespace {
+
+constexpr int kPutTries = 5;
+
+// A page splits before it is full, so that it has room for what arrives meanwhile.
+constexpr uint32_t crowded(uint8_t level) { return Page::capacity(level) * 4 / 5; }
+constexpr uint32_t sparse(uint8_t level) { return Page::capacity(level) / 5; }
+constexpr uint32_t mergeable(uint8_t level) { return Page::capacity(level) * 3 / 5; }
+
+// Cuts just below the key that crowded the page, within limits. Orders arrive at the end of a price
+// level, so what lies below them will not grow, and can move to a page that is nearly full.
+size_t cut_position(size_t below_key, size_t cells) {
+  return std::clamp(below_key, std::max<size_t>(1, cells / 4), std::max<size_t>(1, cells * 3 / 4));
+}
+
+Address address_of(const Spot& spot) {
+  return Page::word(spot.page, Page::kFirstCellWord + spot.index * Page::width(spot.level));
+}
+
+void change_cell(Chain& chain, const Spot& spot, const Cell& next) {
+  for (uint32_t i = 0; i < Page::width(spot.level); ++i) {
+    chain.cas(address_of(spot).word(i).offset, spot.cell.words[i], next.words[i]);
+  }
+}
+
+}  // namespace
+
+void Tree::erase(const Op& op, const Spot& spot) {
+  const Route route = memory_.homes().route(spot.page.home());
+  const auto post = [&](const Copy& copy, Urgency urgency) {
+    Chain chain = memory_.messenger().post(copy, op.era, urgency);
+    change_cell(chain, spot, Cell());
+  };
+  post(route.primary(), Urgency::kSoon);
+  post(route.mirror(), Urgency::kLater);
+}
+
+// False if the cell was taken, or the page's range has changed.
+Task<bool> Tree::store(Op& op, Spot spot, Cell cell) {
+  const Route route = memory_.homes().route(spot.page.home());
+  const uint32_t width = Page::width(spot.level);
+  std::array<uint64_t, 5> found{};
+  Round round(memory_, op);
+  {
+    Chain chain = round.primary(route, found.data());
+    change_cell(chain, spot, cell);
+    chain.read(Page::word(spot.page, Slot::kLinkWord).offset);
+  }
+  const bool served = co_await round.run();
+  if (!served || found[0] != spot.cell.words[0]) co_return false;
+  memory_.messenger()
+      .post(route.mirror(), op.era, Urgency::kLater)
+      .write(address_of(spot).offset, std::span(cell.words).first(width));
+  co_return Link(found[width]) == spot.left;
+}
+
+Task<> Tree::put_at(Op op, List list, Key key, Cell cell, Spot vacant, uint32_t occupied) {
+  const bool stored = co_await store(op, vacant, cell);
+  if (!stored) {
+    co_await put(op, list, 0, key, cell);
+  } else if (occupied + 1 >= crowded(0)) {
+    co_await relieve(list, 0, key, occupied + 1);
+  }
+}
+
+Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell) {
+  Page page;
+  for (int i = 0; i < kPutTries; ++i) {
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return;
+    const Lookup lookup = co_await fetch(op, list, level, key, page);
+    if (lookup == Lookup::kNoIndex) {
+      if (!co_await plant(op, list, level)) co_return;
+    }
+    if (lookup != Lookup::kFound) continue;
+    if (page.holds(cell)) co_return;
+
+    const uint64_t occupied = page.occupied();
+    std::optional<uint32_t> index = page.vacancy(occupied, memory_.random());
+    if (!index) {
+      if (co_await split(op, page, key)) continue;
+      if (level != 0) continue;
+      // Out of pages, or of time. A sample of the entries still shortens every search.
+      index = memory_.random().below(page.capacity());
+    }
+    if (!co_await store(op, page.spot(*index), cell)) continue;
+    co_return co_await relieve(list, level, key, std::popcount(occupied) + 1);
+  }
+}
+
+// Claims a page and lays it out, as the only one of its level. Nothing is written yet.
+Task<std::optional<Page>> Tree::new_page(Op& op, List list, uint8_t level) {
+  const std::optional<Held> block = co_await pages_.take_if_handy();
+  if (!block) co_return std::nullopt;
+  op.era = std::min(op.era, block->claim.era());  // E3
+  co_return Page{.owner = Owner(list, level, block->claim),
+                 .high = Key::max(),
+                 .claim = block->claim,
+                 .cells = {},
+                 .self = block->pointer};
+}
+
+Task<bool> Tree::write(Op& op, const Page& page) {
+  Round round(memory_, op);
+  round.write(Page::word(page.self, 0), page.words().first(Slot::kClaimWord));
+  round.write(Page::word(page.self, Page::kLowWord), page.words().subspan(Page::kLowWord));
+  co_return co_await round.run();
+}
+
+// Flags or retires a new page, by how the swap that was to link it ended. True if it was linked.
+bool Tree::conclude(const Op& op, const Page& fresh, Swap::Outcome outcome) {
+  if (outcome == Swap::kWon) flag(memory_, op, Page::word(fresh.self, 0), fresh.owner);
+  if (outcome == Swap::kLost || outcome == Swap::kInterrupted) pages_.retire(fresh.held());
+  return outcome == Swap::kWon;
+}
+
+// Gives the list its first page, or a new top one. False if there is no point in trying again.
+Task<bool> Tree::plant(Op& op, List list, uint8_t level) {
+  const Root root = cache_.root(list);
+  const bool fits = root.page() ? root.level() + 1 == level : level == 0;
+  if (!fits || level > Root::kHighestLevel) co_return false;
+  std::optional<Page> top = co_await new_page(op, list, level);
+  if (!top) co_return false;
+  if (level != 0) top->set(0, Cell::of(Child{Key::max(), root.page()}));
+  Swap swap{Swap::kInterrupted};
+  if (co_await write(op, *top)) {
+    swap = co_await memory_.swap(op, slot_word(head_of(list), Slot::kRootWord), root.word(),
+                                 root.changed_to(top->self, level).word());
+  }
+  conclude(op, *top, swap.outcome);
+  co_return true;
+}
+
+// Swaps the page's link. If that wins, the rest of `after` is applied with the second step.
+Task<Swap> Tree::relink(Op& op, const Page& before, const Page& after) {
+  const auto apply = [&](Round* round, uint64_t on_mirror) {
+    if (on_mirror != after.left.word()) return;
+    const Route route = memory_.homes().route(before.self.home());
+    for (const bool primary : {true, false}) {
+      Chain chain = primary ? round->primary(route) : round->mirror(route);
+      chain.write(Page::word(before.self, Page::kLowCheckWord).offset, after.low_check);
+      chain.write(Page::word(before.self, Page::kLowWord).offset, after.low_words());
+      for (uint32_t i = 0; i < before.capacity(); ++i) {
+        if (before.cell(i) != after.cell(i)) change_cell(chain, before.spot(i), after.cell(i));
+      }
+    }
+  };
+  co_return co_await memory_.swap(op, Page::word(before.self, Slot::kLinkWord), before.left.word(),
+                                  after.left.word(), Memory::Rider(apply));
+}
+
+// Whoever makes a page crowded splits it. Those who come later seldom try, in case that one died.
+Task<> Tree::relieve(List list, uint8_t level, Key key, uint32_t occupied) {
+  if (occupied < crowded(level)) co_return;
+  if (occupied > crowded(level) && !memory_.random().one_in(4)) co_return;
+  Op op = memory_.begin();
+  Page page;
+  const Lookup lookup = co_await fetch(op, list, level, key, page);
+  if (lookup == Lookup::kFound && page.count() >= crowded(level)) co_await split(op, page, key);
+}
+
+Task<bool> Tree::split(Op& op, const Page& page, Key key) {
+  if (!reshaping_.insert(page.self.bits()).second) co_return false;
+  const Urgency urgency = std::exchange(op.urgency, Urgency::kNow);
+  const bool changed = co_await move_lower_part(op, page, key);
+  op.urgency = urgency;
+  reshaping_.erase(page.self.bits());
+  co_return changed;
+}
+
+// True if the page has changed, by this split or by a rival's.
+Task<bool> Tree::move_lower_part(Op& op, const Page& page, Key key) {
+  std::optional<Cut> cut;
+  if (page.level() == 0) cut = co_await cut_leaf(op, page, key);
+  if (page.level() != 0) cut = cut_branch(page, key);
+  if (!cut || !page.covers(cut->fence) || cut->fence == page.high) co_return false;
+  std::optional<Page> lower = co_await new_page(op, page.list(), page.level());
+  if (!lower) co_return false;
+
+  lower->high = cut->fence;
+  lower->set_left(Link(page.left.target()), page.low);
+  Page upper = page;
+  upper.set_left(page.left.pointing_to(lower->self), cut->fence);
+  uint32_t filled = 0;
+  for (const uint32_t index : cut->moved) {
+    if (!lower->holds(page.cell(index))) lower->set(filled++, page.cell(index));
+    upper.set(index, Cell());
+  }
+  Swap swap{Swap::kInterrupted};
+  if (co_await write(op, *lower)) swap = co_await relink(op, page, upper);
+  if (conclude(op, *lower, swap.outcome)) {
+    ++memory_.stats().page_splits;
+    adopt(*lower);
+  }
+  co_return swap.decided();
+}
+
+Tree::Cut Tree::cut_branch(const Page& page, Key key) {
+  Page::Indexes cells = page.sorted();
+  const auto below =
+      std::ranges::count_if(cells, [&](auto i) { return page.child(i)->high < key; });
+  cells.resize(cut_position(below, cells.size()));
+  return {page.child(cells.back())->high, cells};
+}
+
+// A fence is a whole key, which only the entries know, so this reads those at the cut: one, unless
+// sketches are tied.
+Task<std::optional<Tree::Cut>> Tree::cut_leaf(Op& op, const Page& page, Key key) {
+  const Page::Indexes cells = page.sorted();
+  const auto sketch = [&](uint32_t i) { return page.hint(i).sketch(); };
+  const size_t below = std::ranges::lower_bound(cells, sketch_of(key), {}, sketch) - cells.begin();
+  const size_t position = cut_position(below, cells.size());
+  const auto tied = std::ranges::equal_range(cells, sketch(cells[position - 1]), {}, sketch);
+
+  struct Candidate {
+    uint8_t index;
+    Slot slot;
+  };
+  std::vector<Candidate> candidates;
+  for (const uint8_t index : tied) candidates.push_back({index, {.self = page.hint(index).slot()}});
+  Round round(memory_, op);
+  for (Candidate& candidate : candidates) read_hinted(memory_, round, candidate.slot);
+  if (!co_await round.run()) co_return std::nullopt;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const Slot& slot = candidate.slot;
+    if (slot.intact() && page.covers(slot.key) && sketch_of(slot.key) == sketch(candidate.index)) {
+      return false;
+    }
+    erase(op, page.spot(candidate.index));
+    return true;
+  });
+  if (candidates.empty()) co_return std::nullopt;
+
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) { return candidate.slot.key; });
+  candidates.resize((candidates.size() + 1) / 2);
+  Cut cut{candidates.back().slot.key, Page::Indexes(cells.begin(), tied.begin())};
+  for (const Candidate& candidate : candidates) cut.moved.push_back(candidate.index);
+  co_return cut;
+}
+
+void Tree::adopt(const Page& page) {
+  memory_.scheduler().chore(put(memory_.begin(), page.list(), page.level() + 1, page.high,
+                                Cell::of(Child{page.high, page.self})));
+}
+
+void Tree::thinned(const Page& page, uint32_t occupied) {
+  if (page.leftmost() || occupied > sparse(page.level())) return;
+  // The neighbour may be too full, so not every cancel should go and look.
+  if (occupied != 0 && !memory_.random().one_in(4)) return;
+  if (!reshaping_.insert(page.self.bits()).second) return;
+  memory_.scheduler().chore(merge(page.list(), page.level(), page.self));
+}
+
+Task<> Tree::merge(List list, uint8_t level, Pointer thin) {
+  Op op = memory_.begin(Urgency::kSoon);
+  co_await absorb_left(op, list, level, thin);
+  reshaping_.erase(thin.bits());
+}
+
+// Mark, then unlink, as for an entry.
+Task<> Tree::absorb_left(Op& op, List list, uint8_t level, Pointer thin) {
+  Page page;
+  Page left;
+  page.self = thin;
+  bool served = co_await read(op, page);
+  if (!served || !page.serves(list, level)) co_return;
+  left.self = page.left.target();
+  served = co_await read(op, left);
+  if (!served || !left.is(list, level)) co_return;
+
+  op.urgency = Urgency::kNow;
+  if (!left.left.marked()) {
+    if (page.count() != 0 && page.count() + left.count() > mergeable(level)) co_return;
+    const Link marked = Link::mark(left.left.target(), memory_.random().next());
+    const auto read_again = [&](Round* round, uint64_t /*on_mirror*/) { read_page(*round, left); };
+    const Swap swap =
+        co_await memory_.swap(op, Page::word(left.self, Slot::kLinkWord), left.left.word(),
+                              marked.word(), Memory::Rider(read_again));
+    if (swap.outcome != Swap::kWon || !left.is(list, level)) co_return;
+    left.left = marked;
+  }
+  co_await bypass(op, page, left);
+}
+
+// Gives `page` the range and the cells of its marked neighbour. False if interrupted.
+Task<bool> Tree::bypass(Op& op, const Page& page, const Page& dead) {
+  Page after = page;
+  after.left = page.left.pointing_to(dead.left.target());
+  after.low = dead.low;
+  after.low_check = dead.low_check;
+  uint64_t occupied = page.occupied();
+  for_each_bit(dead.occupied(), [&](uint32_t from) {
+    const std::optional<uint32_t> to = page.vacancy(occupied, memory_.random());
+    if (!to) return;
+    after.set(*to, dead.cell(from));
+    occupied |= uint64_t{1} << *to;
+  });
+  const Swap swap = co_await relink(op, page, after);
+  if (swap.outcome == Swap::kWon) {
+    ++memory_.stats().page_merges;
+    pages_.retire(dead.held());
+    memory_.scheduler().chore(disown(dead.list(), dead.level() + 1, Child{dead.high, dead.self}));
+    thinned(after, std::popcount(occupied));
+  }
+  co_return swap.decided();
+}
+
+Task<> Tree::disown(List list, uint8_t level, Child child) {
+  Op op = memory_.begin(Urgency::kSoon);
+  Page parent;
+  const Lookup lookup = co_await fetch(op, list, level, child.high, parent);
+  if (lookup != Lookup::kFound) co_return;
+  for (uint32_t i = 0; i < parent.capacity(); ++i) {
+    if (parent.cell(i) != Cell::of(child)) continue;
+    erase(op, parent.spot(i));
+    parent.set(i, Cell());
+  }
+  cache_.remember(parent);
+  thinned(parent, parent.count());
+}
+
+}  // namespace farlist
