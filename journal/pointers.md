@@ -1,0 +1,38 @@
+# What goes into one word
+
+**Problem.** A link must change in one 8-byte CAS, stay valid when its target's machine dies, and
+never take a value twice while anybody still holds the old one.
+
+    | home 14 | slot 16 | target's generation 10 | mark 1 | version 23 |
+
+## Options
+
+| field | option | what decided |
+| --- | --- | --- |
+| where | machine and byte offset | Failover would have to rewrite every link into the dead machine. Rejected on paper. |
+| where | home and slot (kept) | The directory moves the home; no link changes. 16,384 homes of up to 43,000 slots make 700 million entries. |
+| ABA | generation of the target only | Not enough with a mirror: insert B after A, then unlink it, and A's link is as before. A helper that slept through both installs B on the primary alone. The simulator's `version tag` mutant shows it. |
+| ABA | a version of the word (kept) | One word changes at most once in two round trips, about 200,000 times a second on shm, so 2^23 lasts 40 s. An operation is admitted for about 0.35 s. |
+| generation | none | A walk reads slots by hint before it knows the links to them, so it must be able to tell which use of the slot it read. |
+| generation | 10 bits (kept) | A slot is reused at most once an era. A copy would pass for a later use only if one attempt lasted 1,024 eras while another home's floor stood still. |
+
+## A marked link has no use for its version
+
+DESIGN's rule M3 notes that two cancels write the same marked word, so a cancel that lost its answer
+cannot tell its mark from a rival's. But a marked link never changes again, so its 23 version bits are
+free. They hold a random signature. A cancel in doubt repeats its CAS: its own signature is a win, any
+other value is a loss. That removes `unknown` from cancels in every failover that ends within the
+floor's lag.
+
+The price: if a cancel loses its answer, *and* a rival marks the same entry in that time, *and* both
+drew the same 23 bits, both are told `ok`. The list is still right. We preferred that to client
+numbers, which would need the directory on every connect and would still not tell apart two cancels
+of one client.
+
+## A hint carries no generation that matters
+
+DESIGN's hints hold a 32-bit generation, and are safe because they are published only after the link.
+That makes *garbage* hints merely unlikely to hurt. We moved the evidence into the slot: the inserter
+sets a flag there after linking, and the slot names its list. Any 40 bits can then be tried as a hint,
+and the other 88 bits of a two-word cell are left for the key (see `hints.md`). It costs one more word
+in each read, 7 in place of 6, and one write that rides on a later message.
