@@ -148,7 +148,7 @@ class TcpTransport final : public Transport {
 
   void hang_up_silent() {
     next_silence_check_ = now() + kSilenceCheckPeriod;
-    for (NodeId node = 0; node < links_.size(); ++node) {
+    for (size_t node = 0; node < links_.size(); ++node) {
       Link& link = links_[node];
       if (link.session.awaits_reply() && ++link.silent_checks > kSilentChecksAllowed) hang_up(node);
     }
