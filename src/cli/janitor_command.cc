@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cluster/founding.h"
 #include "cluster/janitor.h"
+#include "cluster/panel.h"
 
 namespace farlist::cli {
 namespace {
@@ -10,11 +11,12 @@ namespace {
 struct Arguments {
   std::string cluster;
   Options options;
+  std::optional<size_t> index;
 };
 
 Answer<void> serve(const Arguments& arguments) {
   FARLIST_TRY(await_stage(arguments.cluster, Stage::kFounded));
-  return serve_as_janitor(arguments.cluster, arguments.options);
+  return serve_as_janitor(arguments.cluster, arguments.options, arguments.index);
 }
 
 }  // namespace
@@ -28,6 +30,10 @@ void add_janitor(CLI::App& program) {
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   add_secret_option(command, arguments->options.secret_file);
+  // For `up` alone, so --help leaves it out.
+  command.add_option("--index", arguments->index)
+      ->check(CLI::Range(Panel::kMaxJanitors - 1))
+      ->group("");
 }
 
 }  // namespace farlist::cli

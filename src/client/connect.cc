@@ -38,7 +38,7 @@ Answer<void> load_directory(Engine& engine, Purpose purpose) {
 }  // namespace
 
 Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,
-                                               Purpose purpose) {
+                                               Purpose purpose, const std::atomic<bool>* cut_off) {
   const Answer<Location> location = Location::resolve(cluster);
   FARLIST_TRY(location);
   const Answer<std::string> secret = location->read_secret(options.secret_file);
@@ -56,6 +56,8 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   auto transport =
       on_tcp ? fabric::make_tcp_transport(*secret) : fabric::make_shm_transport(settings->shm_name);
   FARLIST_TRY(transport);
+  if (on_tcp && cut_off != nullptr)
+    *transport = fabric::make_severable(std::move(*transport), *cut_off);
   const auto make_runner = location->on_etcd() ? make_threaded_runner : make_inline_runner;
   std::random_device entropy;
   auto engine = std::make_unique<Engine>(

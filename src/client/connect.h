@@ -2,6 +2,7 @@
 // directories.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -16,7 +17,9 @@ enum class Purpose : uint8_t {
   kFound,    // The cluster need not have homes yet.
 };
 
+// On TCP, the client reaches no node while `cut_off` is set.
 Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,
-                                               Purpose purpose);
+                                               Purpose purpose,
+                                               const std::atomic<bool>* cut_off = nullptr);
 
 }  // namespace farlist

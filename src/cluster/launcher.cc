@@ -67,7 +67,9 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
 }
 
 Answer<void> Launcher::start_janitor(size_t index) const {
-  FARLIST_TRY(launch(Role::kJanitor, index, own_command("janitor")));
+  std::vector<std::string> command = own_command("janitor");
+  command.push_back(fmt::format("--index={}", index));
+  FARLIST_TRY(launch(Role::kJanitor, index, command));
   return {};
 }
 

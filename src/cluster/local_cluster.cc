@@ -198,6 +198,10 @@ Answer<void> LocalCluster::cut_off(NodeId node) const {
   return {};
 }
 
+void LocalCluster::set_janitor_cut_off(size_t index, bool cut_off) const {
+  panel_->of_janitor(index).cut_off = cut_off;
+}
+
 Answer<void> LocalCluster::heal(NodeId node) const {
   panel_->of(node).cut_off = false;
   return {};

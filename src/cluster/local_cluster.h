@@ -58,6 +58,8 @@ class LocalCluster {
   // TCP only: until it is healed, the node hears and answers nobody, and closes nothing.
   Answer<void> cut_off(NodeId node) const;
   Answer<void> heal(NodeId node) const;
+  // Likewise for a janitor, which still reaches the directory.
+  void set_janitor_cut_off(size_t index, bool cut_off) const;
 
  private:
   LocalCluster(Folder folder, std::shared_ptr<Panel> panel, Lifetime lifetime)

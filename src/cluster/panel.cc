@@ -11,7 +11,9 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kBytes = (fabric::kMaxNodes + 1) * sizeof(Instruments);  // Whole pages.
+constexpr size_t kFirstJanitor = fabric::kMaxNodes + 1;
+constexpr size_t kBytes =
+    (kFirstJanitor + Panel::kMaxJanitors) * sizeof(Instruments);  // Whole pages.
 
 std::string path_of(const std::string& shm_name) { return "/dev/shm/" + shm_name + ".panel"; }
 
@@ -41,6 +43,11 @@ Answer<Panel> Panel::unshared() {
 Instruments& Panel::of(fabric::NodeId node) const {
   FARLIST_CHECK(node < fabric::kMaxNodes);
   return reinterpret_cast<Instruments*>(mapping_.data())[node];
+}
+
+Instruments& Panel::of_janitor(size_t index) const {
+  FARLIST_CHECK(index < kMaxJanitors);
+  return reinterpret_cast<Instruments*>(mapping_.data())[kFirstJanitor + index];
 }
 
 }  // namespace farlist

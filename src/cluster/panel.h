@@ -1,5 +1,5 @@
-// Shared memory through which the nodes of a cluster on one machine are watched and cut off. It is
-// for operators and tests: no client of the lists ever looks at it.
+// Shared memory through which the processes of a cluster on one machine are watched and cut off. It
+// is for operators and tests: no client of the lists ever looks at it.
 #pragma once
 
 #include <atomic>
@@ -18,6 +18,8 @@ struct Instruments {
 
 class Panel {
  public:
+  static constexpr size_t kMaxJanitors = 256;
+
   static Answer<void> create(const std::string& shm_name);
   static Answer<Panel> open(const std::string& shm_name);
   static void remove(const std::string& shm_name);
@@ -25,6 +27,7 @@ class Panel {
   static Answer<Panel> unshared();
 
   Instruments& of(fabric::NodeId node) const;
+  Instruments& of_janitor(size_t index) const;
 
  private:
   explicit Panel(fabric::Mapping mapping) : mapping_(std::move(mapping)) {}

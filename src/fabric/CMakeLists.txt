@@ -8,7 +8,7 @@ add_library(farlist_server STATIC
 target_link_libraries(farlist_server PUBLIC farlist_base PRIVATE ${SODIUM_LIBRARY})
 
 # The clients' side.
-add_library(farlist_fabric STATIC shm/tenancy.cc shm/transport.cc tcp/transport.cc)
+add_library(farlist_fabric STATIC severable.cc shm/tenancy.cc shm/transport.cc tcp/transport.cc)
 target_link_libraries(farlist_fabric PUBLIC farlist_server)
 # The thread sanitizer cannot follow the fence in `flush`, whose other side is another process anyway.
 target_compile_options(farlist_fabric PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)

@@ -1,6 +1,7 @@
 // How a client gets its `Transport`.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -16,6 +17,11 @@ Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment
 
 // `secret` is the nodes', or empty if they have none.
 Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
+
+// For injecting partitions. While `cut_off` is set, nothing is sent or heard. Afterwards what was
+// held up arrives late, as it does over TCP.
+std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
+                                          const std::atomic<bool>& cut_off);
 
 // How an error of `check_tcp_endpoint` ends if the node answered, and holds another secret.
 constexpr std::string_view kWrongSecret = "its secret is not the one given";

@@ -48,5 +48,5 @@ add_library(farlist_floor STATIC
   venue.cc
   walker.cc)
 target_link_libraries(farlist_floor
-  PUBLIC farlist_flow farlist_cluster farlist_engine nlohmann_json::nlohmann_json
+  PUBLIC farlist_flow farlist_client farlist_cluster nlohmann_json::nlohmann_json
   PRIVATE absl::flat_hash_map absl::inlined_vector absl::strings Boost::headers LibLZMA::LibLZMA)

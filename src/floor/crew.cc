@@ -4,6 +4,8 @@
 #include <csignal>
 #include <thread>
 
+#include "client/connect.h"
+
 namespace farlist::floor {
 namespace {
 
@@ -41,7 +43,9 @@ Answer<void> Worker::start() {
 int Worker::live() const try {
   const Options options = {.deadline = std::chrono::milliseconds(kDeadline / kMillisecond),
                            .secret_file = address_.secret_file};
-  Answer<AsyncClient> client = AsyncClient::connect(address_.cluster, options);
+  Answer<AsyncClient> client =
+      connect_engine(address_.cluster, options, Purpose::kUse, &seat_->cut_off)
+          .map([](std::unique_ptr<Engine> engine) { return AsyncClient(std::move(engine)); });
   const Answer<void> outcome = client.and_then(body_);
   if (client) client->run(client->settle());
   if (!outcome) seat_->failure.set(outcome.error());

@@ -17,22 +17,24 @@ class WorkerTarget final : public FaultTarget {
 
   Answer<void> strike(Kind kind) override {
     worker_.seat().hold.begin(monotonic_now());
-    worker_.signal(signal_for(kind));
+    if (kind == Kind::kPartition) {
+      worker_.seat().cut_off = true;
+    } else {
+      worker_.signal(signal_for(kind));
+    }
     return {};
   }
 
   Answer<void> relieve(Kind kind) override {
     worker_.seat().hold.end(monotonic_now());
     if (kind == Kind::kKill) return worker_.start();
+    worker_.seat().cut_off = false;
     worker_.signal(SIGCONT);
     return {};
   }
 
-  // Whatever it had open is then in doubt.
-  Answer<void> conclude(Kind) override {
-    worker_.kill();
-    return {};
-  }
+  // A gateway that was frozen all along wakes with stale pointers, and must still do no harm.
+  bool outlasts_trading() const override { return false; }
 
  private:
   Worker& worker_;
@@ -45,13 +47,18 @@ class JanitorTarget final : public FaultTarget {
   std::string name() const override { return fmt::format("janitor {}", index_); }
 
   Answer<void> strike(Kind kind) override {
-    cluster_.janitors().at(index_).signal(signal_for(kind));
+    if (kind == Kind::kPartition) {
+      cluster_.set_janitor_cut_off(index_, true);
+    } else {
+      cluster_.janitors().at(index_).signal(signal_for(kind));
+    }
     return {};
   }
 
   Answer<void> relieve(Kind kind) override {
     const Process janitor = cluster_.janitors().at(index_);
     if (kind != Kind::kKill) {
+      cluster_.set_janitor_cut_off(index_, false);
       janitor.signal(SIGCONT);
       return {};
     }
@@ -60,7 +67,7 @@ class JanitorTarget final : public FaultTarget {
   }
 
   // Leaks are counted once the janitors have had their chance.
-  Answer<void> conclude(Kind kind) override { return relieve(kind); }
+  bool outlasts_trading() const override { return false; }
 
  private:
   const LocalCluster& cluster_;
@@ -71,11 +78,6 @@ class MachineTarget final : public FaultTarget {
  public:
   MachineTarget(Venue& venue, std::string machine) : venue_(venue), machine_(std::move(machine)) {}
 
-  // A cluster that was lent to us is not left frozen.
-  ~MachineTarget() override {
-    if (lasting_ && *lasting_ != Kind::kKill) std::ignore = MachineTarget::relieve(*lasting_);
-  }
-
   std::string name() const override { return "machine " + machine_; }
 
   Answer<void> strike(Kind kind) override {
@@ -83,7 +85,6 @@ class MachineTarget final : public FaultTarget {
     FARLIST_TRY(nodes);
     std::erase_if(*nodes, [&](const LocalNode& node) { return node.machine != machine_; });
     nodes_ = std::move(*nodes);
-    lasting_ = kind;
     for (const LocalNode& node : nodes_) {
       if (kind == Kind::kPartition) {
         FARLIST_TRY(venue_.local()->cut_off(node.id));
@@ -95,14 +96,13 @@ class MachineTarget final : public FaultTarget {
   }
 
   Answer<void> relieve(Kind kind) override {
-    lasting_.reset();
     if (kind == Kind::kKill) venue_.load();  // Before a new life resets the counters.
     for (const LocalNode& node : nodes_) FARLIST_TRY(relieve(node, kind));
     return {};
   }
 
   // The lists' final contents are read without it.
-  Answer<void> conclude(Kind) override { return {}; }
+  bool outlasts_trading() const override { return true; }
 
  private:
   Answer<void> relieve(const LocalNode& node, Kind kind) {
@@ -118,7 +118,6 @@ class MachineTarget final : public FaultTarget {
   Venue& venue_;
   std::string machine_;
   std::vector<LocalNode> nodes_;
-  std::optional<Kind> lasting_;
 };
 
 }  // namespace

@@ -16,8 +16,8 @@ class FaultTarget {
   virtual std::string name() const = 0;
   virtual Answer<void> strike(Fault::Kind kind) = 0;
   virtual Answer<void> relieve(Fault::Kind kind) = 0;
-  // Deals with a fault that was never to end, once trading has.
-  virtual Answer<void> conclude(Fault::Kind kind) = 0;
+  // Whether a fault that is never to end goes on while the lists are read for the last time.
+  virtual bool outlasts_trading() const = 0;
 };
 
 std::unique_ptr<FaultTarget> worker_target(Worker& worker);

@@ -120,20 +120,38 @@ Answer<void> Injector::relieve(Candidate& candidate) {
   // A fault that began late still lasts as long as it should.
   Incident& incident = incidents_[candidate.incident];
   const Nanos end = schedule_.from + incident.from + from_millis(fault.for_ms);
-  FARLIST_TRY(nap_until(std::min(end, schedule_.until)));
+  std::ignore = nap_until(std::min(end, schedule_.until));  // If interrupted, all the more reason.
   incident.until = monotonic_now() - schedule_.from;
   return candidate.target->relieve(fault.kind);
 }
 
 Answer<void> Injector::conclude() {
-  for (std::vector<Candidate>& pool : pools_) {
-    for (Candidate& candidate : pool) {
-      if (candidate.held_by == nullptr || !candidate.target) continue;
-      const Fault& fault = *candidate.held_by;
-      FARLIST_TRY(fault.for_ms > 0 ? relieve(candidate) : candidate.target->conclude(fault.kind));
+  for (Candidate* const candidate : still_held()) {
+    if (candidate->held_by->for_ms > 0) {
+      FARLIST_TRY(relieve(*candidate));
+    } else if (!candidate->target->outlasts_trading()) {
+      FARLIST_TRY(candidate->target->relieve(std::exchange(candidate->held_by, nullptr)->kind));
     }
   }
   return {};
+}
+
+// However the run ends, a cluster that was lent to it is not left frozen or cut off.
+Injector::~Injector() {
+  for (Candidate* const candidate : still_held()) {
+    const Fault::Kind kind = candidate->held_by->kind;
+    if (kind != Fault::Kind::kKill) std::ignore = candidate->target->relieve(kind);
+  }
+}
+
+std::vector<Injector::Candidate*> Injector::still_held() {
+  std::vector<Candidate*> held;
+  for (std::vector<Candidate>& pool : pools_) {
+    for (Candidate& candidate : pool) {
+      if (candidate.held_by != nullptr && candidate.target) held.push_back(&candidate);
+    }
+  }
+  return held;
 }
 
 }  // namespace farlist::floor

@@ -18,6 +18,7 @@ class Injector {
   // In a floor of several parts all draw alike, and each strikes those that are its own.
   Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gateways,
            std::vector<Worker>& checkers);
+  ~Injector();
 
   // Refuses faults that this cluster has no targets for.
   Answer<void> check() const;
@@ -25,7 +26,7 @@ class Injector {
   void plan(const Schedule& schedule);
   Nanos next_step() const { return steps_.empty() ? kNever : steps_.begin()->first; }
   Answer<void> take_steps(Nanos now);
-  // Ends the faults that were to end later.
+  // Ends the faults that are still on, but for machines that were never to come back.
   Answer<void> conclude();
 
   const std::vector<Incident>& incidents() const { return incidents_; }
@@ -45,6 +46,7 @@ class Injector {
 
   size_t pool_of(const Fault& fault) const;
   std::vector<Candidate*> draw(const Fault& fault);
+  std::vector<Candidate*> still_held();
   Answer<void> strike(const Fault& fault, Nanos planned);
   Answer<void> relieve(Candidate& candidate);
 

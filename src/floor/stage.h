@@ -48,6 +48,7 @@ struct Seat {
   uint32_t number = 0;
   uint32_t life = 0;
   std::atomic<bool> ready = false;
+  std::atomic<bool> cut_off = false;
   Hold hold;
   Note failure;  // Why it gave up.
   Note first_objection;

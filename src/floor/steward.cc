@@ -117,11 +117,12 @@ Worker Steward::memory_watcher(const Schedule& schedule) {
     Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
     FARLIST_TRY(surveyor);
     uint64_t& peak = seat_.memory.awaiting_reuse_peak;
-    for (Nanos next = schedule.from; next < schedule.until;
+    for (Nanos next = schedule.start; next < schedule.until;
          next = monotonic_now() + kSurveyPeriod) {
       FARLIST_TRY(nap_until(next));
       const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
-      if (survey) peak = std::max(peak, survey->slots.awaiting_reuse);
+      if (survey && monotonic_now() >= schedule.from)
+        peak = std::max(peak, survey->slots.awaiting_reuse);
     }
     return {};
   };

@@ -33,7 +33,7 @@ void UpdateTally::count(const Ending& ending, const Schedule& schedule, const Ho
   const bool held = hold.covers(ending.due, ending.done);
   if (ending.acked && schedule.measures(ending.done)) {
     ++(held ? acked_while_held : acked);
-    if (!held) ++timeline[schedule.moment_of(ending.done)].acked;
+    ++timeline[schedule.moment_of(ending.done)].acked;
   }
   if (held || !schedule.measures(ending.due)) return;
 

@@ -105,7 +105,7 @@ struct UpdateTally {
     uint64_t failed_cas = 0;
   };
   struct Moment {
-    uint64_t acked = 0;
+    uint64_t acked = 0;  // A held gateway's too.
     uint64_t errors = 0;
     RoughHistogram waits;
   };

@@ -1,0 +1,65 @@
+#include <algorithm>
+#include <chrono>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "fabric/connect.h"
+
+namespace farlist::fabric {
+namespace {
+
+class Severable final : public Transport {
+ public:
+  Severable(std::unique_ptr<Transport> inner, const std::atomic<bool>& cut_off)
+      : inner_(std::move(inner)), cut_off_(cut_off) {}
+
+  void set_endpoint(NodeId node, const std::string& endpoint) override {
+    inner_->set_endpoint(node, endpoint);
+  }
+
+  void send(NodeId node, std::span<const std::byte> message) override {
+    if (!cut_off_ && held_.empty()) {
+      inner_->send(node, message);
+    } else if (held_.size() < kMostHeld) {
+      held_.emplace_back(node, std::vector(message.begin(), message.end()));
+    }
+  }
+
+  void flush() override {
+    if (cut_off_) return;
+    for (const auto& [node, message] : held_) inner_->send(node, message);
+    held_.clear();
+    inner_->flush();
+  }
+
+  void poll(Receiver& receiver) override {
+    if (!cut_off_) inner_->poll(receiver);
+  }
+
+  void wait(Nanos limit) override {
+    if (cut_off_) {
+      std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(limit, kMillisecond)));
+    } else if (held_.empty()) {
+      inner_->wait(limit);
+    } else {
+      flush();
+    }
+  }
+
+ private:
+  static constexpr size_t kMostHeld = 100'000;
+
+  std::unique_ptr<Transport> inner_;
+  const std::atomic<bool>& cut_off_;
+  std::vector<std::pair<NodeId, std::vector<std::byte>>> held_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
+                                          const std::atomic<bool>& cut_off) {
+  return std::make_unique<Severable>(std::move(inner), cut_off);
+}
+
+}  // namespace farlist::fabric
