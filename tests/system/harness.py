@@ -1,0 +1,157 @@
+"""Drives the farlist program as a user would, through its commands and with real signals.
+
+No test asserts how long anything takes. PATIENCE_S only keeps a hang from lasting for ever.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+PROGRAM = os.environ.get("FARLIST", str(Path(__file__).parents[2] / "build/release/bin/farlist"))
+PATIENCE_S = 120
+# A starved machine must not turn into errors that a test takes for faults.
+DEADLINE_MS = 60_000
+
+
+def command_line(*arguments):
+    return [PROGRAM, *map(str, arguments)]
+
+
+def farlist(*arguments, exits=0, stdin=b""):
+    """Runs one command to its end. Returns its output, or its complaint if it is to be refused."""
+    done = subprocess.run(
+        command_line(*arguments), input=stdin, capture_output=True, timeout=5 * PATIENCE_S
+    )
+    assert done.returncode == exits, (done.stdout[-2000:] + done.stderr[-5000:]).decode()
+    return (done.stderr if exits == 2 else done.stdout).decode()
+
+
+def eventually(look, holds=bool):
+    """Looks until what it sees satisfies `holds`, and returns that."""
+    give_up = time.monotonic() + PATIENCE_S
+    while not holds(seen := look()):
+        assert time.monotonic() < give_up, f"still {seen}"
+        time.sleep(0.05)
+    return seen
+
+
+def process_fields(pid):
+    """What follows the name in /proc/PID/stat, or None for a process that is gone."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+def is_running(pid):
+    fields = process_fields(pid)
+    return fields is not None and fields[0] != "Z"
+
+
+def send(number, processes):
+    """Signals processes as status lists them."""
+    for process in processes:
+        os.kill(process["pid"], number)
+    if number == signal.SIGKILL:
+        eventually(lambda: not any(is_running(process["pid"]) for process in processes))
+
+
+class Shell:
+    """A conversation with one `farlist shell`."""
+
+    def __init__(self, process):
+        self.process = process
+
+    def tell(self, line):
+        self.process.stdin.write(line + "\n")
+        self.process.stdin.flush()
+
+    def hear(self):
+        line = self.process.stdout.readline()
+        assert line, "the shell ended"
+        return line.rstrip("\n")
+
+    def ask(self, line):
+        self.tell(line)
+        return self.hear()
+
+    def hear_walk(self):
+        """The rest of a walk: its (price, time, id, value) entries, and its last line."""
+        entries = []
+        while (line := self.hear()).startswith("entry "):
+            entries.append(tuple(map(int, line.split()[1:])))
+        return entries, line
+
+    def walk(self, name):
+        self.tell(f"walk {name}")
+        return self.hear_walk()
+
+
+class Cluster:
+    """A cluster at an address, and the processes that a test starts against it."""
+
+    def __init__(self, address):
+        self.address = str(address)
+        self.children = []
+
+    def run(self, command, *arguments, **how):
+        return farlist(command, "--cluster", self.address, *arguments, **how)
+
+    def start(self, command, *arguments, **streams):
+        line = command_line(command, "--cluster", self.address, *arguments)
+        self.children.append(subprocess.Popen(line, text=True, **streams))
+        return self.children[-1]
+
+    def shell(self, deadline_ms=DEADLINE_MS):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        return Shell(self.start("shell", "--deadline-ms", deadline_ms, **pipes))
+
+    def script(self, lines, deadline_ms=DEADLINE_MS):
+        """Gives a new shell all the lines at once, and returns its answers."""
+        text = "".join(line + "\n" for line in lines).encode()
+        return self.run("shell", "--deadline-ms", deadline_ms, stdin=text).splitlines()
+
+    def perform(self, lines):
+        assert set(self.script(lines)) == {"ok"}
+
+    def status(self):
+        return json.loads(self.run("status", "--json"))
+
+    def nodes_of(self, machine):
+        return [node for node in self.status()["nodes"] if node["machine"] == machine]
+
+    def await_status(self, holds):
+        return eventually(self.status, holds)
+
+    def await_mirrors(self):
+        return self.await_status(lambda status: status["homes_without_mirror"] == 0)
+
+    def await_share(self, node):
+        """Until a node holds copies again, and every home has two."""
+        self.await_status(lambda s: s["nodes"][node]["homes"] > 0 and not s["homes_without_mirror"])
+
+    def await_tidy(self, live):
+        """Until every slot is free, but for `live` entries. Then the structure must be sound."""
+        self.await_status(lambda s: s["slots"]["live"] == live and not s["slots"]["awaiting_reuse"])
+        self.run("check")
+
+    def end_children(self):
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+
+def inserts(name, prices):
+    return [f"insert {name} {price} 0 0 {price}" for price in prices]
+
+
+def cancels(name, prices):
+    return [f"cancel {name} {price} 0 0" for price in prices]
+
+
+def walk_lines(prices):
+    """What a walk prints of the entries that `inserts` made."""
+    return [f"entry {price} 0 0 {price}" for price in prices] + [f"end {len(prices)}"]

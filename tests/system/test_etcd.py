@@ -1,0 +1,153 @@
+"""The directory on etcd: losing it, founding a cluster on it by hand, and who gets in."""
+
+import json
+import secrets
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, eventually, inserts, send, walk_lines
+from traffic import Traffic
+
+
+def succeeds(*line):
+    return subprocess.run(list(map(str, line)), capture_output=True).returncode == 0
+
+
+def free_ports(count):
+    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [each.getsockname()[1] for each in sockets]
+    for each in sockets:
+        each.close()
+    return ports
+
+
+def private_file(path, text):
+    path.touch(mode=0o600)
+    path.write_text(text)
+    return str(path)
+
+
+def leader_of(cluster):
+    members = Path(cluster.address, "directory").read_text().split("/")[2]
+    line = ["etcdctl", "--endpoints", members, "endpoint", "status", "--write-out=json"]
+    views = [view["Status"] for view in json.loads(subprocess.check_output(line))]
+    leads = [view["header"]["member_id"] == view["leader"] for view in views]
+    return cluster.status()["etcd_members"][leads.index(True)]
+
+
+def test_with_etcd_down_clients_keep_trading_and_only_repairs_wait(up):
+    cluster = up(transport="tcp", directory="etcd")
+    status = cluster.status()
+    with Traffic(cluster) as traffic:
+        send(signal.SIGSTOP, status["etcd_members"])
+        assert "etcd" in cluster.run("status", exits=2)
+        traffic.await_progress(calls=1000)
+        send(signal.SIGKILL, status["nodes"][:1])
+        send(signal.SIGCONT, status["etcd_members"])
+        traffic.await_progress()
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_machine_dies_together_with_the_leader_of_etcd(up, fate):
+    cluster = up(transport="tcp", directory="etcd")
+    with Traffic(cluster) as traffic:
+        node = cluster.status()["nodes"][0]
+        send(fate, [leader_of(cluster)])
+        send(signal.SIGKILL, [node])
+        traffic.await_progress()
+
+
+def test_a_wrong_secret_is_refused_in_words(up, tmp_path):
+    cluster = up(transport="tcp")
+    wrong = private_file(tmp_path / "wrong", secrets.token_hex())
+    for command in "shell", "status", "janitor":
+        assert "secret" in cluster.run(command, "--secret-file", wrong, exits=2)
+    Path(wrong).chmod(0o644)
+    assert "chmod" in cluster.run("shell", "--secret-file", wrong, exits=2)
+    cluster.perform(["create a"])
+
+
+@pytest.fixture
+def guarded_etcd(tmp_path, monkeypatch):
+    """An etcd that wants TLS, a client's certificate and a password. The environment has them."""
+    certificate, key = tmp_path / "certificate", tmp_path / "key"
+    # With passwords on, etcd's gateway refuses a certificate that has a common name.
+    assert succeeds(
+        *"openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /O=farlist".split(),
+        *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key),
+    )
+    clients, peers = (f"127.0.0.1:{port}" for port in free_ports(2))
+    cluster = Cluster(f"etcd://{clients}/floor")
+    line = f"""etcd --data-dir={tmp_path}/etcd --listen-peer-urls=http://{peers} --bcrypt-cost=4
+        --listen-client-urls=https://{clients} --advertise-client-urls=https://{clients}
+        --cert-file={certificate} --key-file={key} --client-cert-auth --trusted-ca-file={certificate}"""
+    cluster.children.append(subprocess.Popen(line.split(), stderr=subprocess.DEVNULL))
+    try:
+        etcdctl = f"etcdctl --endpoints={clients} --cacert={certificate} --cert={certificate} --key={key}"
+        eventually(lambda: succeeds(*etcdctl.split(), "user", "add", "root:unused"))
+        for order in (
+            "user add trader:sesame",
+            "role add farlist",
+            "role grant-permission farlist --prefix readwrite /farlist/floor/",
+            "user grant-role trader farlist",
+            "auth enable",
+        ):
+            assert succeeds(*etcdctl.split(), *order.split()), order
+        for name, file in {
+            "ETCD_CA": certificate,
+            "ETCD_CERT": certificate,
+            "ETCD_KEY": key,
+            "ETCD_CREDENTIALS": private_file(tmp_path / "credentials", "trader:sesame\n"),
+            "SECRET": private_file(tmp_path / "secret", secrets.token_hex()),
+        }.items():
+            monkeypatch.setenv(f"FARLIST_{name}_FILE", str(file))
+        yield cluster
+    finally:
+        cluster.end_children()
+
+
+def start_node(cluster, machine, port):
+    where = ["--listen", f"0.0.0.0:{port}", "--advertise", "127.0.0.1"]
+    return cluster.start("node", "--machine", machine, "--memory-mib", 4, *where)
+
+
+@pytest.mark.sanitized
+def test_a_cluster_is_founded_by_hand_and_a_node_comes_back_under_its_id(guarded_etcd):
+    cluster = guarded_etcd
+    assert "farlist init" in cluster.run("shell", exits=2)
+    ports = dict(zip("abc", free_ports(3)))
+    cluster.start("janitor")
+    nodes = {machine: start_node(cluster, machine, port) for machine, port in ports.items()}
+    cluster.run("init", "--nodes", 3, "--memory-mib", 4)
+    assert "already" in cluster.run("init", "--nodes", 3, exits=2)
+    cluster.perform(["create a", *inserts("a", range(1000))])
+
+    [before] = cluster.nodes_of("b")
+    nodes["b"].terminate()
+    assert nodes["b"].wait() == 0
+    cluster.await_mirrors()
+    successor = start_node(cluster, "b", ports["b"])
+    cluster.await_share(before["id"])
+    assert [(n["id"], n["pid"]) for n in cluster.nodes_of("b")] == [(before["id"], successor.pid)]
+    assert cluster.script(["walk a"]) == walk_lines(range(1000))
+
+
+def test_nobody_gets_in_who_does_not_belong(guarded_etcd, tmp_path, monkeypatch):
+    cluster = guarded_etcd
+    assert "0 of 2 nodes" in cluster.run("init", "--nodes", 2, "--wait-s", 0, exits=2)
+    for name, value in [
+        ("CA", ""),
+        ("CA", "/etc/ssl/certs/ca-certificates.crt"),
+        ("CERT", ""),
+        ("CREDENTIALS", ""),
+        ("CREDENTIALS", private_file(tmp_path / "guess", "trader:guess")),
+    ]:
+        with monkeypatch.context() as lacking:
+            lacking.setenv(f"FARLIST_ETCD_{name}_FILE", value)
+            assert "farlist init" not in cluster.run("shell", exits=2), "it read the directory"
+    monkeypatch.delenv("FARLIST_SECRET_FILE")
+    assert "secret" in cluster.run("node", "--listen", "0.0.0.0:0", "--advertise", "x", exits=2)

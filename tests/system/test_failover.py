@@ -1,0 +1,105 @@
+"""Machines die, freeze, join and leave while shells trade."""
+
+import signal
+
+import pytest
+
+from harness import inserts, send, walk_lines
+from traffic import Traffic
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("directory", ["embedded", "etcd"])
+def test_every_machine_is_killed_and_restarted_in_turn(up, transport, directory):
+    cluster = up(nodes=6, machines=3, transport=transport, directory=directory)
+    with Traffic(cluster) as traffic:
+        for machine in "m0", "m1", "m2":
+            nodes = cluster.nodes_of(machine)
+            send(signal.SIGKILL, nodes)
+            traffic.await_progress()
+            assert {node["state"] for node in cluster.nodes_of(machine)} == {"down"}
+            cluster.await_mirrors()
+            for node in nodes:
+                cluster.run("restart", "--node", node["id"])
+            for node in nodes:
+                cluster.await_share(node["id"])
+
+
+def test_a_node_that_is_back_at_once_does_not_pass_for_its_old_self(up, transport):
+    cluster = up(transport=transport)
+    with Traffic(cluster) as traffic:
+        for node in cluster.status()["nodes"]:
+            send(signal.SIGKILL, [node])
+            cluster.run("restart", "--node", node["id"])
+            traffic.await_progress()
+            cluster.await_share(node["id"])
+
+
+def test_a_frozen_machine_wakes_with_stale_memory_and_takes_its_share_again(up, transport):
+    cluster = up(transport=transport)
+    with Traffic(cluster) as traffic:
+        for node in cluster.status()["nodes"]:
+            send(signal.SIGSTOP, [node])
+            traffic.await_progress()
+            cluster.await_mirrors()
+            send(signal.SIGCONT, [node])
+            traffic.await_progress()
+            cluster.await_share(node["id"])
+
+
+def test_a_node_is_added_and_another_drained(up, transport):
+    cluster = up(transport=transport)
+    with Traffic(cluster) as traffic:
+        newcomer = cluster.start("node", "--machine", "new", "--memory-mib", 4)
+        cluster.await_status(lambda status: len(status["nodes"]) == 4)
+        cluster.await_share(3)
+        cluster.run("drain", "--node", 0, "--wait-s", 120)
+        drained = cluster.status()["nodes"][0]
+        assert (drained["homes"], drained["live_entries"], drained["draining"]) == (0, 0, True)
+        send(signal.SIGKILL, [drained])
+        traffic.await_progress()
+        cluster.run("restart", "--node", 0)
+        cluster.run("drain", "--node", 0, "--undo")
+        cluster.await_share(0)
+    cluster.run("down")
+    assert newcomer.wait() == -signal.SIGKILL
+
+
+def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_back(up):
+    cluster = up(nodes=2)
+    cluster.perform(["create a", *inserts("a", range(100))])
+    send(signal.SIGKILL, cluster.nodes_of("m0"))
+    assert cluster.script(["walk a"]) == walk_lines(range(100))
+    assert cluster.script(inserts("a", [100]), deadline_ms=300)[0].startswith("error unavailable")
+    status = cluster.status()
+    assert status["homes_without_mirror"] == status["homes"]
+    cluster.run("restart", "--node", 0)
+    cluster.await_mirrors()
+    cluster.perform(inserts("a", [100]))
+
+
+def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_on(up):
+    cluster = up(nodes=4, memory_mib=16)
+    names, prices = [f"list{n}" for n in range(200)], range(5)
+    cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
+    doomed = cluster.status()["nodes"][:2]
+    send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
+    send(signal.SIGKILL, doomed)
+    for node in doomed:
+        cluster.run("restart", "--node", node["id"])
+    status = cluster.await_mirrors()
+    assert status["homes_lost"] > 0
+
+    shell = cluster.shell()
+    walks = {name: shell.walk(name) for name in names}
+    whole = [(price, 0, 0, price) for price in prices]
+    lost = {name for name in names if walks[name] != (whole, "end 5")}
+    assert 0 < len(lost) < len(names)
+    for entries, last_line in map(walks.get, lost):
+        assert last_line.startswith("error lost") and entries == whole[: len(entries)]
+    assert set(status["lists_affected"]) <= lost
+    assert set(status["lists_affected"]) == lost or status["list_names_lost"]
+
+    survivor = min(set(names) - lost)
+    cluster.perform([f"insert {survivor} 9 0 0 9", f"cancel {survivor} 9 0 0"])
+    cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
