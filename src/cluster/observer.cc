@@ -13,7 +13,8 @@ constexpr Nanos kPatience = kSecond;
 constexpr Nanos kPauseBetweenAskings = 20 * kMillisecond;
 constexpr int kTries = 4;
 constexpr size_t kHomesAtOnce = 4;
-constexpr uint32_t kReadsInChain = 1024;
+constexpr uint32_t kClaimsInChain = 1024;
+constexpr size_t kSlotsInChain = 128;
 
 bool may_answer(const Registration& node) {
   const ProcessIdentity::Fate fate = node.process.fate();
@@ -105,33 +106,48 @@ std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
   return Copy{site, key};
 }
 
-Task<std::optional<Reading>> Observer::read(Copy copy, std::span<const uint32_t> words,
-                                            uint32_t first, uint32_t step) {
-  const uint32_t count = first < shelf().end ? (shelf().end - first + step - 1) / step : 0;
+Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t step) {
+  const uint32_t count = (shelf().end - first + step - 1) / step;
   const uint32_t stride = step * shelf().stride;
-  std::vector<uint64_t> columns(size_t{Slot::kWords} * count);
+  const uint32_t start = first * shelf().stride + Slot::kClaimWord * kWordBytes;
+  std::vector<uint64_t> claims(count);
   Batch batch(engine_->memory().messenger());
-  batch.add(copy, kTimeless);  // For the floor.
-  for (uint32_t done = 0; done < count; done += kReadsInChain) {
-    for (const uint32_t word : words) {
-      batch.add(copy, kTimeless, &columns[word * count + done])
-          .read_each(first * shelf().stride + done * stride + word * kWordBytes,
-                     std::min(kReadsInChain, count - done), stride);
+  for (uint32_t done = 0; done < count; done += kClaimsInChain) {
+    batch.add(copy, kTimeless, &claims[done]).read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
+  }
+  bool served = co_await batch.run();
+  if (!served) co_return std::nullopt;
+
+  Reading reading;
+  const Pointer catalogue_head(copy.key.home(), Geometry::kCatalogueSlot, 0);
+  if (is_catalogue_head(catalogue_head)) reading.held.push_back({.self = catalogue_head});
+  for (uint32_t i = 0; i < count; ++i) {
+    const Claim claim(claims[i]);
+    if (claim.held()) {
+      reading.held.push_back({.self = Pointer(copy.key.home(), first + i * step, claim.generation())});
+    } else {
+      ++(claim.free(batch[0].floor()) ? reading.free : reading.stamped);
+    }
+  }
+  served = co_await fill_in(copy, reading.held);
+  if (!served) co_return std::nullopt;
+  co_return reading;
+}
+
+Task<bool> Observer::fill_in(Copy copy, std::span<Slot> slots) {
+  std::vector<uint64_t> words(slots.size() * Slot::kWords);
+  Batch batch(engine_->memory().messenger());
+  for (size_t done = 0; done < slots.size(); done += kSlotsInChain) {
+    Chain chain = batch.add(copy, kTimeless, &words[done * Slot::kWords]);
+    for (const Slot& slot : slots.subspan(done, std::min(kSlotsInChain, slots.size() - done))) {
+      chain.read(slot_word(slot.self, 0).offset, Slot::kWords);
     }
   }
   const bool served = co_await batch.run();
-  if (!served) co_return std::nullopt;
-
-  Reading reading{std::vector<Slot>(count), batch[0].floor()};
-  for (uint32_t i = 0; i < count; ++i) {
-    Slot& slot = reading.slots[i];
-    for (const uint32_t word : words) {
-      std::memcpy(reinterpret_cast<std::byte*>(&slot) + word * kWordBytes,
-                  &columns[word * count + i], kWordBytes);
-    }
-    slot.self = Pointer(copy.key.home(), first + i * step, slot.claim.generation());
+  for (size_t i = 0; i < slots.size(); ++i) {
+    std::memcpy(static_cast<void*>(&slots[i]), &words[i * Slot::kWords], sizeof(uint64_t) * Slot::kWords);
   }
-  co_return reading;
+  co_return served;
 }
 
 }  // namespace farlist

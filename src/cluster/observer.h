@@ -20,9 +20,14 @@ struct Copies {
 };
 
 struct Reading {
-  std::vector<Slot> slots;
-  Era floor = 0;
+  uint32_t free = 0;
+  uint32_t stamped = 0;
+  std::vector<Slot> held;  // With the head of the catalogue's part, if the home has one.
 };
+
+constexpr bool is_catalogue_head(Pointer slot) {
+  return slot.index() == Geometry::kCatalogueSlot && slot.home() < Name::kParts;
+}
 
 class Observer {
  public:
@@ -41,9 +46,8 @@ class Observer {
   const Homes& homes() const { return engine_->memory().homes(); }
   Copies copies(HomeId home) const;
 
-  // The given words of every `step`-th slot from `first` on, in one round trip.
-  Task<std::optional<Reading>> read(Copy copy, std::span<const uint32_t> words, uint32_t first,
-                                    uint32_t step = 1);
+  // Every `step`-th slot from `first` on, in two round trips: the claims, and then the slots in use.
+  Task<std::optional<Reading>> read(Copy copy, uint32_t first, uint32_t step);
 
   const Shelf& shelf() const { return engine_->memory().geometry().slots(); }
   Random& random() const { return engine_->memory().random(); }
@@ -55,6 +59,7 @@ class Observer {
   Answer<void> take_stock();
   Task<> ask_for_keys(std::vector<NodeInfo> nodes);
   std::optional<Copy> copy_at(Site site, const Route& route) const;
+  Task<bool> fill_in(Copy copy, std::span<Slot> slots);
   Task<> visit_all(const Visit& visit, std::vector<HomeId>& homes);
   Task<> visit_some(const Visit& visit, std::vector<HomeId>& due, std::vector<HomeId>& failed);
 

@@ -1,19 +1,18 @@
 #include "cluster/picture.h"
 
+#include <algorithm>
 #include <array>
 
 namespace farlist {
 namespace {
-
-constexpr std::array<uint32_t, Slot::kWords> kAllWords = {0, 1, 2, 3, 4, 5, 6};
 
 std::string describe(const Slot& slot) {
   return fmt::format("slot {} of home {} (claim {:x}, link {:x})", slot.self.index(),
                      slot.self.home(), slot.claim.word(), slot.link.word());
 }
 
-bool is_catalogue_head(const Slot& slot) {
-  return slot.self.index() == Geometry::kCatalogueSlot && slot.self.home() < Name::kParts;
+bool alike(const Slot& one, const Slot& other) {
+  return one.claim == other.claim && one.link == other.link && one.key == other.key && one.value == other.value;
 }
 
 // A replaced entry is marked, and leads to its replacement, which has the same key.
@@ -39,27 +38,23 @@ Task<bool> Picture::take(HomeId home) {
   std::vector<Reading> readings;
   for (const std::optional<Copy>& copy : std::array{copies.primary, copies.mirror}) {
     if (!copy) continue;
-    std::optional<Reading> reading =
-        co_await observer_.read(*copy, kAllWords, Geometry::kCatalogueSlot);
+    std::optional<Reading> reading = co_await observer_.read(*copy, observer_.shelf().first, 1);
     if (!reading) co_return false;
     readings.push_back(std::move(*reading));
   }
-  for (size_t i = 0; i < readings.front().slots.size(); ++i) {
-    const Slot& slot = readings.front().slots[i];
-    compare(slot, readings.back().slots[i]);
-    if (slot.claim.held() || is_catalogue_head(slot)) slots_[slot.self.block()] = slot;
-  }
+  compare(readings.front().held, readings.back().held);
+  for (const Slot& slot : readings.front().held) slots_[slot.self.block()] = slot;
   co_return true;
 }
 
-void Picture::compare(const Slot& on_primary, const Slot& on_mirror) {
-  const bool in_use = on_primary.claim.held() || is_catalogue_head(on_primary);
-  // A claim that is ahead on the mirror alone holds nothing yet. The next to want the slot
-  // completes it.
-  if (!in_use) return;
-  if (on_primary.claim != on_mirror.claim || on_primary.link != on_mirror.link ||
-      on_primary.key != on_mirror.key || on_primary.value != on_mirror.value) {
-    findings_.flaws.insert(describe(on_primary) + " differs between its two copies");
+// A claim that a dead client left on the mirror alone is no flaw. It holds nothing yet, and the next
+// to want the slot completes it.
+void Picture::compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror) {
+  for (const Slot& slot : on_primary) {
+    const auto twin = std::ranges::lower_bound(on_mirror, slot.self.bits(), {}, [](const Slot& one) { return one.self.bits(); });
+    if (twin == on_mirror.end() || twin->self != slot.self || !alike(slot, *twin)) {
+      findings_.flaws.insert(describe(slot) + " differs between its two copies");
+    }
   }
 }
 
@@ -121,7 +116,7 @@ Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
 }
 
 void Picture::account_for(const Slot& slot) {
-  if (is_catalogue_head(slot)) return;
+  if (is_catalogue_head(slot.self)) return;
   const bool reached = reached_.contains(slot.self.block());
   if (reached && !slot.link.marked()) return;
   if (!reached && slot.intact()) {

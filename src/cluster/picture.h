@@ -33,7 +33,7 @@ class Picture {
   explicit Picture(Observer& observer) : observer_(observer) {}
 
   Task<bool> take(HomeId home);
-  void compare(const Slot& on_primary, const Slot& on_mirror);
+  void compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror);
   void check_placement(HomeId home);
 
   void trace_catalogue(uint32_t part);

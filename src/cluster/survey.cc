@@ -1,6 +1,6 @@
 #include "cluster/survey.h"
 
-#include <array>
+#include <algorithm>
 
 #include "cluster/picture.h"
 
@@ -8,20 +8,19 @@ namespace farlist {
 namespace {
 
 constexpr uint64_t kSlotsInSample = 16384;
-constexpr std::array kStateWords = {Slot::kOwnerWord, Slot::kLinkWord, Slot::kClaimWord};
 
-void count(const Slot& slot, Era floor, uint64_t weight, SlotCounts& counts) {
-  const bool in_a_list =
-      slot.claim.held() && slot.intact() && slot.owner.flagged() && !slot.link.marked();
-  if (in_a_list && (slot.owner.kind() != Owner::kEntry || is_catalogue(slot.owner.list()))) return;
-  counts.total += weight;
-  if (in_a_list) {
-    counts.live += weight;
-  } else if (slot.claim.free(floor)) {
-    counts.free += weight;
-  } else {
-    counts.awaiting_reuse += weight;
+void count(const Reading& reading, uint64_t weight, SlotCounts& counts) {
+  counts.free += weight * reading.free;
+  counts.awaiting_reuse += weight * reading.stamped;
+  for (const Slot& slot : reading.held) {
+    if (is_catalogue_head(slot.self)) continue;
+    if (!slot.intact() || !slot.owner.flagged() || slot.link.marked()) {
+      counts.awaiting_reuse += weight;
+    } else if (slot.owner.kind() == Owner::kEntry && !is_catalogue(slot.owner.list())) {
+      counts.live += weight;
+    }
   }
+  counts.total = counts.live + counts.awaiting_reuse + counts.free;
 }
 
 class Tally {
@@ -37,10 +36,10 @@ class Tally {
     const Copies copies = observer_.copies(home);
     const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
     const uint32_t first = observer_.shelf().first + observer_.random().below(step_);
-    const std::optional<Reading> reading = co_await observer_.read(copy, kStateWords, first, step_);
+    const std::optional<Reading> reading = co_await observer_.read(copy, first, step_);
     if (!reading) co_return false;
     const uint64_t live_before = slots_.live;
-    for (const Slot& slot : reading->slots) count(slot, reading->floor, step_, slots_);
+    count(*reading, step_, slots_);
     live_by_node_[copy.site.node] += slots_.live - live_before;
     co_return true;
   }
