@@ -113,7 +113,8 @@ Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t 
   std::vector<uint64_t> claims(count);
   Batch batch(engine_->memory().messenger());
   for (uint32_t done = 0; done < count; done += kClaimsInChain) {
-    batch.add(copy, kTimeless, &claims[done]).read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
+    batch.add(copy, kTimeless, &claims[done])
+        .read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
   }
   bool served = co_await batch.run();
   if (!served) co_return std::nullopt;
@@ -124,7 +125,8 @@ Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t 
   for (uint32_t i = 0; i < count; ++i) {
     const Claim claim(claims[i]);
     if (claim.held()) {
-      reading.held.push_back({.self = Pointer(copy.key.home(), first + i * step, claim.generation())});
+      reading.held.push_back(
+          {.self = Pointer(copy.key.home(), first + i * step, claim.generation())});
     } else {
       ++(claim.free(batch[0].floor()) ? reading.free : reading.stamped);
     }
@@ -145,7 +147,8 @@ Task<bool> Observer::fill_in(Copy copy, std::span<Slot> slots) {
   }
   const bool served = co_await batch.run();
   for (size_t i = 0; i < slots.size(); ++i) {
-    std::memcpy(static_cast<void*>(&slots[i]), &words[i * Slot::kWords], sizeof(uint64_t) * Slot::kWords);
+    std::memcpy(static_cast<void*>(&slots[i]), &words[i * Slot::kWords],
+                sizeof(uint64_t) * Slot::kWords);
   }
   co_return served;
 }

@@ -12,7 +12,8 @@ std::string describe(const Slot& slot) {
 }
 
 bool alike(const Slot& one, const Slot& other) {
-  return one.claim == other.claim && one.link == other.link && one.key == other.key && one.value == other.value;
+  return one.claim == other.claim && one.link == other.link && one.key == other.key &&
+         one.value == other.value;
 }
 
 // A replaced entry is marked, and leads to its replacement, which has the same key.
@@ -47,11 +48,12 @@ Task<bool> Picture::take(HomeId home) {
   co_return true;
 }
 
-// A claim that a dead client left on the mirror alone is no flaw. It holds nothing yet, and the next
-// to want the slot completes it.
+// A claim that a dead client left on the mirror alone is no flaw. It holds nothing yet, and the
+// next to want the slot completes it.
 void Picture::compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror) {
   for (const Slot& slot : on_primary) {
-    const auto twin = std::ranges::lower_bound(on_mirror, slot.self.bits(), {}, [](const Slot& one) { return one.self.bits(); });
+    const auto twin = std::ranges::lower_bound(on_mirror, slot.self.bits(), {},
+                                               [](const Slot& one) { return one.self.bits(); });
     if (twin == on_mirror.end() || twin->self != slot.self || !alike(slot, *twin)) {
       findings_.flaws.insert(describe(slot) + " differs between its two copies");
     }
@@ -73,7 +75,14 @@ void Picture::check_placement(HomeId home) {
 
 void Picture::trace_catalogue(uint32_t part) {
   std::vector<const Slot*> entries;
-  if (trace(Name{.part = part}.catalogue(), entries) == Ending::kLost) findings_.names_lost = true;
+  const List catalogue = Name{.part = part}.catalogue();
+  if (trace(catalogue, entries) == Ending::kLost) {
+    // Hints may still lead a client to the names beyond the break.
+    findings_.names_lost = true;
+    for (const auto& [block, slot] : slots_) {
+      if (slot.vouches_for(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
+    }
+  }
   for (const Slot* entry : entries)
     trace_list(Name::of_entry(*entry), {static_cast<uint32_t>(entry->value)});
 }
