@@ -20,7 +20,9 @@ scribbles, and writes the reply over it. A lone read takes 2.56 µs with 2 µs i
   never wake clients, so a client cannot cost a node a system call.
 - **Bells stay rung for 100 µs**, so a busy client only reads the bell, from its own cache.
 - **The latency is a time stamp** that the node puts on the reply after running the message. The reply's
-  trip between the cores overlaps with it.
+  trip between the cores overlaps with it. At first a ticket stayed taken until its reply was due, which
+  would have limited a pair to 4,000 messages a second with 2 ms injected. It is now free once it has run.
+  That cost 4 to 9% with 3 nodes and 4 clients (9.4M, 8.7M, 8.7M a second before; 8.5M, 8.4M, 8.3M after).
 
 ## Several messages in a turn
 
@@ -57,7 +59,9 @@ node's lives, and each ticket names one, so a restarted node ignores all that wa
 
 A client's transport may move between threads, so its place is held by a file lock instead. A dead
 client's place cannot simply be reused: a frozen node may wake and write a reply into it. A newcomer
-checks that no living node has a ticket of that place left, and otherwise takes another.
+checks that no living node has a ticket of that place left, and otherwise takes another. The first check
+had a hole, found by reading: a node that freezes between writing a reply and counting it points at a
+ticket that its client may have replaced, and the place then looked settled.
 
 ## The verb loop
 

@@ -64,10 +64,11 @@ TEST(ShmLatency, HoldsBackRepliesWithoutOccupyingTheNode) {
   rig.start(0);
   Caller caller(rig.connect());
   const Nanos began = monotonic_now();
-  for (size_t i = 0; i < kRingTickets; ++i) caller.send(0, Message().chain(0));
+  constexpr size_t kMessages = 5 * kRingTickets;
+  for (size_t i = 0; i < kMessages; ++i) caller.send(0, Message().chain(0));
   ASSERT_TRUE(caller.poll_until([&] { return !caller.replies(0).empty(); }));
   EXPECT_GE(monotonic_now() - began, kSecond);
-  EXPECT_EQ(rig.counters(0).messages, kRingTickets);
+  EXPECT_EQ(rig.counters(0).messages, kMessages);
 }
 
 TEST_F(ShmTest, ThePlaceOfADeadClientIsUsedAgain) {
@@ -90,6 +91,18 @@ TEST_F(ShmTest, APlaceIsNotPassedOnWhileAFrozenNodeMayWriteToIt) {
   rig_.process(0).thaw();
   ASSERT_TRUE(successor.poll_until([&] { return rig_.counters(0).messages == 1; }));
   EXPECT_EQ(tenancy().place().id(), 0);
+}
+
+TEST_F(ShmTest, APlaceIsNotPassedOnWhileANodeIsFrozenBetweenAnsweringAndCounting) {
+  rig_.process(0).freeze();
+  {
+    const Tenancy last = tenancy();  // It saw ticket 0 answered, and filled the ring again.
+    for (Sequence sequence = 1; sequence <= kRingTickets; ++sequence) {
+      last.place().ring(0)[sequence] =
+          Ticket(last.lobby().signs[0].life, sequence, Place::kRingsBytes, 0);
+    }
+  }
+  EXPECT_EQ(tenancy().place().id(), 1);
 }
 
 TEST_F(ShmTest, AClientThatScribblesOnItsPlaceHarmsOnlyItself) {

@@ -40,7 +40,9 @@ bool is_settled(Lobby& lobby, Place place) {
     const Life life = lobby.signs[node].life.load();
     if (life.ended()) continue;
     const Sequence next = lobby.desks[node].next[place.id()].load();
-    const bool unserved = place.ring(node)[next].load().is(life, next);
+    const Ticket ticket = place.ring(node)[next].load();
+    // A node that froze between answering and counting may have had that ticket replaced already.
+    const bool unserved = ticket.is(life, next) || ticket.is(life, next + kRingTickets);
     if (unserved) lobby.ring_bell(node, place.id());
     settled = settled && !unserved;
   }

@@ -45,19 +45,15 @@ struct Link {
     Nanos due;  // No reply can be due before. Looking earlier would take the line from the node.
   };
 
-  size_t in_flight() const { return static_cast<Sequence>(next - oldest); }
-  bool idle() const { return next == oldest && backlog.empty(); }
-  Posted& front() { return posted[oldest % kRingTickets]; }
+  bool idle() const { return posted.empty() && backlog.empty(); }
 
   Life life;
   uint32_t latency_ns = 0;
-  Sequence oldest = 0;
   Sequence next = 0;
-  uint8_t disowned =
-      0;                // So many of the oldest were reported broken, though the node has them yet.
-  bool listed = false;  // In `waiting_`.
+  bool listed = false;         // In `waiting_`.
+  std::vector<Posted> posted;  // Oldest first. Seldom more than a few.
+  size_t disowned = 0;  // So many of the oldest were reported broken, though the node has them yet.
   FrameQueue backlog;   // Messages for which there was no ticket or no block.
-  std::array<Posted, kRingTickets> posted{};
 };
 
 class ShmTransport final : public Transport {
@@ -112,6 +108,7 @@ class ShmTransport final : public Transport {
     if (std::exchange(worked_, false)) pacer_.note_work(began);
     while (now_ - began < limit) {
       const Outlook outlook = look_ahead();
+      flush();
       if (outlook.ready) return;
       const Nanos left = limit - (now_ - began);
       const Nanos nap = nap_length(outlook, left);
@@ -130,7 +127,7 @@ class ShmTransport final : public Transport {
   struct Outlook {
     bool ready = false;         // `poll` has something to do.
     Nanos next_due = kNever;    // The soonest reply that is not due yet.
-    Nanos least_late = kNever;  // Of the replies that are due and have not come.
+    Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free ticket.
   };
 
   // The node's count of tickets trails its replies, so it is read only for a life that is new to
@@ -140,16 +137,24 @@ class ShmTransport final : public Transport {
     if (life == link.life) return;
     link.life = life;
     link.latency_ns = lobby_.signs[node].latency_ns.load();
-    link.oldest = link.next = life.ended() ? 0 : lobby_.desks[node].next[place_.id()].load();
+    link.next = life.ended() ? 0 : lobby_.desks[node].next[place_.id()].load();
   }
 
   bool has_ended(NodeId node, const Link& link) const {
     return link.life.ended() || lobby_.signs[node].life.load() != link.life;
   }
 
+  // A ticket is free again once its message has run, though the reply may not be due for long.
+  bool has_ticket(const Link& link) const {
+    if (link.posted.size() < kRingTickets) return true;
+    const Tenancy::Loan holder = link.posted[link.posted.size() - kRingTickets].loan;
+    return place_.block(holder.offset).outcome.load(std::memory_order_acquire) != Block::kPending;
+  }
+
   bool try_post(NodeId node, Link& link, std::span<const std::byte> message) {
-    if (link.in_flight() == kRingTickets || link.life.ended()) return false;
-    const std::optional<Tenancy::Loan> loan = tenancy_.borrow(room_for(message), link.in_flight());
+    if (!has_ticket(link) || link.life.ended()) return false;
+    const std::optional<Tenancy::Loan> loan =
+        tenancy_.borrow(room_for(message), link.posted.size());
     if (!loan) return false;
     std::atomic<Ticket>& ticket = place_.ring(node)[link.next];
     prefetch_to_write(&ticket);
@@ -157,8 +162,8 @@ class ShmTransport final : public Transport {
     Block& block = place_.block(loan->offset);
     block.outcome.store(Block::kPending, std::memory_order_relaxed);
     std::ranges::copy(message, block.message());
-    ticket.store({link.life, link.next, loan->offset, message.size()}, std::memory_order_release);
-    link.posted[link.next++ % kRingTickets] = {*loan, now_ + link.latency_ns};
+    ticket.store({link.life, link.next++, loan->offset, message.size()}, std::memory_order_release);
+    link.posted.push_back({*loan, now_ + link.latency_ns});
     if (to_ring_.empty() || to_ring_.back() != node) to_ring_.push_back(node);
     return true;
   }
@@ -172,24 +177,24 @@ class ShmTransport final : public Transport {
 
   // The outcome of the link's oldest message, which stays pending until the reply is due.
   uint64_t look(Link& link) {
-    if (link.in_flight() == 0 || now_ < link.front().due) return Block::kPending;
-    Block& block = place_.block(link.front().loan.offset);
+    if (link.posted.empty() || now_ < link.posted.front().due) return Block::kPending;
+    Block& block = place_.block(link.posted.front().loan.offset);
     const uint64_t outcome = block.outcome.load(std::memory_order_acquire);
     if (outcome == Block::kPending) return outcome;
-    link.front().due = block.due;
+    link.posted.front().due = block.due;
     prefetch_reply(block, outcome);
     return now_ < block.due ? Block::kPending : outcome;
   }
 
   void deliver(NodeId node, Link& link, Receiver& receiver) {
     for (uint64_t outcome = look(link); outcome != Block::kPending; outcome = look(link)) {
-      const Tenancy::Loan loan = link.front().loan;
-      ++link.oldest;
+      const Tenancy::Loan loan = link.posted.front().loan;
+      link.posted.erase(link.posted.begin());
       worked_ = true;
       if (link.disowned > 0) {
         --link.disowned;
       } else if (outcome == Block::kMalformed) {
-        link.disowned = link.in_flight();
+        link.disowned = link.posted.size();
         link.backlog = {};
         receiver.on_broken(node);
       } else {
@@ -201,7 +206,7 @@ class ShmTransport final : public Transport {
 
   // S2: the blocks of a life that has ended are ours again.
   void abandon(Link& link) {
-    for (; link.in_flight() > 0; ++link.oldest) tenancy_.give_back(link.front().loan);
+    for (const Link::Posted& posted : link.posted) tenancy_.give_back(posted.loan);
     link = {};
   }
 
@@ -210,12 +215,13 @@ class ShmTransport final : public Transport {
     for (const NodeId node : waiting_) {
       Link& link = links_[node];
       if (look(link) != Block::kPending || has_ended(node, link)) return {.ready = true};
-      if (link.in_flight() == 0) continue;
-      const Nanos due = link.front().due;
-      if (now_ < due) {
+      post_backlog(node, link);
+      if (link.posted.empty()) continue;
+      const Nanos due = link.posted.front().due;
+      if (now_ < due && link.backlog.empty()) {
         outlook.next_due = std::min(outlook.next_due, due);
       } else {
-        outlook.least_late = std::min(outlook.least_late, now_ - due);
+        outlook.least_late = std::min(outlook.least_late, std::max<Nanos>(now_ - due, 0));
       }
     }
     return outlook;
