@@ -13,8 +13,8 @@ class Receiver {
  public:
   // The words are valid during the call only. Neither method calls back into the transport.
   virtual void on_reply(NodeId node, std::span<const uint64_t> reply) = 0;
-  // The connection failed, or the node's process ended. Nothing sent so far will be answered, though
-  // it may have run, or may yet. The next send connects anew.
+  // The connection failed, or the node's process ended. Nothing sent so far will be answered,
+  // though it may have run, or may yet. The next send connects anew.
   virtual void on_broken(NodeId node) = 0;
 
  protected:
