@@ -23,7 +23,7 @@ class Sweep {
 
  private:
   struct HomeState {
-    Era tidy_below = 0;
+    Era tidy_below = 1;              // A home that was never touched needs no visit.
     std::vector<uint64_t> suspects;  // Those loose at the last visit, sorted.
   };
 

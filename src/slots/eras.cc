@@ -52,7 +52,8 @@ Task<Era> Eras::raise_floors(size_t homes, Era floor) {
     if (route.at.lost()) continue;
     if (std::exchange(floors.epoch, route.at.epoch) != route.at.epoch) {
       floors.known = {};
-      floors.touched = homes_.era();  // The word may have gone with the old mirror.
+      // The word may have gone with an old mirror.
+      if (route.at.epoch > 1) floors.touched = homes_.era();
     }
     for (size_t copy = 0; copy < floors.known.size(); ++copy) {
       if (floors.known[copy] < floor) attempts.push_back({route, copy});
