@@ -136,12 +136,12 @@ class Gateway {
     --open_;
   }
 
+  // Each try draws its victim anew, or all who lost one first entry would race for the next.
   Task<> cancel(OwedCancel owed, Nanos due, Nanos now) {
-    const Victim victim = flow_.next_victim();
     Desk::Cancelled outcome = Desk::Cancelled::kMissed;
     while (outcome == Desk::Cancelled::kMissed && due < schedule_.until) {
       Desk::Call call = {.clock = now};
-      outcome = co_await cancel_one(owed, victim, call);
+      outcome = co_await cancel_one(owed, flow_.next_victim(), call);
       count(Update::kCancel, due, call, outcome != Desk::Cancelled::kFailed);
       due = now = call.clock;
     }

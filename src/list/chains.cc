@@ -170,7 +170,7 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
     if (linked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
     if (linked == Try::kDone) {
       op.era = era;
-      hints_.publish(op, drafted->slot, search.leaf());
+      hints_.publish(op, drafted->slot, search.leaf(), search.at_busy_end());
       co_return Handle{list, drafted->slot.self.block(), entry.key, drafted->slot.claim.word()};
     }
     // Never used again, since a write to it may still be on its way (M4).

@@ -81,7 +81,12 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   uint64_t below = sides.below;
   uint64_t cells = sides.tied | take_greatest(page, below) | (wish.next ? sides.least_above : 0);
   Pointer next;
-  if (sides.least_above != 0) next = page.hint(std::countr_zero(sides.least_above)).slot();
+  if (sides.least_above != 0) {
+    next = page.hint(std::countr_zero(sides.least_above)).slot();
+  } else if (wish.next && page.high != Key::max()) {
+    next = Pointer(page.beyond.bits());
+    leaf.edge = {page.self, page.high, next};
+  }
   Draft* draft = next || page.high == Key::max() ? wish.draft : nullptr;
 
   for (;;) {
@@ -121,9 +126,12 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, Draft* dra
     }
     ++slot;
   });
+  Slot beyond{.self = next == page.beyond ? next : Pointer()};
+  read_hinted(memory_, round, beyond);
   if (draft != nullptr) draft->write(round, next);
   if (!co_await round.run()) co_return false;
 
+  if (beyond.vouches_for(page.list())) put_in(window, beyond);
   uint32_t dropped = 0;
   slot = slots.data();
   for_each_bit(cells, [&](uint32_t i) {
@@ -143,16 +151,25 @@ bool Hints::drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const S
   return !alive;
 }
 
-void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf) {
-  Op later = memory_.begin(Urgency::kSoon);
+void Hints::note_next(const Op& op, const Leaf& leaf, const Slot& next) {
+  if (!leaf.edge || next.self == leaf.edge->beyond || next.key <= leaf.edge->high) return;
+  const Address word = Page::word(leaf.edge->page, Page::kBeyondWord);
+  memory_.messenger()
+      .post(memory_.homes().route(word.home).primary(), op.era, Urgency::kSoon)
+      .write(word.offset, next.self.bits());
+}
+
+void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pressing) {
+  Op later = memory_.begin(pressing ? Urgency::kNow : Urgency::kSoon);
   later.era = op.era;
   flag(memory_, later, slot_word(entry.self, Slot::kOwnerWord), entry.owner);
   const List list = entry.owner.list();
-  if (leaf.vacant) {
-    memory_.scheduler().chore(
-        tree_.put_at(later, list, entry.key, cell_of(entry), *leaf.vacant, leaf.occupied));
+  // After a struggle, what the search saw of the leaf is too old to be worth a try.
+  if (leaf.vacant && (pressing || op.cost.failed_cas == 0)) {
+    memory_.scheduler().chore(tree_.put_at(later, list, entry.key, cell_of(entry), pressing,
+                                           *leaf.vacant, leaf.occupied));
   } else if (leaf.indexed || memory_.random().one_in(kInsertsBeforeIndex)) {
-    memory_.scheduler().chore(tree_.put(later, list, 0, entry.key, cell_of(entry)));
+    memory_.scheduler().chore(tree_.put(later, list, 0, entry.key, cell_of(entry), pressing));
   }
 }
 
@@ -169,7 +186,7 @@ Task<> Hints::put_all(std::vector<Slot> entries) {
   ++restoring_;
   for (const Slot& entry : entries) {
     co_await tree_.put(memory_.begin(Urgency::kSoon), entry.owner.list(), 0, entry.key,
-                       cell_of(entry));
+                       cell_of(entry), false);
   }
   --restoring_;
 }

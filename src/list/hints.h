@@ -16,6 +16,14 @@ struct Leaf {
   bool indexed = true;
   std::optional<Spot> vacant;
   uint32_t occupied = 0;
+
+  // If no hint in the leaf is above the key.
+  struct Edge {
+    Pointer page;
+    Key high;
+    Pointer beyond;
+  };
+  std::optional<Edge> edge;
 };
 
 class Hints {
@@ -33,7 +41,10 @@ class Hints {
   Task<bool> approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf);
 
   // Flags an entry that was just linked, and enters it in the index.
-  void publish(const Op& op, const Slot& entry, const Leaf& leaf);
+  // It is `pressing` if the next insert is likely to come right behind it.
+  void publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pressing = false);
+  // Tells the leaf which entry a search found next, if that lies beyond it.
+  void note_next(const Op& op, const Leaf& leaf, const Slot& next);
   // Whether an entry that was found without a hint has had time enough to get one.
   bool overdue(const Slot& entry) { return entry.claim.era() + kLag <= memory_.homes().era(); }
   // Publishes entries that this attempt reached by their links, if the client has time for it.

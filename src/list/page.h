@@ -57,16 +57,20 @@ struct Spot {
   uint8_t level = 0;
   uint32_t index = 0;
   Cell cell;
+  uint64_t split = 0;
 };
 
-//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 claim | 7-9 low | cells |
+//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 claim | 7-9 low | 10 beyond | 11 split
+//   | cells |
 //
 // A page covers the keys above `low`, up to `high`. Only `left` decides the range: it is a link
 // like an entry's, and `low` is just a copy of its target's `high`. A page's `high` never changes.
 struct Page {
   static constexpr uint32_t kLowCheckWord = 5;
   static constexpr uint32_t kLowWord = 7;
-  static constexpr uint32_t kFirstCellWord = 10;
+  static constexpr uint32_t kBeyondWord = 10;
+  static constexpr uint32_t kSplitWord = 11;
+  static constexpr uint32_t kFirstCellWord = 12;
   static constexpr uint32_t kWords = kFirstCellWord + FARLIST_PAGE_CELL_WORDS;
   using Indexes = absl::InlinedVector<uint8_t, 24>;
 
@@ -76,6 +80,10 @@ struct Page {
   uint64_t low_check = 0;
   Claim claim;
   Key low;
+  // The first entry past this leaf. An order joins the end of its price level, and the start of the
+  // next level, to which it must lead, is in the next leaf about half the time.
+  Pointer beyond;
+  uint64_t split = 0;  // Advice: `split_token`, once somebody has undertaken to split the page.
   std::array<uint64_t, FARLIST_PAGE_CELL_WORDS> cells;
   Pointer self;
 
@@ -103,6 +111,8 @@ struct Page {
     return key <= high && (leftmost() || (low_known() && key > low));
   }
   static uint64_t check_of(const Key& low, Pointer left);
+  static uint64_t split_token(Link left) { return ~left.word(); }
+  bool being_split() const { return split == split_token(left); }
   void set_left(Link link, const Key& its_high) {
     left = link;
     low = its_high;
@@ -112,7 +122,7 @@ struct Page {
 
   Cell cell(uint32_t index) const;
   void set(uint32_t index, const Cell& cell);
-  Spot spot(uint32_t index) const { return {self, left, level(), index, cell(index)}; }
+  Spot spot(uint32_t index) const { return {self, left, level(), index, cell(index), split}; }
   Hint hint(uint32_t index) const {
     const uint64_t first = cells[2 * index];
     return {static_cast<__uint128_t>(cells[2 * index + 1] ^ first) << 64 | first};

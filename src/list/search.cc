@@ -29,7 +29,10 @@ Task<bool> Search::run() {
       co_return arrive();
     }
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
-    if (next_.key >= key_) co_return arrive();
+    if (next_.key >= key_) {
+      hints_.note_next(op_, leaf_, next_);
+      co_return arrive();
+    }
     pred_ = next_;
   }
   next_ = {};
@@ -90,6 +93,9 @@ Task<bool> Search::hop(Pointer to) {
   next_.self = to;
   Round round(memory_, op_);
   read_slot(round, next_);
+  // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
+  if (wish_.draft != nullptr && hops_++ == 0 && !wish_.draft->leads_to(to))
+    wish_.draft->write(round, to);
   if (!co_await round.run()) co_return false;
   // The floor admitted this attempt, so nothing that it can reach has been reused.
   FARLIST_CHECK(next_.intact() && next_.owner.list() == list_);
@@ -122,6 +128,7 @@ void Search::reset() {
   unhinted_.clear();
   pred_ = next_ = {};
   wish_.draft = nullptr;
+  hops_ = 0;
   leaf_ = {};
   window_.clear();
 }

@@ -38,6 +38,10 @@ class Search {
   // That entry, if it has the key.
   const Slot* found() const { return next() && next_.key == key_ ? &next_ : nullptr; }
   bool passed_marked() const { return pred_.link.target() != next(); }
+  // Whether others are at work at this very place, and the key is the last of its price so far.
+  bool at_busy_end() const {
+    return (hops_ != 0 || op_.cost.failed_cas != 0) && (!next() || next_.key.price != key_.price);
+  }
   // The entry whose link says whether the key is present.
   const Slot& decider() const { return found() != nullptr ? next_ : pred_; }
 
@@ -62,6 +66,7 @@ class Search {
   Slot pred_;
   Slot next_;
   Pointer resume_;
+  uint32_t hops_ = 0;
   Leaf leaf_;
   Window window_;
   std::vector<Slot> unhinted_;

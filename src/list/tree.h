@@ -32,9 +32,11 @@ class Tree {
   void read_page(Round& round, Page& page);
 
   // Stores a cell under `key`, giving the list an index or another level if need be.
-  Task<> put(Op op, List list, uint8_t level, Key key, Cell cell);
+  // A `pressing` cell may take the room that a page keeps for the time of its split.
+  Task<> put(Op op, List list, uint8_t level, Key key, Cell cell, bool pressing);
   // The same, in one round trip if `vacant`, one of `occupied` cells in the key's leaf, still is.
-  Task<> put_at(Op op, List list, Key key, Cell cell, Spot vacant, uint32_t occupied);
+  Task<> put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot vacant,
+                uint32_t occupied);
   // Vacates a cell, without waiting.
   void erase(const Op& op, const Spot& spot);
   // Says how many cells `page` has left, so that it can be merged if they are few.
@@ -44,6 +46,10 @@ class Tree {
   Task<> judge(Held block);
 
  private:
+  struct Stored {
+    bool in_place = false;  // The cell was vacant, and the page's range is as it was.
+    bool must_split = false;
+  };
   struct Cut {
     Key fence;
     Page::Indexes moved;
@@ -57,12 +63,12 @@ class Tree {
   Task<bool> mend(Op& op, Page& page);
   Task<Swap> relink(Op& op, const Page& before, const Page& after);
 
-  Task<bool> store(Op& op, Spot spot, Cell cell);
+  Task<Stored> store(Op& op, Spot spot, Cell cell, uint32_t occupied);
   Task<bool> plant(Op& op, List list, uint8_t level);
   Task<std::optional<Page>> new_page(Op& op, List list, uint8_t level);
   Task<bool> write(Op& op, const Page& page);
   bool conclude(const Op& op, const Page& fresh, Swap::Outcome outcome);
-  Task<> relieve(List list, uint8_t level, Key key, uint32_t occupied);
+  Task<> relieve(List list, uint8_t level, Key key);
   Task<bool> split(Op& op, const Page& page, Key key);
   Task<bool> move_lower_part(Op& op, const Page& page, Key key);
   Task<std::optional<Cut>> cut_leaf(Op& op, const Page& page, Key key);

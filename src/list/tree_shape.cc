@@ -9,7 +9,9 @@
 namespace farlist {
 namespace {
 
-constexpr int kPutTries = 5;
+constexpr int kPutTries = 10;
+constexpr int kWaitsForSplit = 3;
+constexpr Nanos kSplitRoundTrips = 8;
 
 // A page splits before it is full, so that it has room for what arrives meanwhile.
 constexpr uint32_t crowded(uint8_t level) { return Page::capacity(level) * 4 / 5; }
@@ -44,37 +46,41 @@ void Tree::erase(const Op& op, const Spot& spot) {
   post(route.mirror(), Urgency::kLater);
 }
 
-// False if the cell was taken, or the page's range has changed.
-Task<bool> Tree::store(Op& op, Spot spot, Cell cell) {
+// Of those who crowd a page, the same chain elects one to split it.
+Task<Tree::Stored> Tree::store(Op& op, Spot spot, Cell cell, uint32_t occupied) {
   const Route route = memory_.homes().route(spot.page.home());
   const uint32_t width = Page::width(spot.level);
-  std::array<uint64_t, 5> found{};
+  const uint64_t token = Page::split_token(spot.left);
+  const bool stands = occupied + 1 >= crowded(spot.level) && spot.split != token;
+  std::array<uint64_t, 6> found{};
   Round round(memory_, op);
   {
     Chain chain = round.primary(route, found.data());
     change_cell(chain, spot, cell);
     chain.read(Page::word(spot.page, Slot::kLinkWord).offset);
+    if (stands) chain.cas(Page::word(spot.page, Page::kSplitWord).offset, spot.split, token);
   }
-  const bool served = co_await round.run();
-  if (!served || found[0] != spot.cell.words[0]) co_return false;
-  memory_.messenger()
-      .post(route.mirror(), op.era, Urgency::kLater)
-      .write(address_of(spot).offset, std::span(cell.words).first(width));
-  co_return Link(found[width]) == spot.left;
+  if (!co_await round.run()) co_return Stored();
+  const bool taken = found[0] == spot.cell.words[0];
+  if (taken) {
+    memory_.messenger()
+        .post(route.mirror(), op.era, Urgency::kLater)
+        .write(address_of(spot).offset, std::span(cell.words).first(width));
+  }
+  const bool same_range = Link(found[width]) == spot.left;
+  co_return Stored{taken && same_range, stands && same_range && found[width + 1] == spot.split};
 }
 
-Task<> Tree::put_at(Op op, List list, Key key, Cell cell, Spot vacant, uint32_t occupied) {
-  const bool stored = co_await store(op, vacant, cell);
-  if (!stored) {
-    co_await put(op, list, 0, key, cell);
-  } else if (occupied + 1 >= crowded(0)) {
-    co_await relieve(list, 0, key, occupied + 1);
-  }
+Task<> Tree::put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot vacant,
+                    uint32_t occupied) {
+  const Stored stored = co_await store(op, vacant, cell, occupied);
+  if (stored.must_split) memory_.scheduler().chore(relieve(list, 0, key));
+  if (!stored.in_place) co_await put(op, list, 0, key, cell, pressing);
 }
 
-Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell) {
+Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell, bool pressing) {
   Page page;
-  for (int i = 0; i < kPutTries; ++i) {
+  for (int tries = 0, waits = 0; tries < kPutTries; ++tries) {
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return;
     const Lookup lookup = co_await fetch(op, list, level, key, page);
@@ -85,15 +91,24 @@ Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell) {
     if (page.holds(cell)) co_return;
 
     const uint64_t occupied = page.occupied();
+    const auto count = static_cast<uint32_t>(std::popcount(occupied));
     std::optional<uint32_t> index = page.vacancy(occupied, memory_.random());
-    if (!index) {
+    if (page.being_split() && count >= crowded(level) && (!pressing || !index)) {
+      if (waits < kWaitsForSplit) {
+        co_await memory_.scheduler().sleep((kSplitRoundTrips << waits++) *
+                                           memory_.pace().round_trip());
+        continue;
+      }
+      if (co_await split(op, page, key)) continue;  // Whoever undertook it has not done it.
+    } else if (!index) {
       if (co_await split(op, page, key)) continue;
-      if (level != 0) continue;
-      // Out of pages, or of time. A sample of the entries still shortens every search.
-      index = memory_.random().below(page.capacity());
     }
-    if (!co_await store(op, page.spot(*index), cell)) continue;
-    co_return co_await relieve(list, level, key, std::popcount(occupied) + 1);
+    if (!index && level != 0) continue;
+    // Out of pages. A sample of the entries still shortens every search.
+    if (!index) index = memory_.random().below(page.capacity());
+    const Stored stored = co_await store(op, page.spot(*index), cell, count);
+    if (stored.must_split) memory_.scheduler().chore(relieve(list, level, key));
+    if (stored.in_place) co_return;
   }
 }
 
@@ -158,14 +173,16 @@ Task<Swap> Tree::relink(Op& op, const Page& before, const Page& after) {
                                   after.left.word(), Memory::Rider(apply));
 }
 
-// Whoever makes a page crowded splits it. Those who come later seldom try, in case that one died.
-Task<> Tree::relieve(List list, uint8_t level, Key key, uint32_t occupied) {
-  if (occupied < crowded(level)) co_return;
-  if (occupied > crowded(level) && !memory_.random().one_in(4)) co_return;
+Task<> Tree::relieve(List list, uint8_t level, Key key) {
   Op op = memory_.begin();
+  pages_.stock_up();
   Page page;
   const Lookup lookup = co_await fetch(op, list, level, key, page);
-  if (lookup == Lookup::kFound && page.count() >= crowded(level)) co_await split(op, page, key);
+  if (lookup != Lookup::kFound) co_return;
+  bool changed = false;
+  if (page.count() > mergeable(level)) changed = co_await split(op, page, key);
+  const uint64_t nobody = 0;
+  if (!changed) memory_.advise(op, Page::word(page.self, Page::kSplitWord), std::span(&nobody, 1));
 }
 
 Task<bool> Tree::split(Op& op, const Page& page, Key key) {
@@ -249,7 +266,7 @@ Task<std::optional<Tree::Cut>> Tree::cut_leaf(Op& op, const Page& page, Key key)
 
 void Tree::adopt(const Page& page) {
   memory_.scheduler().chore(put(memory_.begin(), page.list(), page.level() + 1, page.high,
-                                Cell::of(Child{page.high, page.self})));
+                                Cell::of(Child{page.high, page.self}), true));
 }
 
 void Tree::thinned(const Page& page, uint32_t occupied) {

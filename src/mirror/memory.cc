@@ -171,7 +171,7 @@ uint64_t Memory::after_help(uint64_t expected, uint64_t on_mirror, uint64_t on_p
 
 void Memory::advise(const Op& op, Address address, std::span<const uint64_t> words) {
   const Route route = homes_.route(address.home);
-  messenger_.post(route.primary(), op.era, Urgency::kSoon).write(address.offset, words);
+  messenger_.post(route.primary(), op.era, op.urgency).write(address.offset, words);
   messenger_.post(route.mirror(), op.era, Urgency::kLater).write(address.offset, words);
 }
 

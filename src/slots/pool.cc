@@ -45,12 +45,14 @@ Task<Result<Held>> Pool::take(Op& op) {
   }
 }
 
-Task<std::optional<Held>> Pool::take_if_handy() {
+void Pool::stock_up() {
   shed();
-  if (stock_.empty() && scheduler_.now() >= barren_until_) {
-    start_refill(false);
-    co_await refilled_.wait();
-  }
+  if (stock_.empty() && scheduler_.now() >= barren_until_) start_refill(false);
+}
+
+Task<std::optional<Held>> Pool::take_if_handy() {
+  stock_up();
+  if (stock_.empty() && refilling_) co_await refilled_.wait();
   co_return pop();
 }
 
@@ -88,7 +90,7 @@ Task<bool> Pool::glance() {
     // Runs may hang over the ends, so that the first and last blocks are seen as often as any.
     const auto reach = static_cast<uint32_t>(memory_.random().below(shelf_.size() + width - 1));
     const uint32_t end = shelf_.first + std::clamp(reach + 1, width, shelf_.size());
-    Op op = memory_.begin(refilled_.waiters() != 0 ? Urgency::kNow : Urgency::kSoon);
+    Op op = memory_.begin(urgency());
     op.era = kTimeless;
     const Shelf run{shelf_.stride, end - width, end};
     const auto census = co_await Census::take(memory_, op, home, run, Census::kClaims);
@@ -130,7 +132,7 @@ Task<> Pool::search_everywhere() {
 }
 
 Task<bool> Pool::claim_from(const Census& census) {
-  Op op = memory_.begin(refilled_.waiters() != 0 ? Urgency::kNow : Urgency::kSoon);
+  Op op = memory_.begin(urgency());
   const size_t wanted = std::min(kLargestBatch, std::max(batch_, refilled_.waiters()));
   absl::InlinedVector<Change, 16> changes;
   for (size_t i = 0; i < census.size() && changes.size() < wanted; ++i) {

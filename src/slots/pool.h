@@ -32,6 +32,9 @@ class Pool {
   // Never waits for reuse, and looks only so far.
   Task<std::optional<Held>> take_if_handy();
 
+  // Says that a block will be wanted in a few round trips.
+  void stock_up();
+
   // Requires that no link leads to the block, and that none ever will. Harmless if done twice.
   void retire(const Held& block);
   // Retires stock that has grown too old to be used.
@@ -52,6 +55,7 @@ class Pool {
   Task<> search_everywhere();
   Task<bool> claim_from(const Census& census);
   Task<> stamp_later();
+  Urgency urgency() const { return stock_.empty() ? Urgency::kNow : Urgency::kSoon; }
 
   Memory& memory_;
   Scheduler& scheduler_;
