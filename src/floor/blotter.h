@@ -32,6 +32,15 @@ class Blotter {
   }
   const std::pmr::vector<TicketId>& resting(BookId book) const { return resting_[book]; }
 
+  // The client's own work pushes the blotter out of the cache, and its misses are most of what the
+  // harness costs.
+  void prefetch(BookId book) const { __builtin_prefetch(&resting_[book]); }
+  void prefetch(BookId book, TicketId id) const {
+    prefetch(book);
+    __builtin_prefetch(&tickets_[id].handle);
+    __builtin_prefetch(&tickets_[id].state);
+  }
+
   // A ticket is open while an insert or a cancel of its order is.
   TicketId open_new(const Order& order);
   void open(TicketId id);

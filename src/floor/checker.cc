@@ -47,6 +47,8 @@ class Checker {
       const size_t entries = std::max<size_t>(co_await walk(next_book(now), now), 1);
       const double pause = std::min(static_cast<double>(entries) * nanos_per_entry,
                                     static_cast<double>(schedule_.until));
+      // Arrears from the warm-up are forgiven, or paying them would swell the measured rate.
+      if (now >= schedule_.from) due = std::max(due, schedule_.from);
       due = std::max(due, now - kMostArrears) + static_cast<Nanos>(pause);
     }
     meter_.take(schedule_, monotonic_now());

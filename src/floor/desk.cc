@@ -37,6 +37,7 @@ Desk::Desk(const Stage& stage, GatewaySeat& seat, AsyncClient& client)
 Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
   const List list = stage_.lists()[order.book];
   const TicketId id = blotter_.open_new(order);
+  blotter_.prefetch(order.book);
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kInsert, order, call);
     const Result<Handle> answer =

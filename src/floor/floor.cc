@@ -115,7 +115,9 @@ class Floor {
       findings_.nodes[i].messages -= before[i].messages;
       findings_.nodes[i].verbs -= before[i].verbs;
     }
-    return {};
+    FARLIST_TRY(injector_.conclude());
+    // On an overloaded machine, the watcher's first survey may still be under way.
+    return await_end({&watcher, 1}, schedule_.until + 2 * kDeadline);
   }
 
   Answer<void> inject_faults() {
@@ -146,7 +148,6 @@ class Floor {
   }
 
   Answer<void> finish() {
-    FARLIST_TRY(injector_.conclude());
     for (std::vector<Worker>* const workers : {&gateways_, &checkers_}) {
       FARLIST_TRY(await_end(*workers, schedule_.until + kTimeToFinish));
       dismiss(*workers, findings_.verdict);

@@ -119,6 +119,7 @@ class Gateway {
       if (is_cancel) {
         const OwedCancel owed = owed_.top();
         owed_.pop();
+        if (!owed_.empty()) desk_.blotter().prefetch(owed_.top().book, owed_.top().ticket);
         if (!too_late) client_.spawn(cancel(owed, due, now));
       } else {
         if (!flow_.flat_out()) advance_arrival(due);

@@ -94,16 +94,20 @@ uint32_t enough_memory_mib(const Market& market) {
   constexpr double kSecondsAwaitingReuse = 1;
   constexpr double kOccupancy = 0.6;
   constexpr double kSlotsPerList = 4;
+  constexpr double kSlotsInStock = 128;
+  constexpr double kSlotsPerPage = 32;
   // Two copies of each slot, a third of each home for hints, and a margin for repairs.
-  constexpr double kSlotsPerSurvivingMib = 4000;
+  constexpr double kSlotsPerSurvivingMib = 4700;
   constexpr uint32_t kLeastMib = 4;
 
   const Workload& workload = market.workload();
   const double open_seconds =
       std::min(workload.gateways.cancel_after_ms / 1000, workload.total_seconds());
   const double in_passing = expected_rate(workload) / 2 * (kSecondsAwaitingReuse + open_seconds);
-  const double slots =
-      static_cast<double>(market.resting_orders()) + market.books() * kSlotsPerList + in_passing;
+  const double at_rest = static_cast<double>(market.resting_orders()) +
+                         market.books() * kSlotsPerList + market.dealers() * kSlotsInStock;
+  // Very many short lists run out of pages for their hints before they run out of slots.
+  const double slots = std::max(at_rest + in_passing, market.books() * kSlotsPerPage);
   const uint32_t nodes = workload.cluster.nodes;
   const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
   const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
