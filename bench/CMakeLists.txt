@@ -5,3 +5,6 @@ target_link_libraries(fabric_bench PRIVATE fabric_rig benchmark::benchmark)
 
 add_executable(fabric_crowd fabric_crowd.cc)
 target_link_libraries(fabric_crowd PRIVATE fabric_rig)
+
+add_executable(directory_bench directory_bench.cc)
+target_link_libraries(directory_bench PRIVATE farlist_directory benchmark::benchmark)

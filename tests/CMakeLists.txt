@@ -8,5 +8,6 @@ endfunction()
 
 add_subdirectory(fabric)
 add_subdirectory(directory)
+add_subdirectory(cluster)
 add_subdirectory(sim)
 add_subdirectory(floor)

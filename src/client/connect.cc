@@ -29,8 +29,8 @@ Answer<void> check_secret(const std::vector<NodeInfo>& nodes, const std::string&
 
 Answer<void> load_directory(Engine& engine, Purpose purpose) {
   Homes& homes = engine.memory().homes();
-  const bool loaded = purpose == Purpose::kObserve ? engine.run(homes.reload())
-                                                   : engine.run(engine.join()).has_value();
+  const bool loaded =
+      purpose == Purpose::kUse ? engine.run(engine.join()).has_value() : engine.run(homes.reload());
   if (!loaded) return failure("{}", homes.last_error());
   return {};
 }

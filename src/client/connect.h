@@ -14,7 +14,7 @@ namespace farlist {
 enum class Purpose : uint8_t {
   kUse,
   kObserve,  // Never stands in for a janitor.
-  kFound,    // The cluster need not have homes yet.
+  kFound,    // Nor does this, or its upkeep would race it to make homes. There need be none yet.
 };
 
 // On TCP, the client reaches no node while `cut_off` is set.

@@ -1,0 +1,1 @@
+farlist_test(cluster_test SOURCES audit_test.cc LIBRARIES farlist_cluster)

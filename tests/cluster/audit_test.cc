@@ -1,0 +1,140 @@
+// Damages a cluster's memory behind its clients' backs, and sees `farlist check` object.
+#include "cluster/audit.h"
+
+#include <gmock/gmock.h>
+
+#include "client/connect.h"
+#include "cluster/folder.h"
+#include "cluster/founding.h"
+#include "cluster/node.h"
+#include "directory/embedded_store.h"
+#include "directory/files.h"
+#include "directory/location.h"
+#include "farlist/async_client.h"
+
+namespace farlist {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint32_t kPriceWord = offsetof(Slot, key) / kWordBytes;
+constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
+
+// Three nodes in this process, with one list of five entries, and no janitor to put anything right.
+class AuditTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    std::unique_ptr<Engine> engine = connect_engine(folder_, {}, Purpose::kUse).value();
+    engine_ = engine.get();
+    client_.emplace(std::move(engine));
+    const List list = client_->run(client_->create("asks")).value();
+    for (int64_t price = 0; price < 5; ++price) {
+      const Handle handle = client_->run(client_->insert(list, {price}, 0)).value();
+      entries_.push_back(Pointer::to_block(handle.slot, Claim(handle.claim).generation()));
+    }
+    client_->run(client_->settle());
+    flaws_before_ = audit(folder_, "", 0).value().flaws;
+  }
+
+  void TearDown() override {
+    Panel::remove(shm_name());
+    std::filesystem::remove_all(folder_);
+  }
+
+  // Leaves out the slots that the client had claimed in advance, which look leaked.
+  std::set<std::string> new_flaws() const {
+    std::set<std::string> flaws = audit(folder_, "", 0).value().flaws;
+    std::erase_if(flaws, [this](const std::string& flaw) { return flaws_before_.contains(flaw); });
+    return flaws;
+  }
+
+  void damage_mirror(Pointer slot, uint32_t word, uint64_t value) {
+    engine_->run(write(route_of(slot).mirror(), slot_word(slot, word), value));
+  }
+  void damage(Pointer slot, uint32_t word, uint64_t value) {
+    engine_->run(write(route_of(slot).primary(), slot_word(slot, word), value));
+    damage_mirror(slot, word, value);
+  }
+
+  std::vector<Pointer> entries_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::set<std::string> flaws_before_;
+
+ private:
+  std::string shm_name() const { return std::filesystem::path(folder_).filename(); }
+  Route route_of(Pointer slot) const { return engine_->memory().homes().route(slot.home()); }
+
+  void start_cluster() {
+    const ClusterSpec spec{
+        .nodes = 3, .transport = TransportKind::kTcp, .memory_mib = kMinMemoryMib};
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    const Folder folder(folder_);
+    const std::string store = folder.path() / "store";
+    ASSERT_TRUE(folder.occupy(shm_name()) && Panel::create(shm_name()) &&
+                create_embedded_store(store));
+    ASSERT_TRUE(write_private_file(folder.path() / Location::kStoreAddressFile, store));
+    ASSERT_TRUE(write_private_file(folder.secret_file(), "a secret that is long enough"));
+    ASSERT_TRUE(propose_settings(*open_directory(folder_).value(), spec, shm_name()));
+    for (const char* machine : {"a", "b", "c"}) {
+      nodes_.push_back(
+          Node::join({.cluster = folder_, .machine = machine, .memory_mib = spec.memory_mib})
+              .value());
+    }
+    ASSERT_TRUE(found_cluster(folder_, ""));
+  }
+
+  Task<> write(Copy copy, Address address, uint64_t value) {
+    for (bool written = false; !written;) {
+      Batch batch(engine_->memory().messenger());
+      batch.add(copy, kTimeless).write(address.offset, value);
+      written = co_await batch.run();
+      co_await engine_->scheduler().sleep(0);
+    }
+  }
+
+  std::string folder_ = testing::TempDir() + "farlist-audit-XXXXXX";
+  std::optional<AsyncClient> client_;
+  Engine* engine_ = nullptr;
+};
+
+TEST_F(AuditTest, FindsNothingNewInAnUntouchedCluster) {
+  EXPECT_THAT(flaws_before_, testing::Each(HasSubstr("is leaked")));
+  EXPECT_THAT(new_flaws(), IsEmpty());
+}
+
+TEST_F(AuditTest, FindsAKeyOutOfOrder) {
+  damage(entries_[2], kPriceWord, 1);
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("out of order")));
+}
+
+TEST_F(AuditTest, FindsCopiesThatDiffer) {
+  damage_mirror(entries_[2], kValueWord, 1);
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("differs between its two copies")));
+}
+
+TEST_F(AuditTest, FindsAnEntryThatTheLinksPassBy) {
+  damage(entries_[1], Slot::kLinkWord, Link(entries_[3]).word());
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("is leaked")));
+}
+
+TEST_F(AuditTest, FindsALoop) {
+  damage(entries_[3], Slot::kLinkWord, Link(entries_[1]).word());
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("reached before")));
+}
+
+TEST_F(AuditTest, FindsALinkToAFreedSlot) {
+  damage(entries_[2], Slot::kClaimWord, Claim().word());
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("not in use")));
+}
+
+TEST_F(AuditTest, FindsAMissingCopy) {
+  nodes_.pop_back();
+  EXPECT_THAT(new_flaws(), Contains(HasSubstr("lacks a copy")));
+}
+
+}  // namespace
+}  // namespace farlist
