@@ -8,3 +8,8 @@ target_link_libraries(fabric_crowd PRIVATE fabric_rig)
 
 add_executable(directory_bench directory_bench.cc)
 target_link_libraries(directory_bench PRIVATE farlist_directory benchmark::benchmark)
+
+option(FARLIST_RIVALS "Build what `./run bench` compares farlist with, which needs hiredis")
+if(FARLIST_RIVALS)
+  add_subdirectory(rivals)
+endif()

@@ -90,6 +90,8 @@ class AsyncClient {
   Task<> settle();
 
   const Stats& stats() const;
+  // For farlist's own tools. The type is not part of the API.
+  Engine& engine() { return *engine_; }
 
  private:
   std::unique_ptr<Engine> engine_;

@@ -114,6 +114,8 @@ struct Options {
   size_t cache_bytes = size_t{64} << 20;
   // The file with the cluster's secret. Empty: $FARLIST_SECRET_FILE, or the cluster folder's own.
   std::string secret_file;
+  // HOST:PORT on which a thread serves this client's waits and Stats to Prometheus. Empty: none.
+  std::string metrics_listen;
 };
 
 }  // namespace farlist

@@ -6,17 +6,20 @@ add_executable(farlist_program
   command.cc
   down_command.cc
   drain_command.cc
+  dump_command.cc
   floor_command.cc
   init_command.cc
   janitor_command.cc
   line_reader.cc
   main.cc
   merge_command.cc
+  metrics_command.cc
   node_command.cc
   outputs.cc
   replay_command.cc
   request.cc
   restart_command.cc
+  restore_command.cc
   shell.cc
   shell_command.cc
   status_command.cc
@@ -27,6 +30,7 @@ target_compile_definitions(farlist_program PRIVATE FARLIST_VERSION="${PROJECT_VE
 target_compile_options(farlist_program PRIVATE -O1)
 target_link_libraries(farlist_program PRIVATE
   farlist_cluster
+  farlist_dump
   farlist_floor
   absl::strings
   CLI11::CLI11

@@ -8,13 +8,16 @@ namespace farlist::cli {
 void add_check(CLI::App& program);
 void add_down(CLI::App& program);
 void add_drain(CLI::App& program);
+void add_dump(CLI::App& program);
 void add_floor(CLI::App& program);
 void add_init(CLI::App& program);
 void add_janitor(CLI::App& program);
 void add_merge(CLI::App& program);
+void add_metrics(CLI::App& program);
 void add_node(CLI::App& program);
 void add_replay(CLI::App& program);
 void add_restart(CLI::App& program);
+void add_restore(CLI::App& program);
 void add_shell(CLI::App& program);
 void add_status(CLI::App& program);
 void add_up(CLI::App& program);

@@ -21,6 +21,9 @@ void add_commands(CLI::App& program) {
   add_janitor(program);
   add_drain(program);
   add_check(program);
+  add_metrics(program);
+  add_dump(program);
+  add_restore(program);
 }
 
 int run(int argc, char** argv) {

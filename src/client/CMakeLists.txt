@@ -2,5 +2,10 @@
 add_library(farlist_engine STATIC async_client.cc engine.cc errors.cc upkeep.cc)
 target_link_libraries(farlist_engine PUBLIC farlist_list)
 
-add_library(farlist_client STATIC connect.cc)
-target_link_libraries(farlist_client PUBLIC farlist_engine farlist_directory farlist_fabric)
+# Not by find_package, which would also want libcurl's headers, for a part that we do not use.
+find_library(PROMETHEUS_PULL_LIBRARY prometheus-cpp-pull REQUIRED)
+
+add_library(farlist_client STATIC client.cc client_metrics.cc connect.cc exporter.cc)
+target_link_libraries(farlist_client
+  PUBLIC farlist_engine farlist_directory farlist_fabric
+  PRIVATE ${PROMETHEUS_PULL_LIBRARY})

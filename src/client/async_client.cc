@@ -8,7 +8,12 @@ namespace {
 // One public call: its operation, and the accounting at its end.
 class Call {
  public:
-  Call(Engine& engine, Cost* cost) : engine_(engine), op_(engine.memory().begin()), cost_(cost) {}
+  Call(Engine& engine, CallKind kind, Cost* cost)
+      : engine_(engine),
+        op_(engine.memory().begin()),
+        cost_(cost),
+        kind_(kind),
+        began_(engine.meter() != nullptr ? engine.scheduler().now() : 0) {}
 
   Op& op() { return op_; }
 
@@ -25,6 +30,10 @@ class Call {
       cost_->round_trips += op_.cost.round_trips;
       cost_->failed_cas += op_.cost.failed_cas;
     }
+    if (Meter* const meter = engine_.meter()) {
+      meter->count(kind_, engine_.scheduler().now() - began_,
+                   result ? std::nullopt : std::optional(result.error()));
+    }
     return result;
   }
 
@@ -32,6 +41,8 @@ class Call {
   Engine& engine_;
   Op op_;
   Cost* cost_;
+  CallKind kind_;
+  Nanos began_;
 };
 
 constexpr auto kNoSuchList = tl::unexpected(Error::kNoSuchList);
@@ -46,21 +57,21 @@ AsyncClient::~AsyncClient() = default;
 Task<Result<List>> AsyncClient::create(std::string name) {
   const std::optional<Name> parsed = Name::parse(name);
   if (!parsed) co_return tl::unexpected(Error::kInvalid);
-  Call call(*engine_, nullptr);
+  Call call(*engine_, CallKind::kCreate, nullptr);
   co_return call.finish(co_await engine_->catalogue().create(call.op(), *parsed));
 }
 
 Task<Result<List>> AsyncClient::open(std::string name) {
   const std::optional<Name> parsed = Name::parse(name);
   if (!parsed) co_return tl::unexpected(Error::kInvalid);
-  Call call(*engine_, nullptr);
+  Call call(*engine_, CallKind::kOpen, nullptr);
   co_return call.finish(co_await engine_->catalogue().open(call.op(), *parsed));
 }
 
 Task<Result<std::vector<std::string>>> AsyncClient::names() { return engine_->catalogue().names(); }
 
 Task<Result<Handle>> AsyncClient::insert(List list, Key key, uint64_t value, Cost* cost) {
-  Call call(*engine_, cost);
+  Call call(*engine_, CallKind::kInsert, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   const Entry entry{key, value};
   co_return call.finish(co_await engine_->chains().insert(call.op(), list, entry));
@@ -71,21 +82,21 @@ Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
 }
 
 Task<Result<void>> AsyncClient::cancel(Handle handle, Cost* cost) {
-  Call call(*engine_, cost);
+  Call call(*engine_, CallKind::kCancel, cost);
   if (!call.admits(handle.list)) co_return kNoSuchList;
   co_return call.finish(co_await engine_->chains().cancel(call.op(), handle));
 }
 
 Task<Result<Replaced>> AsyncClient::replace(List list, Key key, uint64_t expected, uint64_t value,
                                             Cost* cost) {
-  Call call(*engine_, cost);
+  Call call(*engine_, CallKind::kReplace, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   const Entry entry{key, value};
   co_return call.finish(co_await engine_->chains().replace(call.op(), list, entry, expected));
 }
 
 Task<Result<uint64_t>> AsyncClient::find(List list, Key key, Cost* cost) {
-  Call call(*engine_, cost);
+  Call call(*engine_, CallKind::kFind, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   co_return call.finish(co_await engine_->chains().find(call.op(), list, key));
 }
@@ -103,7 +114,7 @@ Task<Result<Entry>> AsyncClient::first(List list, Cost* cost) {
 
 Task<Result<std::optional<Key>>> AsyncClient::scan(List list, Key from, size_t limit,
                                                    std::vector<Entry>& out, Cost* cost) {
-  Call call(*engine_, cost);
+  Call call(*engine_, CallKind::kScan, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   co_return call.finish(co_await engine_->walker().scan(call.op(), list, from, limit, out));
 }

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "client/client_metrics.h"
 #include "directory/location.h"
 #include "directory/runners.h"
 #include "fabric/connect.h"
@@ -70,6 +71,11 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   FARLIST_TRY(load_directory(*engine, purpose));
   Memory& memory = engine->memory();
   if (on_tcp) FARLIST_TRY(check_secret(memory.homes().nodes(), *secret, memory.random()));
+  if (!options.metrics_listen.empty()) {
+    Answer<std::unique_ptr<Meter>> meter = export_client_metrics(options.metrics_listen);
+    FARLIST_TRY(meter);
+    engine->report_to(std::move(*meter));
+  }
   return engine;
 }
 

@@ -64,6 +64,7 @@ bool Engine::poll() {
   busy |= scheduler_.run_ready();
   busy |= messenger_.send_due();
   scheduler_.end_turn();
+  if (meter_ && busy) meter_->note(scheduler_.stats());
   return busy;
 }
 

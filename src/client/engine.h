@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "client/meter.h"
 #include "client/upkeep.h"
 
 namespace farlist {
@@ -27,6 +28,7 @@ class Engine {
   Task<Result<void>> found();
   // From now on this client is the first to do the upkeep, for as long as it is polled.
   void become_janitor() { upkeep_.volunteer(); }
+  void report_to(std::unique_ptr<Meter> meter) { meter_ = std::move(meter); }
   // Ends once the work that operations have left in the background is done.
   Task<> settle();
 
@@ -53,10 +55,12 @@ class Engine {
   Sweep& sweep() { return sweep_; }
   Estate& estate() { return estate_; }
   Upkeep& upkeep() { return upkeep_; }
+  Meter* meter() { return meter_.get(); }  // Usually null.
 
  private:
   std::unique_ptr<fabric::Transport> transport_;
   std::unique_ptr<DirectoryRunner> directory_;
+  std::unique_ptr<Meter> meter_;
   Scheduler scheduler_;
   Messenger messenger_;
   Memory memory_;

@@ -52,6 +52,7 @@ class Tally {
       const Copies copies = observer_.copies(home);
       if (copies.primary) ++homes_by_node[copies.primary->site.node];
       if (copies.mirror) ++homes_by_node[copies.mirror->site.node];
+      survey.repairs += homes.route(home).at.epoch - 1;
       if (homes.lost(home)) {
         ++survey.homes_lost;
       } else if (!copies.primary || !copies.mirror) {

@@ -30,6 +30,7 @@ struct Survey {
   uint32_t homes = 0;
   uint32_t homes_without_mirror = 0;
   uint32_t homes_lost = 0;
+  uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
   std::vector<std::string> lists_affected;  // By lost homes. A sampled survey leaves this empty.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.

@@ -10,6 +10,25 @@
 #include <absl/strings/ascii.h>
 
 namespace farlist {
+namespace {
+
+bool write_all(int file, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(file, bytes.data(), bytes.size());
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+  }
+  return true;
+}
+
+bool sync_folder_of(const std::filesystem::path& path) {
+  const int folder = open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
+  if (folder < 0) return false;
+  const absl::Cleanup closer = [folder] { close(folder); };
+  return fsync(folder) == 0;
+}
+
+}  // namespace
 
 Answer<std::string> read_file(const std::filesystem::path& path) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -37,7 +56,8 @@ Answer<std::string> read_secret_file(const std::filesystem::path& path) {
   return secret;
 }
 
-Answer<void> write_private_file(const std::filesystem::path& path, std::string_view contents) {
+Answer<void> write_private_file(const std::filesystem::path& path, std::string_view contents,
+                                Durability durability) {
   std::string draft = path.parent_path() / ".draft-XXXXXX";
   const int file = mkostemp(draft.data(), O_CLOEXEC);
   if (file < 0) return system_failure("cannot write {}", path.string());
@@ -46,8 +66,9 @@ Answer<void> write_private_file(const std::filesystem::path& path, std::string_v
     unlink(draft.c_str());
   };
 
-  if (write(file, contents.data(), contents.size()) != std::ssize(contents) ||
-      rename(draft.c_str(), path.c_str()) != 0) {
+  const bool synced = durability == Durability::kSynced;
+  if (!write_all(file, contents) || (synced && fsync(file) != 0) ||
+      rename(draft.c_str(), path.c_str()) != 0 || (synced && !sync_folder_of(path))) {
     return system_failure("cannot write {}", path.string());
   }
   return {};

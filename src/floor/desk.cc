@@ -23,10 +23,10 @@ Outcome outcome_of(Error error) {
 
 }  // namespace
 
-Desk::Desk(const Stage& stage, GatewaySeat& seat, AsyncClient& client)
+Desk::Desk(const Stage& stage, GatewaySeat& seat, Books& books)
     : stage_(stage),
       seat_(seat),
-      client_(client),
+      books_(books),
       blotter_(stage.market(), seat.seat.number, seat.tickets, stage.forecast().tickets) {
   seat.ledger.prefault_first(stage.forecast().ledger_lines);
   seat.operations.prefault_first(stage.forecast().operations);
@@ -41,7 +41,7 @@ Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kInsert, order, call);
     const Result<Handle> answer =
-        co_await client_.insert(list, order.key, value_of(order.book, order.key), &call.cost);
+        co_await books_.insert(list, order.key, value_of(order.book, order.key), &call.cost);
     end(operation, answer, order, call);
     if (answer || (in_doubt && answer.error() == Error::kExists)) {
       blotter_.rest(id, answer.value_or(Handle{.list = list, .key = order.key}));
@@ -64,8 +64,8 @@ Task<Desk::Cancelled> Desk::cancel(TicketId id, bool by_key, Call& call) {
   blotter_.open(id);
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kCancel, order, call);
-    Task<Result<void>> task = by_key ? client_.cancel(handle.list, handle.key, &call.cost)
-                                     : client_.cancel(handle, &call.cost);
+    Task<Result<void>> task = by_key ? books_.cancel(handle.list, handle.key, &call.cost)
+                                     : books_.cancel(handle, &call.cost);
     const Result<void> answer = co_await task;
     end(operation, answer, order, call);
     if (answer || answer.error() == Error::kAbsent) {
@@ -85,7 +85,7 @@ Task<Desk::Cancelled> Desk::fill(BookId book, Call& call) {
   const List list = stage_.lists()[book];
   Order order = {.book = book};
   Operation* const look = begin(Operation::Kind::kFirst, order, call);
-  const Result<Entry> first = co_await client_.first(list, &call.cost);
+  const Result<Entry> first = co_await books_.client().first(list, &call.cost);
   if (first) order.key = first->key;
   end(look, first, order, call);
   if (!first) co_return first.error() == Error::kAbsent ? Cancelled::kDone : Cancelled::kFailed;
@@ -94,7 +94,7 @@ Task<Desk::Cancelled> Desk::fill(BookId book, Call& call) {
   LedgerLine& line = note(order, Line::kFillInDoubt);
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kCancel, order, call);
-    const Result<void> answer = co_await client_.cancel(list, order.key, &call.cost);
+    const Result<void> answer = co_await books_.cancel(list, order.key, &call.cost);
     end(operation, answer, order, call);
     if (answer) {
       commit(line.kind, Line::kFilled);

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "floor/books.h"
 #include "floor/stage.h"
 
 namespace farlist::floor {
@@ -21,7 +22,7 @@ class Desk {
     Cost cost;
   };
 
-  Desk(const Stage& stage, GatewaySeat& seat, AsyncClient& client);
+  Desk(const Stage& stage, GatewaySeat& seat, Books& books);
 
   const Blotter& blotter() const { return blotter_; }
   // From then on, an update in doubt is left so.
@@ -45,7 +46,7 @@ class Desk {
 
   const Stage& stage_;
   GatewaySeat& seat_;
-  AsyncClient& client_;
+  Books& books_;
   Blotter blotter_;
   std::vector<LedgerLine*> void_lines_;
   Nanos give_up_at_ = kNever;

@@ -19,7 +19,7 @@ constexpr Nanos kTimeToFinish = 2 * kDeadline + 30 * kSecond;
 
 class Floor {
  public:
-  Floor(Stage& stage, Venue& venue, Findings& findings)
+  Floor(Stage& stage, Venue& venue, Findings& findings, const BooksMaker& books)
       : stage_(stage),
         venue_(venue),
         findings_(findings),
@@ -27,7 +27,7 @@ class Floor {
             Host{.part = stage.part().index, .cores = std::thread::hardware_concurrency()})),
         rendezvous_(venue.directory().store(), stage.part()),
         steward_(stage, venue.address()),
-        gateways_(hire_gateways()),
+        gateways_(hire_gateways(books)),
         checkers_(hire_checkers()),
         injector_(stage, venue, gateways_, checkers_) {}
 
@@ -53,12 +53,12 @@ class Floor {
     return finish();
   }
 
-  std::vector<Worker> hire_gateways() {
+  std::vector<Worker> hire_gateways(const BooksMaker& books) {
     std::vector<Worker> workers;
     for (GatewaySeat* const seat : stage_.gateways()) {
       workers.emplace_back(
           fmt::format("gateway {}", seat->seat.number), seat->seat, venue_.address(),
-          [=, this](AsyncClient& client) { return run_gateway(stage_, *seat, client); });
+          [=, this](AsyncClient& client) { return run_gateway(stage_, *seat, *books(client)); });
     }
     return workers;
   }
@@ -217,7 +217,7 @@ Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options
   }
   findings.setting.transport = name_of(venue.transport());
   findings.setting.nodes = venue.nodes();
-  FARLIST_TRY(Floor(stage, venue, findings).run());
+  FARLIST_TRY(Floor(stage, venue, findings, options.books).run());
   return findings;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "directory/cluster_directory.h"
+#include "floor/books.h"
 #include "floor/crew.h"
 #include "floor/findings.h"
 
@@ -13,6 +14,7 @@ struct FloorOptions {
   Address address;  // Without a cluster, the floor starts its own.
   std::optional<TransportKind> transport;
   Part part;
+  BooksMaker books = make_books<Books>;
 };
 
 // Tells of its progress on stderr. The findings are yet to be judged. Requires that this process

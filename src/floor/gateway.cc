@@ -5,8 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "client/side_by_side.h"
 #include "floor/desk.h"
-#include "floor/side_by_side.h"
 
 namespace farlist::floor {
 namespace {
@@ -26,11 +26,11 @@ struct OwedCancel {
 
 class Gateway {
  public:
-  Gateway(const Stage& stage, GatewaySeat& seat, AsyncClient& client)
+  Gateway(const Stage& stage, GatewaySeat& seat, Books& books)
       : stage_(stage),
         seat_(seat),
-        client_(client),
-        desk_(stage, seat, client),
+        client_(books.client()),
+        desk_(stage, seat, books),
         flow_(stage.market(), seat.seat.number, seat.seat.life),
         in_flight_(stage.workload().gateways.in_flight),
         owed_(std::less<OwedCancel>(), touched_room(stage.forecast().tickets)) {}
@@ -177,12 +177,12 @@ class Gateway {
 
 }  // namespace
 
-Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, AsyncClient& client) {
-  Gateway gateway(stage, seat, client);
+Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, Books& books) {
+  Gateway gateway(stage, seat, books);
   if (seat.seat.life == 0) {
     if (Answer<void> filled = gateway.fill_books(); !filled) return filled;
   }
-  const Schedule schedule = stage.await_opening(client, seat.seat);
+  const Schedule schedule = stage.await_opening(books.client(), seat.seat);
   if (stage.workload().gateways.count > 0) gateway.trade(schedule);
   return {};
 }

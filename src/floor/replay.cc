@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/side_by_side.h"
 #include "floor/player.h"
-#include "floor/side_by_side.h"
 #include "floor/steward.h"
 #include "floor/venue.h"
 

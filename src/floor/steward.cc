@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "client/side_by_side.h"
 #include "cluster/survey.h"
-#include "floor/side_by_side.h"
 #include "floor/walker.h"
 
 namespace farlist::floor {

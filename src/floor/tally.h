@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/stat_fields.h"
 #include "farlist/types.h"
 #include "floor/histogram.h"
 #include "floor/order_flow.h"
@@ -50,28 +51,6 @@ struct Hold {
 
   std::atomic<Nanos> from = kNever;
   std::atomic<Nanos> until = kNever;
-};
-
-struct StatField {
-  std::string_view name;
-  uint64_t Stats::*member;
-};
-inline constexpr std::array kStatFields = {
-    StatField{"round_trips", &Stats::round_trips},
-    StatField{"messages", &Stats::messages},
-    StatField{"verbs", &Stats::verbs},
-    StatField{"failed_cas", &Stats::failed_cas},
-    StatField{"helps", &Stats::helps},
-    StatField{"doubts", &Stats::doubts},
-    StatField{"expired", &Stats::expired},
-    StatField{"hops", &Stats::hops},
-    StatField{"suspicions", &Stats::suspicions},
-    StatField{"repairs", &Stats::repairs},
-    StatField{"directory_calls", &Stats::directory_calls},
-    StatField{"eras_advanced", &Stats::eras_advanced},
-    StatField{"slots_swept", &Stats::slots_swept},
-    StatField{"page_splits", &Stats::page_splits},
-    StatField{"page_merges", &Stats::page_merges},
 };
 
 // Adds to `total` what a client does during the measured seconds, a millisecond at a time.

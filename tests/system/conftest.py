@@ -1,6 +1,8 @@
+import importlib
+
 import pytest
 
-from harness import Cluster
+from harness import BUILD, Cluster
 
 
 @pytest.fixture
@@ -23,6 +25,13 @@ def up(tmp_path):
     for log in tmp_path.glob("*/logs/[nj]*.log"):
         text = log.read_text()
         assert not any(sign in text for sign in ("farlist bug", "Sanitizer", "runtime error")), text
+
+
+@pytest.fixture
+def farlist(monkeypatch):
+    """The Python package that was built beside the program."""
+    monkeypatch.syspath_prepend(BUILD / "python")
+    return importlib.import_module("farlist")
 
 
 @pytest.fixture(params=["shm", "tcp"])

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 PROGRAM = os.environ.get("FARLIST", str(Path(__file__).parents[2] / "build/release/bin/farlist"))
+BUILD = Path(PROGRAM).resolve().parents[1]
 PATIENCE_S = 120
 # A starved machine must not turn into errors that a test takes for faults.
 DEADLINE_MS = 60_000

@@ -6,7 +6,7 @@
 #include "base/answer.h"
 #include "farlist/async_client.h"
 
-namespace farlist::floor {
+namespace farlist {
 namespace detail {
 
 struct Jobs {
@@ -45,4 +45,4 @@ Result<void> side_by_side(AsyncClient& client, size_t count, size_t width, Job j
   return jobs.outcome;
 }
 
-}  // namespace farlist::floor
+}  // namespace farlist

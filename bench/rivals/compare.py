@@ -1,0 +1,195 @@
+"""Runs farlist and its rivals in turn on the same order flow, and prints medians, worst runs and
+ratios. Each turn has a fresh seed, which all its systems share. journal/rivals.md explains the
+choices. The settings suit 32 cores; on another machine, run the `tune-` parts first.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import secrets
+import statistics
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from systems import Farlist, Redis, StandingFarlist
+
+WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
+
+
+@dataclass
+class Figure:
+    title: str
+    table: str
+    key: str
+    worst: Callable = max
+
+    def of(self, reports):
+        values = [report[self.table][self.key] for report in reports]
+        return statistics.median(values), self.worst(values)
+
+
+UPDATES = Figure("updates/s", "updates", "acked_per_s", worst=min)
+ENTRIES = Figure("entries/s", "walks", "entries_per_s", worst=min)
+P50 = Figure("p50 us", "updates", "p50_us")
+P99 = Figure("p99 us", "updates", "p99_us")
+P999 = Figure("p99.9 us", "updates", "p999_us")
+LONGEST = Figure("longest us", "updates", "max_us")
+ERRORS = Figure("errors", "updates", "errors")
+
+
+@dataclass
+class Part:
+    title: str
+    workload: str
+    settings: dict
+    figures: list
+    systems: list  # Ratios are to the first.
+
+
+def redis(shards, gateways=0, in_flight=1, checkers=0):
+    name = f"Redis, {shards} shards"
+    name += f", {gateways} x {in_flight} in flight" if gateways else ""
+    name += f", {checkers} checkers" if checkers else ""
+    clients = {"gateways.count": gateways, "gateways.in_flight": in_flight}
+    return Redis(name, clients | {"checkers.count": checkers}, shards)
+
+
+def against(*rivals, **settings):
+    return [Farlist(f"farlist, {kind}", settings, kind) for kind in ("shm", "tcp")] + list(rivals)
+
+
+def rates(updates, entries):
+    return {"gateways.rate": updates, "checkers.rate": entries}
+
+
+def stalls(title, settings):
+    systems = [StandingFarlist("lock-free"), StandingFarlist("a lock for each list", locked=True)]
+    figures = [UPDATES, P50, P99, P999, LONGEST, ERRORS]
+    return Part(title, "stalls.toml", settings | {"seconds": 6}, figures, systems)
+
+
+FLAT_OUT = {"gateways.rate": 0, "checkers.count": 0}
+WALKS_ALONE = {"gateways.count": 0, "checkers.rate": 0}
+PACED = [UPDATES, ENTRIES, P50, P99, ERRORS]
+
+PARTS = {
+    "flat": Part(
+        "Updates, flat out", "packed.toml", FLAT_OUT, [UPDATES, P99], against(redis(14, 6, 4096))
+    ),
+    "full": Part(
+        "2M updates/s and 10M entries/s",
+        "packed.toml",
+        {},
+        PACED,
+        against(redis(12, 4, 4096, 8)),
+    ),
+    "light": Part(
+        "200k updates/s and 1M entries/s",
+        "packed.toml",
+        rates(200_000, 1_000_000),
+        PACED,
+        against(redis(8, 4, 4096, 4)),
+    ),
+    "walks": Part(
+        "Walks, flat out",
+        "packed.toml",
+        WALKS_ALONE,
+        [ENTRIES],
+        against(redis(24, checkers=64), **{"checkers.count": 24}),
+    ),
+    "stalls": stalls("Gateways pause and die, at 1M updates/s", {}),
+    "light-stalls": stalls("Gateways pause and die, at 100k updates/s", rates(100_000, 500_000)),
+}
+
+
+def tuning(part, *choices):
+    systems = list(itertools.starmap(redis, itertools.product(*choices)))
+    return Part(f"Tuning: {part.title}", part.workload, part.settings, part.figures, systems)
+
+
+TUNINGS = {
+    "tune-flat": tuning(PARTS["flat"], [12, 16, 24, 32], [4, 8], [1024, 4096, 16384]),
+    "tune-full": tuning(PARTS["full"], [8, 12, 16], [2, 4, 8], [4096], [8]),
+    "tune-light": tuning(PARTS["light"], [2, 4, 8, 12], [1, 2, 4], [4096], [4]),
+    "tune-walks": tuning(PARTS["walks"], [16, 24, 32], [0], [1], [32, 64, 128]),
+}
+
+
+def measure(part, options):
+    """Each system's reports. The systems take turns, so that a drift of the machine hits all."""
+    systems = [system for system in part.systems if options.only in system.name]
+    reports = {system.name: [] for system in systems}
+    for _ in range(options.repeats):
+        settings = {"warmup_seconds": 1, "seconds": 4} | part.settings | dict(options.set)
+        settings["seed"] = secrets.randbits(31)
+        for system in systems:
+            report = system.measure(options.programs, WORKLOADS / part.workload, settings)
+            if report["check"]["violations"]:
+                sys.exit(f"{system.name} gave wrong answers with {settings}: {report['check']}")
+            reports[system.name].append(report | {"seed": settings["seed"]})
+            seen = (f"{figure.of([report])[0]:,.0f} {figure.title}" for figure in part.figures)
+            print(f"  {system.name}, seed {settings['seed']}: {', '.join(seen)}", file=sys.stderr)
+    return reports
+
+
+def cell(figure, reports, first):
+    median, worst = figure.of(reports)
+    base, _ = figure.of(first)
+    ratio = f" x{median / base:,.2f}" if reports is not first and base else ""
+    return f"{median:,.0f} ({worst:,.0f}){ratio}"
+
+
+def print_table(part, reports):
+    first = next(iter(reports.values()))
+    rows = [["", *(figure.title for figure in part.figures)]]
+    rows += [[name, *(cell(f, runs, first) for f in part.figures)] for name, runs in reports.items()]
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    rows.insert(1, ["-" * width for width in widths])
+    print(f"\n### {part.title} ({part.workload})\n")
+    for row in rows:
+        print("|", " | ".join(map(str.ljust, row, widths)), "|", flush=True)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="./run bench", description=__doc__)
+    add = parser.add_argument
+    add("parts", nargs="*", help=f"of {', '.join(PARTS)} (all by default), or {', '.join(TUNINGS)}")
+    add("--repeats", type=int, default=3, help="runs of each system; 3 by default")
+    add("--only", default="", metavar="TEXT", help="only the systems whose names have this text")
+    add(
+        "--set",
+        action="append",
+        default=[],
+        type=lambda text: text.partition("=")[::2],
+        metavar="KEY=VALUE",
+        help="overrides a key of the workloads, such as seconds=15",
+    )
+    add("--json", type=Path, metavar="FILE", help="where to keep every run's whole report")
+    add("--programs", type=Path, required=True, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if unknown := set(options.parts) - set(PARTS | TUNINGS):
+        parser.error(f"there is no part {unknown.pop()}")
+    if options.repeats < 1:
+        parser.error("--repeats must be at least 1")
+    return options
+
+
+def main():
+    options = parse_options()
+    print(f"On {len(os.sched_getaffinity(0))} cores. Each cell: the median of {options.repeats} runs,")
+    print("(the worst run), and the median's ratio to the first row's.", flush=True)
+    reports = {}
+    for name in options.parts or PARTS:
+        part = (PARTS | TUNINGS)[name]
+        reports[name] = measure(part, options)
+        if reports[name]:
+            print_table(part, reports[name])
+        if options.json:
+            options.json.write_text(json.dumps(reports))
+
+
+if __name__ == "__main__":
+    main()

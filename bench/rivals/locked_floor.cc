@@ -1,0 +1,153 @@
+// The floor, with a lock for each list around the very same inserts and cancels.
+//
+// Every choice favours the lock. It is one word, and not mirrored. Taking it is one CAS, and nobody
+// waits for its release. Readers go without it. A gateway's own operations queue in the gateway, so
+// that only one of them spins, and pass the lock among themselves a few times before they free it.
+// A holder that dies is robbed after a lease, which is just long enough to outlast a pause.
+#include <algorithm>
+#include <deque>
+#include <unordered_map>
+
+#include "client/engine.h"
+#include "floor/floor.h"
+#include "floor/report.h"
+#include "rival_main.h"
+
+namespace farlist::bench {
+namespace {
+
+constexpr Nanos kLease = 100 * kMillisecond;
+constexpr uint32_t kMostTurnsInARow = 4;
+constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
+
+// Set before the gateways are forked, so that all count from the same instant.
+const Nanos kOrigin = monotonic_now();
+
+// The lock is in the value of the list's head, of which the list uses only the low half.
+//
+//   High to low: | end of the lease in microseconds since kOrigin, or 0 if free 32 | the list's 32
+//   |
+class LockWord {
+ public:
+  explicit LockWord(uint64_t word = 0) : word_(word) {}
+
+  bool held(Nanos now) const { return Until::of(word_) > micros(now); }
+  LockWord freed() const { return LockWord(Rest::of(word_)); }
+  LockWord taken(Nanos now) const {
+    return LockWord(Until::put(micros(now + kLease)) | Rest::of(word_));
+  }
+  uint64_t word() const { return word_; }
+
+ private:
+  using Until = Field<32, 32>;
+  using Rest = Field<0, 32>;
+
+  static uint64_t micros(Nanos time) { return (time - kOrigin) / kMicrosecond; }
+
+  uint64_t word_;
+};
+
+class LockedBooks : public floor::Books {
+ public:
+  explicit LockedBooks(AsyncClient& client) : Books(client), memory_(client.engine().memory()) {}
+
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) override {
+    return locked(list, Books::insert(list, key, value, cost), *cost);
+  }
+  Task<Result<void>> cancel(List list, Key key, Cost* cost) override {
+    return locked(list, Books::cancel(list, key, cost), *cost);
+  }
+  Task<Result<void>> cancel(Handle handle, Cost* cost) override {
+    return locked(handle.list, Books::cancel(handle, cost), *cost);
+  }
+
+ private:
+  // This gateway's side of one lock.
+  struct Lock {
+    LockWord word;       // As last seen or set.
+    uint32_t turns = 0;  // Operations since this gateway took it. Zero: it is not ours.
+    bool busy = false;   // One of our operations holds it, or is trying to.
+    std::deque<std::coroutine_handle<>> queue;
+  };
+
+  struct Turn : std::suspend_always {
+    Lock& lock;
+    bool await_ready() const { return !std::exchange(lock.busy, true); }
+    void await_suspend(std::coroutine_handle<> waiter) const { lock.queue.push_back(waiter); }
+  };
+
+  template <typename T>
+  Task<Result<T>> locked(List list, Task<Result<T>> update, Cost& cost) {
+    Lock& lock = locks_[list.id];
+    Op op = memory_.begin();
+    co_await Turn{{}, lock};
+    Result<T> result = tl::unexpected(Error::kUnavailable);
+    if (lock.turns == 0) co_await acquire(op, list, lock);
+    if (lock.turns != 0) result = co_await update;
+    cost.round_trips += op.cost.round_trips;
+    pass_on(list, lock);
+    co_return result;
+  }
+
+  Task<> acquire(Op& op, List list, Lock& lock) {
+    while (!memory_.late(op)) {
+      const Nanos now = memory_.scheduler().now();
+      // A lease that has run out is taken over from the value that its holder left.
+      const LockWord expected = lock.word.held(now) ? lock.word.freed() : lock.word;
+      const std::optional<uint64_t> found = co_await cas(list, expected, expected.taken(now));
+      ++op.cost.round_trips;
+      if (found == expected.word()) {
+        lock.word = expected.taken(now);
+        lock.turns = 1;
+        break;
+      }
+      if (found) lock.word = LockWord(*found);
+    }
+  }
+
+  void pass_on(List list, Lock& lock) {
+    if (lock.turns != 0 && (lock.queue.empty() || ++lock.turns > kMostTurnsInARow)) {
+      memory_.scheduler().chore(release(list, lock.word));
+      lock.word = lock.word.freed();
+      lock.turns = 0;
+    }
+    lock.busy = !lock.queue.empty();
+    if (!lock.busy) return;
+    memory_.scheduler().wake(lock.queue.front());
+    lock.queue.pop_front();
+  }
+
+  Task<> release(List list, LockWord held) { co_await cas(list, held, held.freed()); }
+
+  Task<std::optional<uint64_t>> cas(List list, LockWord expected, LockWord desired) {
+    const Address address = slot_word(head_of(list), kValueWord);
+    Op op = memory_.begin();
+    uint64_t found = 0;
+    Round round(memory_, op);
+    round.primary(memory_.homes().route(address.home), &found)
+        .cas(address.offset, expected.word(), desired.word());
+    if (co_await round.run()) co_return found;
+    co_await memory_.recover(op);
+    co_return std::nullopt;
+  }
+
+  Memory& memory_;
+  std::unordered_map<uint32_t, Lock> locks_;  // By list. References to them must stay valid.
+};
+
+Answer<nlohmann::ordered_json> trade(const floor::Workload& workload,
+                                     const std::vector<std::string>& cluster) {
+  const floor::FloorOptions options = {.address = {.cluster = cluster.front()},
+                                       .books = floor::make_books<LockedBooks>};
+  Answer<floor::Findings> findings = floor::run_floor(workload, options);
+  FARLIST_TRY(findings);
+  findings->judge(0);
+  return floor::make_report(*findings);
+}
+
+}  // namespace
+}  // namespace farlist::bench
+
+int main(int argc, char** argv) {
+  return farlist::bench::rival_main(argc, argv, farlist::bench::trade);
+}

@@ -1,0 +1,98 @@
+// The floor on Redis. --cluster names the sockets of each shard: its primary's, then its replica's.
+// Gateways and checkers are threads. Faults and the checkers' `depth` are not implemented.
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "redis_checker.h"
+#include "redis_gateway.h"
+#include "rival_main.h"
+
+namespace farlist::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct Crew {
+  std::deque<RedisGateway> gateways;
+  std::deque<RedisChecker> checkers;
+};
+
+void fill_books(Crew& crew) {
+  std::vector<std::jthread> threads;
+  for (RedisGateway& gateway : crew.gateways) threads.emplace_back([&] { gateway.fill_books(); });
+}
+
+void run_measured(Crew& crew, const floor::Workload& workload) {
+  const floor::Schedule schedule =
+      floor::Schedule::of(monotonic_now(), floor::from_seconds(workload.warmup_seconds),
+                          floor::from_seconds(workload.seconds));
+  std::vector<std::jthread> threads;
+  for (uint32_t i = 0; i < workload.gateways.count; ++i) {
+    threads.emplace_back([&, i] { crew.gateways[i].trade(schedule); });
+  }
+  for (RedisChecker& checker : crew.checkers)
+    threads.emplace_back([&] { checker.check(schedule); });
+  threads.clear();
+}
+
+// The replicas must hold just what was acknowledged.
+uint64_t count_violations(const Crew& crew, const Shards& shards) {
+  int64_t missing = 0;
+  for (const RedisGateway& gateway : crew.gateways) missing += gateway.balance();
+  std::deque<RedisLink> replicas;
+  for (const Shard& shard : shards.all()) replicas.emplace_back(shard.replica);
+  for (floor::BookId book = 0; book < shards.market().books(); ++book) {
+    missing -= replicas[shards.shard_of(book)].ask({"ZCARD", shards.name_of(book)}).number;
+  }
+  uint64_t violations = std::abs(missing);
+  for (const RedisChecker& checker : crew.checkers) violations += checker.violations();
+  return violations;
+}
+
+Json report(const Crew& crew, const Shards& shards) {
+  floor::UpdateTally updates;
+  for (const RedisGateway& gateway : crew.gateways) updates.merge(gateway.tally());
+  uint64_t entries = 0;
+  for (const RedisChecker& checker : crew.checkers) entries += checker.entries();
+  const floor::Histogram waits = updates.waits();
+  const auto micros = [&](double share) {
+    return static_cast<double>(waits.quantile(share)) / kMicrosecond;
+  };
+  const double seconds = shards.market().workload().seconds;
+  return {{"updates",
+           {{"acked_per_s", static_cast<double>(updates.acked) / seconds},
+            {"errors", updates.errors},
+            {"p50_us", micros(0.5)},
+            {"p99_us", micros(0.99)},
+            {"p999_us", micros(0.999)},
+            {"max_us", micros(1)}}},
+          {"walks", {{"entries_per_s", static_cast<double>(entries) / seconds}}},
+          {"check", {{"violations", count_violations(crew, shards)}}}};
+}
+
+Answer<Json> trade(const floor::Workload& workload, const std::vector<std::string>& sockets) {
+  if (sockets.size() % 2 != 0) return failure("each primary needs a replica");
+  if (!workload.faults.empty() || workload.checkers.depth != 0) {
+    return failure("faults and checkers.depth are not implemented for Redis");
+  }
+  std::vector<Shard> pairs;
+  for (size_t i = 0; i < sockets.size(); i += 2) pairs.push_back({sockets[i], sockets[i + 1]});
+  const floor::Market market(workload);
+  const Shards shards(market, pairs);
+
+  prctl(PR_SET_TIMERSLACK, 1);  // Or each wait for the next order would overshoot by 50 us.
+  Crew crew;
+  for (uint32_t i = 0; i < market.dealers(); ++i) crew.gateways.emplace_back(shards, i);
+  for (uint32_t i = 0; i < workload.checkers.count; ++i) crew.checkers.emplace_back(shards, i);
+  fill_books(crew);
+  run_measured(crew, workload);
+  return report(crew, shards);
+}
+
+}  // namespace
+}  // namespace farlist::bench
+
+int main(int argc, char** argv) {
+  return farlist::bench::rival_main(argc, argv, farlist::bench::trade);
+}

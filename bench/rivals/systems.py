@@ -1,0 +1,110 @@
+"""The systems that compare.py measures. Each runs one workload from a fresh start, and reports."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+NODES = 8
+MEMORY_MIB = 128
+PATIENCE_S = 300
+
+
+def run(*arguments):
+    done = subprocess.run(list(map(str, arguments)), capture_output=True, text=True)
+    if done.returncode != 0:
+        sys.exit(f"{' '.join(done.args)} failed:\n{done.stdout[-2000:]}{done.stderr[-2000:]}")
+    return done.stdout
+
+
+@dataclass
+class System:
+    name: str
+    settings: dict = field(default_factory=dict)  # Of the workload, for this system alone.
+
+    def measure(self, programs, workload, settings):
+        with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+            folder = Path(name)
+            command = self.start(programs, folder, stack)
+            sets = [f"--set={key}={value}" for key, value in (self.settings | settings).items()]
+            run(*command, *sets, "--report", folder / "report", workload)
+            return json.loads((folder / "report").read_text())
+
+    def start(self, programs, folder, stack):
+        """Starts the servers, which `stack` stops. Returns the command that trades on them."""
+        raise NotImplementedError
+
+
+@dataclass
+class Farlist(System):
+    transport: str = "shm"
+
+    def start(self, programs, folder, stack):
+        return [programs / "farlist", "floor", "--transport", self.transport]
+
+
+@dataclass
+class StandingFarlist(System):
+    """On a cluster from `farlist up`, since the floor with locks cannot start one of its own."""
+
+    locked: bool = False
+
+    def start(self, programs, folder, stack):
+        farlist, cluster = programs / "farlist", ["--cluster", folder / "cluster"]
+        run(farlist, "up", *cluster, "--nodes", NODES, "--memory-mib", MEMORY_MIB)
+        stack.callback(run, farlist, "down", *cluster)
+        return [programs / "locked_floor", *cluster] if self.locked else [farlist, "floor", *cluster]
+
+
+@dataclass
+class Redis(System):
+    """Nothing goes to disk. Clients use Unix sockets; replication can only use TCP."""
+
+    shards: int = 1
+    # Sets of up to this many members are flat arrays, and larger ones are skip lists.
+    listpack_entries: int = 0
+
+    def start(self, programs, folder, stack):
+        sockets = []
+        for shard, port in enumerate(free_ports(self.shards)):
+            primary, replica = folder / f"primary{shard}", folder / f"replica{shard}"
+            self.start_server(stack, primary, "--port", port)
+            self.start_server(stack, replica, "--port", 0, "--replicaof", "127.0.0.1", port)
+            sockets += [primary, replica]
+        for primary in sockets[::2]:
+            await_line(primary, "replication", "state=online")
+        return [programs / "redis_floor", "--cluster", *sockets]
+
+    def start_server(self, stack, path, *options):
+        options += ("--unixsocket", path, "--bind", "127.0.0.1", "--save", "")
+        options += ("--dir", path.parent, "--dbfilename", f"{path.name}.rdb")
+        options += ("--repl-diskless-sync", "no", "--latency-tracking", "no")
+        options += ("--zset-max-listpack-entries", self.listpack_entries)
+        server = subprocess.Popen(["redis-server", *map(str, options)], stdout=subprocess.DEVNULL)
+        stack.callback(server.wait)
+        stack.callback(server.kill)
+        await_line(path, "server", "redis_version")
+
+
+def free_ports(count):
+    with contextlib.ExitStack() as stack:
+        probes = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [probe.getsockname()[1] for probe in probes]
+
+
+def await_line(path, section, text):
+    """Until the server at `path` has `text` in that section of its INFO."""
+    give_up = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up:
+        with socket.socket(socket.AF_UNIX) as link, contextlib.suppress(OSError):
+            link.connect(str(path))
+            link.sendall(f"INFO {section}\r\n".encode())
+            if text.encode() in link.recv(1 << 16):
+                return
+        time.sleep(0.005)
+    sys.exit(f"redis-server at {path} never said `{text}`")

@@ -1,0 +1,116 @@
+// The blocking form of farlist's calls: one at a time, and each returns its answer.
+#pragma once
+
+#include <cstddef>
+#include <iterator>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "farlist/async_client.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+// One connection to a cluster. Each call means what AsyncClient's of the same name does, and fails
+// in the same ways; Error says what each failure lets the caller assume.
+//
+// Thread safety: one thread at a time, for the client and its walks. Clients share nothing, so give
+// each thread its own. A client must be neither used nor destroyed in the child of a fork().
+//
+// A client works only during its calls. One that is left idle holds nobody up.
+class Client {
+ public:
+  class Walk;
+  static constexpr size_t kAll = std::numeric_limits<size_t>::max();
+
+  static tl::expected<Client, std::string> connect(const std::string& cluster,
+                                                   const Options& options = {});
+
+  Client(Client&&) noexcept;
+  // Settles first.
+  ~Client();
+
+  Result<List> create(std::string name);
+  Result<List> open(std::string name);
+  Result<std::vector<std::string>> names();
+
+  Result<Handle> insert(List list, Key key, uint64_t value);
+  Result<void> cancel(List list, Key key);
+  Result<void> cancel(Handle handle);
+  Result<Replaced> replace(List list, Key key, uint64_t expected, uint64_t value);
+  Result<uint64_t> find(List list, Key key);
+  Result<Entry> first(List list);
+
+  // Up to `limit` entries with keys from `from` on. Reads nothing until it is iterated.
+  Walk walk(List list, Key from = Key::min(), size_t limit = kAll);
+  // One batch of a walk, for a caller that wants the entries in bulk.
+  Result<std::optional<Key>> scan(List list, Key from, size_t limit, std::vector<Entry>& out);
+
+  void settle();
+  const Stats& stats() const;
+
+ private:
+  explicit Client(AsyncClient async);
+
+  std::optional<AsyncClient> async_;  // Empty once moved from.
+};
+
+// A walk as an input range of Result<Entry>:
+//
+//   for (const Result<Entry>& entry : client.walk(asks)) {
+//     if (!entry) return report(entry.error());
+//     ...
+//   }
+//
+// An error is the last element, and those before it are a correct beginning of the list. It is an
+// element, and not a status to ask for afterwards, so that a walk cut short cannot pass for a short
+// list. AsyncClient::scan says which entries a walk must and may return.
+//
+// A walk may be left standing for any time, and its client used meanwhile, but not moved.
+class Client::Walk {
+ public:
+  class Iterator {
+   public:
+    using value_type = Result<Entry>;
+    using difference_type = std::ptrdiff_t;
+
+    explicit Iterator(Walk& walk) : walk_(&walk) {}
+
+    const Result<Entry>& operator*() const { return *walk_->current_; }
+    Iterator& operator++() {
+      walk_->advance();
+      return *this;
+    }
+    void operator++(int) { ++*this; }
+    bool operator==(std::default_sentinel_t) const { return !walk_->current_; }
+
+   private:
+    Walk* walk_;
+  };
+
+  // To be called once.
+  Iterator begin() { return ++Iterator(*this); }
+  static std::default_sentinel_t end() { return {}; }
+
+ private:
+  friend class Client;
+
+  Walk(Client& client, List list, Key from, size_t limit)
+      : client_(&client), list_(list), from_(from), left_(limit) {}
+
+  void advance();
+  void fetch();
+
+  Client* client_;
+  List list_;
+  std::optional<Key> from_;  // Where the next batch begins, if there is one.
+  size_t left_;
+  std::vector<Entry> batch_;
+  size_t taken_ = 0;
+  std::optional<Error> error_;  // Follows the batch.
+  std::optional<Result<Entry>> current_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,42 @@
+"""Sorted linked lists in the memories of many machines.
+
+    with farlist.connect("/tmp/book") as client:
+        asks = client.create("ACME.asks", exist_ok=True)
+        asks.insert((995, 1, 7), 100)
+        print(asks.to_numpy()["value"].sum())
+"""
+
+from .client import ENTRY_DTYPE, Client, Entry, Key, List, connect
+from .errors import (
+    Absent,
+    CannotConnect,
+    Differs,
+    Error,
+    Exists,
+    Full,
+    Invalid,
+    Lost,
+    NoSuchList,
+    Unavailable,
+    Unknown,
+)
+
+__all__ = [
+    "ENTRY_DTYPE",
+    "Absent",
+    "CannotConnect",
+    "Client",
+    "Differs",
+    "Entry",
+    "Error",
+    "Exists",
+    "Full",
+    "Invalid",
+    "Key",
+    "List",
+    "Lost",
+    "NoSuchList",
+    "Unavailable",
+    "Unknown",
+    "connect",
+]

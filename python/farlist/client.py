@@ -1,0 +1,186 @@
+from __future__ import annotations
+
+import math
+import operator
+import os
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from . import _native
+from .errors import Differs, Exists, Invalid
+
+ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value", "u8")])
+_ENTRY = struct.Struct("=qQQQ")
+_SIGNED = range(-(2**63), 2**63)
+_UNSIGNED = range(2**64)
+_DEADLINES_MS = range(1, 2**32)
+# Batches double, so that a walk which stops near the best price reads little that it does not use.
+_FIRST_BATCH = 64
+_LARGEST_BATCH = 8192
+
+
+class Key(NamedTuple):
+    """Ascending by price, then time, then id. Calls take any tuple of the three."""
+
+    price: int
+    time: int
+    id: int
+
+
+class Entry(NamedTuple):
+    price: int
+    time: int
+    id: int
+    value: int
+
+    @property
+    def key(self) -> Key:
+        return Key(self.price, self.time, self.id)
+
+
+_LEAST_KEY = Key(_SIGNED[0], 0, 0)
+
+
+def _number(name: str, number: int, allowed: range = _UNSIGNED) -> int:
+    number = operator.index(number)
+    if number not in allowed:
+        raise Invalid(f"{name} must be from {allowed[0]} to {allowed[-1]}, not {number}")
+    return number
+
+
+def _key(key: tuple[int, int, int]) -> tuple[int, int, int]:
+    price, time, order = key
+    return _number("price", price, _SIGNED), _number("time", time), _number("id", order)
+
+
+class List:
+    """One sorted list, from `Client.create` or `Client.open`.
+
+    Any call may raise `Unavailable` or `Lost`, and an update also `Unknown`.
+    """
+
+    def __init__(self, connection: _native.Connection, native: _native.List, name: str) -> None:
+        self._connection = connection
+        self._list = native
+        self.name = name
+
+    def __repr__(self) -> str:
+        return f"<farlist.List {self.name}>"
+
+    def insert(self, key: tuple[int, int, int], value: int) -> None:
+        """Returns once the entry is on two machines. Raises `Exists` or `Full`."""
+        self._connection.insert(self._list, _key(key), _number("value", value))
+
+    def cancel(self, key: tuple[int, int, int]) -> None:
+        """Raises `Absent`."""
+        self._connection.cancel(self._list, _key(key))
+
+    def replace(self, key: tuple[int, int, int], old: int, new: int) -> None:
+        """Sets the value to `new` if it is `old`. Raises `Differs`, `Absent` or `Full`."""
+        values = _number("old", old), _number("new", new)
+        done, value = self._connection.replace(self._list, _key(key), *values)
+        if not done:
+            raise Differs(value)
+
+    def find(self, key: tuple[int, int, int]) -> int:
+        """The key's value. Raises `Absent`."""
+        return self._connection.find(self._list, _key(key))
+
+    def first(self) -> Entry | None:
+        """The entry with the least key, if there is any."""
+        return next(self.walk(limit=1), None)
+
+    def walk(
+        self, start: tuple[int, int, int] = _LEAST_KEY, limit: int | None = None
+    ) -> Iterator[Entry]:
+        """Up to `limit` entries with keys from `start` on, in strictly ascending order.
+
+        A walk yields every entry that is present for its whole duration, and may yield those that
+        come or go meanwhile. What it yields before it raises is a correct beginning.
+        """
+        for batch in self._batches(start, limit, _FIRST_BATCH):
+            yield from map(Entry._make, _ENTRY.iter_unpack(batch))
+
+    def __iter__(self) -> Iterator[Entry]:
+        return self.walk()
+
+    def to_numpy(
+        self, start: tuple[int, int, int] = _LEAST_KEY, limit: int | None = None
+    ) -> npt.NDArray[np.void]:
+        """A walk as a structured array of `ENTRY_DTYPE`: price, time, id and value."""
+        packed = bytearray().join(self._batches(start, limit, _LARGEST_BATCH))
+        return np.frombuffer(packed, ENTRY_DTYPE)
+
+    def _batches(self, start: tuple[int, int, int], limit: int | None, size: int) -> Iterator[bytes]:
+        left = _UNSIGNED[-1] if limit is None else _number("limit", limit)
+        key: tuple[int, int, int] | None = _key(start)
+        while key is not None and left > 0:
+            batch, key, error = self._connection.scan(self._list, key, min(left, size))
+            yield batch
+            if error is not None:
+                raise error
+            left -= len(batch) // _ENTRY.size
+            size = min(2 * size, _LARGEST_BATCH)
+
+
+class Client:
+    """One connection to a cluster: its folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME.
+
+    A call gives up after `deadline_s`, and releases the GIL while it waits. Threads may share a
+    client, and then take turns; those that are to work at once need one each. A forked child must
+    connect anew. `metrics_listen`, as HOST:PORT, serves this client's figures to Prometheus.
+    """
+
+    def __init__(
+        self,
+        cluster: str | os.PathLike[str],
+        *,
+        deadline_s: float = 2,
+        cache_bytes: int = 64 << 20,
+        secret_file: str | os.PathLike[str] = "",
+        metrics_listen: str = "",
+    ) -> None:
+        self._connection = _native.Connection(
+            os.fspath(cluster),
+            _number("the deadline in ms", math.ceil(deadline_s * 1000), _DEADLINES_MS),
+            _number("cache_bytes", cache_bytes),
+            os.fspath(secret_file),
+            metrics_listen,
+        )
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def create(self, name: str, *, exist_ok: bool = False) -> List:
+        """A name is 1 to 32 of A-Za-z0-9._-. Raises `Invalid`, `Exists` or `Full`."""
+        try:
+            return List(self._connection, self._connection.create(name), name)
+        except Exists:
+            if not exist_ok:
+                raise
+        return self.open(name)
+
+    def open(self, name: str) -> List:
+        """Raises `NoSuchList` or `Invalid`."""
+        return List(self._connection, self._connection.open(name), name)
+
+    def names(self) -> list[str]:
+        """The name of every list, sorted."""
+        return self._connection.names()
+
+    def stats(self) -> dict[str, int]:
+        """What this client has done since it connected: round trips, messages, helps and so on."""
+        return self._connection.stats()
+
+
+connect = Client

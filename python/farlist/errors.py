@@ -1,0 +1,68 @@
+"""Why a call did not do what it was asked. Only `Unknown` leaves any doubt."""
+
+
+class Error(Exception):
+    """The base of farlist's exceptions."""
+
+
+class CannotConnect(Error):
+    """There is no such cluster, or it does not let us in."""
+
+
+class Exists(Error):
+    """The key, or the list's name, is taken. Nothing changed."""
+
+
+class Absent(Error, LookupError):
+    """There is no such entry. Nothing changed."""
+
+
+class Differs(Error):
+    """The entry holds `value`, and not what `replace` expected. Nothing changed."""
+
+    def __init__(self, value: int) -> None:
+        super().__init__(value)
+        self.value = value
+
+    def __str__(self) -> str:
+        return f"the entry holds {self.value}; nothing changed"
+
+
+class Invalid(Error, ValueError):
+    """A name is malformed, or a number out of range. Nothing changed."""
+
+
+class NoSuchList(Error, LookupError):
+    """No list has this name. Nothing changed."""
+
+
+class Full(Error):
+    """No free memory. Nothing changed; cancels make room."""
+
+
+class Unavailable(Error):
+    """Needed memory was out of reach until the deadline. Nothing changed; retry."""
+
+
+class Unknown(Error):
+    """The update may have taken effect, or may yet, wholly. Repeat it to settle it."""
+
+
+class Lost(Error):
+    """Every copy of something needed is gone. Nothing changed; retrying is useless."""
+
+
+_BY_CODE = {
+    "exists": Exists,
+    "absent": Absent,
+    "invalid": Invalid,
+    "no_such_list": NoSuchList,
+    "full": Full,
+    "unavailable": Unavailable,
+    "unknown": Unknown,
+    "lost": Lost,
+}
+
+
+def from_code(code: str, explanation: str) -> Error:
+    return _BY_CODE[code](explanation)

@@ -1,0 +1,98 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "client/exporter.h"
+#include "cluster/stop_signals.h"
+#include "cluster/survey.h"
+
+namespace farlist::cli {
+namespace {
+
+using prometheus::MetricType;
+
+struct Arguments {
+  std::string cluster;
+  std::string secret_file;
+  std::string listen = "127.0.0.1:9464";
+};
+
+void add_nodes(Metrics& metrics, const Survey& survey) {
+  const auto add = [&](std::string_view name, std::string_view help, auto member) {
+    Family family(metrics, MetricType::Gauge, name, help);
+    for (const NodeSurvey& surveyed : survey.nodes) {
+      const NodeInfo& node = surveyed.registration.node;
+      family.add(surveyed.*member, {{"node", std::to_string(node.id)}, {"machine", node.machine}});
+    }
+  };
+  add("node_up", "Whether the node answers", &NodeSurvey::up);
+  add("node_homes", "Homes of which it holds either copy", &NodeSurvey::homes);
+  add("node_live_entries", "Entries whose primary copy it holds, estimated from a sample",
+      &NodeSurvey::live_entries);
+}
+
+void add_memory(Metrics& metrics, const Survey& survey) {
+  Family(metrics, MetricType::Gauge, "homes", "Pairs of regions").add(survey.homes);
+  Family(metrics, MetricType::Gauge, "homes_without_mirror", "Homes with one copy left")
+      .add(survey.homes_without_mirror);
+  Family(metrics, MetricType::Gauge, "homes_lost", "Homes with no copy left")
+      .add(survey.homes_lost);
+  Family(metrics, MetricType::Counter, "repairs_total", "New epochs of homes: repairs and moves")
+      .add(survey.repairs);
+  Family slots(metrics, MetricType::Gauge, "slots", "Slots for entries, estimated from a sample");
+  slots.add(survey.slots.live, {{"state", "live"}});
+  slots.add(survey.slots.awaiting_reuse, {{"state", "awaiting_reuse"}});
+  slots.add(survey.slots.free, {{"state", "free"}});
+}
+
+// Each scrape connects anew, so the endpoint follows a cluster that is stopped and started again.
+Answer<Survey> take_survey(const Arguments& arguments) {
+  Answer<Surveyor> surveyor = Surveyor::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(surveyor);
+  return surveyor->survey(SurveyDepth::kSampled);
+}
+
+Metrics collect(const Arguments& arguments) {
+  const Answer<Survey> survey = take_survey(arguments);
+  Metrics metrics;
+  Family(metrics, MetricType::Gauge, "up", "Whether the cluster could be surveyed")
+      .add(survey ? 1 : 0);
+  if (survey) {
+    add_memory(metrics, *survey);
+    add_nodes(metrics, *survey);
+  } else {
+    fmt::print(stderr, "farlist metrics: {}\n", survey.error());
+  }
+  return metrics;
+}
+
+Answer<void> serve(const Arguments& arguments) {
+  FARLIST_TRY(take_survey(arguments));
+  const StopSignals signals;
+  const Answer<Exporter> exporter =
+      Exporter::listen(arguments.listen, [&] { return collect(arguments); });
+  FARLIST_TRY(exporter);
+  const std::string host = arguments.listen.substr(0, arguments.listen.rfind(':'));
+  fmt::print("Serving http://{}:{}/metrics\n", host, exporter->port());
+  std::fflush(stdout);
+  signals.take();
+  return {};
+}
+
+}  // namespace
+
+void add_metrics(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"metrics", "Serve a cluster's nodes, mirrors, repairs and memory to Prometheus",
+       "--cluster /tmp/book --listen 127.0.0.1:9464\n\n"
+       "Waits, retries and helping are known only to each client, which serves them itself if\n"
+       "it is given Options::metrics_listen."},
+      [arguments] { return to_exit(serve(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  command.add_option("--listen", arguments->listen, "HOST:PORT; port 0 takes any that is free")
+      ->capture_default_str();
+  add_secret_option(command, arguments->secret_file);
+}
+
+}  // namespace farlist::cli

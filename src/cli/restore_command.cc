@@ -1,0 +1,78 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/survey.h"
+#include "directory/files.h"
+#include "dump/dump.h"
+
+namespace farlist::cli {
+namespace {
+
+// A list takes one slot for its head, and one for its name.
+constexpr size_t kSlotsPerList = 2;
+
+struct Arguments {
+  std::string file;
+  std::string cluster;
+  Options options;
+  bool merge = false;
+};
+
+Answer<Dump> load(const std::string& file) {
+  const Answer<std::string> bytes = read_file(file);
+  FARLIST_TRY(bytes);
+  Answer<Dump> dump = decode_dump(*bytes);
+  if (!dump) return failure("cannot use {}: {}; nothing changed", file, dump.error());
+  return dump;
+}
+
+Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
+  Answer<Surveyor> surveyor = Surveyor::connect(arguments.cluster, arguments.options.secret_file);
+  FARLIST_TRY(surveyor);
+  const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
+  FARLIST_TRY(survey);
+  const uint64_t room = survey->slots.total - survey->slots.live;
+  const uint64_t needed = dump.entries() + kSlotsPerList * dump.lists.size();
+  if (needed <= room) return {};
+  return failure("the dump needs {} slots, and the cluster has room for {}; nothing changed",
+                 needed, room);
+}
+
+Answer<Exit> restore_dump(const Arguments& arguments) {
+  const Answer<Dump> dump = load(arguments.file);
+  FARLIST_TRY(dump);
+  // How much a merge needs shows only as it goes.
+  if (!arguments.merge) FARLIST_TRY(require_room(arguments, *dump));
+  Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
+  FARLIST_TRY(client);
+  const Answer<Restored> restored =
+      restore(*client, *dump, arguments.merge ? RestoreMode::kMerge : RestoreMode::kIntoEmptyLists);
+  FARLIST_TRY(restored);
+
+  fmt::print("Restored {} entries to {} lists.\n", restored->inserted, dump->lists.size());
+  if (restored->present != 0) fmt::print("{} were there already.\n", restored->present);
+  if (restored->conflicting == 0) return Exit::kOk;
+  fmt::print("{} were there with another value, which they keep.\n", restored->conflicting);
+  return Exit::kFoundFault;
+}
+
+}  // namespace
+
+void add_restore(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"restore", "Load the lists that `dump` saved",
+       "orders.dump --cluster /tmp/book\n\n"
+       "Nothing changes if the file is damaged, the cluster is too small, or one of the file's\n"
+       "lists already has entries. Other lists are left alone. Entries arrive one by one, in no\n"
+       "order, so start the gateways afterwards. --merge finishes a restore that was cut short."},
+      [arguments] { return restore_dump(*arguments); });
+  command.add_option("FILE", arguments->file, "What `dump` wrote")->required();
+  add_cluster_option(command, arguments->cluster);
+  command.add_flag("--merge", arguments->merge,
+                   "Add to lists that have entries. A key with another value keeps it (exit 1)");
+  add_secret_option(command, arguments->options.secret_file);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,88 @@
+#include "farlist/client.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace farlist {
+namespace {
+
+// Batches double, so that a walk which stops near the best price reads little that it does not use.
+constexpr size_t kFirstBatch = 64;
+constexpr size_t kLargestBatch = 4096;
+
+static_assert(std::ranges::input_range<Client::Walk>);
+
+}  // namespace
+
+tl::expected<Client, std::string> Client::connect(const std::string& cluster,
+                                                  const Options& options) {
+  return AsyncClient::connect(cluster, options).map([](AsyncClient&& async) {
+    return Client(std::move(async));
+  });
+}
+
+Client::Client(AsyncClient async) : async_(std::move(async)) {}
+Client::Client(Client&& other) noexcept : async_(std::exchange(other.async_, std::nullopt)) {}
+
+Client::~Client() {
+  if (async_) settle();
+}
+
+Result<List> Client::create(std::string name) {
+  return async_->run(async_->create(std::move(name)));
+}
+
+Result<List> Client::open(std::string name) { return async_->run(async_->open(std::move(name))); }
+
+Result<std::vector<std::string>> Client::names() { return async_->run(async_->names()); }
+
+Result<Handle> Client::insert(List list, Key key, uint64_t value) {
+  return async_->run(async_->insert(list, key, value));
+}
+
+Result<void> Client::cancel(List list, Key key) { return async_->run(async_->cancel(list, key)); }
+
+Result<void> Client::cancel(Handle handle) { return async_->run(async_->cancel(handle)); }
+
+Result<Replaced> Client::replace(List list, Key key, uint64_t expected, uint64_t value) {
+  return async_->run(async_->replace(list, key, expected, value));
+}
+
+Result<uint64_t> Client::find(List list, Key key) { return async_->run(async_->find(list, key)); }
+
+Result<Entry> Client::first(List list) { return async_->run(async_->first(list)); }
+
+Client::Walk Client::walk(List list, Key from, size_t limit) { return {*this, list, from, limit}; }
+
+Result<std::optional<Key>> Client::scan(List list, Key from, size_t limit,
+                                        std::vector<Entry>& out) {
+  return async_->run(async_->scan(list, from, limit, out));
+}
+
+void Client::settle() { async_->run(async_->settle()); }
+
+const Stats& Client::stats() const { return async_->stats(); }
+
+void Client::Walk::advance() {
+  while (taken_ == batch_.size() && from_ && left_ > 0) fetch();
+  if (taken_ < batch_.size()) {
+    current_ = batch_[taken_++];
+  } else if (error_) {
+    current_ = tl::unexpected(*std::exchange(error_, std::nullopt));
+  } else {
+    current_.reset();
+  }
+}
+
+void Client::Walk::fetch() {
+  const size_t limit = std::min(left_, std::clamp(2 * batch_.size(), kFirstBatch, kLargestBatch));
+  batch_.clear();
+  taken_ = 0;
+  const Result<std::optional<Key>> next = client_->scan(list_, *from_, limit, batch_);
+  left_ -= batch_.size();
+  from_ = next.value_or(std::nullopt);
+  if (!next) error_ = next.error();
+}
+
+}  // namespace farlist

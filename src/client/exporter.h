@@ -1,0 +1,64 @@
+// An HTTP endpoint for Prometheus.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <prometheus/metric_family.h>
+
+#include "base/answer.h"
+
+namespace prometheus {
+class Collectable;
+class Exposer;
+}  // namespace prometheus
+
+namespace farlist {
+
+using Metrics = std::vector<prometheus::MetricFamily>;
+
+// Serves /metrics from a thread of its own, for as long as it lives.
+class Exporter {
+ public:
+  // `address` is HOST:PORT. `collect` runs on that thread, once for each scrape.
+  static Answer<Exporter> listen(const std::string& address, std::function<Metrics()> collect);
+
+  Exporter(Exporter&&) noexcept;
+  ~Exporter();
+
+  // The one that the system chose, if the address had port 0.
+  int port() const;
+
+ private:
+  Exporter();
+
+  std::shared_ptr<prometheus::Collectable> source_;
+  std::unique_ptr<prometheus::Exposer> server_;
+};
+
+// Builds one metric, sample by sample.
+class Family {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  // Adds it to `metrics`, which must not grow while this is in use.
+  Family(Metrics& metrics, prometheus::MetricType type, std::string_view name,
+         std::string_view help)
+      : family_(metrics.emplace_back(
+            prometheus::MetricFamily{fmt::format("farlist_{}", name), std::string(help), type})) {}
+
+  void add(uint64_t count, Labels labels = {}) {
+    const auto value = static_cast<double>(count);
+    family_.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+  }
+  void add(prometheus::ClientMetric::Histogram histogram, Labels labels) {
+    family_.metric.push_back({.label = std::move(labels), .histogram = std::move(histogram)});
+  }
+
+ private:
+  prometheus::MetricFamily& family_;
+};
+
+}  // namespace farlist

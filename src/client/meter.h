@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+enum class CallKind : uint8_t { kCreate, kOpen, kInsert, kCancel, kReplace, kFind, kScan };
+
+// Is told how a client fares, on the client's own thread, and must never make that thread wait.
+class Meter {
+ public:
+  virtual ~Meter() = default;
+
+  virtual void count(CallKind kind, Nanos wait, std::optional<Error> error) = 0;
+  virtual void note(const Stats& stats) = 0;
+};
+
+}  // namespace farlist

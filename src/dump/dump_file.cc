@@ -1,0 +1,99 @@
+// The file, with its numbers as little-endian words of 8 bytes:
+//
+//   | "farlist dump 1\n" | list | list | ... | BLAKE2b-256 of all that precedes |
+//   list:  | length of the name | name | number of entries | entry | entry | ... |
+//   entry: | price | time | id | value |
+#include <sodium.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <span>
+
+#include "base/check.h"
+#include "dump/dump.h"
+#include "list/catalogue.h"
+
+namespace farlist {
+namespace {
+
+constexpr std::string_view kMagic = "farlist dump 1\n";
+constexpr size_t kChecksumBytes = crypto_generichash_BYTES;
+
+static_assert(std::endian::native == std::endian::little && sizeof(Entry) == 4 * sizeof(uint64_t),
+              "entries are copied as they lie in memory");
+
+std::string checksum_of(std::string_view bytes) {
+  FARLIST_CHECK(sodium_init() >= 0);
+  std::string sum(kChecksumBytes, '\0');
+  crypto_generichash(reinterpret_cast<unsigned char*>(sum.data()), sum.size(),
+                     reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), nullptr,
+                     0);
+  return sum;
+}
+
+// A name and the entries have one form: how many, and then the items.
+template <typename Items>
+void put_counted(std::string& bytes, const Items& items) {
+  const uint64_t count = items.size();
+  bytes.append(reinterpret_cast<const char*>(&count), sizeof(count));
+  bytes.append(reinterpret_cast<const char*>(items.data()), std::span(items).size_bytes());
+}
+
+template <typename Items>
+bool take_counted(std::string_view& bytes, Items& items) {
+  uint64_t count = 0;
+  if (bytes.size() < sizeof(count)) return false;
+  std::memcpy(&count, bytes.data(), sizeof(count));
+  bytes.remove_prefix(sizeof(count));
+  if (count > bytes.size() / sizeof(typename Items::value_type)) return false;
+  items.resize(count);
+  bytes.remove_prefix(
+      bytes.copy(reinterpret_cast<char*>(items.data()), std::span(items).size_bytes()));
+  return true;
+}
+
+template <typename Items, typename Member>
+bool is_strictly_ascending(const Items& items, Member member) {
+  return std::ranges::adjacent_find(items, std::greater_equal(), member) == items.end();
+}
+
+// The checksum vouches that this is what was written, but not that `dump` wrote it.
+Answer<Dump> decode_lists(std::string_view bytes) {
+  Dump dump;
+  while (!bytes.empty()) {
+    DumpedList& list = dump.lists.emplace_back();
+    if (!take_counted(bytes, list.name) || !take_counted(bytes, list.entries) ||
+        !Name::parse(list.name) || !is_strictly_ascending(list.entries, &Entry::key)) {
+      return failure("its list number {} is malformed", dump.lists.size());
+    }
+  }
+  if (!is_strictly_ascending(dump.lists, &DumpedList::name)) {
+    return failure("its lists are out of order");
+  }
+  return dump;
+}
+
+}  // namespace
+
+std::string encode_dump(const Dump& dump) {
+  std::string bytes(kMagic);
+  for (const DumpedList& list : dump.lists) {
+    put_counted(bytes, list.name);
+    put_counted(bytes, list.entries);
+  }
+  bytes += checksum_of(bytes);
+  return bytes;
+}
+
+Answer<Dump> decode_dump(std::string_view bytes) {
+  if (!bytes.starts_with(kMagic)) return failure("it is not a dump that this version can read");
+  if (bytes.size() < kMagic.size() + kChecksumBytes) return failure("it is cut short");
+  const std::string_view body = bytes.substr(0, bytes.size() - kChecksumBytes);
+  if (!bytes.ends_with(checksum_of(body))) {
+    return failure("it is damaged or cut short, for its checksum does not match");
+  }
+  return decode_lists(body.substr(kMagic.size()));
+}
+
+}  // namespace farlist

@@ -1,0 +1,113 @@
+#include <algorithm>
+#include <random>
+
+#include "client/side_by_side.h"
+#include "dump/dump.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kInFlight = 128;
+// Of one insert, each as long as the client's deadline.
+constexpr int kAttempts = 3;
+
+class Restorer {
+ public:
+  Restorer(AsyncClient& client, const Dump& dump)
+      : client_(client), dump_(dump), lists_(dump.lists.size()) {}
+
+  Answer<void> require_empty_lists() {
+    const Result<void> empty =
+        side_by_side(client_, lists_.size(), kInFlight, [&](size_t i) { return look_into(i); });
+    if (empty) return {};
+    if (empty.error() != Error::kExists) return failure("{}", explain(empty.error()));
+    return failure("the list {} has entries already; nothing changed, and --merge would add to it",
+                   occupied_);
+  }
+
+  Answer<Restored> write() {
+    Result<void> written =
+        side_by_side(client_, lists_.size(), kInFlight, [&](size_t i) { return provide(i); });
+    if (written) {
+      const std::vector<Item> items = shuffled_items();
+      written = side_by_side(client_, items.size(), kInFlight,
+                             [&](size_t i) { return insert(items[i].list, *items[i].entry); });
+    }
+    client_.run(client_.settle());
+    if (written) return restored_;
+    return failure("stopped at `{}`, with {} of {} entries inserted; --merge takes up the rest",
+                   code(written.error()), restored_.inserted, dump_.entries());
+  }
+
+ private:
+  struct Item {
+    List list;
+    const Entry* entry;
+  };
+
+  Task<Result<void>> look_into(size_t index) {
+    const Result<List> list = co_await client_.open(dump_.lists[index].name);
+    if (!list && list.error() == Error::kNoSuchList) co_return Result<void>();
+    if (!list) co_return tl::unexpected(list.error());
+    const Result<Entry> first = co_await client_.first(*list);
+    if (!first && first.error() == Error::kAbsent) co_return Result<void>();
+    if (!first) co_return tl::unexpected(first.error());
+    occupied_ = dump_.lists[index].name;
+    co_return tl::unexpected(Error::kExists);
+  }
+
+  Task<Result<void>> provide(size_t index) {
+    const std::string& name = dump_.lists[index].name;
+    Result<List> list = co_await client_.create(name);
+    if (!list && list.error() == Error::kExists) list = co_await client_.open(name);
+    co_return list.map([&](List provided) { lists_[index] = provided; });
+  }
+
+  // In the dump's order, all the inserts in flight would fight over one link.
+  std::vector<Item> shuffled_items() const {
+    std::vector<Item> items;
+    items.reserve(dump_.entries());
+    for (size_t i = 0; i < lists_.size(); ++i) {
+      for (const Entry& entry : dump_.lists[i].entries) items.push_back({lists_[i], &entry});
+    }
+    std::shuffle(items.begin(), items.end(), std::mt19937_64());
+    return items;
+  }
+
+  Task<Result<void>> insert(List list, Entry entry) {
+    for (int attempt = 1;; ++attempt) {
+      const Result<Handle> inserted = co_await client_.insert(list, entry.key, entry.value);
+      if (inserted) break;
+      const Error error = inserted.error();
+      if (error == Error::kExists) co_return co_await compare(list, entry);
+      const bool passing = error == Error::kUnavailable || error == Error::kUnknown;
+      if (!passing || attempt == kAttempts) co_return tl::unexpected(error);
+    }
+    ++restored_.inserted;
+    co_return Result<void>();
+  }
+
+  // One that is cancelled before we can look counts as present: it was, and must not come back.
+  Task<Result<void>> compare(List list, Entry entry) {
+    const Result<uint64_t> value = co_await client_.find(list, entry.key);
+    if (!value && value.error() != Error::kAbsent) co_return tl::unexpected(value.error());
+    ++(value.value_or(entry.value) == entry.value ? restored_.present : restored_.conflicting);
+    co_return Result<void>();
+  }
+
+  AsyncClient& client_;
+  const Dump& dump_;
+  std::vector<List> lists_;  // In the order of the dump's.
+  std::string occupied_;
+  Restored restored_;
+};
+
+}  // namespace
+
+Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode) {
+  Restorer restorer(client, dump);
+  if (mode == RestoreMode::kIntoEmptyLists) FARLIST_TRY(restorer.require_empty_lists());
+  return restorer.write();
+}
+
+}  // namespace farlist

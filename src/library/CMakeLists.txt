@@ -1,0 +1,28 @@
+# libfarlist.so, the one library that users link, and what `cmake --install` puts beside it.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+add_library(farlist_library SHARED
+  $<TARGET_OBJECTS:farlist_client> $<TARGET_OBJECTS:farlist_engine>)
+target_include_directories(farlist_library PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_compile_features(farlist_library PUBLIC cxx_std_20)
+target_link_libraries(farlist_library PUBLIC tl::expected PRIVATE farlist_client)
+target_link_options(farlist_library PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(farlist_library PROPERTIES
+  OUTPUT_NAME farlist
+  EXPORT_NAME farlist
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+
+set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/farlist)
+write_basic_package_version_file(farlist-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(TARGETS farlist_library EXPORT farlist-targets)
+install(TARGETS farlist_program)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
+install(EXPORT farlist-targets NAMESPACE farlist:: DESTINATION ${package_folder})
+install(FILES farlist-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farlist-config-version.cmake
+  DESTINATION ${package_folder})

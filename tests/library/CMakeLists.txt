@@ -1,0 +1,2 @@
+farlist_test(client_test SOURCES client_test.cc LIBRARIES farlist_cluster)
+add_dependencies(client_test farlist_program)

@@ -1,0 +1,93 @@
+// The blocking client, on a real cluster.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "cluster/local_cluster.h"
+#include "farlist/farlist.h"
+
+namespace farlist {
+namespace {
+
+using ::testing::AnyOf;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr int64_t kEntries = 1000;
+
+class ClientTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    ASSERT_EQ(farlist("up --nodes 3 --memory-mib 4"), 0);
+    client_.emplace(Client::connect(folder_, {.deadline = std::chrono::minutes(1)}).value());
+    list_ = client_->create("a").value();
+    for (int64_t price = kEntries - 1; price >= 0; --price) {
+      ASSERT_TRUE(client_->insert(list_, {price}, price));
+    }
+  }
+
+  void TearDown() override {
+    client_.reset();
+    EXPECT_EQ(farlist("down"), 0);
+    std::filesystem::remove_all(folder_);
+  }
+
+  int farlist(std::string_view command) const {
+    const std::string program = this_program().replace_filename("farlist");
+    return std::system(fmt::format("'{}' {} --cluster '{}'", program, command, folder_).c_str());
+  }
+
+  static std::vector<int64_t> prices(Client::Walk walk) {
+    std::vector<int64_t> prices;
+    for (const Result<Entry>& entry : walk) prices.push_back(entry.value().key.price);
+    return prices;
+  }
+
+  std::string folder_ = std::filesystem::temp_directory_path() / "farlist-client-XXXXXX";
+  std::optional<Client> client_;
+  List list_;
+};
+
+TEST_F(ClientTest, EachCallReachesTheList) {
+  const Handle handle = client_->insert(list_, {-1}, 5).value();
+  EXPECT_TRUE(client_->replace(list_, {-1}, 5, 6).value().done);
+  EXPECT_EQ(client_->find(list_, {-1}).value(), 6U);
+  EXPECT_TRUE(client_->cancel(handle));
+  EXPECT_TRUE(client_->cancel(list_, {0}));
+  EXPECT_EQ(client_->cancel(list_, {0}).error(), Error::kAbsent);
+  EXPECT_EQ(client_->first(client_->open("a").value()).value().key.price, 1);
+  EXPECT_THAT(client_->names().value(), ElementsAre("a"));
+}
+
+TEST_F(ClientTest, WalkKeepsToItsBounds) {
+  EXPECT_EQ(std::ssize(prices(client_->walk(list_))), kEntries);
+  EXPECT_THAT(prices(client_->walk(list_, {7, 0, 1}, 2)), ElementsAre(8, 9));
+  EXPECT_THAT(prices(client_->walk(list_, Key::min(), 0)), IsEmpty());
+  EXPECT_THAT(prices(client_->walk(list_, Key::max())), IsEmpty());
+}
+
+TEST_F(ClientTest, ClientCanBeUsedDuringItsWalk) {
+  for (const Result<Entry>& entry : client_->walk(list_)) {
+    ASSERT_TRUE(client_->cancel(list_, entry.value().key));
+  }
+  EXPECT_EQ(client_->first(list_).error(), Error::kAbsent);
+}
+
+TEST_F(ClientTest, WalkThatLosesItsNodesEndsInOneErrorAfterACorrectBeginning) {
+  client_.emplace(Client::connect(folder_).value());
+  const std::vector<LocalNode> nodes = LocalCluster::open(folder_).value().nodes().value();
+  std::vector<Result<Entry>> seen;
+  for (const Result<Entry>& entry : client_->walk(list_)) {
+    for (const LocalNode& node : nodes) ASSERT_TRUE(kill_all({node.process}));
+    seen.push_back(entry);
+  }
+  ASSERT_GE(seen.size(), 2U);
+  ASSERT_FALSE(seen.back());
+  EXPECT_THAT(seen.back().error(), AnyOf(Error::kUnavailable, Error::kLost));
+  for (int64_t i = 0; i + 1 < std::ssize(seen); ++i) EXPECT_EQ(seen[i].value().key.price, i);
+}
+
+}  // namespace
+}  // namespace farlist

@@ -1,0 +1,109 @@
+"""`farlist dump` and `restore`."""
+
+import hashlib
+import signal
+import struct
+import subprocess
+
+import pytest
+
+from harness import cancels, inserts, send, walk_lines
+
+EXTREMES = [
+    f"{-2**63} 0 0 0",
+    f"-1 {2**64 - 1} 0 1",
+    f"{2**63 - 1} {2**64 - 1} {2**64 - 1} {2**64 - 1}",
+]
+
+
+@pytest.fixture
+def dumped(up, tmp_path):
+    """A cluster with the prices 0 to 299 in the list `a`, and its dump."""
+    cluster = up()
+    cluster.perform(["create a", *inserts("a", range(300))])
+    cluster.run("dump", tmp_path / "dump")
+    return cluster, tmp_path / "dump"
+
+
+def forged(*lists):
+    """A file with a right checksum, whatever it holds."""
+    body = b"farlist dump 1\n"
+    for name, count, prices in lists:
+        body += struct.pack("<Q", len(name)) + name + struct.pack("<Q", count)
+        body += b"".join(struct.pack("<qQQQ", price, 0, 0, price) for price in prices)
+    return body + hashlib.blake2b(body, digest_size=32).digest()
+
+
+@pytest.mark.sanitized
+def test_lists_outlive_their_cluster(up, tmp_path, transport):
+    old = up()
+    old.perform(["create empty", "create ends", *(f"insert ends {entry}" for entry in EXTREMES)])
+    old.perform(["create a", *inserts("a", range(300))])
+    walks = ["walk empty", "walk ends", "walk a"]
+    before = old.script(walks)
+    assert "303 entries of 3 lists" in old.run("dump", tmp_path / "dump")
+    new = up(nodes=4, transport=transport)
+    assert "303 entries to 3 lists" in new.run("restore", tmp_path / "dump")
+    assert new.script(walks) == before
+
+
+@pytest.mark.sanitized
+def test_a_damaged_file_changes_nothing(up, dumped):
+    _, file = dumped
+    whole = file.read_bytes()
+    assert whole == forged((b"a", 300, range(300)))
+    places = [0, 15, 24, len(whole) // 2, len(whole) - 1]
+    damaged = [whole[:i] + bytes([whole[i] ^ 1]) + whole[i + 1 :] for i in places]
+    damaged += [whole[:i] for i in places] + [whole + b"\0"]
+    good = (b"a", 1, [1])
+    bad_lists = [(b"b", 2, [2, 1]), (b"b", 2, [1, 1]), (b"b", 2**60, [1]), (b"b c", 0, []), good]
+    damaged += [forged(good, bad) for bad in bad_lists]
+    new = up()
+    for contents in damaged:
+        file.write_bytes(contents)
+        assert "nothing changed" in new.run("restore", file, exits=2)
+    assert new.script(["walk a"])[0].startswith("error no_such_list")
+
+
+def test_a_list_with_entries_is_added_to_only_by_a_merge(dumped):
+    cluster, file = dumped
+    cluster.perform([*cancels("a", range(100)), "insert a 300 0 0 300"])
+    assert "--merge" in cluster.run("restore", file, exits=2)
+    assert cluster.script(["walk a"]) == walk_lines(range(100, 301))
+    assert "200 were there already" in cluster.run("restore", file, "--merge")
+    assert cluster.script(["walk a"]) == walk_lines(range(301))
+
+    cluster.perform(["replace a 7 0 0 7 8"])
+    assert "1 were there with another value" in cluster.run("restore", file, "--merge", exits=1)
+    assert cluster.script(["find a 7 0 0"]) == ["ok 8"]
+
+
+def test_a_cluster_that_is_too_small_is_left_alone(up, tmp_path):
+    cluster = up()
+    count = cluster.status()["slots"]["total"] + 1
+    (tmp_path / "dump").write_bytes(forged((b"a", count, range(count))))
+    assert "has room for" in cluster.run("restore", tmp_path / "dump", exits=2)
+    assert cluster.status()["slots"]["live"] == 0
+
+
+def test_a_dump_that_fails_leaves_the_last_one(dumped):
+    cluster, file = dumped
+    before = file.read_bytes()
+    send(signal.SIGKILL, cluster.status()["nodes"])
+    cluster.run("dump", file, exits=2)
+    assert file.read_bytes() == before
+
+
+def test_a_dump_under_load_has_all_that_stayed(up, tmp_path):
+    cluster = up()
+    staying, passing = range(0, 400, 2), range(1, 400, 2)
+    cluster.perform(["create a", *inserts("a", staying)])
+    (tmp_path / "load").write_text("\n".join((inserts("a", passing) + cancels("a", passing)) * 500))
+    with open(tmp_path / "load") as load:
+        cluster.start("shell", stdin=load, stdout=subprocess.DEVNULL)
+    cluster.await_status(lambda status: status["slots"]["live"] > len(staying))
+    cluster.run("dump", tmp_path / "dump")
+    new = up()
+    new.run("restore", tmp_path / "dump")
+    prices = {price for price, *_ in new.shell().walk("a")[0]}
+    assert set(staying) <= prices <= set(range(400))

@@ -1,0 +1,131 @@
+"""The Python package."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import PATIENCE_S, send
+
+MOST = 2**64 - 1
+
+
+@pytest.fixture
+def cluster(up):
+    return up()
+
+
+@pytest.fixture
+def client(farlist, cluster):
+    with farlist.connect(cluster.address, deadline_s=PATIENCE_S) as client:
+        yield client
+
+
+def filled(client, count):
+    book = client.create("a")
+    for price in reversed(range(count)):
+        book.insert((price, 1, 2), price)
+    return book
+
+
+def test_each_answer_of_each_call(farlist, client):
+    book = client.create("a")
+    assert book.first() is None and len(book.to_numpy()) == 0
+    key = farlist.Key(-(2**63), MOST, MOST)
+    book.insert(key, MOST)
+    book.replace(key, MOST, 5)
+    assert client.open("a").find(key) == 5 and book.first().key == key
+    assert client.create("a", exist_ok=True).name == "a" and client.names() == ["a"]
+    assert pytest.raises(farlist.Differs, book.replace, key, 6, 7).value.value == 5
+    pytest.raises(farlist.Exists, book.insert, key, 0)
+    book.cancel(key)
+    pytest.raises(farlist.Absent, book.cancel, key)
+    pytest.raises(farlist.Absent, book.find, key)
+    pytest.raises(farlist.Absent, book.replace, key, 5, 6)
+    pytest.raises(farlist.Exists, client.create, "a")
+    pytest.raises(farlist.NoSuchList, client.open, "b")
+
+
+def test_bad_input_is_refused(farlist, client, tmp_path):
+    book = client.create("a")
+    pytest.raises(farlist.Invalid, client.create, "a b")
+    pytest.raises(farlist.Invalid, book.insert, (2**63, 0, 0), 0)
+    pytest.raises(farlist.Invalid, book.insert, (0, 0, 0), -1)
+    pytest.raises(TypeError, book.insert, (9.95, 0, 0), 0)
+    pytest.raises(farlist.CannotConnect, farlist.connect, tmp_path / "nothing")
+    assert list(book) == []
+    client.close()
+    pytest.raises(ValueError, book.first)
+
+
+def test_walks_and_arrays_agree(client):
+    book = filled(client, 1000)
+    entries = [(price, 1, 2, price) for price in range(1000)]
+    assert list(book) == book.to_numpy().tolist() == entries
+    part = {"start": (500, 1, 3), "limit": 100}
+    assert list(book.walk(**part)) == book.to_numpy(**part).tolist() == entries[501:601]
+    assert book.to_numpy()["value"].sum() == sum(range(1000))
+
+
+def test_a_walk_raises_after_a_correct_beginning(farlist, cluster, client):
+    filled(client, 1000)
+    client.close()
+    walk = farlist.connect(cluster.address).open("a").walk()
+    prices = [next(walk).price]
+    send(signal.SIGKILL, cluster.status()["nodes"])
+    with pytest.raises((farlist.Unavailable, farlist.Lost)):
+        for entry in walk:
+            prices.append(entry.price)
+    assert prices == list(range(len(prices)))
+
+
+def test_threads_share_a_client(client):
+    book = client.create("a")
+
+    def trade(thread):
+        for price in range(100):
+            book.insert((price, 0, thread), thread)
+            if price % 2:
+                book.cancel((price, 0, thread))
+        return sum(entry.id == thread for entry in book)
+
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(trade, range(8))) == [50] * 8
+
+
+def test_other_threads_run_while_a_call_waits(cluster, client):
+    book = filled(client, 1)
+    nodes = cluster.status()["nodes"]
+    send(signal.SIGSTOP, nodes)
+    threading.Timer(0.2, send, (signal.SIGCONT, nodes)).start()
+    assert book.find((0, 1, 2)) == 0
+
+
+def test_a_forked_child_is_refused_and_harms_nothing(client):
+    book = filled(client, 1)
+    if (child := os.fork()) == 0:
+        try:
+            book.first()
+        except ValueError:
+            client.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    assert book.find((0, 1, 2)) == 0
+
+
+def test_a_program_ends_cleanly_while_its_daemon_threads_are_in_calls(farlist, cluster):
+    program = """if True:
+        import farlist, sys, threading, time
+        book = farlist.connect(sys.argv[1], deadline_s=60).create("a")
+        for _ in range(4):
+            threading.Thread(target=lambda: any(iter(book.first, 0)), daemon=True).start()
+        time.sleep(0.1)"""
+    folder = Path(farlist.__file__).parents[1]
+    subprocess.run([sys.executable, "-c", program, cluster.address], cwd=folder, check=True)
