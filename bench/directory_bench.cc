@@ -33,8 +33,8 @@ Placement placement_of(HomeId home, uint32_t epoch) {
 void fill(ClusterDirectory directory) {
   const ProcessIdentity self = ProcessIdentity::of(getpid());
   for (NodeId id = 0; id < kNodes; ++id) {
-    FARLIST_CHECK(
-        directory.put_node({{id, fmt::format("m{}", id / 5), "192.0.2.100:7400", 32}, self}));
+    const NodeInfo node{id, fmt::format("m{}", id / 5), "192.0.2.100:7400", 32};
+    FARLIST_CHECK(directory.put_node({node, self}));
   }
   for (HomeId home = 0; home < kHomes; ++home)
     directory.advance(home, placement_of(home, 1)).value();
