@@ -15,6 +15,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::chrono::milliseconds kConnectPatience{500};
+constexpr std::chrono::milliseconds kMostPatience{8000};
+constexpr size_t kLeastTurns = 4;
 
 // Writing to a member that has died raises SIGPIPE, whose handling belongs to the application.
 class SigpipeShield {
@@ -81,12 +83,15 @@ Answer<json> EtcdClient::call(const std::string& path, const json& request,
   std::string problem;
   // The first member gets a second turn, as it may only have been its connection or token that
   // aged.
-  for (size_t turn = 0; turn <= members_.size(); ++turn) {
+  for (size_t turn = 0; turn < std::max(kLeastTurns, members_.size() + 1); ++turn) {
     Answer<json> reply = connect(patience).and_then([&] { return post(path, request); });
     if (reply) return reply;
     problem = fmt::format("{}: {}", members_[current_], reply.error());
     connection_.reset();
     token_.clear();
+    // Silence may be overload, as when hundreds connect at once, and asking again only adds to
+    // that.
+    patience = std::min(2 * patience, kMostPatience);
     current_ = (current_ + 1) % members_.size();
   }
   return failure("no member of etcd would serve (the last tried was {})", problem);

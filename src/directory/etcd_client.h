@@ -35,7 +35,8 @@ class EtcdClient {
   EtcdClient(EtcdClient&&) noexcept;
   ~EtcdClient();
 
-  // Tries the members in turn, each for at most `patience`, so the request must bear repeating.
+  // Tries the members in turn, the first for `patience` and each next for longer, so the request
+  // must bear repeating.
   Answer<nlohmann::json> call(const std::string& path, const nlohmann::json& request,
                               std::chrono::milliseconds patience);
 

@@ -13,11 +13,9 @@ namespace {
 
 using nlohmann::json;
 
-// A frozen member costs this much before the next is tried.
+// A frozen member costs this much before the next is tried. A listing can run to megabytes.
 constexpr std::chrono::milliseconds kPatience{1000};
-// Listing takes etcd about 10 µs a record, and hundreds of clients may connect at once. Were they
-// to give up and ask again, it would never catch up.
-constexpr std::chrono::milliseconds kPatiencePerRecord{5};
+constexpr std::chrono::milliseconds kListingPatience{3000};
 
 // The gateway sends bytes in base 64 and numbers as strings, and leaves out what is empty or zero.
 class EtcdStore final : public Store {
@@ -33,14 +31,8 @@ class EtcdStore final : public Store {
   Answer<std::vector<Record>> list(std::string_view prefix) override {
     std::string end = root_ + std::string(prefix);
     ++end.back();
-    json request = {
-        {"key", encode(prefix)}, {"range_end", absl::Base64Escape(end)}, {"count_only", true}};
-    const Answer<json> counted = client_.call("/v3/kv/range", request, kPatience);
-    FARLIST_TRY(counted);
-    uint32_t count = 0;
-    if (!absl::SimpleAtoi(counted->value("count", "0"), &count)) return garbled();
-    request.erase("count_only");
-    return client_.call("/v3/kv/range", request, kPatience + count * kPatiencePerRecord)
+    const json request = {{"key", encode(prefix)}, {"range_end", absl::Base64Escape(end)}};
+    return client_.call("/v3/kv/range", request, kListingPatience)
         .and_then([this](const json& range) { return records(range); });
   }
 

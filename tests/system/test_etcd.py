@@ -44,11 +44,21 @@ def test_with_etcd_down_clients_keep_trading_and_only_repairs_wait(up):
     status = cluster.status()
     with Traffic(cluster) as traffic:
         send(signal.SIGSTOP, status["etcd_members"])
-        assert "etcd" in cluster.run("status", exits=2)
         traffic.await_progress(calls=1000)
         send(signal.SIGKILL, status["nodes"][:1])
         send(signal.SIGCONT, status["etcd_members"])
         traffic.await_progress()
+
+
+@pytest.mark.parametrize(
+    "fate",
+    [signal.SIGKILL, pytest.param(signal.SIGSTOP, marks=pytest.mark.long)],
+    ids=["killed", "frozen"],
+)
+def test_without_etcd_a_new_client_gives_up_and_says_why(up, fate):
+    cluster = up(directory="etcd")
+    send(fate, cluster.status()["etcd_members"])
+    assert "no member of etcd" in cluster.run("status", exits=2)
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
