@@ -35,7 +35,7 @@ Task<bool> Estate::tend() {
   }
   answered_ = std::move(answered);
 
-  co_await collect();
+  for (Inventory& node : nodes_) co_await memory_.regions().collect(node);
   if (co_await rebalance()) co_return true;
   // A cluster is founded on purpose, once all its first nodes are there.
   if (homes_.count() != 0) co_await make_homes();
@@ -47,25 +47,6 @@ Task<bool> Estate::grow() {
   if (!loaded) co_return false;
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   co_return co_await make_homes();
-}
-
-// A region is garbage once the directory has reached its key's epoch without naming it. A claim for
-// an epoch still to come is left alone: its repairer may be only slow.
-Task<> Estate::collect() {
-  for (Inventory& node : nodes_) {
-    for (size_t region = 0; region < node.keys.size(); ++region) {
-      const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
-      if (copy.key.spare()) continue;
-      const Route known = homes_.route(copy.key.home());
-      const bool named = copy.site == known.at.primary || copy.site == known.at.mirror;
-      if (named && copy.key.epoch() + 1 >= known.at.epoch) continue;
-      if (copy.key.epoch() > known.at.epoch) {
-        co_await homes_.look_up(known.home);
-      } else if (co_await memory_.regions().rekey(copy, RegionKey::free())) {
-        node.keys[region] = RegionKey::free();
-      }
-    }
-  }
 }
 
 size_t Estate::room_for_homes() const {

@@ -29,7 +29,6 @@ class Estate {
     Copy to;
   };
 
-  Task<> collect();
   std::optional<Plan> plan_home(std::vector<size_t>& primaries);
   Task<bool> prepare(Route route, Plan plan);
   Task<bool> make_homes();

@@ -46,29 +46,55 @@ Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
   co_return inventories;
 }
 
-Task<std::vector<Copy>> Regions::find_spares(NodeId partner) {
-  std::vector<Copy> spares;
+// A region is garbage once the directory has reached its key's epoch without naming it. A claim for
+// an epoch still to come is left alone: its repairer may be only slow.
+Task<> Regions::collect(Inventory& node) {
+  for (size_t region = 0; region < node.keys.size(); ++region) {
+    const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
+    if (copy.key.spare()) continue;
+    if (copy.key.epoch() > homes_.route(copy.key.home()).at.epoch) {
+      co_await homes_.look_up(copy.key.home());
+    }
+    const Placement known = homes_.route(copy.key.home()).at;
+    const bool named = copy.site == known.primary || copy.site == known.mirror;
+    if (copy.key.epoch() > known.epoch || (named && copy.key.epoch() + 1 >= known.epoch)) continue;
+    if (co_await rekey(copy, RegionKey::free())) node.keys[region] = RegionKey::free();
+  }
+}
+
+// The nodes that could take a copy beside one on `partner`, in random order.
+std::vector<NodeInfo> Regions::candidates(NodeId partner) {
+  std::vector<NodeInfo> nodes;
   const NodeInfo* beside = homes_.node(partner);
-  if (beside == nullptr) co_return spares;
-  std::vector<NodeInfo> untried;
+  if (beside == nullptr) return nodes;
   for (const NodeInfo& node : homes_.nodes()) {
     if (node.machine == beside->machine || node.draining) continue;
     if (messenger_.silent(node.id)) {
       messenger_.inquire(node.id);
     } else {
-      untried.push_back(node);
+      nodes.push_back(node);
     }
   }
-  Random& random = messenger_.scheduler().random();
-  shuffle(untried, random);
-  for (size_t width = kNodesToCompare; spares.empty() && !untried.empty(); width *= 4) {
+  shuffle(nodes, messenger_.scheduler().random());
+  return nodes;
+}
+
+Task<Spares> Regions::find_spares(NodeId partner) {
+  Spares spares;
+  std::vector<NodeInfo> untried = candidates(partner);
+  for (size_t width = kNodesToCompare; spares.regions.empty() && !untried.empty(); width *= 4) {
     std::vector<NodeInfo> some(untried.end() - std::min(width, untried.size()), untried.end());
     untried.resize(untried.size() - some.size());
     std::vector<Inventory> found = co_await inventory(std::move(some));
     std::ranges::stable_sort(found, std::greater{}, &Inventory::spare);
-    for (const Inventory& node : found) {
+    for (Inventory& node : found) {
+      // No janitor may be on duty, since duty goes with the era, whose home may be this one.
+      if (spares.regions.empty() && node.spare() == 0) co_await collect(node);
       for (size_t i = 0; i < std::min<size_t>(node.spare(), 3); ++i) {
-        spares.push_back(node.draw_spare(random));
+        spares.regions.push_back(node.draw_spare(messenger_.scheduler().random()));
+      }
+      for (const RegionKey key : node.keys) {
+        if (key.state() == RegionKey::kClaimed) spares.claimants.push_back(key.home());
       }
     }
   }

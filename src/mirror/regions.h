@@ -19,6 +19,12 @@ struct Inventory {
   Copy draw_spare(Random& random) const;
 };
 
+struct Spares {
+  std::vector<Copy> regions;  // The best first.
+  // If there are none: the homes for whose next epoch somebody has claimed one.
+  std::vector<HomeId> claimants;
+};
+
 // Says that somebody is repairing a home in this epoch. It is no lock: it only spares the directory
 // and the nodes a crowd of repairers, and whoever sees it stand still replaces it (R4).
 //
@@ -42,8 +48,10 @@ class Regions {
 
   // Leaves out the nodes that do not answer.
   Task<std::vector<Inventory>> inventory(std::vector<NodeInfo> nodes);
-  // Spare regions on roomy nodes of any machine but that of `partner`, the best first.
-  Task<std::vector<Copy>> find_spares(NodeId partner);
+  // Frees the node's deposed regions.
+  Task<> collect(Inventory& node);
+  // On roomy nodes of any machine but that of `partner`.
+  Task<Spares> find_spares(NodeId partner);
 
   // Changes the key from exactly that of `copy` (R2). True if it is `next` afterwards.
   Task<bool> rekey(Copy copy, RegionKey next);
@@ -54,6 +62,8 @@ class Regions {
   Task<> open(Route route);
 
  private:
+  std::vector<NodeInfo> candidates(NodeId partner);
+
   Messenger& messenger_;
   Homes& homes_;
   Geometry geometry_;

@@ -118,9 +118,14 @@ Task<bool> Repair::repair(Route suspected) {
   if (found.other().holds()) co_return co_await renew(found);
 
   const Copy survivor = found.survivor().copy;
-  std::vector<Copy> spares = co_await regions_.find_spares(survivor.site.node);
-  if (spares.empty()) co_return co_await go_alone(found);
-  co_return co_await remirror(*route, survivor, std::move(spares));
+  Spares spares = co_await regions_.find_spares(survivor.site.node);
+  if (!spares.regions.empty()) {
+    co_return co_await remirror(*route, survivor, std::move(spares.regions));
+  }
+  // A claim whose repairer has crashed comes free only when its home's epoch passes.
+  for (const HomeId home : spares.claimants) attend(home);
+  if (!route->mirrored() && std::ranges::count(spares.claimants, route->home) == 0) co_return false;
+  co_return co_await go_alone(found);
 }
 
 // The null repair: both copies answer, so the seal was needless, and the same pair goes on.
@@ -154,7 +159,6 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
 
 // With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
 Task<bool> Repair::go_alone(const Examination& found) {
-  if (!found.route.mirrored()) co_return false;
   if (messenger_.silent_for(found.other().copy.site.node) < kSilenceBeforeAlone) {
     if (!co_await is_gone(found.other())) co_return false;
   }
