@@ -145,9 +145,11 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
 
   Route next = route;
   ++next.at.epoch;
-  next.at.nonce = scheduler_.random().below(RegionKey::kNonces);
-  const RegionKey claim = RegionKey::claimed(next.home, next.at.epoch, next.at.nonce);
   for (const Copy& spare : spares) {
+    // A nonce for each try. Otherwise an unanswered claim could land after its node has restarted,
+    // and make an empty region pass for the one that was filled (R3).
+    next.at.nonce = scheduler_.random().below(RegionKey::kNonces);
+    const RegionKey claim = RegionKey::claimed(next.home, next.at.epoch, next.at.nonce);
     if (!co_await regions_.rekey(spare, claim)) continue;
     const Copy fresh{spare.site, claim};
     if (!co_await regions_.fill(fresh, survivor)) break;
