@@ -65,7 +65,7 @@ Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement) {
         // The linearization point was in the swap. A crash here leaves a marked entry, which every
         // search passes over, and which an insert beside it or the sweep unlinks.
         victim.link = marked;
-        memory_.scheduler().chore(bury(victim.owner.list(), victim));
+        memory_.scheduler().chore(bury(victim, op.era));
         co_return Try::kDone;
       case Swap::kLost:
         ++op.cost.failed_cas;
@@ -143,7 +143,9 @@ Task<Chains::Try> Chains::was_linked(Search& search, const Draft& draft) {
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return Try::kInDoubt;
     if (!co_await search.run()) continue;
-    if (search.next() == draft.slot.self) co_return Try::kDone;
+    if (search.next() == draft.slot.self && search.next_slot().claim == draft.slot.claim) {
+      co_return Try::kDone;
+    }
     Slot slot{.self = draft.slot.self};
     Round round(memory_, op);
     read_slot(round, slot);
@@ -232,9 +234,11 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
   co_return search.found()->value;
 }
 
-Task<> Chains::bury(List list, Slot victim) {
+// `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
+Task<> Chains::bury(Slot victim, Era era) {
   Op op = memory_.begin(Urgency::kSoon);
-  Search search(memory_, hints_, op, list, victim.key);
+  op.era = era;
+  Search search(memory_, hints_, op, victim.owner.list(), victim.key);
   search.stop_after(victim);
   while (!co_await unlink(search)) {
     search.reset();

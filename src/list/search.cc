@@ -127,6 +127,7 @@ void Search::reset() {
   arrive();
   unhinted_.clear();
   pred_ = next_ = {};
+  stop_after_ = {};
   wish_.draft = nullptr;
   hops_ = 0;
   leaf_ = {};
