@@ -173,8 +173,10 @@ void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pres
   }
 }
 
-void Hints::restore(const Op& op, std::vector<Slot> entries) {
+void Hints::restore(Era era, std::vector<Slot> entries) {
   if (entries.empty() || restoring_ >= kMostRestoring) return;
+  Op op = memory_.begin(Urgency::kSoon);
+  op.era = era;
   for (const Slot& entry : entries) {
     if (entry.owner.flagged()) continue;
     flag(memory_, op, slot_word(entry.self, Slot::kOwnerWord), entry.owner);

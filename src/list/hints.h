@@ -47,8 +47,8 @@ class Hints {
   void note_next(const Op& op, const Leaf& leaf, const Slot& next);
   // Whether an entry that was found without a hint has had time enough to get one.
   bool overdue(const Slot& entry) { return entry.claim.era() + kLag <= memory_.homes().era(); }
-  // Publishes entries that this attempt reached by their links, if the client has time for it.
-  void restore(const Op& op, std::vector<Slot> entries);
+  // Publishes entries that were reached by their links in `era`, if the client has time for it.
+  void restore(Era era, std::vector<Slot> entries);
   // Erases the hint if `slot`, which was read by it, shows that it will never be of use.
   bool drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot);
 

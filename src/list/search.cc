@@ -41,7 +41,7 @@ Task<bool> Search::run() {
 
 bool Search::arrive() {
   if (unhinted_.size() >= (leaf_.indexed ? 1 : kHopsWorthAnIndex)) {
-    hints_.restore(op_, std::exchange(unhinted_, {}));
+    hints_.restore(unhinted_in_, std::exchange(unhinted_, {}));
   }
   return true;
 }
@@ -106,6 +106,7 @@ Task<bool> Search::hop(Pointer to) {
   const bool passed = !next_.link.marked() && next_.key <= key_;
   if (passed && unhinted_.size() < kMostToRestore && (!leaf_.indexed || hints_.overdue(next_))) {
     unhinted_.push_back(next_);
+    unhinted_in_ = op_.era;
   }
   co_return true;
 }

@@ -70,6 +70,7 @@ class Search {
   Leaf leaf_;
   Window window_;
   std::vector<Slot> unhinted_;
+  Era unhinted_in_ = 0;  // By the time of a `reset`, the operation has a newer era.
 };
 
 }  // namespace farlist

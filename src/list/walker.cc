@@ -64,7 +64,7 @@ Task<Walker::End> Walker::attempt(Op& op, Stretch& stretch, std::vector<Entry>& 
   }
   const End end = co_await follow(op, stretch, search.next(), out);
   if (stretch.unhinted.size() >= (stretch.leaves.empty() ? kSpareHints : 1)) {
-    hints_.restore(op, std::move(stretch.unhinted));
+    hints_.restore(op.era, std::move(stretch.unhinted));
   }
   co_return end;
 }
