@@ -84,6 +84,7 @@ Task<bool> Sweep::inspect(HomeId home, Shelf run, std::vector<Held>& loose) {
       const Address link = slot_word(census->block(i).pointer, Slot::kLinkWord);
       const auto confirmed = co_await memory_.confirm(op, link, census->link(i).word());
       if (!confirmed) co_return false;
+      if (Link(*confirmed).marked()) loose.push_back(census->block(i));
     }
   }
   co_return true;
