@@ -121,6 +121,7 @@ Task<> Pool::search_everywhere() {
       all_live &= census->state(block) == Census::kLive;
     }
   }
+  if (all_seen) all_seen = co_await knows_every_home();
   shortage_ = all_seen ? Error::kFull : Error::kUnavailable;
   if (all_seen && all_live) {
     found_full_ = search;
@@ -129,6 +130,16 @@ Task<> Pool::search_everywhere() {
   if (all_seen) hungry_until_ = scheduler_.now() + kHungerLasts;
   co_await stamp();
   co_await scheduler_.sleep(std::max(kMillisecond, memory_.pace().round_trip()));
+}
+
+// The cluster may have grown since this client last asked. If so, it catches up.
+Task<bool> Pool::knows_every_home() {
+  Op op = memory_.begin();
+  const std::optional<EraWord> now = co_await eras_.read(op);
+  if (!now) co_return false;
+  if (now->homes() <= homes_.count()) co_return true;
+  co_await homes_.reload();
+  co_return false;
 }
 
 Task<bool> Pool::claim_from(const Census& census) {

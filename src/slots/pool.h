@@ -53,6 +53,7 @@ class Pool {
   Task<> refill(bool thorough);
   Task<bool> glance();
   Task<> search_everywhere();
+  Task<bool> knows_every_home();
   Task<bool> claim_from(const Census& census);
   Task<> stamp_later();
   Urgency urgency() const { return stock_.empty() ? Urgency::kNow : Urgency::kSoon; }
