@@ -161,12 +161,22 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
 
 // With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
 Task<bool> Repair::go_alone(const Examination& found) {
-  if (messenger_.silent_for(found.other().copy.site.node) < kSilenceBeforeAlone) {
+  if (!alone_is_silent(found.other().copy.site.node)) {
     if (!co_await is_gone(found.other())) co_return false;
   }
   if (!co_await seal(found.route, found.survivor().copy)) co_return false;
   const Route next{found.route.home, {found.route.at.epoch + 1, found.survivor().copy.site}};
   co_return co_await commit(next);
+}
+
+// Whether `node` has long been silent, while every other machine answers. A client that misses
+// several is more likely cut off itself, and must not leave a home to the one machine that it sees.
+bool Repair::alone_is_silent(NodeId node) {
+  if (messenger_.silent_for(node) < kSilenceBeforeAlone) return false;
+  const std::string& machine = homes_.node(node)->machine;
+  return std::ranges::none_of(homes_.nodes(), [&](const NodeInfo& other) {
+    return other.machine != machine && !other.draining && messenger_.silent(other.id);
+  });
 }
 
 // If the copies were collected because the epoch has passed, the directory refuses this.
