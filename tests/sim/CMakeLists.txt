@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 set(SIM_SOURCES
   audit.cc caller.cc history.cc linearizability.cc market.cc monitor.cc network.cc node.cc plan.cc
-  process.cc registry.cc saboteur.cc schedule.cc timeline.cc world.cc)
+  process.cc registry.cc saboteur.cc schedule.cc scribble.cc timeline.cc world.cc)
 
 # simulator(NAME ENGINE) makes the library NAME and the program farlist_NAME.
 function(simulator name engine)
@@ -14,7 +14,7 @@ function(simulator name engine)
   add_test(NAME ${name} COMMAND farlist_${name} --schedules 3000 --threads 2)
 endfunction()
 
-# The same sources once more, with tags so narrow that they wrap all the time.
+# The same sources once more, with tags that wrap and pages that split all the time.
 add_library(narrow_engine STATIC)
 foreach(layer farlist_mirror farlist_slots farlist_list farlist_engine)
   get_target_property(folder ${layer} SOURCE_DIR)
@@ -25,7 +25,12 @@ foreach(layer farlist_mirror farlist_slots farlist_list farlist_engine)
   list(FILTER libraries EXCLUDE REGEX "^farlist_")
   target_link_libraries(narrow_engine PUBLIC farlist_base ${libraries})
 endforeach()
-target_compile_definitions(narrow_engine PUBLIC FARLIST_VERSION_BITS=4 FARLIST_GENERATION_BITS=1)
+target_compile_definitions(narrow_engine PUBLIC
+  FARLIST_VERSION_BITS=4 FARLIST_GENERATION_BITS=1 FARLIST_PAGE_CELL_WORDS=16)
 
 simulator(sim farlist_engine)
 simulator(sim_narrow narrow_engine)
+
+farlist_test(story_test
+  SOURCES crash_test.cc era_test.cc mirror_test.cc repair_test.cc simulator_test.cc story.cc
+  LIBRARIES sim)

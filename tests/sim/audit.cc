@@ -103,6 +103,14 @@ class Auditor {
       if (!excused(slot)) note(audit_.litter, slot.self, "has leaked");
       --audit_.usable_slots;
     }
+    const Shelf& pages = world_.geometry().pages();
+    for (uint32_t index = pages.first; index < pages.end; ++index) {
+      const Page page = world_.page(at.primary, Pointer(home, index, 0));
+      if (!page.claim.held() || !broken_.empty()) continue;
+      if (!page.owner.written_under(page.claim) || !page.owner.flagged() || page.left.marked()) {
+        note(audit_.litter, "page {}:{} has leaked", home, index);
+      }
+    }
     for (const Slot& slot : untidy_) {
       if (!excused(slot)) note(audit_.litter, slot.self, "has a change half done");
     }

@@ -107,6 +107,7 @@ void History::add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& s
 }
 
 void History::check() {
+  if (timeline_.failure()) return;
   std::map<Subject, std::vector<Step>> steps;
   for (const Call& call : calls_) {
     if (call.counts) steps[call.subject].push_back(call.step);

@@ -32,6 +32,7 @@ class Checker {
     const int seat = std::countr_one(taken_);
     FARLIST_CHECK(seat < kSeats);
     taken_ |= Seats{1} << seat;
+    if (!step.certain) doubtful_ |= Seats{1} << seat;
     calls_[seat] = {&step, step.certain && step.settles ? landed_ : 0};
     return Seats{1} << seat;
   }
@@ -47,6 +48,7 @@ class Checker {
     std::ranges::sort(possible_);
     possible_.erase(std::unique(possible_.begin(), possible_.end()), possible_.end());
     taken_ &= ~vacated;
+    doubtful_ &= ~vacated;
     landed_ &= ~vacated;
     for (Seats rest = taken_; rest != 0; rest &= rest - 1) {
       calls_[std::countr_zero(rest)].settled &= ~vacated;
@@ -71,6 +73,13 @@ class Checker {
     return p;
   }
 
+  // A call in doubt need never take effect, so having fewer of them done leaves more ways open.
+  bool is_covered(const Possibility& p) const {
+    return std::ranges::any_of(possible_, [&](const Possibility& known) {
+      return known.value == p.value && ((known.done ^ p.done) & ~(p.done & doubtful_)) == 0;
+    });
+  }
+
   // Adds every way of going on until `goal` has taken effect.
   void explore(Seats goal) {
     for (Possibility& p : possible_) p = with_lookers(p);
@@ -82,14 +91,15 @@ class Checker {
         if (!fits(*call.step, from.value)) continue;
         const Possibility next = with_lookers(
             {call.step->after.value_or(from.value), from.done | (rest & -rest) | call.settled});
-        if (std::ranges::find(possible_, next) == possible_.end()) possible_.push_back(next);
+        if (!is_covered(next)) possible_.push_back(next);
       }
     }
   }
 
   std::array<Call, kSeats> calls_{};
   Seats taken_ = 0;
-  Seats landed_ = 0;
+  Seats doubtful_ = 0;
+  Seats landed_ = 0;  // In doubt, with no message still on its way.
   std::vector<Possibility> possible_{{kNothing, 0}};
 };
 

@@ -8,9 +8,9 @@
 #include <random>
 #include <thread>
 
+#include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
-#include "sim/monitor.h"
 #include "sim/schedule.h"
 
 namespace farlist::sim {
@@ -83,7 +83,7 @@ class Run {
     bool all = true;
     fmt::print("{:>12} {:>10}\n", "times", "schedules");
     for (size_t i = 0; i < kRareInfos.size(); ++i) {
-      if (kRareInfos[i].narrow_only && !kNarrowTags) continue;
+      if (kRareInfos[i].narrow_only && !kNarrow) continue;
       const bool missed = times_.counts[i] == 0 && finished_ >= kSchedulesToReachAll;
       fmt::print("{:>12} {:>10}  {}{}\n", times_.counts[i], schedules_with_.counts[i],
                  kRareInfos[i].text, missed ? ": NEVER REACHED" : "");

@@ -13,6 +13,9 @@ constexpr Nanos kRetryPause = 20 * kMillisecond;
 std::vector<Key> draw_keys(size_t count, Dice& dice) {
   std::vector<Key> keys;
   for (size_t i = 0; i < count; ++i) keys.push_back({static_cast<int64_t>(i / 4) - 1, i / 2, i});
+  if (dice.one_in(4)) {  // Too long for a sketch to tell them apart.
+    for (size_t i = 0; i < count; ++i) keys[i] = {INT64_MAX - 1, UINT64_MAX - count + i / 4, i};
+  }
   if (dice.one_in(4)) keys.front() = Key::min();
   if (dice.one_in(4)) keys.back() = Key::max();
   return keys;
@@ -43,8 +46,8 @@ Task<> Market::stock(Process& process) {
   co_await join(process);
   Book& book = books_.front();
   learn(book, co_await caller.create(book.name));
-  for (size_t i = 0; book.list && i < plan_.prefilled; ++i) {
-    co_await insert(caller, book, dice_.below(plan_.keys));
+  for (; book.list && book.tide < plan_.prefilled; ++book.tide) {
+    co_await insert(caller, book, plan_.tides ? book.tide : dice_.below(plan_.keys));
   }
   if (dice_.one_in(2)) co_await process.client().settle();
 }
@@ -109,8 +112,12 @@ Task<> Market::trade(Member& member) {
 }
 
 Task<> Market::call(Caller& caller, Book& book) {
-  const uint64_t choice = dice_.below(32);
-  const size_t i = dice_.below(plan_.keys);
+  uint64_t choice = dice_.below(32);
+  size_t i = dice_.below(plan_.keys);
+  if (plan_.tides && choice < 21 && !dice_.one_in(4)) {
+    i = book.tide % plan_.keys;
+    choice = (book.tide++ / plan_.keys) % 2 == 0 ? 1 : 12;
+  }
   const Key key = book.keys[i];
   if (!book.list || choice == 0) {
     co_await look_up(caller, book);

@@ -42,6 +42,7 @@ class Market {
     std::vector<Key> keys;
     std::vector<Handle> handles;    // Every one that was ever given, to anyone.
     std::vector<uint64_t> guesses;  // By key: the value last offered.
+    size_t tide = 0;                // Goes over the keys inserting, then cancelling, and so on.
   };
 
   Member& enrol(Process& process, Role role);

@@ -45,42 +45,49 @@ void Monitor::on_effect(const Effect& effect) {
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
 }
 
-// The version's bound: a link changes fewer than 2^bits times while an operation that saw it is
-// still admitted. Real tags leave millions to spare. Narrow ones do not, so the schedule ends
-// there.
 void Monitor::on_link(const Effect& effect) {
   const Access& access = effect.access;
   world_.history().landed(effect.process, effect.sent);
   if (Link(access.expected).marked()) world_.timeline().fail("a marked link changed");
-  if (!kNarrowTags) return;
-
-  constexpr size_t kVersions = size_t{1} << FARLIST_VERSION_BITS;
-  std::vector<Era>& changes = link_changes_[{access.key.home(), access.offset()}];
-  changes.push_back(newest_era_);
-  if (changes.size() < kVersions) return;
-  const Route route = world_.route(access.key.home());
-  Era floor = kTimeless;
-  for (const Site site : {route.at.primary, route.at.mirror}) {
-    if (!holds(site, route.home)) continue;
-    floor = std::min(floor, world_.words(site)[header::kFloor / kWordBytes]);
-  }
-  // A value can be read on the primary until the mirror has changed twice.
-  if (changes[changes.size() - kVersions + 1] < floor) {
-    tally_[Rare::kVersionWrap] += static_cast<uint64_t>(changes.size() % kVersions == 0);
-    return;
-  }
-  ++tally_[Rare::kBeyondBounds];
-  world_.timeline().stop();
+  if (!kNarrow) return;
+  // One less, since the primary may be a change behind.
+  constexpr size_t kVersions = (size_t{1} << FARLIST_VERSION_BITS) - 1;
+  const HomeId home = access.key.home();
+  keep_to_bound(changes_[{home, access.offset()}], kVersions, floor_of(home), Rare::kVersionWrap);
 }
 
 void Monitor::on_claim(const Access& access) {
   const Claim claim(access.desired);
   if (!claim.held() || claim.generation() == 1) return;
   ++tally_[Rare::kReuse];
-  tally_[Rare::kGenerationWrap] +=
-      static_cast<uint64_t>(claim.generation() > (1U << FARLIST_GENERATION_BITS));
+  if (!kNarrow) return;
   constexpr uint32_t kToLink = (Slot::kClaimWord - Slot::kLinkWord) * kWordBytes;
-  link_changes_.erase({access.key.home(), access.offset() - kToLink});
+  changes_.erase({access.key.home(), access.offset() - kToLink});
+  Era lowest = kTimeless;
+  for (HomeId home = 0; home < world_.homes(); ++home) lowest = std::min(lowest, floor_of(home));
+  keep_to_bound(changes_[{access.key.home(), access.offset()}],
+                size_t{1} << FARLIST_GENERATION_BITS, lowest, Rare::kGenerationWrap);
+}
+
+// Adds a change to a tag that comes round after `values` of them.
+void Monitor::keep_to_bound(std::vector<Era>& changes, size_t values, Era floor, Rare wrap) {
+  changes.push_back(newest_era_);
+  if (changes.size() < values) return;
+  if (changes[changes.size() - values] < floor) {
+    tally_[wrap] += static_cast<uint64_t>(changes.size() % values == 0);
+  } else {
+    ++tally_[Rare::kBeyondBounds];
+    world_.timeline().stop();
+  }
+}
+
+Era Monitor::floor_of(HomeId home) {
+  const Placement at = world_.route(home).at;
+  Era floor = kTimeless;
+  for (const Site site : {at.primary, at.mirror}) {
+    if (holds(site, home)) floor = std::min(floor, world_.words(site)[header::kFloor / kWordBytes]);
+  }
+  return floor;
 }
 
 void Monitor::on_key(const Effect& effect) {

@@ -1,5 +1,12 @@
 // Watches every change to memory and to the directory as it happens: for what must never be, for
-// the rare things that should be, and for the bound that narrow tags rest on.
+// the rare things that should be, and for the bounds that tags rest on:
+//
+// B1: A link changes fewer than 2^version bits times while one attempt is admitted to its home.
+// B2: A slot is reused fewer than 2^generation bits times while one attempt is admitted to any
+// home.
+//
+// The shipped tags leave room by the million and by the thousand. The narrow ones do not, so a
+// schedule that is about to break a bound ends there, and is judged on what it has done.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,8 +14,6 @@
 #include "sim/world.h"
 
 namespace farlist::sim {
-
-constexpr bool kNarrowTags = FARLIST_VERSION_BITS < 23;
 
 class Monitor {
  public:
@@ -19,6 +24,8 @@ class Monitor {
   void on_effect(const Effect& effect);
   void on_link(const Effect& effect);
   void on_claim(const Access& access);
+  void keep_to_bound(std::vector<Era>& changes, size_t values, Era floor, Rare wrap);
+  Era floor_of(HomeId home);
   void on_key(const Effect& effect);
   void on_advance(ProcessId process, HomeId home, const Placement& next);
   void check_loss(HomeId home);
@@ -28,8 +35,8 @@ class Monitor {
   World& world_;
   Tally& tally_;
   Era newest_era_ = 0;
-  // By home and offset: for each change of a link, the newest era that anyone had by then.
-  absl::flat_hash_map<std::pair<HomeId, uint32_t>, std::vector<Era>> link_changes_;
+  // By home and offset: the era at each change of a link, and at each claim of a slot.
+  absl::flat_hash_map<std::pair<HomeId, uint32_t>, std::vector<Era>> changes_;
   absl::flat_hash_map<uint64_t, ProcessId> sealers_;  // By the sealed key.
   bool gave_up_a_copy_ = false;
 };

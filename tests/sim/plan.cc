@@ -7,13 +7,18 @@ namespace farlist::sim {
 namespace {
 
 constexpr Nanos kLatenciesInADeadline = 128;
+// A long list outgrows a page. With the shipped pages that takes many calls, so it is rarer.
+constexpr uint32_t kLongListOdds = kNarrow ? 4 : 64;
+constexpr size_t kLongestList = kNarrow ? 64 : 160;
 
-Shape draw_shape(Dice& dice) {
+// Room for the entries, the heads, and not much more.
+Shape draw_shape(Dice& dice, size_t entries) {
   static constexpr std::array<size_t, 8> kMachines{2, 3, 3, 3, 3, 4, 4, 5};
   return {.machines = dice.among(kMachines),
           .nodes_per_machine = dice.one_in(4) ? 2U : 1U,
-          .slots_per_home = static_cast<uint32_t>(dice.spread(2, 14)),
-          .pages_per_home = 0};
+          .slots_per_home = static_cast<uint32_t>(entries / 8 + dice.spread(2, 12)),
+          .pages_per_home = static_cast<uint32_t>(entries > Page::capacity(0) ? dice.between(1, 4)
+                                                                              : dice.below(2))};
 }
 
 }  // namespace
@@ -24,7 +29,6 @@ Plan Plan::draw(Dice& dice) {
     return dice.one_in(rarity) ? dice.spread(least, most) : 0;
   };
   Plan plan{};
-  plan.shape = draw_shape(dice);
   plan.latency = dice.spread(500 * kMicrosecond, 4 * kMillisecond);
   plan.longest_delay = dice.spread(50 * kMillisecond, 2 * kSecond);
   plan.uneven_clocks = dice.one_in(3);
@@ -32,11 +36,15 @@ Plan Plan::draw(Dice& dice) {
   plan.deaths_are_heard = dice.one_in(2);
 
   plan.lists = dice.one_in(3) ? dice.between(2, 3) : 1;
-  plan.keys = dice.spread(1, 8);
+  const bool long_lists = dice.one_in(kLongListOdds);
+  plan.keys = long_lists ? dice.spread(Page::capacity(0), kLongestList) : dice.spread(1, 8);
+  plan.shape = draw_shape(dice, long_lists ? plan.keys : 0);
+  plan.small_caches = dice.one_in(8);
   plan.prefilled = dice.below(plan.keys + 1);
+  plan.tides = long_lists || dice.one_in(8);
   plan.traders = dice.between(2, 4);
   plan.calls_at_once = dice.one_in(3) ? 2 : 1;
-  plan.calls = dice.spread(16, 96);
+  plan.calls = dice.spread(16, 96) + (long_lists ? plan.keys : 0);
   plan.rest_odds = perhaps(2, 4, 16);
   plan.janitors = dice.below(3);
   plan.hasty_janitors = perhaps(2, 1, 2);
@@ -55,6 +63,7 @@ Plan Plan::draw(Dice& dice) {
   plan.outages = perhaps(8, 1, 2);
   plan.additions = perhaps(16, 1, 2);
   plan.drains = plan.shape.machines > 2 ? perhaps(24, 1, 1) : 0;
+  plan.scribbles = plan.shape.pages_per_home != 0 ? perhaps(2, 1, 32) : 0;
   plan.reckless = dice.one_in(4);
   return plan;
 }
@@ -64,7 +73,8 @@ Temperament Plan::draw_temperament(Dice& dice) const {
   Temperament temperament{.latency = dice.spread(latency / 2, 2 * latency),
                           .clock_percent = uneven_clocks ? dice.spread(25, 400) : 100};
   const Nanos needed =
-      kLatenciesInADeadline * temperament.latency * temperament.clock_percent / 100;
+      (kLatenciesInADeadline + 8 * keys) * temperament.latency * temperament.clock_percent / 100;
+  if (small_caches) temperament.cache_bytes = dice.spread(64, 2048);
   temperament.deadline = short_deadlines ? needed : std::max(2 * needed, temperament.deadline);
   return temperament;
 }

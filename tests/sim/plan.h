@@ -16,11 +16,13 @@ struct Plan {
   Nanos longest_delay;  // Of a pause, a partition, a freeze or a late message.
   bool uneven_clocks;
   bool short_deadlines;
+  bool small_caches;
   bool deaths_are_heard;
 
   size_t lists;
   size_t keys;       // Of each list.
   size_t prefilled;  // Keys that are inserted before the trouble starts.
+  bool tides;        // Whether calls sweep along the keys, filling and emptying whole ranges.
   size_t traders;
   size_t calls_at_once;  // By each trader.
   size_t calls;          // By all together.
@@ -44,6 +46,7 @@ struct Plan {
   size_t outages;  // Of the directory.
   size_t additions;
   size_t drains;
+  size_t scribbles;
   bool reckless;  // Whether a machine may die before the last death has been made good.
 };
 

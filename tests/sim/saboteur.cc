@@ -24,7 +24,8 @@ void Saboteur::start(Nanos duration) {
   const std::initializer_list<std::pair<size_t, Trouble>> troubles{
       {plan_.deaths, &Saboteur::kill_machine},  {plan_.freezes, &Saboteur::freeze_machine},
       {plan_.partitions, &Saboteur::partition}, {plan_.outages, &Saboteur::stop_directory},
-      {plan_.additions, &Saboteur::add_node},   {plan_.drains, &Saboteur::drain_node}};
+      {plan_.additions, &Saboteur::add_node},   {plan_.drains, &Saboteur::drain_node},
+      {plan_.scribbles, &Saboteur::scribble}};
   for (const auto& [count, trouble] : troubles) {
     for (size_t i = 0; i < count; ++i) later(dice_.below(duration), std::bind_front(trouble, this));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/plan.h"
+#include "sim/scribble.h"
 
 namespace farlist::sim {
 
@@ -35,12 +36,14 @@ class Saboteur {
   void stop_directory();
   void add_node();
   void drain_node();
+  void scribble() { scribbler_.scribble(); }
 
   World& world_;
   Timeline& timeline_;
   Dice& dice_;
   const Plan& plan_;
   std::function<void(Process&)> on_crash_;
+  Scribbler scribbler_{world_};
   bool active_ = false;
 };
 

@@ -117,6 +117,8 @@ class Schedule {
       tally[Rare::kDoubt] += stats.doubts;
       tally[Rare::kExpiry] += stats.expired;
       tally[Rare::kSweep] += stats.slots_swept;
+      tally[Rare::kSplit] += stats.page_splits;
+      tally[Rare::kMerge] += stats.page_merges;
     }
   }
 

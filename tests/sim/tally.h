@@ -5,7 +5,12 @@
 #include <cstdint>
 #include <string_view>
 
+#include "slots/link.h"
+
 namespace farlist::sim {
+
+// Whether this is the build with narrow tags and pages.
+constexpr bool kNarrow = FARLIST_VERSION_BITS < 23;
 
 enum class Rare : uint8_t {
   kLostRace,
@@ -26,6 +31,9 @@ enum class Rare : uint8_t {
   kCollection,
   kGrowth,
   kDrain,
+  kSplit,
+  kMerge,
+  kScribble,
   kGenerationWrap,
   kVersionWrap,
   kBeyondBounds,
@@ -56,9 +64,12 @@ constexpr std::array kRareInfos{
     RareInfo{"a deposed region was collected"},
     RareInfo{"a home was made after the founding"},
     RareInfo{"a node was drained"},
+    RareInfo{"a page split"},
+    RareInfo{"two pages merged", true},
+    RareInfo{"a page was scribbled on"},
     RareInfo{"a pointer's generation wrapped", true},
     RareInfo{"a link's version wrapped", true},
-    RareInfo{"a schedule was cut short at the version's bound", true},
+    RareInfo{"a schedule was cut short at a tag's bound", true},
 };
 static_assert(kRareInfos.size() == static_cast<size_t>(Rare::kBeyondBounds) + 1);
 

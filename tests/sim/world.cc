@@ -80,6 +80,14 @@ Slot World::slot(Site site, Pointer pointer) {
   return slot;
 }
 
+Page World::page(Site site, Pointer pointer) {
+  Page page;
+  page.self = pointer;
+  std::memcpy(static_cast<void*>(&page), &words(site)[Page::word(pointer, 0).offset / kWordBytes],
+              Page::kWords * kWordBytes);
+  return page;
+}
+
 bool World::sound(HomeId home) {
   const auto open = [&](const Copy& copy) {
     return copy.site.exists() && node(copy.site).state == Node::kUp &&

@@ -40,6 +40,7 @@ class World {
   Node& node(Site site) { return network_.nodes()[site.node]; }
   std::span<uint64_t> words(Site site) { return node(site).memory.region(site.region); }
   Slot slot(Site site, Pointer pointer);
+  Page page(Site site, Pointer pointer);
   // Whether both copies are open, on nodes that run.
   bool sound(HomeId home);
   bool anything_lost() const;

@@ -1,0 +1,1 @@
+farlist_test(list_test SOURCES name_test.cc LIBRARIES farlist_list)

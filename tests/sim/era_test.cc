@@ -1,0 +1,202 @@
+// The rules of reclamation, E1 to E4, and what a long pause or a full memory may do.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kTiny{.slots_per_home = 1, .pages_per_home = 0};
+
+// Inserts from `price` on until memory is full, and returns where the entries went.
+std::map<int64_t, Pointer> fill(Story& story, Caller& client, int64_t price) {
+  std::map<int64_t, Pointer> slots;
+  for (;; ++price) {
+    const Result<Handle> handle = story.run(client, client.insert(story.list(), at(price), price));
+    if (!handle) {
+      EXPECT_EQ(answer(handle), "full");
+      return slots;
+    }
+    slots[price] = slot_of(*handle);
+  }
+}
+
+// Saves the test a thousand reuses of a free slot: its next use has the same pointer as `old`.
+void wrap_generation(Story& story, Pointer old) {
+  Claim claim = story.on_primary(old).claim;
+  ASSERT_FALSE(claim.held());
+  while (Pointer::to_block(old.block(), claim.generation() + 1) != old) {
+    claim = claim.taken_in(0).stamped(claim.era());
+  }
+  for (const Site site : {story.placement(old).primary, story.placement(old).mirror}) {
+    story.world().words(site)[slot_word(old, Slot::kClaimWord).offset / kWordBytes] = claim.word();
+  }
+}
+
+TEST(Eras, E1_StampIsTheEraAfterTheUnlinkAndNotTheCachedOne) {
+  Story story({10, 20});
+  Caller& client = story.new_client();
+  EXPECT_EQ(story.walk(client), (Prices{10, 20}));
+  // The era moves on and no floor follows, so no answer tells the client.
+  const Era cached = client.process().engine().memory().homes().era();
+  const Placement first_home = story.world().route(0).at;
+  for (const Site site : {first_home.primary, first_home.mirror}) {
+    uint64_t& word = story.world().words(site)[header::kEra / kWordBytes];
+    word = EraWord{0, word}.next(story.world().homes(), false).word;
+  }
+  EXPECT_EQ(story.cancel(client, 20), "ok");
+  story.run_until([&] { return !story.on_primary(story.slot_of(20)).claim.held(); });
+  EXPECT_EQ(story.on_primary(story.slot_of(20)).claim.era(), cached + 1);
+}
+
+TEST(Eras, E2_FloorOutlivesBothOfItsFirstCopies) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  const auto floor = [&](Site site) {
+    return story.world().words(site)[header::kFloor / kWordBytes];
+  };
+  const Era before = floor(story.placement(slot).primary);
+  EXPECT_GT(before, kLag);
+  story.lose_and_mend(story.placement(slot).primary);
+  story.lose_and_mend(story.placement(slot).mirror);
+  EXPECT_GE(floor(story.placement(slot).primary), before);
+  EXPECT_GE(floor(story.placement(slot).mirror), before);
+}
+
+TEST(Eras, E3_LateWriteToASlotThatWasTakenAwayIsRefused) {
+  Story story({10}, kTiny);
+  Caller& sleeper = story.new_client();
+  story.pause_before(sleeper, story.slot_write());
+  const auto inserted = story.start(sleeper, sleeper.insert(story.list(), at(20), 20));
+  story.await_cues();
+  story.reclaim();
+  fill(story, story.new_client(), 100);
+  const Prices before = story.walk();
+
+  sleeper.process().resume();
+  EXPECT_EQ(answer(story.finish(inserted)), "full");
+  EXPECT_GE(stats(sleeper).expired, 1U);
+  EXPECT_EQ(story.walk(), before);
+}
+
+TEST(Eras, E4_SweepKeepsASlotThatIsLinkedOnTheMirrorAlone) {
+  Story story({10, 30});
+  Caller& client = story.new_client();
+  story.crash_before(client, story.link_on_primary());
+  story.start(client, client.insert(story.list(), at(20), 20));
+  story.await_cues();
+  story.reclaim();
+  story.lose_and_mend(story.placement(story.slot_of(10)).primary);
+  EXPECT_EQ(story.walk(), (Prices{10, 20, 30}));
+}
+
+TEST(Eras, E4_SweepFreesASlotOnlyOnceNoCasCanLinkIt) {
+  Story story({10, 30});
+  Caller& client = story.new_client();
+  story.befall(client, story.link_on_mirror(), Fate::kHeld);
+  story.start(client, client.insert(story.list(), at(20), 20));
+  story.await_cues();
+  client.process().crash();
+  story.sweep();
+  EXPECT_FALSE(audit(story.world()).litter);
+
+  story.world().network().release();
+  story.await_cues();
+  EXPECT_EQ(story.cancel(story.new_client(), 20), "absent");
+}
+
+TEST(Eras, SweepComesBackForAnEntryWhoseMarkItCompleted) {
+  Story story({10, 20});
+  Caller& client = story.new_client();
+  story.crash_before(client, story.link_on_primary());
+  story.start(client, client.cancel(story.list(), at(20)));
+  story.await_cues();
+  story.sweep();
+  story.sweep();
+  EXPECT_FALSE(story.on_primary(story.slot_of(20)).claim.held());
+}
+
+TEST(Eras, PausedReaderHoldsUpNoReuseAndFinishesItsWalk) {
+  Story story({10, 20, 30}, kTiny);
+  Caller& reader = story.new_client();
+  story.pause_before(reader, Story::read_of(story.slot_of(20)));
+  const auto walked = story.start(reader, reader.walk(story.list()));
+  story.await_cues();
+
+  Caller& trader = story.new_client();
+  EXPECT_EQ(story.cancel(trader, 20), "ok");
+  for (int i = 0; i < 80; ++i) {  // Ten times all memory.
+    ASSERT_EQ(story.insert(trader, 5), "ok");
+    ASSERT_EQ(story.cancel(trader, 5), "ok");
+  }
+  reader.process().resume();
+  EXPECT_EQ(story.finish(walked), (std::vector<Entry>{{at(10), 10}, {at(30), 30}}));
+  EXPECT_GE(stats(reader).expired, 1U);
+}
+
+TEST(Eras, UnlinkAfterALongPauseSparesTheSlotsNextUser) {
+  Story story({10, 200}, kTiny);
+  Caller& sleeper = story.new_client();
+  EXPECT_EQ(story.cancel(sleeper, 200), "ok");
+  sleeper.process().pause();
+  story.reclaim();
+  wrap_generation(story, story.slot_of(200));
+  EXPECT_THAT(fill(story, story.new_client(), 100),
+              testing::Contains(testing::Pair(testing::_, story.slot_of(200))));
+  const Prices before = story.walk();
+
+  sleeper.process().resume();
+  story.run(sleeper, sleeper.process().client().settle());
+  EXPECT_EQ(story.walk(), before);
+}
+
+TEST(Eras, InterruptedSearchFlagsNothingThatItSawInAnOlderEra) {
+  Story story({10, 20, 30, 40, 50, 60, 70, 80}, {.slots_per_home = 2, .pages_per_home = 0});
+  const Pointer unflagged = story.slot_of(10);
+  const Slot slot = story.on_primary(unflagged);
+  story.world().words(
+      story.placement(unflagged).primary)[slot_word(unflagged, 0).offset / kWordBytes] =
+      Owner(story.list(), Owner::kEntry, slot.claim).word();
+  Caller& sleeper = story.new_client();
+  story.pause_before(sleeper, Story::read_of(story.slot_of(80)));
+  const auto cancelled = story.start(sleeper, sleeper.cancel(story.list(), at(80)));
+  story.await_cues();
+
+  Caller& trader = story.new_client();
+  EXPECT_EQ(story.cancel(trader, 10), "ok");
+  story.reclaim();
+  fill(story, trader, 100);
+  sleeper.process().resume();
+  EXPECT_EQ(answer(story.finish(cancelled)), "ok");
+  story.run(sleeper, sleeper.process().client().settle());
+}
+
+TEST(Full, ChangesNothingAndEndsWithACancel) {
+  Story story({}, kTiny);
+  Caller& client = story.new_client();
+  EXPECT_EQ(fill(story, client, 1).size(), 6U);  // The list's head and its name take the other two.
+  EXPECT_EQ(story.insert(client, 3), "exists");
+  EXPECT_EQ(answer(story.run(client, client.replace(story.list(), at(3), 3, 4))), "full");
+  EXPECT_EQ(answer(story.run(client, client.create("another"))), "full");
+  EXPECT_EQ(story.walk(), (Prices{1, 2, 3, 4, 5, 6}));
+
+  EXPECT_EQ(story.cancel(client, 3), "ok");
+  EXPECT_EQ(story.insert(client, 7), "ok");
+  EXPECT_EQ(story.walk(), (Prices{1, 2, 4, 5, 6, 7}));
+}
+
+TEST(Full, EndsWithANewNodeEvenForAClientThatHasNotHeardOfIt) {
+  Story story({}, kTiny);
+  Caller& client = story.new_client();
+  fill(story, client, 1);
+  client.process().pause();
+  const size_t homes = story.world().homes();
+  story.world().add_node(story.world().machines());
+  story.run(story.janitor(), story.janitor().process().engine().estate().grow());
+  story.pass_eras(1);
+  ASSERT_GT(story.world().homes(), homes);
+
+  client.process().resume();
+  EXPECT_EQ(story.insert(client, 100), "ok");
+}
+
+}  // namespace
+}  // namespace farlist::sim

@@ -1,0 +1,218 @@
+// The rules of failover, R1 to R5.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kTwoMachines{.machines = 2, .pages_per_home = 0};
+
+// Starts a client that repairs the home of `slot`, and does nothing else.
+Caller& start_repair(Story& story, Pointer slot, const std::function<void(Caller&)>& prepare) {
+  Caller& client = story.new_client();
+  prepare(client);
+  client.process().engine().memory().repair().attend(slot.home());
+  story.world().timeline().wake(client.process(), 0);
+  return client;
+}
+
+void cut(Story& story, Caller& client, Site site) {
+  client.process().mute = story.world().nodes_of(story.machine(site));
+}
+
+size_t regions_in_use(Story& story) {
+  size_t count = 0;
+  for (const Node& node : story.world().network().nodes()) {
+    for (RegionId id = 0; id < node.info.regions; ++id) count += node.key(id).spare() ? 0 : 1;
+  }
+  return count;
+}
+
+TEST(Repair, R1_DeposedPrimaryThatStillAnswersIsNotBelieved) {
+  Story story({10});
+  Caller& stale = story.new_client();
+  const Route before = story.world().route(story.slot_of(10).home());
+  Caller& trader = story.new_client();
+  cut(story, trader, before.at.primary);
+  EXPECT_EQ(story.insert(trader, 20), "ok");
+  ASSERT_EQ(story.world().node(before.at.primary).key(before.at.primary.region),
+            before.primary().key);
+  EXPECT_EQ(story.walk(stale), (Prices{10, 20}));
+}
+
+TEST(Repair, R2_RestartedNodeDoesNotPassForACopy) {
+  Story story({10, 20, 30});
+  Caller& client = story.new_client();
+  for (size_t machine = 0; machine < story.world().machines(); ++machine) {
+    story.world().set_state(machine, Node::kDead);
+    story.world().set_state(machine, Node::kUp);
+    EXPECT_EQ(story.walk(client), (Prices{10, 20, 30}));
+    story.await_tidiness();
+  }
+}
+
+TEST(Repair, R2_LateOpenDoesNotUndoALaterSeal) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  const Site survivor = story.placement(slot).mirror;
+  story.kill(story.placement(slot).primary);
+  Caller& opener = start_repair(story, slot, [&](Caller& client) {
+    story.pause_before(client, Story::rekeying_to(RegionKey::kPrimary));
+  });
+  story.await_cues();
+  EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
+
+  start_repair(story, slot, [&](Caller& client) {
+    for (size_t machine = 0; machine < story.world().machines(); ++machine) {
+      story.world().set_state(machine, Node::kUp);
+    }
+    cut(story, client, story.placement(slot).primary);
+    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+  });
+  story.await_cues();
+  const RegionKey sealed = RegionKey::sealed(slot.home(), story.placement(slot).epoch);
+  opener.process().resume();
+  story.await_cues();
+  EXPECT_EQ(story.world().node(survivor).key(survivor.region), sealed);
+}
+
+TEST(Repair, R3_LoserOfARaceHasItsRegionCollected) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  const size_t in_use = regions_in_use(story);
+  const auto copying = [](const Access& access) {
+    return access.key.state() == RegionKey::kClaimed;
+  };
+  Caller& loser = start_repair(story, slot, [&](Caller& client) {
+    cut(story, client, story.placement(slot).primary);
+    story.pause_before(client, copying);
+  });
+  story.await_cues();
+  EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
+
+  loser.process().mute.reset();
+  loser.process().resume();
+  story.run_until([&] { return regions_in_use(story) == in_use; });
+  EXPECT_EQ(story.walk(), (Prices{10, 20}));
+}
+
+// One that went unanswered could land after a restart, and make an empty region pass for the copy.
+TEST(Repair, R3_NoClaimIsSentTwice) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  story.kill(story.placement(slot).primary);
+  std::vector<uint64_t> claims;
+  const auto record = [&](const Access& access) {
+    if (Story::rekeying_to(RegionKey::kClaimed)(access)) claims.push_back(access.desired);
+    return claims.size() == 2;
+  };
+  const auto take_spares = [&] {
+    for (Node& node : story.world().network().nodes()) {
+      for (RegionId id = 0; id < node.info.regions; ++id) {
+        if (node.key(id).spare()) node.memory.region(id)[0] = RegionKey::free().word();
+      }
+    }
+    return Fate::kDelivered;
+  };
+  start_repair(story, slot, [&](Caller& client) {
+    story.crash_before(client, record);
+    story.before(client, Story::rekeying_to(RegionKey::kClaimed), take_spares);
+  });
+  story.await_cues();
+  EXPECT_NE(claims[0], claims[1]);
+}
+
+TEST(Repair, R4_PausedRepairerIsTakenOver) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  story.kill(story.placement(slot).primary);
+  start_repair(story, slot, [&](Caller& client) {
+    story.pause_before(client, Story::rekeying_to(RegionKey::kClaimed));
+  });
+  story.await_cues();
+  EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
+  EXPECT_EQ(story.world().tally()[Rare::kTakeover], 1U);
+}
+
+TEST(Repair, R4_NullRepairUndoesANeedlessSeal) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  const Placement before = story.placement(slot);
+  start_repair(story, slot, [&](Caller& client) {
+    cut(story, client, before.primary);
+    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+  });
+  story.await_cues();
+  EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
+  EXPECT_EQ(story.placement(slot).epoch, before.epoch + 1);
+  EXPECT_EQ(story.world().tally()[Rare::kNullRepair], 1U);
+}
+
+TEST(Repair, R4_NothingIsSealedByOneWhoCannotReachTheDirectory) {
+  Story story({10});
+  Caller& client = story.new_client();
+  cut(story, client, story.placement(story.slot_of(10)).primary);
+  story.world().registry().down = true;
+  EXPECT_EQ(story.cancel(client, 10), "unavailable");
+  EXPECT_TRUE(story.world().sound(story.slot_of(10).home()));
+}
+
+TEST(Repair, R4_RegionsClaimedByDeadRepairersComeBack) {
+  Story story({10}, kTwoMachines);
+  const Pointer slot = story.slot_of(10);
+  const Site dead = story.placement(slot).primary;
+  story.kill(dead);
+  EXPECT_EQ(story.walk(), Prices{10});
+  story.world().set_state(story.machine(dead), Node::kUp);
+  const RegionKey claim = RegionKey::claimed(slot.home(), story.placement(slot).epoch + 1, 0);
+  for (RegionId id = 0; id < story.world().node(dead).info.regions; ++id) {
+    story.world().words({dead.node, id})[0] = claim.word();
+  }
+  story.await_tidiness();
+  EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
+}
+
+TEST(Repair, R5_LoneSurvivorServesReadsAndTakesNoWrites) {
+  Story story({10, 20}, kTwoMachines);
+  story.world().set_state(0, Node::kDead);
+  Caller& client = story.new_client();
+  EXPECT_EQ(story.walk(client), (Prices{10, 20}));
+  EXPECT_EQ(story.insert(client, 30), "unavailable");
+  EXPECT_EQ(story.cancel(client, 10), "unavailable");
+  // Four seconds of trying, and no more than a visit or two in each pause of 10 ms, for each home.
+  EXPECT_LT(stats(client).directory_calls, 8U * 400 * 2);
+
+  story.world().set_state(0, Node::kUp);
+  EXPECT_EQ(story.insert(client, 30), "ok");
+}
+
+TEST(Repair, R5_NetworkThatGrowsSlowStartsNoRepair) {
+  Story story({10, 20});
+  Caller& client = story.new_client();
+  for (; client.process().latency < 10 * kMillisecond; client.process().latency *= 2) {
+    for (int i = 0; i < 20; ++i) EXPECT_EQ(story.walk(client), (Prices{10, 20}));
+  }
+  EXPECT_EQ(stats(client).repairs, 0U);
+}
+
+TEST(Repair, ClientThatSeesOnlyOneMachineGivesUpNoCopy) {
+  Story story({10});
+  Caller& client = story.new_client();
+  const Site seen = story.placement(story.slot_of(10)).primary;
+  client.process().mute = ~story.world().nodes_of(story.machine(seen));
+  EXPECT_EQ(story.cancel(client, 10), "unavailable");
+  story.kill(seen);
+  EXPECT_EQ(story.walk(), Prices{10});
+}
+
+TEST(Repair, ListWithoutEitherCopyIsLostAndNotEmpty) {
+  Story story({10}, {.machines = 5, .pages_per_home = 0});
+  const Placement head = story.placement(head_of(story.list()));
+  story.kill(head.primary);
+  story.kill(head.mirror);
+  Caller& client = story.new_client();
+  EXPECT_EQ(answer(story.run(client, client.walk(story.list()))), "lost");
+  EXPECT_EQ(story.insert(client, 5), "lost");
+}
+
+}  // namespace
+}  // namespace farlist::sim

@@ -1,0 +1,81 @@
+#include "sim/scribble.h"
+
+namespace farlist::sim {
+namespace {
+
+// The owner, the link and the claim are how a page is allocated, and not its contents.
+constexpr bool is_content(uint32_t word) {
+  return word > Slot::kLinkWord && word != Slot::kClaimWord;
+}
+
+std::span<uint64_t> words_of(Page& page) {
+  return {reinterpret_cast<uint64_t*>(&page), Page::kWords};
+}
+
+}  // namespace
+
+void Scribbler::scribble() {
+  const std::vector<Page> pages = pages_in_use();
+  if (pages.empty()) return;
+  seen_.insert(seen_.end(), pages.begin(), pages.end());
+  Page page = dice_.among(pages);
+  world_.timeline().trace("page {}:{} is scribbled on", page.self.home(), page.self.index());
+  ++world_.tally()[Rare::kScribble];
+  spoil(page);
+
+  const Placement at = world_.route(page.self.home()).at;
+  for (const Site site : {at.primary, at.mirror}) {
+    if (dice_.one_in(4)) continue;
+    for (uint32_t word = 0; word < Page::kWords; ++word) {
+      if (!is_content(word)) continue;
+      world_.words(site)[Page::word(page.self, word).offset / kWordBytes] = page.words()[word];
+    }
+  }
+}
+
+std::vector<Page> Scribbler::pages_in_use() {
+  std::vector<Page> pages;
+  const Shelf& shelf = world_.geometry().pages();
+  for (HomeId home = 0; home < world_.homes(); ++home) {
+    for (uint32_t index = shelf.first; index < shelf.end && world_.sound(home); ++index) {
+      const Page page = world_.page(world_.route(home).at.primary, Pointer(home, index, 0));
+      if (page.claim.held() && page.owner.written_under(page.claim)) pages.push_back(page);
+    }
+  }
+  return pages;
+}
+
+void Scribbler::spoil(Page& page) {
+  enum Way : uint8_t { kForged, kGarbage, kZeros, kStale, kWays };
+  const uint64_t way = dice_.below(kWays);
+  if (way == kForged) return forge_hints(page);
+  const Page& stale = dice_.among(seen_);  // Of this page or of any other.
+  const uint32_t first = dice_.one_in(2) ? 0 : Page::kFirstCellWord;
+  const uint64_t odds = dice_.spread(1, 8);
+  for (uint32_t word = first; word < Page::kWords; ++word) {
+    if (!dice_.one_in(odds)) continue;
+    words_of(page)[word] = way == kGarbage ? dice_.next() : way == kStale ? stale.words()[word] : 0;
+  }
+}
+
+// Random words seldom point anywhere. These hints look right, and lead to real slots: free ones,
+// drafts, heads, and entries of other keys and lists.
+void Scribbler::forge_hints(Page& page) {
+  for (uint32_t i = 0; page.level() == 0 && i < page.capacity(); ++i) {
+    if (dice_.one_in(2)) continue;
+    const Slot slot = any_slot();
+    const Sketch sketch = dice_.one_in(2) ? sketch_of(slot.key) : page.hint(i).sketch();
+    page.set(i, Cell::of(Hint{sketch | slot.self.bits()}));
+  }
+}
+
+Slot Scribbler::any_slot() {
+  const auto home = static_cast<HomeId>(dice_.below(world_.homes()));
+  const auto index = static_cast<uint32_t>(dice_.below(world_.geometry().slots().end));
+  if (!world_.sound(home)) return {.self = Pointer(home, index, 0)};
+  Slot slot = world_.slot(world_.route(home).at.primary, Pointer(home, index, 0));
+  slot.self = Pointer(home, index, slot.claim.generation() + dice_.below(4) / 3);
+  return slot;
+}
+
+}  // namespace farlist::sim

@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "slots/slot.h"
+
+namespace farlist {
+namespace {
+
+constexpr Pointer kLargest(kMaxHomes - 1, 0xffff, 0x3ff);
+
+TEST(Pointer, KeepsItsFieldsApart) {
+  EXPECT_EQ(kLargest.bits(), (uint64_t{1} << Pointer::kBits) - 1);
+  const Pointer pointer(5, 9, 3);
+  EXPECT_EQ(pointer.home(), 5);
+  EXPECT_EQ(pointer.index(), 9U);
+  EXPECT_EQ(Pointer::to_block(pointer.block(), 3), pointer);
+  EXPECT_NE(Pointer(5, 9, 4), pointer);
+  EXPECT_EQ(Pointer(5, 9, 3 + (1 << FARLIST_GENERATION_BITS)), pointer);
+  EXPECT_FALSE(Pointer());
+}
+
+TEST(Link, DiffersFromItsOldSelfEvenWithTheSameTarget) {
+  const Link first(kLargest);
+  const Link again = first.pointing_to(Pointer()).pointing_to(kLargest);
+  EXPECT_EQ(again.target(), kLargest);
+  EXPECT_NE(again, first);
+}
+
+TEST(Link, VersionWrapsWithoutTouchingTheMarkOrTheTarget) {
+  const Link first(kLargest);
+  const Link last(first.word() | ((1 << FARLIST_VERSION_BITS) - 1));
+  EXPECT_FALSE(last.marked());
+  EXPECT_EQ(last.pointing_to(kLargest), first);
+}
+
+TEST(Link, MarksOfRivalsDiffer) {
+  const Link mark = Link::mark(Pointer(1, 2, 3), ~uint64_t{0});
+  EXPECT_TRUE(mark.marked());
+  EXPECT_EQ(mark.target(), Pointer(1, 2, 3));
+  EXPECT_NE(mark, Link::mark(Pointer(1, 2, 3), 1));
+}
+
+TEST(Claim, IsFreeOnlyOnceTheFloorHasPassedItsStamp) {
+  EXPECT_FALSE(Claim().free(0));  // In a home that the era word does not count yet.
+  EXPECT_TRUE(Claim().free(1));
+  const Claim held = Claim().taken_in(10);
+  EXPECT_FALSE(held.free(kTimeless));
+  EXPECT_FALSE(held.stamped(12).free(12));
+  EXPECT_TRUE(held.stamped(12).free(13));
+}
+
+TEST(Claim, EachUseHasANewGeneration) {
+  constexpr Era kLatest = (Era{kMaxHomes} << 32) - 1;
+  const Claim first = Claim().taken_in(kLatest);
+  EXPECT_EQ(first.era(), kLatest);
+  EXPECT_EQ(first.stamped(kLatest).generation(), first.generation());
+  EXPECT_EQ(first.stamped(kLatest).taken_in(kLatest).generation(), first.generation() + 1);
+}
+
+TEST(Slot, VouchesForItselfOnlyIfFlaggedWholeAndOfTheRightUse) {
+  const List list{42};
+  const Claim claim = Claim().taken_in(7);
+  const Owner owner(list, Owner::kEntry, claim);
+  const Slot slot{.owner = owner.with_flag(), .claim = claim, .self = Pointer(1, 2, 1)};
+  EXPECT_TRUE(slot.vouches_for(list));
+  EXPECT_FALSE(slot.vouches_for(List{43}));
+
+  Slot draft = slot;
+  draft.owner = owner;
+  EXPECT_FALSE(draft.vouches_for(list));
+  Slot torn = slot;
+  torn.claim = claim.stamped(8).taken_in(20);
+  EXPECT_FALSE(torn.vouches_for(list));
+  Slot older = slot;
+  older.self = Pointer(1, 2, 0);
+  EXPECT_FALSE(older.vouches_for(list));
+}
+
+}  // namespace
+}  // namespace farlist
