@@ -111,7 +111,7 @@ class Gateway {
       const bool too_late = now - due > kDeadline && (!is_cancel || now >= schedule_.until);
       if (too_late) {
         ++seat_.tally.never_sent;
-        count(is_cancel ? Update::kCancel : Update::kInsert, due, {.clock = due}, false);
+        count(is_cancel ? Update::kCancel : Update::kInsert, due, {.clock = now}, false);
       } else {
         ++started;
         ++open_;

@@ -60,13 +60,12 @@ Report answers_of(const UpdateTally& tally) {
 }
 
 Report fabric_of(const Findings& findings) {
-  std::vector<Nanos> round_trips;
-  for (const Host& host : findings.hosts) round_trips.push_back(host.round_trip);
-  std::ranges::sort(round_trips);
+  std::vector<Host> hosts = findings.hosts;
+  std::ranges::sort(hosts, {}, &Host::round_trip);
   const UpdateTally& tally = findings.updates;
   const uint64_t updates = tally.acked + tally.acked_while_held;
   return {{"transport", findings.setting.transport},
-          {"round_trip_us", micros(round_trips.at(round_trips.size() / 2))},
+          {"round_trip_us", micros(hosts.at(hosts.size() / 2).round_trip)},
           {"messages_per_update", ratio(tally.stats.messages, updates)},
           {"verbs_per_update", ratio(tally.stats.verbs, updates)}};
 }

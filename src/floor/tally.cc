@@ -39,7 +39,7 @@ void UpdateTally::count(const Ending& ending, const Schedule& schedule, const Ho
 
   OfKind& kind = kinds[static_cast<size_t>(ending.kind)];
   Moment& moment = timeline[schedule.moment_of(ending.due)];
-  const Nanos wait = std::max(ending.done - ending.due, ending.acked ? 0 : kDeadline);
+  const Nanos wait = ending.acked ? ending.done - ending.due : kDeadline;
   kind.waits.add(wait);
   moment.waits.add(wait);
   if (ending.acked) {

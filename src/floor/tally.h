@@ -38,19 +38,23 @@ struct Schedule {
 };
 
 // While a fault held a process, and for as long again. Written by whoever injects the fault.
-struct Hold {
+class Hold {
+ public:
+  // A fault that strikes in the aftermath of another extends that one's hold.
   void begin(Nanos now) {
-    until = kNever;
-    from = now;
+    earlier_until_ = until_.exchange(kNever);
+    if (now > earlier_until_) from_ = now;
+    struck_at_ = now;
   }
-  void end(Nanos now) { until = now + (now - from); }
-  bool covers(Nanos due, Nanos done) const {
-    return done >= from.load(std::memory_order_relaxed) &&
-           due <= until.load(std::memory_order_relaxed);
-  }
+  void end(Nanos now) { until_ = std::max(earlier_until_, now + (now - struck_at_)); }
 
-  std::atomic<Nanos> from = kNever;
-  std::atomic<Nanos> until = kNever;
+  bool covers(Nanos due, Nanos done) const { return done >= from_ && due <= until_; }
+
+ private:
+  std::atomic<Nanos> from_ = kNever;
+  std::atomic<Nanos> until_ = 0;
+  Nanos earlier_until_ = 0;
+  Nanos struck_at_ = 0;
 };
 
 // Adds to `total` what a client does during the measured seconds, a millisecond at a time.

@@ -54,5 +54,16 @@ TEST_F(Accounting, AHoldLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
   EXPECT_EQ(tally_->waits().count, 2U);
 }
 
+TEST_F(Accounting, AShortFaultInTheAftermathOfALongOneDoesNotCutItShort) {
+  hold_.begin(300);
+  hold_.end(500);
+  hold_.begin(510);
+  hold_.end(520);
+  count(690, 695);
+  EXPECT_EQ(tally_->waits().count, 0U);
+  count(701, 705);
+  EXPECT_EQ(tally_->waits().count, 1U);
+}
+
 }  // namespace
 }  // namespace farlist::floor

@@ -63,6 +63,7 @@ def await_trading(floor):
     assert any(line.startswith("Trading") for line in floor.stderr)
 
 
+@pytest.mark.sanitized
 def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, transport, tmp_path):
     page = tmp_path / "floor.html"
     report = report_of("floor", workload(), "--transport", transport, "--html", page)
@@ -90,6 +91,7 @@ def test_rough_flow_gives_no_wrong_answer(workload, report_of, overrides):
     report_of("floor", workload(), *(f"--set={line}" for line in overrides.split()))
 
 
+@pytest.mark.sanitized
 @pytest.mark.parametrize(
     "kind, transport", [("pause", "shm"), ("kill", "shm"), ("kill", "tcp"), ("partition", "tcp")]
 )

@@ -6,12 +6,15 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from harness import walk_lines
 
 HEADER = "at_ns,gateway,list,op,price,time,id,value\n"
 CONVERTER = Path(__file__).parents[2] / "tools/lobster_to_trace.py"
 
 
+@pytest.mark.sanitized
 def test_rows_of_one_key_take_effect_in_file_order_across_processes(up, transport, tmp_path):
     draw = random.Random(1)
     rows, model, met = [], {}, {"exists": 0, "absent": 0}
