@@ -4,6 +4,10 @@
 
 namespace farlist {
 
+bool Homes::all_lost() const {
+  return std::ranges::all_of(homes_, [](const Home& home) { return home.at.lost(); });
+}
+
 bool Homes::writable(HomeId home) const {
   const Placement at = route(home).at;
   return !messenger_.silent(at.primary.node) && !messenger_.silent(at.mirror.node);

@@ -20,6 +20,7 @@ class Homes {
   size_t count() const { return homes_.size(); }
   Route route(HomeId home) const { return {home, home < count() ? homes_[home].at : Placement{}}; }
   bool lost(HomeId home) const { return home < count() && homes_[home].at.lost(); }
+  bool all_lost() const;
   // Whether both copies exist and their nodes have been answering.
   bool writable(HomeId home) const;
   // Whether a hint into `home` is worth following. An unknown home is garbage, or else is new.

@@ -38,6 +38,7 @@ Task<Result<Held>> Pool::take(Op& op) {
   for (const uint64_t searches_before = searches_;;) {
     if (const std::optional<Held> block = pop()) co_return *block;
     if (found_full_ > searches_before) co_return tl::unexpected(Error::kFull);
+    if (homes_.all_lost()) co_return tl::unexpected(Error::kLost);
     if (memory_.late(op)) co_return tl::unexpected(shortage_);
     start_refill(true);
     co_await refilled_.wait();

@@ -214,5 +214,14 @@ TEST(Repair, ListWithoutEitherCopyIsLostAndNotEmpty) {
   EXPECT_EQ(story.insert(client, 5), "lost");
 }
 
+TEST(Repair, InsertWithAllMemoryGoneIsLostAndNotFull) {
+  Story story({10});
+  Caller& client = story.new_client();
+  for (size_t machine = 0; machine < story.world().machines(); ++machine) {
+    story.world().set_state(machine, Node::kDead);
+  }
+  EXPECT_EQ(story.insert(client, 5), "lost");
+}
+
 }  // namespace
 }  // namespace farlist::sim
