@@ -71,12 +71,13 @@ Task<bool> Upkeep::tick() {
 
 Task<bool> Upkeep::advance(EraWord seen) {
   const bool advanced = co_await eras_.advance(seen, !janitor_);
-  if (!advanced) co_return false;
-  advanced_to_ = seen.era() + 1;
+  // If the era's home has one copy, the era stands until a move makes room for another.
+  if (!advanced && memory_.homes().route(seen.home).mirrored()) co_return false;
+  if (advanced) advanced_to_ = seen.era() + 1;
   on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
   if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
   if (!std::exchange(tending_, true)) scheduler_.spawn(keep_tending());
-  co_return true;
+  co_return advanced;
 }
 
 Task<> Upkeep::keep_sweeping() {
