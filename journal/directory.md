@@ -69,7 +69,8 @@ wholly frozen. Members that refuse the connection cost nothing.
 Timeouts may start a repair, but `lost` is for ever, so it needs proof. A node registers its boot id,
 pid namespace, pid and start time. From the same host, another start time or no such process is proof.
 A zombie counts only once its last thread has gone, as the serving thread can outlive the first. From
-any other host the only proof is the node itself, back and empty.
+any other host the only proof is the node itself, back and empty. A successor registers its identity
+before it serves, or it could be given a copy while its node still counts as ended.
 
 `down` goes by the same identity, so it never signals a stranger who has inherited a pid.
 

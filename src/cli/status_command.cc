@@ -29,7 +29,7 @@ Json describe(const std::vector<Process>& processes) {
 }
 
 Json describe(const NodeSurvey& surveyed) {
-  const auto& [node, process] = surveyed.registration;
+  const auto& [node, process, listening] = surveyed.registration;
   return {{"id", node.id},
           {"machine", node.machine},
           {"pid", process.pid},

@@ -151,7 +151,7 @@ Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
   FARLIST_TRY(directory);
   return (*directory)->registrations().map([](const std::vector<Registration>& registrations) {
     std::vector<LocalNode> nodes;
-    for (const auto& [node, process] : registrations) {
+    for (const auto& [node, process, listening] : registrations) {
       if (node.regions != 0) nodes.push_back({node.id, node.machine, Process(process)});
     }
     return nodes;

@@ -46,18 +46,26 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
   const Answer<std::vector<Registration>> known = directory.registrations();
   FARLIST_TRY(known);
   const NodeInfo& self = reservation.node;
-  for (const auto& [node, process] : *known) {
+  for (const auto& [node, process, listening] : *known) {
     if (!self.endpoint.empty() && node.endpoint == self.endpoint && node.machine == self.machine)
       return node.id;
   }
   return directory.add_node(reservation);
 }
 
-Answer<void> check_vacant(ClusterDirectory& directory, NodeId id, const ProcessIdentity& self) {
-  const Answer<std::optional<Registration>> last = directory.registration(id);
+// Comes before serving. Else a client could give this process a copy while the directory still says
+// that the node has ended, and another take that copy for gone.
+Answer<void> take_over(ClusterDirectory& directory, const NodeInfo& node,
+                       const ProcessIdentity& self) {
+  const Answer<std::optional<Registration>> last = directory.registration(node.id);
   FARLIST_TRY(last);
-  if (!*last || (*last)->process == self || !Process((*last)->process).alive()) return {};
-  return failure("node {} is still running, as process {}", id, (*last)->process.pid);
+  if (!*last || (*last)->process == self) return {};
+  if (Process((*last)->process).alive()) {
+    return failure("node {} is still running, as process {}", node.id, (*last)->process.pid);
+  }
+  NodeInfo unchanged = (*last)->node;
+  unchanged.machine = node.machine;  // Which is refused if it differs.
+  return directory.put_node({unchanged, self});
 }
 
 Answer<fabric::Memory> make_memory(uint32_t mib, size_t region_bytes) {
@@ -97,11 +105,11 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   info = {.machine = options.machine, .endpoint = fixed_endpoint(*tcp)};
   const Answer<NodeId> id = options.id ? *options.id : choose_id(**directory, {info, self});
   FARLIST_TRY(id);
-  FARLIST_TRY(check_vacant(**directory, *id, self));
   info.id = *id;
+  FARLIST_TRY(take_over(**directory, info, self));
 
   FARLIST_TRY(node->serve(*settings, *tcp));
-  FARLIST_TRY((*directory)->put_node({info, self}));
+  FARLIST_TRY((*directory)->put_node({info, self, /*listening=*/true}));
   if (in_folder) FARLIST_TRY(Folder(location->folder()).record(Role::kNode, *id, Process(self)));
   return node;
 }

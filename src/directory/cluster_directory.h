@@ -2,7 +2,7 @@
 // Values are text, so that an operator can read them with etcdctl.
 //
 //   settings   transport, region bytes, latency, shared memory, founded
-//   node/ID    machine, endpoint, regions, draining, process
+//   node/ID    machine, endpoint, regions, draining, process, listening
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
 
@@ -35,6 +35,7 @@ struct ClusterSettings {
 struct Registration {
   NodeInfo node;
   ProcessIdentity process;
+  bool listening = false;  // Until then, the endpoint may be that of an earlier process.
 };
 
 class ClusterDirectory final : public Directory {

@@ -67,8 +67,8 @@ Answer<ClusterSettings> decode_settings(const Record& record) {
 
 std::string encode(const Registration& registration) {
   const NodeInfo& node = registration.node;
-  return fmt::format("{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.regions, node.draining,
-                     registration.process.to_string());
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.regions,
+                     node.draining, registration.process.to_string(), registration.listening);
 }
 
 Answer<Registration> decode_registration(const Record& record) {
@@ -77,7 +77,7 @@ Answer<Registration> decode_registration(const Record& record) {
   if (!parse(std::string_view(record.key).substr(kNodePrefix.size()), node.id) ||
       node.id >= fabric::kMaxNodes ||
       !parse_fields(record.value, node.machine, node.endpoint, node.regions, node.draining,
-                    registration.process)) {
+                    registration.process, registration.listening)) {
     return damaged(record);
   }
   return registration;
