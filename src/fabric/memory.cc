@@ -12,6 +12,7 @@ static_assert(std::endian::native == std::endian::little, "words are used as the
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kSmallestRegionBytes = kFloorOffset + kWordBytes;
 constexpr size_t kLargestRegionBytes = size_t{1} << 30;  // What a verb can address.
+constexpr size_t kMostPrefetchBytes = 16 * kLineBytes;
 
 template <typename T>
 T take(const std::byte*& from) {
@@ -28,12 +29,34 @@ uint64_t& word_at(std::byte* region, uint32_t offset) {
   return *reinterpret_cast<uint64_t*>(region + offset);
 }
 
+// Most verbs come in chains that read one word after another. They are still a verb for each word,
+// but once recognised they can be fetched a line at a time. Gives the offset of the first.
+inline std::optional<uint32_t> run_of_reads(const std::byte* verbs, size_t count) {
+  constexpr size_t kShortestRun = 4;
+  if (count < kShortestRun) return std::nullopt;
+  const auto first = take<uint32_t>(verbs);
+  if (Verb(first).kind() != Verb::kRead) return std::nullopt;
+  uint32_t differences = 0;
+  uint32_t expected = first;
+  for (size_t i = 1; i < count; ++i) differences |= take<uint32_t>(verbs) ^ (expected += kWordBytes);
+  return differences == 0 ? std::optional(first) : std::nullopt;
+}
+
 // Moves `next` past a chain's verbs and says how many words they fetch, or nothing if one is bad.
 std::optional<size_t> check_verbs(const std::byte*& next, const std::byte* end, size_t count,
                                   const std::byte* region, size_t region_bytes) {
   // What is left for operands once every verb has its own four bytes.
   ptrdiff_t spare = (end - next) - static_cast<ptrdiff_t>(count * sizeof(Verb));
   if (spare < 0) return std::nullopt;
+  if (const std::optional<uint32_t> first = run_of_reads(next, count)) {
+    const size_t bytes = count * kWordBytes;
+    if (*first % kWordBytes != 0 || *first + bytes > region_bytes) return std::nullopt;
+    for (size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kLineBytes) {
+      __builtin_prefetch(region + *first + at);
+    }
+    next += count * sizeof(Verb);
+    return count;
+  }
   size_t fetched = count;
   uint32_t all_bits = 0;
   for (; count > 0; --count) {
@@ -67,7 +90,7 @@ Answer<Memory> Memory::create(size_t regions, size_t region_bytes) {
       region_bytes % kWordBytes != 0) {
     return failure("a region cannot have {} bytes", region_bytes);
   }
-  Answer<Mapping> mapping = Mapping::anonymous(regions * region_bytes);
+  Answer<Mapping> mapping = Mapping::anonymous(regions * (region_bytes + kStaggerBytes));
   FARLIST_TRY(mapping);
   return Memory(std::move(*mapping), regions, region_bytes);
 }
@@ -146,6 +169,12 @@ inline void Execution::open_chain() {
 
 inline void Execution::run_verbs(size_t count) {
   verbs_left_ -= count;
+  if (const std::optional<uint32_t> first = run_of_reads(next_, count)) {
+    std::memcpy(out_, region_ + *first, count * kWordBytes);
+    out_ += count;
+    next_ += count * sizeof(Verb);
+    return;
+  }
   for (; count > 0; --count) {
     const Verb verb(take<uint32_t>(next_));
     uint64_t& word = word_at(region_, verb.offset());

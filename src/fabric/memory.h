@@ -46,10 +46,14 @@ class Memory {
  private:
   friend class Execution;
 
+  // Every chain reads its region's first line. At equal powers of two apart, those lines would all
+  // compete for one set of the cache.
+  static constexpr size_t kStaggerBytes = kLineBytes;
+
   Memory(Mapping mapping, size_t regions, size_t region_bytes)
       : mapping_(std::move(mapping)), regions_(regions), region_bytes_(region_bytes) {}
 
-  std::byte* start_of(RegionId id) const { return mapping_.data() + id * region_bytes_; }
+  std::byte* start_of(RegionId id) const { return mapping_.data() + id * (region_bytes_ + kStaggerBytes); }
 
   Mapping mapping_;
   size_t regions_;

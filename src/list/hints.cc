@@ -11,25 +11,33 @@ constexpr uint64_t kInsertsBeforeIndex = 4;
 constexpr size_t kMostRestoring = 8;
 constexpr int kWiderTry = 6;
 
-Cell cell_of(const Slot& entry) { return Cell::of(Hint{sketch_of(entry.key) | entry.self.bits()}); }
-
-// Sets of a leaf's cells, by how their sketches compare with one.
-struct Sides {
-  uint64_t below = 0;
+// The cells of a leaf that are nearest to a sketch. Every update comes through here, so the passes
+// over all cells look at prefixes only, and have no branches.
+struct Nearest {
+  uint64_t filled = 0;
+  uint64_t below = 0;  // Those that share the greatest sketch below it.
   uint64_t tied = 0;
-  uint64_t least_above = 0;
+  uint64_t above = 0;  // One, with the least sketch above it.
 
-  Sides(const Page& page, uint64_t cells, Sketch sketch) {
-    Sketch least = ~Sketch{0};
-    for_each_bit(cells, [&](uint32_t i) {
-      const Sketch other = page.hint(i).sketch();
-      const bool nearer = other > sketch && other < least;
-      below |= uint64_t{other < sketch} << i;
-      tied |= uint64_t{other == sketch} << i;
-      least = nearer ? other : least;
-      least_above = nearer ? uint64_t{1} << i : least_above;
-    });
+  Nearest(const Page& page, Sketch sketch) {
+    const uint64_t prefix = prefix_of(sketch);
+    uint64_t down = ~uint64_t{0};
+    uint64_t up = ~uint64_t{0};
+    for (uint32_t i = 0; i < Page::capacity(0); ++i) {
+      down = std::min(down, prefix - page.prefix(i) - 1);
+      up = std::min(up, page.prefix(i) - prefix - 1);
+    }
+    // Nothing lies strictly between the two nearest prefixes but the sketch's own.
+    uint64_t near = 0;
+    for (uint32_t i = Page::capacity(0); i-- > 0;) {
+      filled = 2 * filled + uint64_t{page.cells[2 * i] != 0};
+      near = 2 * near + uint64_t{page.prefix(i) - (prefix - down - 1) <= down + up + 2};
+    }
+    if (down + up + 2 <= down) near = filled;  // They are one and the same, all the way round.
+    choose(page, near & filled, sketch);
   }
+
+  void choose(const Page& page, uint64_t cells, Sketch sketch);
 };
 
 // Removes from `cells` those with the greatest sketch, and returns them.
@@ -43,6 +51,27 @@ uint64_t take_greatest(const Page& page, uint64_t& cells) {
   });
   cells &= ~taken;
   return taken;
+}
+
+void Nearest::choose(const Page& page, uint64_t cells, Sketch sketch) {
+  uint64_t lesser = 0;
+  Sketch least = ~Sketch{0};
+  for_each_bit(cells, [&](uint32_t i) {
+    const Sketch other = page.hint(i).sketch();
+    lesser |= uint64_t{other < sketch} << i;
+    tied |= uint64_t{other == sketch} << i;
+    if (other <= sketch || other >= least) return;
+    least = other;
+    above = uint64_t{1} << i;
+  });
+  below = take_greatest(page, lesser);
+}
+
+uint64_t cells_below(const Page& page, Sketch sketch) {
+  uint64_t cells = 0;
+  for_each_bit(page.occupied(),
+               [&](uint32_t i) { cells |= uint64_t{page.hint(i).sketch() < sketch} << i; });
+  return cells;
 }
 
 }  // namespace
@@ -71,48 +100,53 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   leaf = {.indexed = lookup == Lookup::kFound};
   if (!leaf.indexed) co_return lookup == Lookup::kNoIndex;
 
-  const uint64_t occupied = page.occupied();
-  leaf.occupied = std::popcount(occupied);
-  if (wish.next) {
-    if (const auto index = page.vacancy(occupied, memory_.random()))
-      leaf.vacant = page.spot(*index);
-  }
-  const Sides sides(page, occupied, sketch_of(key));
-  uint64_t below = sides.below;
-  uint64_t cells = sides.tied | take_greatest(page, below) | (wish.next ? sides.least_above : 0);
+  const Sketch sketch = sketch_of(key);
+  const Nearest nearest(page, sketch);
+  leaf.occupied = std::popcount(nearest.filled);
   Pointer next;
-  if (sides.least_above != 0) {
-    next = page.hint(std::countr_zero(sides.least_above)).slot();
-  } else if (wish.next && page.high != Key::max()) {
-    next = Pointer(page.beyond.bits());
-    leaf.edge = {page.self, page.high, next};
+  if (wish.next) {
+    if (const auto index = page.vacancy(nearest.filled, memory_.random()))
+      leaf.vacant = page.spot(*index);
+    if (nearest.above != 0) {
+      next = page.hint(std::countr_zero(nearest.above)).slot();
+    } else if (page.high != Key::max()) {
+      next = Pointer(page.beyond.bits());
+      leaf.edge = {page.self, page.high, next};
+    }
   }
   Draft* draft = next || page.high == Key::max() ? wish.draft : nullptr;
-
-  for (;;) {
-    if (cells != 0) {
-      if (!co_await try_hints(op, page, cells, std::exchange(draft, nullptr), next, window)) {
-        co_return false;
-      }
-      if (last_before(window, key) != nullptr) co_return true;
-    }
-    cells = 0;
-    for (int i = 0; i < kWiderTry; ++i) cells |= take_greatest(page, below);
-    if (cells != 0) continue;
-
-    if (page.leftmost()) co_return true;
-    const Key low = page.low;
-    lookup = co_await tree_.fetch(op, list, 0, low, page);
-    if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
-    below = page.occupied();
-    if (below == 0) tree_.thinned(page, 0);
-    cells = take_greatest(page, below);
-  }
+  const uint64_t cells = nearest.below | nearest.tied;
+  if (!co_await try_hints(op, page, cells, leaf.occupied, draft, next, window)) co_return false;
+  if (last_before(window, key) != nullptr) co_return true;
+  co_return co_await back_up(op, key, page, cells_below(page, sketch) & ~cells, window);
 }
 
-// Reads the entries that `cells` hint at, in one round trip.
-Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, Draft* draft, Pointer next,
-                            Window& window) {
+// The nearest hints were dead, or there were none: tries the `untried` ones, and then leaf after
+// leaf.
+Task<bool> Hints::back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window) {
+  for (int width = kWiderTry; last_before(window, key) == nullptr;) {
+    uint64_t cells = 0;
+    for (int i = 0; i < width; ++i) cells |= take_greatest(page, untried);
+    width = kWiderTry;
+    if (cells != 0) {
+      if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window))
+        co_return false;
+      continue;
+    }
+    if (page.leftmost()) break;
+    const Key low = page.low;
+    const Lookup lookup = co_await tree_.fetch(op, page.list(), 0, low, page);
+    if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
+    untried = page.occupied();
+    if (untried == 0) tree_.thinned(page, 0);
+    width = 1;
+  }
+  co_return true;
+}
+
+// Reads the entries that `cells` hint at, and the likely `next`, in one round trip.
+Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t occupied,
+                            Draft* draft, Pointer next, Window& window) {
   Window slots(std::popcount(cells));
   Round round(memory_, op);
   Slot* slot = slots.data();
@@ -126,12 +160,12 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, Draft* dra
     }
     ++slot;
   });
-  Slot beyond{.self = next == page.beyond ? next : Pointer()};
-  read_hinted(memory_, round, beyond);
+  Slot following{.self = next};
+  read_hinted(memory_, round, following);
   if (draft != nullptr) draft->write(round, next);
   if (!co_await round.run()) co_return false;
 
-  if (beyond.vouches_for(page.list())) put_in(window, beyond);
+  if (following.vouches_for(page.list())) put_in(window, following);
   uint32_t dropped = 0;
   slot = slots.data();
   for_each_bit(cells, [&](uint32_t i) {
@@ -139,14 +173,13 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, Draft* dra
     if (slot->vouches_for(page.list())) put_in(window, *slot);
     ++slot;
   });
-  if (dropped != 0) tree_.thinned(page, page.count() - dropped);
+  if (dropped != 0) tree_.thinned(page, occupied - dropped);
   co_return true;
 }
 
 bool Hints::drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot) {
   const bool alive = slot.intact() && !slot.link.marked() && slot.owner.list() == leaf.list() &&
-                     slot.owner.kind() == Owner::kEntry && leaf.covers(slot.key) &&
-                     sketch_of(slot.key) == leaf.hint(index).sketch();
+                     slot.owner.kind() == Owner::kEntry && leaf.covers(slot.key);
   if (!alive) tree_.erase(op, leaf.spot(index));
   return !alive;
 }
@@ -166,10 +199,10 @@ void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pres
   const List list = entry.owner.list();
   // After a struggle, what the search saw of the leaf is too old to be worth a try.
   if (leaf.vacant && (pressing || op.cost.failed_cas == 0)) {
-    memory_.scheduler().chore(tree_.put_at(later, list, entry.key, cell_of(entry), pressing,
+    memory_.scheduler().chore(tree_.put_at(later, list, entry.key, Cell::of(entry), pressing,
                                            *leaf.vacant, leaf.occupied));
   } else if (leaf.indexed || memory_.random().one_in(kInsertsBeforeIndex)) {
-    memory_.scheduler().chore(tree_.put(later, list, 0, entry.key, cell_of(entry), pressing));
+    memory_.scheduler().chore(tree_.put(later, list, 0, entry.key, Cell::of(entry), pressing));
   }
 }
 
@@ -186,10 +219,8 @@ void Hints::restore(Era era, std::vector<Slot> entries) {
 
 Task<> Hints::put_all(std::vector<Slot> entries) {
   ++restoring_;
-  for (const Slot& entry : entries) {
-    co_await tree_.put(memory_.begin(Urgency::kSoon), entry.owner.list(), 0, entry.key,
-                       cell_of(entry), false);
-  }
+  std::ranges::sort(entries, {}, &Slot::key);
+  co_await tree_.put_all(std::move(entries));
   --restoring_;
 }
 

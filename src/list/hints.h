@@ -53,8 +53,9 @@ class Hints {
   bool drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot);
 
  private:
-  Task<bool> try_hints(Op& op, const Page& page, uint64_t cells, Draft* draft, Pointer next,
-                       Window& window);
+  Task<bool> back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window);
+  Task<bool> try_hints(Op& op, const Page& page, uint64_t cells, uint32_t occupied, Draft* draft,
+                       Pointer next, Window& window);
   Task<> put_all(std::vector<Slot> entries);
 
   Memory& memory_;

@@ -25,7 +25,10 @@ class SketchWriter {
   unsigned used_ = 0;
 };
 
-uint64_t hash_of(const Key& key) { return mix(key.price + mix(key.time + mix(key.id + 1))); }
+// Has only to tell a torn key from a whole one.
+uint64_t hash_of(const Key& key) {
+  return mix(1 + key.price * 0x9e3779b97f4a7c15 + key.time * 0xc2b2ae3d27d4eb4f + key.id);
+}
 
 }  // namespace
 
@@ -39,7 +42,8 @@ Sketch sketch_of(const Key& key) {
   return writer.sketch();
 }
 
-Cell Cell::of(Hint hint) {
+Cell Cell::of(const Slot& entry) {
+  const Hint hint{sketch_of(entry.key) | entry.self.bits()};
   const auto first = static_cast<uint64_t>(hint.bits);
   return {{first, static_cast<uint64_t>(hint.bits >> 64) ^ first}};
 }
@@ -87,9 +91,8 @@ bool Page::is(List list, uint8_t level) const {
 uint64_t Page::check_of(const Key& low, Pointer left) { return hash_of(low) ^ left.bits(); }
 
 Cell Page::cell(uint32_t index) const {
-  Cell cell;
-  std::copy_n(&cells[index * width(level())], width(level()), cell.words.begin());
-  return cell;
+  const uint64_t* at = &cells[index * width(level())];
+  return level() == 0 ? Cell{{at[0], at[1]}} : Cell{{at[0], at[1], at[2], at[3]}};
 }
 
 void Page::set(uint32_t index, const Cell& cell) {
@@ -118,6 +121,14 @@ std::optional<uint32_t> Page::vacancy(uint64_t occupied, Random& random) const {
   if (vacant == 0) return std::nullopt;
   for (uint64_t skip = random.below(std::popcount(vacant)); skip != 0; --skip) vacant &= vacant - 1;
   return std::countr_zero(vacant);
+}
+
+bool Page::add(const Cell& cell, uint64_t& occupied, Random& random) {
+  const std::optional<uint32_t> index = vacancy(occupied, random);
+  if (!index) return false;
+  set(*index, cell);
+  occupied |= uint64_t{1} << *index;
+  return true;
 }
 
 Page::Indexes Page::sorted() const {

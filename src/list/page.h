@@ -24,6 +24,8 @@ namespace farlist {
 using Sketch = __uint128_t;
 constexpr Sketch kSketchStep = Sketch{1} << Pointer::kBits;
 Sketch sketch_of(const Key& key);
+// Cheaper to compare, and nearly always enough.
+constexpr uint64_t prefix_of(Sketch sketch) { return sketch >> 64; }
 
 // What a leaf holds.  High to low: | sketch of an entry's key 88 | its slot 40 |
 struct Hint {
@@ -45,7 +47,7 @@ struct Child {
 struct Cell {
   std::array<uint64_t, 4> words{};
 
-  static Cell of(Hint hint);
+  static Cell of(const Slot& entry);
   static Cell of(const Child& child);
   bool operator==(const Cell&) const = default;
 };
@@ -124,9 +126,9 @@ struct Page {
   void set(uint32_t index, const Cell& cell);
   Spot spot(uint32_t index) const { return {self, left, level(), index, cell(index), split}; }
   Hint hint(uint32_t index) const {
-    const uint64_t first = cells[2 * index];
-    return {static_cast<__uint128_t>(cells[2 * index + 1] ^ first) << 64 | first};
+    return {static_cast<__uint128_t>(prefix(index)) << 64 | cells[2 * index]};
   }
+  uint64_t prefix(uint32_t index) const { return cells[2 * index + 1] ^ cells[2 * index]; }
   std::optional<Child> child(uint32_t index) const;
   // The cell of the first child whose `high` is at least `key`.
   std::optional<uint32_t> child_for(const Key& key) const;
@@ -136,6 +138,8 @@ struct Page {
   uint64_t occupied() const;
   uint32_t count() const { return std::popcount(occupied()); }
   std::optional<uint32_t> vacancy(uint64_t occupied, Random& random) const;
+  // Puts `cell` into some cell that is not `occupied`, and notes that there. False if none is left.
+  bool add(const Cell& cell, uint64_t& occupied, Random& random);
   // The occupied cells, by rising key.
   Indexes sorted() const;
 };

@@ -29,19 +29,19 @@ Task<std::optional<Root>> Tree::read_root(Op& op, List list) {
 }
 
 Task<Lookup> Tree::fetch(Op& op, List list, uint8_t level, Key key, Page& page) {
-  Lookup lookup = Lookup::kNoIndex;
+  std::optional<Lookup> lookup;
   page.self = cache_.guess(list, level, key);
   if (page.self) {
     if (!co_await read(op, page)) co_return Lookup::kInterrupted;
     if (page.serves(list, level) && page.covers(key)) lookup = Lookup::kFound;
   }
-  if (lookup != Lookup::kFound) lookup = co_await descend(op, list, level, key, page);
+  while (!lookup) lookup = co_await descend(op, list, level, key, page);
   if (lookup == Lookup::kFound && level != 0) cache_.remember(page);
-  co_return lookup;
+  co_return *lookup;
 }
 
 // Asks the level above afresh.
-Task<Lookup> Tree::descend(Op& op, List list, uint8_t level, Key key, Page& page) {
+Task<std::optional<Lookup>> Tree::descend(Op& op, List list, uint8_t level, Key key, Page& page) {
   if (cache_.root(list).level() <= level) {
     const std::optional<Root> root = co_await read_root(op, list);
     if (!root) co_return Lookup::kInterrupted;
@@ -72,7 +72,7 @@ Task<Lookup> Tree::descend(Op& op, List list, uint8_t level, Key key, Page& page
 
 // Goes left from a page at or beyond the key's, as far as that page has split since its parent
 // heard.
-Task<Lookup> Tree::crawl(Op& op, Key key, Page& page) {
+Task<std::optional<Lookup>> Tree::crawl(Op& op, Key key, Page& page) {
   const List list = page.list();
   const uint8_t level = page.level();
   const Pointer start = page.self;
@@ -87,7 +87,7 @@ Task<Lookup> Tree::crawl(Op& op, Key key, Page& page) {
       if (!broken) served = co_await bypass(op, page, left);
       if (served) served = co_await read(op, page);
       if (!served) co_return Lookup::kInterrupted;
-      if (!page.serves(list, level) || key > page.high) co_return Lookup::kNoIndex;
+      if (!page.serves(list, level) || key > page.high) co_return std::nullopt;
     } else if (key <= left.high) {
       page = left;
     } else {

@@ -37,6 +37,8 @@ class Tree {
   // The same, in one round trip if `vacant`, one of `occupied` cells in the key's leaf, still is.
   Task<> put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot vacant,
                 uint32_t occupied);
+  // Stores hints for entries of one list, given by rising key, a leaf at a time.
+  Task<> put_all(std::vector<Slot> entries);
   // Vacates a cell, without waiting.
   void erase(const Op& op, const Spot& spot);
   // Says how many cells `page` has left, so that it can be merged if they are few.
@@ -57,13 +59,16 @@ class Tree {
 
   Task<bool> read(Op& op, Page& page);
   Task<std::optional<Root>> read_root(Op& op, List list);
-  Task<Lookup> descend(Op& op, List list, uint8_t level, Key key, Page& page);
-  Task<Lookup> crawl(Op& op, Key key, Page& page);
+  // Nothing, from these two, means that the tree changed under them.
+  Task<std::optional<Lookup>> descend(Op& op, List list, uint8_t level, Key key, Page& page);
+  Task<std::optional<Lookup>> crawl(Op& op, Key key, Page& page);
   Task<Lookup> uproot(Op& op, List list);
   Task<bool> mend(Op& op, Page& page);
-  Task<Swap> relink(Op& op, const Page& before, const Page& after);
+  Task<Swap> relink(Op& op, const Page& before, Page& after);
 
   Task<Stored> store(Op& op, Spot spot, Cell cell, uint32_t occupied);
+  Task<bool> store_all(Op& op, const Page& before, const Page& after);
+  Task<> forward_strays(Op& op, const Page& upper, const Page& lower);
   Task<bool> plant(Op& op, List list, uint8_t level);
   Task<std::optional<Page>> new_page(Op& op, List list, uint8_t level);
   Task<bool> write(Op& op, const Page& page);

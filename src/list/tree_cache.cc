@@ -5,66 +5,81 @@
 namespace farlist {
 namespace {
 
-// With the slack of their tables.
-constexpr size_t kRootBytes = 48;
-constexpr size_t kBranchBytes = 256 + Page::capacity(1) * sizeof(Child);
+// At most, with the slack of their tables.
+constexpr size_t kTopBytes = 96;
+constexpr size_t kBranchBytes = 256 + Page::capacity(1) * 48;
 
 }  // namespace
 
 Root TreeCache::root(List list) const {
-  const auto found = roots_.find(list.id);
-  return found == roots_.end() ? Root() : found->second;
+  const auto found = tops_.find(list.id);
+  return found == tops_.end() ? Root() : found->second.root;
 }
 
 void TreeCache::remember(List list, Root root) {
   make_room();
-  roots_[list.id] = root;
+  tops_[list.id] = {root, {.page = root.page()}};
 }
 
 void TreeCache::remember(const Page& branch) {
   make_room();
-  Branch& copy = branches_[branch.self.bits()];
-  copy.low = branch.leftmost() ? std::nullopt : std::optional(branch.low);
-  copy.high = branch.high;
-  copy.children.clear();
-  copy.children.reserve(Page::capacity(1));
+  absl::InlinedVector<Child, Page::capacity(1)> children;
   for (uint32_t i = 0; i < Page::capacity(1); ++i) {
     const std::optional<Child> child = branch.child(i);
-    if (child && branch.covers(child->high)) copy.children.push_back(*child);
+    if (child && branch.covers(child->high)) children.push_back(*child);
   }
-  std::ranges::sort(copy.children, {}, &Child::high);
+  std::ranges::sort(children, {}, &Child::high);
+
+  Branch& copy = branches_[branch.self.bits()];
+  copy.high = branch.high;
+  copy.steps.resize(children.size());
+  copy.highs.resize(children.size());
+  for (size_t i = 0; i < children.size(); ++i) {
+    if (copy.steps[i].page == children[i].page && copy.highs[i] == children[i].high) continue;
+    copy.steps[i] = {prefix_of(sketch_of(children[i].high)), children[i].page};
+    copy.highs[i] = children[i].high;
+  }
 }
 
 // A cold start costs a round trip for each level, too little to be worth keeping an order of use.
 void TreeCache::make_room() {
-  if (roots_.size() * kRootBytes + branches_.size() * kBranchBytes < most_bytes_) return;
-  roots_.clear();
+  if (tops_.size() * kTopBytes + branches_.size() * kBranchBytes < most_bytes_) return;
+  tops_.clear();
   branches_.clear();
 }
 
-Pointer TreeCache::guess(List list, uint8_t level, Key key) const {
-  const Root top = root(list);
-  if (top.level() < level) return {};
-  Pointer page = top.page();
-  for (uint8_t at = top.level(); at > level;) {
-    const auto found = branches_.find(page.bits());
-    if (found == branches_.end()) return {};
-    const Branch& branch = found->second;
-    if ((branch.low && key <= *branch.low) || key > branch.high) return {};
-    const auto child = std::ranges::lower_bound(branch.children, key, {}, &Child::high);
-    if (child != branch.children.end()) {
-      page = child->page;
-      --at;
-    } else if (const std::optional<Key> beyond = branch.high.successor()) {
-      // The branch's last child was absorbed by the next branch's first.
-      key = *beyond;
-      page = top.page();
-      at = top.level();
-    } else {
-      return {};
+TreeCache::Branch* TreeCache::copy_of(Step& step) {
+  if (step.branch != nullptr) return step.branch;
+  const auto found = branches_.find(step.page.bits());
+  return step.branch = found == branches_.end() ? nullptr : &found->second;
+}
+
+Pointer TreeCache::guess(List list, uint8_t level, Key key) {
+  const auto found = tops_.find(list.id);
+  if (found == tops_.end() || found->second.root.level() < level) return {};
+  Top& top = found->second;
+  uint64_t prefix = prefix_of(sketch_of(key));
+  Step* step = &top.step;
+  for (uint8_t at = top.root.level(); at > level; --at) {
+    Branch* branch = copy_of(*step);
+    if (branch == nullptr) return {};
+    // Counting has no branch to mispredict, and fetches all the lines at once.
+    size_t i = 0;
+    for (const Step& next : branch->steps) i += static_cast<size_t>(next.prefix < prefix);
+    while (i < branch->steps.size() && branch->steps[i].prefix == prefix && branch->highs[i] < key)
+      ++i;
+    if (i < branch->steps.size()) {
+      step = &branch->steps[i];
+      continue;
     }
+    // The branch's last child was absorbed by the next branch's first.
+    if (key > branch->high || branch->high == Key::max()) return {};
+    key = *branch->high.successor();
+    prefix = prefix_of(sketch_of(key));
+    step = &top.step;
+    at = top.root.level() + 1;
   }
-  return page;
+  return step->page;
 }
 
 }  // namespace farlist

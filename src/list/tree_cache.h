@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <vector>
 
@@ -43,20 +44,32 @@ class TreeCache {
   void remember(List list, Root root);
   void remember(const Page& branch);
   // The page of `level` that covered `key` when last seen, or null.
-  Pointer guess(List list, uint8_t level, Key key) const;
+  Pointer guess(List list, uint8_t level, Key key);
 
  private:
+  // A lookup is a few cache misses and little else, so what it needs lies close together.
+  struct Branch;
+  struct Step {
+    uint64_t prefix = 0;  // Of the sketch of the page's `high`.
+    Pointer page;
+    Branch* branch = nullptr;  // The page's copy, once somebody has looked for it.
+  };
   struct Branch {
-    std::optional<Key> low;
+    absl::InlinedVector<Step, 4> steps;  // By rising key.
+    std::vector<Key> highs;
     Key high;
-    std::vector<Child> children;  // By rising key.
+  };
+  struct Top {
+    Root root;
+    Step step;
   };
 
+  Branch* copy_of(Step& step);
   void make_room();
 
   size_t most_bytes_;
-  absl::flat_hash_map<uint32_t, Root> roots_;
-  absl::flat_hash_map<uint64_t, Branch> branches_;
+  absl::flat_hash_map<uint32_t, Top> tops_;
+  absl::node_hash_map<uint64_t, Branch> branches_;
 };
 
 }  // namespace farlist

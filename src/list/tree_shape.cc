@@ -34,6 +34,12 @@ void change_cell(Chain& chain, const Spot& spot, const Cell& next) {
   }
 }
 
+void change_cells(Chain& chain, const Page& before, const Page& after) {
+  for (uint32_t i = 0; i < before.capacity(); ++i) {
+    if (before.cell(i) != after.cell(i)) change_cell(chain, before.spot(i), after.cell(i));
+  }
+}
+
 }  // namespace
 
 void Tree::erase(const Op& op, const Spot& spot) {
@@ -79,6 +85,7 @@ Task<> Tree::put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot va
 }
 
 Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell, bool pressing) {
+  op.urgency = Urgency::kNow;  // A busy page changes too fast for anything less.
   Page page;
   for (int tries = 0, waits = 0; tries < kPutTries; ++tries) {
     const Result<void> ready = co_await memory_.recover(op);
@@ -109,6 +116,41 @@ Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell, bool press
     const Stored stored = co_await store(op, page.spot(*index), cell, count);
     if (stored.must_split) memory_.scheduler().chore(relieve(list, level, key));
     if (stored.in_place) co_return;
+  }
+}
+
+Task<bool> Tree::store_all(Op& op, const Page& before, const Page& after) {
+  const Route route = memory_.homes().route(before.self.home());
+  Round round(memory_, op);
+  for (const bool primary : {true, false}) {
+    Chain chain = primary ? round.primary(route) : round.mirror(route);
+    change_cells(chain, before, after);
+  }
+  co_return co_await round.run();
+}
+
+// Whatever goes wrong, the next search that has to follow these entries' links tries again.
+Task<> Tree::put_all(std::vector<Slot> entries) {
+  const List list = entries.front().owner.list();
+  std::span<const Slot> rest = entries;
+  Page page;
+  for (int idle = 0; !rest.empty() && idle < kWaitsForSplit;) {
+    Op op = memory_.begin();
+    const Lookup lookup = co_await fetch(op, list, 0, rest.front().key, page);
+    if (lookup == Lookup::kNoIndex) co_await plant(op, list, 0);
+    ++idle;
+    if (lookup != Lookup::kFound) continue;
+
+    Page after = page;
+    uint64_t occupied = page.occupied();
+    for (; !rest.empty() && page.covers(rest.front().key); rest = rest.subspan(1), idle = 0) {
+      const Cell cell = Cell::of(rest.front());
+      if (!page.holds(cell) && !after.add(cell, occupied, memory_.random())) break;
+    }
+    if (after.cells != page.cells) co_await store_all(op, page, after);
+    if (after.count() >= crowded(0)) {
+      co_await relieve(list, 0, rest.empty() ? entries.back().key : rest.front().key);
+    }
   }
 }
 
@@ -155,22 +197,23 @@ Task<bool> Tree::plant(Op& op, List list, uint8_t level) {
   co_return true;
 }
 
-// Swaps the page's link. If that wins, the rest of `after` is applied with the second step.
-Task<Swap> Tree::relink(Op& op, const Page& before, const Page& after) {
+// Swaps the page's link. If that wins, the rest of `after` is applied with the second step, which
+// also reads the page back into it.
+Task<Swap> Tree::relink(Op& op, const Page& before, Page& after) {
+  const Link desired = after.left;
   const auto apply = [&](Round* round, uint64_t on_mirror) {
-    if (on_mirror != after.left.word()) return;
+    if (on_mirror != desired.word()) return;
     const Route route = memory_.homes().route(before.self.home());
     for (const bool primary : {true, false}) {
       Chain chain = primary ? round->primary(route) : round->mirror(route);
       chain.write(Page::word(before.self, Page::kLowCheckWord).offset, after.low_check);
       chain.write(Page::word(before.self, Page::kLowWord).offset, after.low_words());
-      for (uint32_t i = 0; i < before.capacity(); ++i) {
-        if (before.cell(i) != after.cell(i)) change_cell(chain, before.spot(i), after.cell(i));
-      }
+      change_cells(chain, before, after);
     }
+    read_page(*round, after);
   };
   co_return co_await memory_.swap(op, Page::word(before.self, Slot::kLinkWord), before.left.word(),
-                                  after.left.word(), Memory::Rider(apply));
+                                  desired.word(), Memory::Rider(apply));
 }
 
 Task<> Tree::relieve(List list, uint8_t level, Key key) {
@@ -217,8 +260,23 @@ Task<bool> Tree::move_lower_part(Op& op, const Page& page, Key key) {
   if (conclude(op, *lower, swap.outcome)) {
     ++memory_.stats().page_splits;
     adopt(*lower);
+    co_await forward_strays(op, upper, *lower);
   }
   co_return swap.decided();
+}
+
+// Cells for the lower part may have arrived between the reading of the page and its split.
+Task<> Tree::forward_strays(Op& op, const Page& upper, const Page& lower) {
+  if (!upper.is(lower.list(), lower.level())) co_return;
+  Page strays = lower;
+  strays.cells = upper.cells;
+  Page after = lower;
+  uint64_t occupied = lower.occupied();
+  for_each_bit(strays.occupied() & ~upper.occupied(), [&](uint32_t i) {
+    if (!after.holds(upper.cell(i))) after.add(upper.cell(i), occupied, memory_.random());
+    erase(op, upper.spot(i));
+  });
+  if (after.cells != lower.cells) co_await store_all(op, lower, after);
 }
 
 Tree::Cut Tree::cut_branch(const Page& page, Key key) {
@@ -315,18 +373,14 @@ Task<bool> Tree::bypass(Op& op, const Page& page, const Page& dead) {
   after.low = dead.low;
   after.low_check = dead.low_check;
   uint64_t occupied = page.occupied();
-  for_each_bit(dead.occupied(), [&](uint32_t from) {
-    const std::optional<uint32_t> to = page.vacancy(occupied, memory_.random());
-    if (!to) return;
-    after.set(*to, dead.cell(from));
-    occupied |= uint64_t{1} << *to;
-  });
+  for_each_bit(dead.occupied(),
+               [&](uint32_t i) { after.add(dead.cell(i), occupied, memory_.random()); });
   const Swap swap = co_await relink(op, page, after);
   if (swap.outcome == Swap::kWon) {
     ++memory_.stats().page_merges;
     pages_.retire(dead.held());
     memory_.scheduler().chore(disown(dead.list(), dead.level() + 1, Child{dead.high, dead.self}));
-    thinned(after, std::popcount(occupied));
+    if (after.serves(page.list(), page.level())) thinned(after, after.count());
   }
   co_return swap.decided();
 }
