@@ -14,13 +14,22 @@ constexpr size_t kHopsWorthAnIndex = 6;
 }  // namespace
 
 Task<bool> Search::run() {
-  if (!choose_start()) {
-    if (!co_await approach()) co_return false;
-    FARLIST_CHECK(choose_start());
-  }
-  for (Pointer at = pred_.link.target(); at; at = next_.link.target()) {
+  bool lost_track = !choose_start();
+  for (Pointer at = pred_.link.target(); at || lost_track;) {
+    if (lost_track) {
+      if (!co_await approach()) co_return false;
+      FARLIST_CHECK(choose_start());
+      at = pred_.link.target();
+      lost_track = false;
+      continue;
+    }
     if (const Slot* slot = known(at)) {
       next_ = *slot;
+    } else if (hops_ == hops_allowed_) {
+      // A busy list can grow ahead of a search faster than it hops. The hints will have caught up.
+      hops_allowed_ = 2 * hops_allowed_ + kFirstHops;
+      lost_track = true;
+      continue;
     } else if (!co_await hop(at)) {
       co_return false;
     }
@@ -28,6 +37,7 @@ Task<bool> Search::run() {
       next_ = {.self = next_.link.target()};
       co_return arrive();
     }
+    at = next_.link.target();
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
     if (next_.key >= key_) {
       hints_.note_next(op_, leaf_, next_);
@@ -94,7 +104,7 @@ Task<bool> Search::hop(Pointer to) {
   Round round(memory_, op_);
   read_slot(round, next_);
   // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
-  if (wish_.draft != nullptr && hops_++ == 0 && !wish_.draft->leads_to(to))
+  if (hops_++ == 0 && wish_.draft != nullptr && !wish_.draft->leads_to(to))
     wish_.draft->write(round, to);
   if (!co_await round.run()) co_return false;
   // The floor admitted this attempt, so nothing that it can reach has been reused.
@@ -131,6 +141,7 @@ void Search::reset() {
   stop_after_ = {};
   wish_.draft = nullptr;
   hops_ = 0;
+  hops_allowed_ = kFirstHops;
   leaf_ = {};
   window_.clear();
 }

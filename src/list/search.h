@@ -50,6 +50,8 @@ class Search {
   Op& op() const { return op_; }
 
  private:
+  static constexpr uint32_t kFirstHops = 4;
+
   bool choose_start();
   Task<bool> approach();
   Task<bool> read_head();
@@ -67,6 +69,7 @@ class Search {
   Slot next_;
   Pointer resume_;
   uint32_t hops_ = 0;
+  uint32_t hops_allowed_ = kFirstHops;  // Before the hints are asked again.
   Leaf leaf_;
   Window window_;
   std::vector<Slot> unhinted_;

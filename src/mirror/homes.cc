@@ -13,10 +13,6 @@ bool Homes::writable(HomeId home) const {
   return !messenger_.silent(at.primary.node) && !messenger_.silent(at.mirror.node);
 }
 
-bool Homes::worth_trying(HomeId home) {
-  return home < count() ? !lost(home) : scheduler_.now() - reloaded_at_ > kSecond;
-}
-
 const NodeInfo* Homes::node(NodeId id) const {
   const auto found = std::ranges::lower_bound(nodes_, id, {}, &NodeInfo::id);
   return found != nodes_.end() && found->id == id ? &*found : nullptr;

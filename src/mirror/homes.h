@@ -24,7 +24,9 @@ class Homes {
   // Whether both copies exist and their nodes have been answering.
   bool writable(HomeId home) const;
   // Whether a hint into `home` is worth following. An unknown home is garbage, or else is new.
-  bool worth_trying(HomeId home);
+  bool worth_trying(HomeId home) {
+    return home < count() ? !lost(home) : scheduler_.now() - reloaded_at_ > kSecond;
+  }
 
   const std::vector<NodeInfo>& nodes() const { return nodes_; }
   const NodeInfo* node(NodeId id) const;

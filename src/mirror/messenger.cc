@@ -10,9 +10,6 @@ namespace {
 
 using fabric::Verdict;
 
-// A message of this size leaves at once: a node serves one at a time, and others are waiting.
-constexpr size_t kFullMessageBytes = size_t{8} << 10;
-
 constexpr Nanos kLongestRideWait = 20 * kMillisecond;
 
 Nanos ride_wait(Urgency urgency, const Pace& pace) {
@@ -35,39 +32,21 @@ void Messenger::introduce(const NodeInfo& node) {
   transport_.set_endpoint(node.id, node.endpoint);
 }
 
-Chain Messenger::post(const Copy& copy, Era era, Urgency urgency) {
-  return open(copy, era, urgency, {});
+// Whether chains may be sent to a node that is unknown or has been silent.
+bool Messenger::admits(NodeId node) {
+  if (node >= peers_.size() || !peers_[node].known) return false;
+  if (scheduler_.now() >= peers_[node].shunned_until) return true;
+  inquire(node);
+  return false;
 }
 
-Chain Messenger::open(const Copy& copy, Era era, Urgency urgency, const Expected& expected) {
-  const NodeId node = copy.site.node;
-  const fabric::ChainHeader header{copy.key.word(), era, copy.site.region, 0};
-  if (node < peers_.size() && peers_[node].known) {
-    if (!silent(node) || scheduler_.now() >= peers_[node].shunned_until) {
-      return open_anyway(node, header, urgency, expected);
-    }
-    inquire(node);
-  }
-  nowhere_.used = 0;
-  return {nowhere_, header, nullptr, scheduler_.stats()};
-}
-
-Chain Messenger::open_anyway(NodeId node, const fabric::ChainHeader& header, Urgency urgency,
-                             const Expected& expected) {
-  Peer& peer = peers_[node];
-  Outbox& outbox = peer.outbox;
-  if (outbox.used >= kFullMessageBytes - sizeof(fabric::MessageHeader) * 8) send(node);
-  if (outbox.used == 0) outbox.extend(sizeof(fabric::MessageHeader));
-  hasten(node, urgency);
-  ++outbox.chains;
-  peer.expected.push(expected);
-  if (expected.batch != nullptr) ++expected.batch->open_;
-  return {outbox, header, &peer.expected.back(), scheduler_.stats()};
+void Messenger::start_message(NodeId node) {
+  send(node);
+  peers_[node].outbox.extend(sizeof(fabric::MessageHeader));
 }
 
 void Messenger::hasten(NodeId node, Urgency urgency) {
   Peer& peer = peers_[node];
-  if (peer.outbox.due == 0) return;
   if (urgency == Urgency::kNow) {
     peer.outbox.due = 0;
     urgent_.push_back(node);
@@ -219,7 +198,7 @@ void Messenger::inquire(NodeId node) {
   const Nanos now = scheduler_.now();
   if (!peer.known || !peer.in_flight.empty() || now - peer.asked_at < pace_.patience() / 2) return;
   peer.asked_at = now;
-  open_anyway(node, {}, Urgency::kNow, {});
+  open_anyway({{node, 0}, RegionKey()}, 0, Urgency::kNow, {});
 }
 
 Nanos Messenger::silent_for(NodeId node) {

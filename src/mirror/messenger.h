@@ -78,6 +78,8 @@ class Messenger final : private fabric::Receiver {
   friend class Chain;
 
   static constexpr Nanos kNever = INT64_MAX;
+  // A message of this size leaves at once: a node serves one at a time, and others are waiting.
+  static constexpr size_t kFullMessageBytes = 8000;
 
   struct Expected {
     Batch* batch;  // Null: nobody is waiting.
@@ -120,8 +122,9 @@ class Messenger final : private fabric::Receiver {
   };
 
   Chain open(const Copy& copy, Era era, Urgency urgency, const Expected& expected);
-  Chain open_anyway(NodeId node, const fabric::ChainHeader& header, Urgency urgency,
-                    const Expected& expected);
+  Chain open_anyway(const Copy& copy, Era era, Urgency urgency, const Expected& expected);
+  bool admits(NodeId node);
+  void start_message(NodeId node);
   void hasten(NodeId node, Urgency urgency);
   void send(NodeId node);
   void on_reply(NodeId node, std::span<const uint64_t> reply) override;
@@ -188,10 +191,10 @@ class Chain {
  private:
   friend class Messenger;
 
-  Chain(Messenger::Outbox& outbox, const fabric::ChainHeader& header, Messenger::Expected* expected,
+  Chain(Messenger::Outbox& outbox, const Copy& copy, Era era, Messenger::Expected* expected,
         Stats& stats)
       : outbox_(outbox), expected_(expected), stats_(stats), header_at_(outbox.used) {
-    put(outbox.extend(sizeof header), header);
+    put(put(put(outbox.extend(sizeof(fabric::ChainHeader)), copy.key), era), copy.site.region);
   }
 
   template <typename T>
@@ -225,7 +228,9 @@ class [[nodiscard]] Batch {
   // If the chain is served, what its reads and CASes found is stored from `results` on.
   Chain add(const Copy& copy, Era era, void* results = nullptr) {
     const auto index = static_cast<uint32_t>(receipts_.size());
-    receipts_.push_back({.home = copy.key.home(), .site = copy.site});
+    Receipt& receipt = receipts_.emplace_back();
+    receipt.home = copy.key.home();
+    receipt.site = copy.site;
     return messenger_.open(copy, era, urgency_, {this, results, index, 0});
   }
 
@@ -255,5 +260,34 @@ class [[nodiscard]] Batch {
   std::coroutine_handle<> waiter_;
   absl::InlinedVector<Receipt, 8> receipts_;
 };
+
+// A dozen chains make an update, so these are inline.
+
+inline Chain Messenger::post(const Copy& copy, Era era, Urgency urgency) {
+  return open(copy, era, urgency, {});
+}
+
+[[gnu::always_inline]] inline Chain Messenger::open(const Copy& copy, Era era, Urgency urgency,
+                                                    const Expected& expected) {
+  const NodeId node = copy.site.node;
+  if ((silent(node) || !peers_[node].known) && !admits(node)) [[unlikely]] {
+    nowhere_.used = 0;
+    return {nowhere_, copy, era, nullptr, scheduler_.stats()};
+  }
+  return open_anyway(copy, era, urgency, expected);
+}
+
+[[gnu::always_inline]] inline Chain Messenger::open_anyway(const Copy& copy, Era era,
+                                                           Urgency urgency,
+                                                           const Expected& expected) {
+  Peer& peer = peers_[copy.site.node];
+  Outbox& outbox = peer.outbox;
+  if (outbox.used == 0 || outbox.used >= kFullMessageBytes) start_message(copy.site.node);
+  if (outbox.due != 0) hasten(copy.site.node, urgency);
+  ++outbox.chains;
+  peer.expected.push(expected);
+  if (expected.batch != nullptr) ++expected.batch->open_;
+  return {outbox, copy, era, &peer.expected.back(), scheduler_.stats()};
+}
 
 }  // namespace farlist
