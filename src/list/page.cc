@@ -42,8 +42,7 @@ Sketch sketch_of(const Key& key) {
   return writer.sketch();
 }
 
-Cell Cell::of(const Slot& entry) {
-  const Hint hint{sketch_of(entry.key) | entry.self.bits()};
+Cell Cell::of(Hint hint) {
   const auto first = static_cast<uint64_t>(hint.bits);
   return {{first, static_cast<uint64_t>(hint.bits >> 64) ^ first}};
 }

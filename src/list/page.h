@@ -47,7 +47,8 @@ struct Child {
 struct Cell {
   std::array<uint64_t, 4> words{};
 
-  static Cell of(const Slot& entry);
+  static Cell of(Hint hint);
+  static Cell of(const Slot& entry) { return of(Hint{sketch_of(entry.key) | entry.self.bits()}); }
   static Cell of(const Child& child);
   bool operator==(const Cell&) const = default;
 };
