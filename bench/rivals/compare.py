@@ -1,11 +1,12 @@
 """Runs farlist and its rivals in turn on the same order flow, and prints medians, worst runs and
 ratios. Each turn has a fresh seed, which all its systems share. journal/rivals.md explains the
-choices. The settings suit 32 cores; on another machine, run the `tune-` parts first.
+choices. Redis's settings scale with the cores; the `tune-` parts try others.
 """
 
 import argparse
 import itertools
 import json
+import math
 import os
 import secrets
 import statistics
@@ -17,6 +18,7 @@ from pathlib import Path
 from systems import Farlist, Redis, StandingFarlist
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
+CORES = len(os.sched_getaffinity(0))
 
 
 @dataclass
@@ -49,7 +51,13 @@ class Part:
     systems: list  # Ratios are to the first.
 
 
-def redis(shards, gateways=0, in_flight=1, checkers=0):
+def per_core(share):
+    return math.ceil(share * CORES)
+
+
+def redis(shards, gateways=0, checkers=0, in_flight=16384):
+    """Each of the first three is a number for each core."""
+    shards, gateways, checkers = map(per_core, (shards, gateways, checkers))
     name = f"Redis, {shards} shards"
     name += f", {gateways} x {in_flight} in flight" if gateways else ""
     name += f", {checkers} checkers" if checkers else ""
@@ -77,28 +85,32 @@ PACED = [UPDATES, ENTRIES, P50, P99, ERRORS]
 
 PARTS = {
     "flat": Part(
-        "Updates, flat out", "packed.toml", FLAT_OUT, [UPDATES, P99], against(redis(14, 6, 4096))
+        "Updates, flat out",
+        "packed.toml",
+        FLAT_OUT,
+        [UPDATES, P99],
+        against(redis(1.4, 0.25)),
     ),
     "full": Part(
         "2M updates/s and 10M entries/s",
         "packed.toml",
         {},
         PACED,
-        against(redis(12, 4, 4096, 8)),
+        against(redis(1, 0.1, 0.3)),
     ),
     "light": Part(
         "200k updates/s and 1M entries/s",
         "packed.toml",
         rates(200_000, 1_000_000),
         PACED,
-        against(redis(8, 4, 4096, 4)),
+        against(redis(0.4, 0.1, 0.1)),
     ),
     "walks": Part(
         "Walks, flat out",
         "packed.toml",
         WALKS_ALONE,
         [ENTRIES],
-        against(redis(24, checkers=64), **{"checkers.count": 24}),
+        against(redis(1, checkers=2), **{"checkers.count": per_core(0.75)}),
     ),
     "stalls": stalls("Gateways pause and die, at 1M updates/s", {}),
     "light-stalls": stalls("Gateways pause and die, at 100k updates/s", rates(100_000, 500_000)),
@@ -111,10 +123,10 @@ def tuning(part, *choices):
 
 
 TUNINGS = {
-    "tune-flat": tuning(PARTS["flat"], [12, 16, 24, 32], [4, 8], [1024, 4096, 16384]),
-    "tune-full": tuning(PARTS["full"], [8, 12, 16], [2, 4, 8], [4096], [8]),
-    "tune-light": tuning(PARTS["light"], [2, 4, 8, 12], [1, 2, 4], [4096], [4]),
-    "tune-walks": tuning(PARTS["walks"], [16, 24, 32], [0], [1], [32, 64, 128]),
+    "tune-flat": tuning(PARTS["flat"], [0.5, 1, 1.4, 2], [0.12, 0.25], [0], [4096, 16384]),
+    "tune-full": tuning(PARTS["full"], [0.4, 0.6, 1], [0.05, 0.1, 0.2], [0.3]),
+    "tune-light": tuning(PARTS["light"], [0.2, 0.4, 0.8], [0.05, 0.1, 0.2], [0.1]),
+    "tune-walks": tuning(PARTS["walks"], [0.6, 1, 1.6], [0], [1, 2, 4]),
 }
 
 
@@ -179,7 +191,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    print(f"On {len(os.sched_getaffinity(0))} cores. Each cell: the median of {options.repeats} runs,")
+    print(f"On {CORES} cores. Each cell: the median of {options.repeats} runs,")
     print("(the worst run), and the median's ratio to the first row's.", flush=True)
     reports = {}
     for name in options.parts or PARTS:

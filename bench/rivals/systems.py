@@ -66,8 +66,6 @@ class Redis(System):
     """Nothing goes to disk. Clients use Unix sockets; replication can only use TCP."""
 
     shards: int = 1
-    # Sets of up to this many members are flat arrays, and larger ones are skip lists.
-    listpack_entries: int = 0
 
     def start(self, programs, folder, stack):
         sockets = []
@@ -84,7 +82,6 @@ class Redis(System):
         options += ("--unixsocket", path, "--bind", "127.0.0.1", "--save", "")
         options += ("--dir", path.parent, "--dbfilename", f"{path.name}.rdb")
         options += ("--repl-diskless-sync", "no", "--latency-tracking", "no")
-        options += ("--zset-max-listpack-entries", self.listpack_entries)
         server = subprocess.Popen(["redis-server", *map(str, options)], stdout=subprocess.DEVNULL)
         stack.callback(server.wait)
         stack.callback(server.kill)
