@@ -113,7 +113,7 @@ PARTS = {
         against(redis(1, checkers=2), **{"checkers.count": per_core(0.75)}),
     ),
     "stalls": stalls("Gateways pause and die, at 1M updates/s", {}),
-    "light-stalls": stalls("Gateways pause and die, at 100k updates/s", rates(100_000, 500_000)),
+    "light-stalls": stalls("Gateways pause and die, at 400k updates/s", rates(400_000, 2_000_000)),
 }
 
 

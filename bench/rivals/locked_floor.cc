@@ -1,9 +1,10 @@
 // The floor, with a lock for each list around the very same inserts and cancels.
 //
-// Every choice favours the lock. It is one word, and not mirrored. Taking it is one CAS, and nobody
-// waits for its release. Readers go without it. A gateway's own operations queue in the gateway, so
-// that only one of them spins, and pass the lock among themselves a few times before they free it.
-// A holder that dies is robbed after a lease, which is just long enough to outlast a pause.
+// Every choice favours the lock. It is one word, and not mirrored. Taking it is one CAS, and an
+// update is acknowledged before its release. Readers go without it. A gateway's own operations
+// queue in the gateway, so that only one of them spins, and pass the lock among themselves a few
+// times before they free it. A holder that dies is robbed after a lease, which is just long enough
+// to outlast a pause.
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
@@ -85,7 +86,7 @@ class LockedBooks : public floor::Books {
     if (lock.turns == 0) co_await acquire(op, list, lock);
     if (lock.turns != 0) result = co_await update;
     cost.round_trips += op.cost.round_trips;
-    pass_on(list, lock);
+    memory_.scheduler().chore(pass_on(list, lock));
     co_return result;
   }
 
@@ -105,19 +106,19 @@ class LockedBooks : public floor::Books {
     }
   }
 
-  void pass_on(List list, Lock& lock) {
+  // Our next operation waits for a release to land. Sent with it, its CAS would always win, and one
+  // busy gateway would starve all the others.
+  Task<> pass_on(List list, Lock& lock) {
     if (lock.turns != 0 && (lock.queue.empty() || ++lock.turns > kMostTurnsInARow)) {
-      memory_.scheduler().chore(release(list, lock.word));
-      lock.word = lock.word.freed();
       lock.turns = 0;
+      co_await cas(list, lock.word, lock.word.freed());
+      lock.word = lock.word.freed();
     }
     lock.busy = !lock.queue.empty();
-    if (!lock.busy) return;
+    if (!lock.busy) co_return;
     memory_.scheduler().wake(lock.queue.front());
     lock.queue.pop_front();
   }
-
-  Task<> release(List list, LockWord held) { co_await cas(list, held, held.freed()); }
 
   Task<std::optional<uint64_t>> cas(List list, LockWord expected, LockWord desired) {
     const Address address = slot_word(head_of(list), kValueWord);
