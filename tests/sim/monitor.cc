@@ -22,6 +22,31 @@ std::string show(RegionKey key) {
   return fmt::format("{} h{}e{}", kStates.at(key.state()), key.home(), key.epoch());
 }
 
+// Empty for what would only clutter a trace.
+std::string show_change(const Access& access, const Geometry& geometry) {
+  const uint64_t value = access.desired;
+  if (access.offset() == header::kKey) return "key " + show(RegionKey(value));
+  if (access.key.state() == RegionKey::kClaimed) return {};  // A repair's copying.
+  if (access.offset() == header::kFloor && access.on_mirror()) return fmt::format("floor {}", value);
+  if (access.offset() < Geometry::kSlotBytes) return {};
+
+  const bool is_page = geometry.pages().has(access.offset() / Geometry::kPageBytes);
+  const uint32_t stride = (is_page ? geometry.pages() : geometry.slots()).stride;
+  const std::string block = fmt::format("{} {}:{}", is_page ? "page" : "slot", access.key.home(), access.offset() / stride);
+  switch (access.offset() % stride / kWordBytes) {
+    case Slot::kOwnerWord:
+      return Owner(value).flagged() ? block + " flagged" : "";
+    case Slot::kLinkWord:
+      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link", show(Link(value)));
+    case Slot::kClaimWord:
+      return fmt::format("{} claim {}", block, show(Claim(value)));
+    case Slot::kRootWord:
+      return access.swaps() ? fmt::format("{} root {}", block, show(Link(Root(value).page()))) : "";
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 Monitor::Monitor(World& world) : world_(world), tally_(world.tally()) {
@@ -142,28 +167,11 @@ bool Monitor::holds(Site site, HomeId home) {
 
 void Monitor::trace(const Effect& effect) {
   const Access& access = effect.access;
-  const uint32_t slot = access.offset() / Geometry::kSlotBytes;
-  std::string what;
-  if (access.offset() == header::kKey) {
-    what = "key " + show(RegionKey(access.desired));
-  } else if (access.key.state() == RegionKey::kClaimed) {
-    return;  // A repair's copying.
-  } else if (access.offset() == header::kFloor && access.on_mirror()) {
-    what = fmt::format("floor {}", access.desired);
-  } else if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
-    what = fmt::format("slot {} {} {}", slot, access.swaps() ? "link" : "first link",
-                       show(Link(access.desired)));
-  } else if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) {
-    what = fmt::format("slot {} claim {}", slot, show(Claim(access.desired)));
-  } else if (access.at_slot_word(world_.geometry(), Slot::kOwnerWord)) {
-    if (!Owner(access.desired).flagged()) return;
-    what = fmt::format("slot {} flagged", slot);
-  } else {
-    return;
-  }
+  const std::string change = show_change(access, world_.geometry());
+  if (change.empty()) return;
   world_.timeline().trace("  p{} in era {} on {} ({}): {}", effect.process,
                           static_cast<int64_t>(access.era), show(Site{effect.node, access.region}),
-                          show(access.key), what);
+                          show(access.key), change);
 }
 
 }  // namespace farlist::sim

@@ -1,0 +1,152 @@
+#!/usr/bin/python3
+"""Takes out one safeguard at a time, in a scratch copy, and demands that the simulator notices.
+
+A check that cannot fail proves nothing. The seeds are fixed, so a run repeats exactly.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).resolve().parents[2]
+MOST_SCHEDULES = 1_000_000
+
+
+class Edit(NamedTuple):
+    """Replaces the one occurrence of `old` in `path`, however it is spaced or wrapped."""
+
+    path: str
+    old: str
+    new: str
+
+    def applied_to(self, text):
+        tokens = re.findall(r"\w+|\S", self.old)
+        edited, count = re.subn(r"\s*".join(map(re.escape, tokens)), lambda _: self.new, text)
+        if count != 1:
+            sys.exit(f"{self.path} has `{self.old}` {count} times. Bring {__file__} up to date.")
+        return edited
+
+
+SAFEGUARDS = {
+    "version": [Edit("src/slots/link.h", "Version::put(Version::of(word_) + 1)", "0")],
+    "generation": [Edit("src/slots/slot.h", "Generation::put(generation() + 1)", "Generation::put(1)")],
+    "flag": [Edit("src/slots/slot.h", "intact() && owner.flagged()", "intact()")],
+    "signature": [Edit("src/slots/link.h", "Signature::put(signature)", "0 * signature")],
+    "helping": [
+        Edit(
+            "src/mirror/memory.cc",
+            "if (won) on_mirror = desired;",
+            "if (!won) co_return Swap{Swap::kLost, on_mirror}; on_mirror = desired;",
+        )
+    ],
+    "doubt": [Edit("src/mirror/memory.cc", "(in_doubt && on_mirror == desired)", "false")],
+    "mirror-read-before-absent": [
+        Edit(
+            "src/list/chains.cc",
+            "if (!matches()) { if (!co_await settle(search))",
+            "if (!matches()) { if (!co_await search.run())",
+        )
+    ],
+    "floor": [Edit("src/fabric/memory.cc", "chain.era < floor", "false")],
+    "fresh-stamp": [
+        Edit(
+            "src/slots/pool.cc",
+            "std::optional<EraWord> now = co_await eras_.read(op); while",
+            "const Era cached = homes_.era(); std::optional<EraWord> now = co_await eras_.read(op); while",
+        ),
+        Edit("src/slots/pool.cc", "stamped(now->era())", "stamped(cached)"),
+    ],
+    "claim": [Edit("src/slots/pool.cc", "if (!change.won) continue;", "")],
+    "era-of-the-claim": [Edit("src/list/chains.cc", "op.era = block->claim.era();", "")],
+    "sweep-waits-for-floors": [Edit("src/list/sweep.cc", "block.claim.era() < horizon &&", "")],
+    "sweep-reads-mirror": [
+        Edit("src/list/sweep.cc", "if (searched) searched = co_await chains_.settle(search);", "")
+    ],
+    "seal": [
+        Edit("src/mirror/repair.cc", "if (!co_await seal(route, survivor)) co_return false;", ""),
+        Edit("src/mirror/repair.cc", "survivor.key = RegionKey::sealed(route.home, route.at.epoch);", ""),
+        Edit(
+            "src/mirror/repair.cc",
+            "fill(fresh, survivor)) break;",
+            "fill(fresh, survivor)) break; if (!co_await seal(route, survivor)) break;",
+        ),
+    ],
+    "probe": [Edit("src/mirror/memory.h", "memory_.homes_.first_probe(home, serial_)", "false")],
+    "nonce": [Edit("src/mirror/region_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
+}
+
+
+def without(safeguard):
+    """The files that the safeguard's removal changes, and their new texts."""
+    texts = {}
+    for edit in SAFEGUARDS[safeguard]:
+        texts[edit.path] = edit.applied_to(texts.get(edit.path) or (ROOT / edit.path).read_text())
+    return texts
+
+
+class Scratch:
+    def __init__(self, folder, jobs):
+        self.source = Path(folder) / "source"
+        self.build = Path(folder) / "build"
+        self.jobs = str(jobs)
+        shutil.copytree(ROOT, self.source, ignore=shutil.ignore_patterns("build", ".git"))
+        self.quietly("cmake", "-G", "Ninja", "-S", self.source, "-B", self.build)
+
+    @staticmethod
+    def quietly(*command):
+        done = subprocess.run(command, capture_output=True, text=True)
+        if done.returncode != 0:
+            sys.exit(done.stdout + done.stderr)
+
+    def write(self, texts):
+        for path, text in texts.items():
+            (self.source / path).write_text(text)
+
+    def first_failure(self, schedules):
+        """What the simulator says of the first schedule that fails, if one does."""
+        self.quietly("ninja", "-C", self.build, "-j", self.jobs, "farlist_sim_narrow")
+        program = self.build / "bin/farlist_sim_narrow"
+        options = ["--from", "0", "--schedules", str(schedules), "--threads", self.jobs]
+        done = subprocess.run([program, *options], capture_output=True, text=True)
+        found = re.search(r"^FAILED: (seed \d+: [^\n]*)", done.stdout, re.MULTILINE)
+        return found and f"{found[1]} {done.stderr.strip()}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("safeguards", nargs="*", help=f"default: all of {', '.join(SAFEGUARDS)}")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--schedules", type=int, default=MOST_SCHEDULES, help="for each, at most")
+    parser.add_argument("--dry-run", action="store_true", help="only see that every edit applies")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.safeguards) - set(SAFEGUARDS):
+        parser.error(f"no such safeguard: {', '.join(unknown)}")
+    removals = {name: without(name) for name in arguments.safeguards or SAFEGUARDS}
+    if arguments.dry_run:
+        return
+
+    missed = []
+    with tempfile.TemporaryDirectory() as folder:
+        scratch = Scratch(folder, arguments.jobs)
+        if failure := scratch.first_failure(3000):
+            sys.exit(f"With every safeguard in place: {failure}")
+        for name, texts in removals.items():
+            originals = {path: (scratch.source / path).read_text() for path in texts}
+            scratch.write(texts)
+            failure = scratch.first_failure(arguments.schedules)
+            print(f"{name:>26}  {failure or 'NOT NOTICED'}", flush=True)
+            scratch.write(originals)
+            if not failure:
+                missed.append(name)
+    if missed:
+        sys.exit(f"The simulator does not notice the loss of: {', '.join(missed)}")
+
+
+if __name__ == "__main__":
+    main()
