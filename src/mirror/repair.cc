@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMostAtOnce = 2;
 constexpr Nanos kShortestWatch = 200 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
+constexpr Nanos kMostDeference = 640 * kMillisecond;
 constexpr Nanos kReloadPause = 250 * kMillisecond;
 // Going on with one copy forgets the other, so mere silence has to last before it counts.
 constexpr Nanos kSilenceBeforeAlone = kSecond;
@@ -26,6 +27,7 @@ Task<> Repair::see_to(HomeId home) {
     solved = co_await repair(route);
     --repairing_;
   }
+  deference_ = solved ? 0 : std::clamp(2 * deference_, kRetryPause, kMostDeference);
   if (!solved) {
     // Perhaps a node has joined or moved. Either way, failing again at once helps nobody (R5).
     if (scheduler_.now() >= next_reload_) {
@@ -48,8 +50,9 @@ Task<bool> Repair::await_turn(Route route) {
     const Finding& survivor = found.survivor();
     if (std::exchange(watched, survivor.intent) != survivor.intent)
       watched_since = scheduler_.now();
-    const bool in_hand = Intent(watched).epoch() == route.at.epoch &&
-                         scheduler_.now() - watched_since < 2 * messenger_.pace().patience();
+    const bool in_hand =
+        Intent(watched).epoch() == route.at.epoch &&
+        scheduler_.now() - watched_since < 2 * messenger_.pace().patience() + deference_;
     if (!in_hand && repairing_ < kMostAtOnce) {
       ++repairing_;
       if (!survivor.holds()) co_return true;
@@ -211,6 +214,10 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
   const NodeInfo* stays = homes_.node(survivor.site.node);
   const NodeInfo* joins = homes_.node(to.site.node);
   if (stays == nullptr || joins == nullptr || stays->machine == joins->machine) co_return false;
+
+  // Otherwise every try would renew the intent, and keep the home's repairers waiting.
+  const Examination found = co_await examine(*route);
+  if (!found.sound()) co_return false;
 
   Batch batch(messenger_);
   const uint64_t intent = Intent(route->at.epoch, scheduler_.random()).word();

@@ -72,6 +72,9 @@ class Repair {
   absl::flat_hash_set<HomeId> attending_;
   size_t repairing_ = 0;
   Nanos next_reload_ = 0;
+  // Grows with each failure. A client that is cut off would otherwise take its turn again and
+  // again, just ahead of a more patient one that could finish the job.
+  Nanos deference_ = 0;
 };
 
 }  // namespace farlist

@@ -19,6 +19,10 @@ void cut(Story& story, Caller& client, Site site) {
   client.process().mute = story.world().nodes_of(story.machine(site));
 }
 
+Task<> keep_walking(Caller& client, List list) {
+  for (;;) co_await client.walk(list);
+}
+
 size_t regions_in_use(Story& story) {
   size_t count = 0;
   for (const Node& node : story.world().network().nodes()) {
@@ -131,6 +135,33 @@ TEST(Repair, R4_PausedRepairerIsTakenOver) {
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
   EXPECT_EQ(story.world().tally()[Rare::kTakeover], 1U);
+}
+
+TEST(Repair, R4_RepairerThatKeepsFailingMakesWayForASlowerOne) {
+  Story story({10});
+  Caller& cut_off = story.new_client();
+  for (int i = 0; i < 30; ++i) {  // Until its patience is the shortest there is.
+    story.walk(cut_off);
+    story.world().timeline().run_for(100 * kMillisecond);
+  }
+  Caller& slow = story.new_client();
+  slow.process().latency = 10 * kMillisecond;
+  cut_off.process().cut_from_directory = true;
+  story.kill(story.placement(story.slot_of(10)).primary);
+  cut_off.process().spawn(keep_walking(cut_off, story.list()));
+  story.world().timeline().run_for(10 * kMillisecond);
+  for (int tries = 0; story.insert(slow, 20) != "ok"; ++tries) ASSERT_LT(tries, 5);
+}
+
+TEST(Repair, R4_MoveOfASealedHomeLeavesTheTurnToRepairers) {
+  Story story({10});
+  const Pointer slot = story.slot_of(10);
+  const Placement at = story.placement(slot);
+  story.world().words(at.primary)[0] = RegionKey::sealed(slot.home(), at.epoch).word();
+  const Copy anywhere{{static_cast<NodeId>(3 - at.primary.node - at.mirror.node), 0}};
+  Repair& repair = story.janitor().process().engine().memory().repair();
+  EXPECT_FALSE(story.run(story.janitor(), repair.move(slot.home(), at.mirror, anywhere)));
+  EXPECT_EQ(story.world().words(at.mirror)[header::kIntent / kWordBytes], 0U);
 }
 
 TEST(Repair, R4_NullRepairUndoesANeedlessSeal) {
