@@ -31,6 +31,9 @@ target_compile_definitions(narrow_engine PUBLIC
 simulator(sim farlist_engine)
 simulator(sim_narrow narrow_engine)
 
+# Only that each edit still applies. .ci/run builds and runs them.
+add_test(NAME safeguards COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/safeguards.py --dry-run)
+
 farlist_test(story_test
   SOURCES crash_test.cc era_test.cc mirror_test.cc repair_test.cc simulator_test.cc story.cc
   LIBRARIES sim)

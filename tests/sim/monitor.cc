@@ -27,17 +27,20 @@ std::string show_change(const Access& access, const Geometry& geometry) {
   const uint64_t value = access.desired;
   if (access.offset() == header::kKey) return "key " + show(RegionKey(value));
   if (access.key.state() == RegionKey::kClaimed) return {};  // A repair's copying.
-  if (access.offset() == header::kFloor && access.on_mirror()) return fmt::format("floor {}", value);
+  if (access.offset() == header::kFloor && access.on_mirror())
+    return fmt::format("floor {}", value);
   if (access.offset() < Geometry::kSlotBytes) return {};
 
   const bool is_page = geometry.pages().has(access.offset() / Geometry::kPageBytes);
   const uint32_t stride = (is_page ? geometry.pages() : geometry.slots()).stride;
-  const std::string block = fmt::format("{} {}:{}", is_page ? "page" : "slot", access.key.home(), access.offset() / stride);
+  const std::string block = fmt::format("{} {}:{}", is_page ? "page" : "slot", access.key.home(),
+                                        access.offset() / stride);
   switch (access.offset() % stride / kWordBytes) {
     case Slot::kOwnerWord:
       return Owner(value).flagged() ? block + " flagged" : "";
     case Slot::kLinkWord:
-      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link", show(Link(value)));
+      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link",
+                         show(Link(value)));
     case Slot::kClaimWord:
       return fmt::format("{} claim {}", block, show(Claim(value)));
     case Slot::kRootWord:
@@ -62,12 +65,20 @@ void Monitor::on_effect(const Effect& effect) {
   if (access.offset() == header::kFloor && access.desired < access.expected) {
     return world_.timeline().fail("p{} lowered a floor", effect.process);
   }
+  if (access.key == world_.route(access.key.home()).primary().key) on_primary(access);
   if (!access.on_mirror()) return;
   if (access.offset() == header::kEra) {
     newest_era_ = std::max(newest_era_, EraWord{access.key.home(), access.desired}.era());
   }
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) on_link(effect);
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
+}
+
+void Monitor::on_primary(const Access& access) {
+  if (access.offset() == header::kEra) era_ = EraWord{access.key.home(), access.desired}.era();
+  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
+    reachable_in_[Link(access.expected).target().block()] = era_;
+  }
 }
 
 void Monitor::on_link(const Effect& effect) {
@@ -83,6 +94,10 @@ void Monitor::on_link(const Effect& effect) {
 
 void Monitor::on_claim(const Access& access) {
   const Claim claim(access.desired);
+  const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
+  if (!claim.held() && claim.era() < reachable_in_[slot.block()]) {
+    world_.timeline().fail("a slot was stamped with an era before its unlink");  // E1
+  }
   if (!claim.held() || claim.generation() == 1) return;
   ++tally_[Rare::kReuse];
   if (!kNarrow) return;

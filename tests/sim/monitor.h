@@ -22,6 +22,7 @@ class Monitor {
 
  private:
   void on_effect(const Effect& effect);
+  void on_primary(const Access& access);
   void on_link(const Effect& effect);
   void on_claim(const Access& access);
   void keep_to_bound(std::vector<Era>& changes, size_t values, Era floor, Rare wrap);
@@ -34,7 +35,9 @@ class Monitor {
 
   World& world_;
   Tally& tally_;
-  Era newest_era_ = 0;
+  Era era_ = 0;
+  Era newest_era_ = 0;                               // The same, or one more on the mirror.
+  absl::flat_hash_map<uint32_t, Era> reachable_in_;  // By slot: when a link last led to it.
   // By home and offset: the era at each change of a link, and at each claim of a slot.
   absl::flat_hash_map<std::pair<HomeId, uint32_t>, std::vector<Era>> changes_;
   absl::flat_hash_map<uint64_t, ProcessId> sealers_;  // By the sealed key.

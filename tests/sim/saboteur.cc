@@ -41,7 +41,6 @@ void Saboteur::relent() {
   registry.error_odds = registry.stall_odds = 0;
   for (Process& process : world_.processes()) {
     process.mute = process.deaf = 0;
-    process.cut_from_directory = false;
   }
   // After two deaths, a home may have only a silent copy, which is neither usable nor surely lost.
   const bool sure_of_a_copy = world_.deaths() <= 1 && world_.tally()[Rare::kAlone] == 0;

@@ -18,8 +18,8 @@ class Saboteur {
 
   // Spreads the machines' troubles over about `duration`.
   void start(Nanos duration);
-  // Mends the network and the directory. Paused processes stay paused, and one machine may stay
-  // dead or frozen, if the rest have room for its copies.
+  // Mends the network and the directory. Processes stay paused, or cut off from the directory, and
+  // one machine may stay dead or frozen, if the rest have room for its copies.
   void relent();
 
  private:

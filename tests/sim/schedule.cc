@@ -69,7 +69,7 @@ class Schedule {
   // While every paused process stays paused. An old process has old beliefs to get over.
   bool demand_progress() {
     Process* process = &timeline_.dice().among(world_.processes());
-    if (!process->running() || !market_.is_trader(*process)) {
+    if (!process->running() || process->cut_from_directory || !market_.is_trader(*process)) {
       process = &world_.add_process({.latency = plan_.latency});
       process->spawn(join(*process));
     }
@@ -80,6 +80,7 @@ class Schedule {
   }
 
   bool await_tidiness() {
+    for (Process& process : world_.processes()) process.cut_from_directory = false;
     for (const Nanos end = timeline_.now() + kLongestWait;; timeline_.run_for(kAuditPeriod)) {
       const Audit found = audit(world_);
       if (!undamaged(found)) return false;
