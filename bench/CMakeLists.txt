@@ -13,3 +13,6 @@ option(FARLIST_RIVALS "Build what `./run bench` compares farlist with, which nee
 if(FARLIST_RIVALS)
   add_subdirectory(rivals)
 endif()
+
+add_executable(reclamation reclamation.cc)
+target_link_libraries(reclamation PRIVATE sim)
