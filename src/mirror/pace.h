@@ -14,8 +14,11 @@ class Pace {
   Nanos round_trip() const { return round_trip_; }
 
   // How long a node may be silent before it is suspected: a multiple of the slowest recent reply,
-  // so that an overloaded machine is given longer instead of being repaired.
-  Nanos patience() const { return std::clamp(4 * slowest_, kLeastPatience, kMostPatience); }
+  // so that an overloaded machine is given longer instead of being repaired. A network's rare
+  // stalls are too rare for that to remember, but grow with its round trip.
+  Nanos patience() const {
+    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), kLeastPatience, kMostPatience);
+  }
 
   void replied(Nanos took) {
     // One stall should not pass for the network's speed.

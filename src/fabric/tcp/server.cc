@@ -69,6 +69,8 @@ class TcpServer final : public Server {
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
 
   void serve() {
+    // Beyond loopback, polling would take cores from the network's own work.
+    const bool on_loopback = Address::of_socket(listener_.get()).map(&Address::is_loopback) == true;
     Pacer pacer;
     while (!stopping_.load(std::memory_order_relaxed)) {
       if (is_cut_off()) {
@@ -80,7 +82,7 @@ class TcpServer final : public Server {
       if (now_ >= next_sweep_) sweep_strangers();
       if (worked) {
         pacer.note_work(now_);
-      } else if (pacer.tired(now_)) {
+      } else if (!on_loopback || pacer.tired(now_)) {
         poller_.sleep(kSweepPeriod);
       } else {
         pacer.relax(now_);

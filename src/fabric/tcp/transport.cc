@@ -100,7 +100,8 @@ class TcpTransport final : public Transport {
       limit = std::min(limit, unflushed_.empty() ? kSilenceCheckPeriod : kStalledCheckPeriod);
     }
     const bool expects_reply = links_owed_ > 0 && !pacer_.tired(began);
-    const Nanos nap = expects_reply ? 0 : pacer_.safe_sleep(began, limit);
+    const Nanos safe = expects_reply ? 0 : pacer_.safe_sleep(began, limit);
+    const Nanos nap = beyond_loopback_ ? limit : safe;
     if (nap > 0) {
       poller_.sleep(nap);
     } else {
@@ -126,7 +127,9 @@ class TcpTransport final : public Transport {
     if (now() < link.redial_at) return false;
     if (!link.address.valid()) link.address = Address::resolve_soon(link.endpoint);
     if (link.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
-    Answer<Descriptor> socket = link.address.get().and_then(connect_to);
+    const Answer<Address> address = link.address.get();
+    beyond_loopback_ |= address && !address->is_loopback();
+    Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
       link.socket = std::move(*socket);
     } else {
@@ -180,6 +183,8 @@ class TcpTransport final : public Transport {
   Nanos next_silence_check_ = 0;
   Pacer pacer_;
   bool worked_ = false;  // Since the last `wait`.
+  // Polling would then gain little of a round trip, and take cores from the network's own work.
+  bool beyond_loopback_ = false;
 };
 
 class NoReceiver final : public Receiver {
