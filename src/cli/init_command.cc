@@ -1,3 +1,4 @@
+#include <cmath>
 #include <memory>
 #include <set>
 
@@ -12,6 +13,7 @@ namespace {
 struct Arguments {
   std::string cluster;
   ClusterSpec spec{.transport = TransportKind::kTcp, .memory_mib = kDefaultMemoryMib, .latency = 0};
+  std::optional<uint32_t> relay_columns;
   uint32_t wait_s = 300;
   std::string secret_file;
 };
@@ -35,7 +37,15 @@ Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments
   return validate(joined);
 }
 
-Answer<void> init(const Arguments& arguments) {
+// A square has the fewest links, but a few nodes are better off in one row, without a second hop.
+uint32_t default_relay_columns(uint32_t nodes) {
+  constexpr uint32_t kLeast = 8;
+  return std::max(kLeast, static_cast<uint32_t>(std::ceil(std::sqrt(nodes))));
+}
+
+Answer<void> init(Arguments arguments) {
+  arguments.spec.relay_columns =
+      arguments.relay_columns.value_or(default_relay_columns(arguments.spec.nodes));
   FARLIST_TRY(validate(arguments.spec));
   const auto directory = open_directory(arguments.cluster);
   FARLIST_TRY(directory);
@@ -63,6 +73,9 @@ void add_init(CLI::App& program) {
   add_number(command, "--memory-mib", arguments->spec.memory_mib,
              "Of a typical node; it decides the size of a home", kMinMemoryMib, kMaxMemoryMib)
       ->capture_default_str();
+  add_number(command, "--relay-columns", arguments->relay_columns,
+             "Of the grid in which nodes relay, to save packets; 0 for no relaying", 0,
+             fabric::kMaxNodes);
   add_number(command, "--wait-s", arguments->wait_s, "How long to wait for them", 0, UINT32_MAX)
       ->capture_default_str();
   add_secret_option(command, arguments->secret_file);

@@ -52,6 +52,8 @@ void add_up(CLI::App& program) {
       kMinMemoryMib, kMaxMemoryMib);
   command.add_option("--latency-us", arguments->latency_us, "Injected into each reply on shm")
       ->capture_default_str();
+  add_number(command, "--relay-columns", spec.relay_columns,
+             "On tcp, relay as many machines would, in a grid this wide", 0, fabric::kMaxNodes);
   add_number(command, "--janitors", spec.janitors, "How many upkeep processes", 0, 64)
       ->capture_default_str();
 }

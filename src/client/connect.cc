@@ -1,5 +1,6 @@
 #include "client/connect.h"
 
+#include <algorithm>
 #include <random>
 
 #include "client/client_metrics.h"
@@ -28,6 +29,21 @@ Answer<void> check_secret(const std::vector<NodeInfo>& nodes, const std::string&
   return verdict;
 }
 
+// A client relays if its machine has a node. Otherwise that would only add a trip over the network.
+Answer<std::unique_ptr<fabric::Transport>> make_transport(ClusterDirectory& directory,
+                                                          const ClusterSettings& settings,
+                                                          const std::string& secret) {
+  if (settings.transport == TransportKind::kShm)
+    return fabric::make_shm_transport(settings.shm_name);
+  if (settings.relay_columns == 0) return fabric::make_tcp_transport(secret);
+  Answer<std::vector<NodeInfo>> nodes = directory.nodes();
+  FARLIST_TRY(nodes);
+  std::ranges::shuffle(*nodes, std::random_device());
+  const auto entry = std::ranges::find_if(*nodes, fabric::is_on_this_machine, &NodeInfo::endpoint);
+  if (entry == nodes->end()) return fabric::make_tcp_transport(secret);
+  return fabric::make_relayed_transport(secret, settings.relay_columns, entry->id);
+}
+
 Answer<void> load_directory(Engine& engine, Purpose purpose) {
   Homes& homes = engine.memory().homes();
   const bool loaded =
@@ -54,8 +70,7 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   }
 
   const bool on_tcp = settings->transport == TransportKind::kTcp;
-  auto transport =
-      on_tcp ? fabric::make_tcp_transport(*secret) : fabric::make_shm_transport(settings->shm_name);
+  auto transport = make_transport(**directory, *settings, *secret);
   FARLIST_TRY(transport);
   if (on_tcp && cut_off != nullptr)
     *transport = fabric::make_severable(std::move(*transport), *cut_off);

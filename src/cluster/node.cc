@@ -68,6 +68,18 @@ Answer<void> take_over(ClusterDirectory& directory, const NodeInfo& node,
   return directory.put_node({unchanged, self});
 }
 
+// Several threads may ask at once, so each call has a connection of its own.
+fabric::RelaySettings::Locator make_locator(const Location& location) {
+  return [location](NodeId id) -> Answer<std::string> {
+    const auto directory = location.open_directory();
+    FARLIST_TRY(directory);
+    const Answer<std::optional<Registration>> found = (*directory)->registration(id);
+    FARLIST_TRY(found);
+    if (!*found) return failure("there is no node {}", id);
+    return (*found)->node.endpoint;
+  };
+}
+
 Answer<fabric::Memory> make_memory(uint32_t mib, size_t region_bytes) {
   const size_t regions = (size_t{mib} << 20) / region_bytes;
   if (regions == 0 || regions > fabric::kMaxRegions) {
@@ -107,6 +119,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   FARLIST_TRY(id);
   info.id = *id;
   FARLIST_TRY(take_over(**directory, info, self));
+  tcp->relay = {settings->relay_columns, *id, make_locator(*location)};
 
   FARLIST_TRY(node->serve(*settings, *tcp));
   FARLIST_TRY((*directory)->put_node({info, self, /*listening=*/true}));

@@ -1,7 +1,7 @@
 // The directory, and all else that a cluster's processes must agree on, as records in a store.
 // Values are text, so that an operator can read them with etcdctl.
 //
-//   settings   transport, region bytes, latency, shared memory, founded
+//   settings   transport, region bytes, latency, shared memory, founded, relay columns
 //   node/ID    machine, endpoint, regions, draining, process, listening
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
@@ -25,9 +25,10 @@ constexpr std::string_view name_of(TransportKind transport) {
 struct ClusterSettings {
   TransportKind transport = TransportKind::kTcp;
   uint32_t region_bytes = 0;
-  Nanos latency = 0;     // Injected into each reply on shm.
-  std::string shm_name;  // With which the names of a local cluster's shared memory begin.
-  bool founded = false;  // The first homes exist, so clients may connect.
+  Nanos latency = 0;         // Injected into each reply on shm.
+  std::string shm_name;      // With which the names of a local cluster's shared memory begin.
+  bool founded = false;      // The first homes exist, so clients may connect.
+  NodeId relay_columns = 0;  // Of the grid in which nodes relay, on tcp. Zero: they do not.
 
   bool operator==(const ClusterSettings&) const = default;
 };

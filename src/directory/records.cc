@@ -52,14 +52,14 @@ std::string node_key(NodeId node) { return fmt::format("{}{}", kNodePrefix, node
 std::string home_key(HomeId home) { return fmt::format("{}{}", kHomePrefix, home); }
 
 std::string encode(const ClusterSettings& settings) {
-  return fmt::format("{}\t{}\t{}\t{}\t{}", name_of(settings.transport), settings.region_bytes,
-                     settings.latency, settings.shm_name, settings.founded);
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}", name_of(settings.transport), settings.region_bytes,
+                     settings.latency, settings.shm_name, settings.founded, settings.relay_columns);
 }
 
 Answer<ClusterSettings> decode_settings(const Record& record) {
   ClusterSettings settings;
   if (!parse_fields(record.value, settings.transport, settings.region_bytes, settings.latency,
-                    settings.shm_name, settings.founded)) {
+                    settings.shm_name, settings.founded, settings.relay_columns)) {
     return damaged(record);
   }
   return settings;

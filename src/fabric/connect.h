@@ -18,6 +18,12 @@ Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment
 // `secret` is the nodes', or empty if they have none.
 Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
 
+// The same through the relays of a grid (relay/parcel.h), starting from the node `entry`.
+Answer<std::unique_ptr<Transport>> make_relayed_transport(const std::string& secret, NodeId columns,
+                                                          NodeId entry);
+// Blocks to look up a host name.
+bool is_on_this_machine(const std::string& endpoint);
+
 // For injecting partitions. While `cut_off` is set, nothing is sent or heard. Afterwards what was
 // held up arrives late, as it does over TCP.
 std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,

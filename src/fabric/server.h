@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -45,6 +46,16 @@ struct ShmServerSettings {
 Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
                                                  ServerCounters& counters);
 
+// A node's place among relays: see relay/parcel.h.
+struct RelaySettings {
+  // Gives a node's endpoint. It may block, and is called on threads that can outlive the server.
+  using Locator = std::function<Answer<std::string>(NodeId)>;
+
+  NodeId columns = 0;  // Of the grid. Zero: the node does not relay.
+  NodeId node = 0;
+  Locator locate;
+};
+
 struct TcpServerSettings {
   std::string host = "127.0.0.1";  // Anything but loopback needs a secret.
   uint16_t port = 0;               // Zero picks a free one, which `endpoint` tells.
@@ -53,6 +64,7 @@ struct TcpServerSettings {
   // While this is true nothing is accepted, read or answered, as behind a broken switch.
   // A signal handler may set it.
   const std::atomic<bool>* cut_off = nullptr;
+  RelaySettings relay;
 };
 
 // The endpoint is HOST:PORT, or [HOST]:PORT for an IPv6 address.

@@ -47,6 +47,8 @@ class Severable final : public Transport {
     }
   }
 
+  bool try_another_way(NodeId node) override { return inner_->try_another_way(node); }
+
  private:
   static constexpr size_t kMostHeld = 100'000;
 

@@ -16,9 +16,16 @@ class Receiver {
   // The connection failed, or the node's process ended. Nothing sent so far will be answered,
   // though it may have run, or may yet. The next send connects anew.
   virtual void on_broken(NodeId node) = 0;
+  // The same, but the fault was on the way, and says nothing about the node.
+  virtual void on_lost(NodeId node) { on_broken(node); }
 
  protected:
   ~Receiver() = default;
+};
+
+class NoReceiver final : public Receiver {
+  void on_reply(NodeId /*node*/, std::span<const uint64_t> /*reply*/) override {}
+  void on_broken(NodeId /*node*/) override {}
 };
 
 // A client's only way to far memory and to the time: the seam at which the simulator enters.
@@ -39,6 +46,10 @@ class Transport {
   virtual void poll(Receiver& receiver) = 0;
   // Gives up the processor until `poll` may find something, for at most `limit`. May return early.
   virtual void wait(Nanos limit) = 0;
+
+  // To be asked before an overdue node is suspected. True: the fault may have been on the way, and
+  // later messages take another. Nothing sent so far will then be answered.
+  virtual bool try_another_way(NodeId /*node*/) { return false; }
 
   virtual Nanos now() { return monotonic_now(); }
 };

@@ -124,6 +124,11 @@ void Messenger::on_reply(NodeId node, std::span<const uint64_t> reply) {
 
 void Messenger::on_broken(NodeId node) { broken_.push_back(node); }
 
+void Messenger::on_lost(NodeId node) {
+  Peer& peer = peers_[node];
+  while (!peer.in_flight.empty()) fail(peer, peer.in_flight.pop(), Receipt::kUnanswered);
+}
+
 void Messenger::deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> answers) {
   for (; chains != 0 && !answers.empty(); --chains) {
     const Verdict verdict(answers[0]);
@@ -169,7 +174,11 @@ void Messenger::watch_departures() {
     const Peer& peer = peers_[oldest.node];
     if (oldest.id - peer.oldest_id() < peer.in_flight.size()) {
       if (now - std::max(oldest.at, peer.heard_at) < pace_.patience()) return;
-      suspect(oldest.node);
+      if (transport_.try_another_way(oldest.node)) {
+        on_lost(oldest.node);
+      } else {
+        suspect(oldest.node);
+      }
     } else if (peer.silent_since == 0 && peer.heard_at == now) {
       pace_.replied(now - oldest.at);
       pace_.age(now);
@@ -179,7 +188,7 @@ void Messenger::watch_departures() {
 
 void Messenger::suspect(NodeId node) {
   Peer& peer = peers_[node];
-  while (!peer.in_flight.empty()) fail(peer, peer.in_flight.pop(), Receipt::kUnanswered);
+  on_lost(node);
   fail(peer, peer.outbox.chains, Receipt::kUnsent);
   peer.outbox.used = peer.outbox.chains = peer.outbox.reply_words = 0;
   peer.outbox.due = kNever;

@@ -129,6 +129,7 @@ class Messenger final : private fabric::Receiver {
   void send(NodeId node);
   void on_reply(NodeId node, std::span<const uint64_t> reply) override;
   void on_broken(NodeId node) override;
+  void on_lost(NodeId node) override;
   void deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> answers);
   void fail(Peer& peer, uint32_t chains, Receipt::Fate fate);
   void conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail);

@@ -7,6 +7,8 @@
 #include <memory>
 #include <thread>
 
+#include "fabric/descriptor.h"
+
 namespace farlist::fabric::tcp {
 namespace {
 
@@ -71,6 +73,13 @@ bool Address::is_loopback() const {
 
 bool Address::is_wildcard() const {
   return is_v4() ? v4_.sin_addr.s_addr == INADDR_ANY : IN6_IS_ADDR_UNSPECIFIED(&v6_.sin6_addr);
+}
+
+bool Address::is_local() const {
+  Address any_port = *this;
+  (is_v4() ? any_port.v4_.sin_port : any_port.v6_.sin6_port) = 0;
+  const Descriptor trial(socket(family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return trial && bind(trial.get(), any_port.get(), size()) == 0;
 }
 
 std::string make_endpoint(const std::string& host, uint16_t port) {

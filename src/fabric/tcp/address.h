@@ -28,6 +28,8 @@ class Address {
   uint16_t port() const { return ntohs(is_v4() ? v4_.sin_port : v6_.sin6_port); }
   bool is_loopback() const;
   bool is_wildcard() const;
+  // Whether it is one of this machine's own.
+  bool is_local() const;
 
  private:
   static Answer<Address> look_up(const std::string& endpoint, int flags);

@@ -14,6 +14,7 @@
 #include <unordered_map>
 
 #include "fabric/pacer.h"
+#include "fabric/relay/relay.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
 
@@ -35,14 +36,17 @@ constexpr uint64_t kFirstConnectionTag = 2;
 class TcpServer final : public Server {
  public:
   TcpServer(std::string endpoint, Descriptor listener, Poller poller, Secret secret,
-            const std::atomic<bool>* cut_off, Memory& memory, ServerCounters& counters)
+            const TcpServerSettings& settings, Memory& memory, ServerCounters& counters)
       : endpoint_(std::move(endpoint)),
         listener_(std::move(listener)),
         poller_(std::move(poller)),
         secret_(secret),
-        cut_off_(cut_off),
+        cut_off_(settings.cut_off),
         memory_(memory),
-        counters_(counters) {}
+        counters_(counters) {
+    if (settings.relay.columns != 0)
+      relay_.emplace(settings.relay, secret_, poller_, memory, counters);
+  }
 
   ~TcpServer() override {
     stopping_ = true;
@@ -80,10 +84,11 @@ class TcpServer final : public Server {
       const bool worked = serve_round();
       now_ = monotonic_now();
       if (now_ >= next_sweep_) sweep_strangers();
+      const Nanos due = relay_ ? relay_->tick(now_) : next_sweep_;
       if (worked) {
         pacer.note_work(now_);
       } else if (!on_loopback || pacer.tired(now_)) {
-        poller_.sleep(kSweepPeriod);
+        poller_.sleep(std::max<Nanos>(0, due - monotonic_now()));
       } else {
         pacer.relax(now_);
       }
@@ -96,13 +101,14 @@ class TcpServer final : public Server {
       if (is_cut_off()) break;
       const uint64_t tag = event.data.u64;
       if (tag == kListenerTag) accept_some();
+      if (relay::Relay::owns(tag)) relay_->attend(tag);
       const auto found = connections_.find(tag);
       if (found != connections_.end() && !take_turn(tag, found->second)) connections_.erase(found);
     }
     return !events.empty();
   }
 
-  // False means close it.
+  // False means that the server is done with it.
   bool take_turn(uint64_t tag, Connection& connection) {
     auto& [in, out] = connection.session.pipes();
     bool sound = true;
@@ -110,6 +116,11 @@ class TcpServer final : public Server {
       sound = receive(connection.socket, in, kTurnBytes) &&
               connection.session.advance(memory_, counters_);
       if (connection.session.admitted()) connection.heard = now_;
+    }
+    if (connection.session.met_parcel()) {
+      if (relay_)
+        relay_->adopt({std::move(connection.socket), std::move(connection.session.pipes())});
+      return false;
     }
     // Even an unsound connection gets what it is owed, such as the refusal of its secret.
     if (!transmit(connection.socket, out) || !sound) return false;
@@ -159,6 +170,7 @@ class TcpServer final : public Server {
   const std::atomic<bool>* const cut_off_;
   Memory& memory_;
   ServerCounters& counters_;
+  std::optional<relay::Relay> relay_;
 
   // By tags that never repeat, so that a late event cannot be taken for a newer connection's.
   std::unordered_map<uint64_t, Connection> connections_;
@@ -201,7 +213,7 @@ Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settin
       settings.advertised_host.empty() ? settings.host : settings.advertised_host;
   auto server = std::make_unique<tcp::TcpServer>(tcp::make_endpoint(host, bound->port()),
                                                  std::move(*listener), std::move(*poller), *secret,
-                                                 settings.cut_off, memory, counters);
+                                                 settings, memory, counters);
   FARLIST_TRY(server->start());
   return server;
 }

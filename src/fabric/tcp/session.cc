@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "fabric/connect.h"
+#include "fabric/relay/parcel.h"
 
 namespace farlist::fabric::tcp {
 namespace {
@@ -18,9 +19,10 @@ NodeSession::NodeSession(const Secret& secret) : secret_(&secret), challenge_(Se
 }
 
 bool NodeSession::advance(Memory& memory, ServerCounters& counters) {
-  while (pipes_.in.front_length() <= (admitted_ ? kMaxMessageBytes : sizeof(Response))) {
+  while (pipes_.in.front_length() <= (admitted_ ? relay::kMaxRequestBytes : sizeof(Response))) {
     const auto frame = pipes_.in.front();
-    if (!frame) return true;
+    met_parcel_ = admitted_ && frame && relay::label_of(*frame);
+    if (!frame || met_parcel_) return true;
     if (!(admitted_ ? serve(*frame, memory, counters) : admit(*frame))) return false;
     pipes_.in.pop();
   }
@@ -55,7 +57,7 @@ void ClientSession::send(std::span<const std::byte> message) {
 }
 
 Answer<void> ClientSession::advance(NodeId node, Receiver& receiver) {
-  while (pipes_.in.front_length() <= kMaxReplyBytes) {
+  while (pipes_.in.front_length() <= relay::kMaxParcelBytes) {
     const auto frame = pipes_.in.front();
     if (!frame) return {};
     Answer<void> taken = admitted()                     ? deliver(*frame, node, receiver)

@@ -23,9 +23,11 @@ class NodeSession {
   explicit NodeSession(const Secret& secret);
 
   // Answers every whole frame that has arrived. False means close the connection.
+  // It stops at a parcel, which is left for a relay.
   bool advance(Memory& memory, ServerCounters& counters);
 
   bool admitted() const { return admitted_; }
+  bool met_parcel() const { return met_parcel_; }
   Pipes& pipes() { return pipes_; }
 
  private:
@@ -35,6 +37,7 @@ class NodeSession {
   const Secret* secret_;
   Challenge challenge_;
   bool admitted_ = false;
+  bool met_parcel_ = false;
   Pipes pipes_;
 };
 

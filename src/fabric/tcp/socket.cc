@@ -47,8 +47,6 @@ Answer<Descriptor> listen_at(const Address& address) {
 Answer<Descriptor> connect_to(const Address& address) {
   Descriptor socket = make_socket(address);
   if (!socket) return system_failure("cannot open a socket (see ulimit -n)");
-  // While a packet is unacknowledged, later messages gather behind it: one packet a round trip.
-  if (!address.is_loopback()) set_option(socket, IPPROTO_TCP, TCP_NODELAY, 0);
   // Closing discards what is unsent. It would only arrive stale, once a partition has healed.
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = kOn, .l_linger = 0});
   if (connect(socket.get(), address.get(), address.size()) != 0 && errno != EINPROGRESS) {

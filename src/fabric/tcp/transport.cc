@@ -1,4 +1,6 @@
 // A client's side of TCP: a connection to each node that it has something for.
+#include "fabric/tcp/transport.h"
+
 #include <algorithm>
 #include <chrono>
 #include <vector>
@@ -6,6 +8,7 @@
 #include "base/check.h"
 #include "fabric/connect.h"
 #include "fabric/pacer.h"
+#include "fabric/relay/parcel.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
 
@@ -48,7 +51,7 @@ struct Link {
   bool unflushed = false;
 };
 
-class TcpTransport final : public Transport {
+class TcpTransport final : public DirectTransport {
  public:
   TcpTransport(Secret secret, Poller poller) : secret_(secret), poller_(std::move(poller)) {}
 
@@ -62,7 +65,7 @@ class TcpTransport final : public Transport {
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
-    FARLIST_CHECK(message.size() <= kMaxMessageBytes);
+    FARLIST_CHECK(message.size() <= relay::kMaxRequestBytes);
     Link& link = link_to(node);
     if (!link.session.awaits_reply()) {
       link.silent_checks = 0;
@@ -109,9 +112,13 @@ class TcpTransport final : public Transport {
     }
   }
 
+  bool awaits_reply(NodeId node) const override {
+    return node < links_.size() && links_[node].session.awaits_reply();
+  }
+
  private:
   Link& link_to(NodeId node) {
-    FARLIST_CHECK(node < kMaxNodes);
+    FARLIST_CHECK(node <= kMaxNodes);
     while (links_.size() <= node) links_.emplace_back(secret_);
     return links_[node];
   }
@@ -187,11 +194,6 @@ class TcpTransport final : public Transport {
   bool beyond_loopback_ = false;
 };
 
-class NoReceiver final : public Receiver {
-  void on_reply(NodeId /*node*/, std::span<const uint64_t> /*reply*/) override {}
-  void on_broken(NodeId /*node*/) override {}
-};
-
 Answer<void> shake_hands(const Descriptor& socket, const Secret& secret, Nanos limit) {
   Answer<Poller> poller = Poller::create();
   FARLIST_TRY(poller);
@@ -209,14 +211,23 @@ Answer<void> shake_hands(const Descriptor& socket, const Secret& secret, Nanos l
 }
 
 }  // namespace
+
+Answer<std::unique_ptr<DirectTransport>> make_direct_transport(const std::string& secret) {
+  const Answer<Secret> key = Secret::from(secret);
+  FARLIST_TRY(key);
+  Answer<Poller> poller = Poller::create();
+  FARLIST_TRY(poller);
+  return std::make_unique<TcpTransport>(*key, std::move(*poller));
+}
+
 }  // namespace tcp
 
 Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret) {
-  const Answer<tcp::Secret> key = tcp::Secret::from(secret);
-  FARLIST_TRY(key);
-  Answer<tcp::Poller> poller = tcp::Poller::create();
-  FARLIST_TRY(poller);
-  return std::make_unique<tcp::TcpTransport>(*key, std::move(*poller));
+  return tcp::make_direct_transport(secret);
+}
+
+bool is_on_this_machine(const std::string& endpoint) {
+  return tcp::Address::resolve(endpoint).map(&tcp::Address::is_local) == true;
 }
 
 Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,

@@ -1,0 +1,68 @@
+// A network between machines runs out of packets long before it runs out of bytes, and a client
+// among 200 nodes hardly ever has two messages for the same one. So nodes can relay. They form a
+// grid by their ids, and each keeps a link to the others of its row and of its column:
+//
+//    0   1   2   3      A client on the machine of node 1 reaches node 11 by way of 3, or else
+//    of 9. 4   5   6   7      Whatever crosses a link within one tick shares a packet, whichever
+//    client 8   9  10  11      it belongs to and whether it is a request or a reply.
+//
+// A *parcel* is a message or a reply with its route in front. Relays remember nothing about it, and
+// never look inside. One may be lost, but is never repeated, and those of one route stay in order.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+
+#include "fabric/wire.h"
+
+namespace farlist::fabric::relay {
+
+struct Grid {
+  NodeId columns = 0;
+
+  constexpr NodeId row(NodeId node) const { return node / columns; }
+  constexpr NodeId column(NodeId node) const { return node % columns; }
+  constexpr bool linked(NodeId a, NodeId b) const {
+    return row(a) == row(b) || column(a) == column(b);
+  }
+  // The node in the row of `a` and the column of `b`. In the last row there may be none.
+  constexpr NodeId corner(NodeId a, NodeId b) const { return row(a) * columns + column(b); }
+};
+
+struct Label {
+  enum Kind : uint16_t {
+    kRequest,
+    kProbe,  // Asks whether the route works.
+    kReply,
+    kEcho,      // Of a probe.
+    kReturned,  // A request or a probe could go no further.
+    kGreeting,  // From `origin` to its neighbour: opens their link, and then keeps it alive.
+  };
+
+  uint32_t trip = 0;    // The client's own, and sent back to it.
+  uint32_t zero = 0;    // Where a message has its `reply_bytes`, which cannot be zero.
+  uint64_t client = 0;  // The origin's number for the client's connection.
+  NodeId origin = 0;
+  NodeId via = 0;  // The target, if that is a neighbour.
+  NodeId target = 0;
+  Kind kind = kRequest;
+
+  bool outbound() const { return kind == kRequest || kind == kProbe; }
+};
+static_assert(sizeof(Label) == 24 && offsetof(Label, zero) == offsetof(MessageHeader, reply_bytes));
+
+constexpr size_t kMaxRequestBytes = sizeof(Label) + kMaxMessageBytes;
+constexpr size_t kMaxParcelBytes = sizeof(Label) + kMaxReplyBytes;
+
+// Nothing if the frame is not a parcel.
+inline std::optional<Label> label_of(std::span<const std::byte> frame) {
+  Label label;
+  if (frame.size() < sizeof label) return std::nullopt;
+  std::memcpy(&label, frame.data(), sizeof label);
+  if (label.zero != 0) return std::nullopt;
+  return label;
+}
+
+}  // namespace farlist::fabric::relay
