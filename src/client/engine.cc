@@ -9,7 +9,9 @@ constexpr size_t kLeastSlotBatch = 4;
 constexpr size_t kLeastPageBatch = 2;
 // The directory's thread cannot wake the transport's wait.
 constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
-constexpr int kFoundingTries = 5;
+constexpr int kFoundingTries = 10;
+// Long enough for a node that only stalled to be heard again.
+constexpr Nanos kFoundingPause = 300 * kMillisecond;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ Task<Result<void>> Engine::join() {
 
 Task<Result<void>> Engine::found() {
   for (int i = 0; i < kFoundingTries; ++i) {
+    if (i != 0) co_await scheduler_.sleep(kFoundingPause);
     if (!co_await estate_.grow()) continue;
     if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
     if (co_await upkeep_.tick()) co_return Result<void>();  // Nothing is free below floor 1.
