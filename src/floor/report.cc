@@ -79,7 +79,9 @@ Report check_of(const Findings& findings) {
       {"violations", verdict.violations()},
       {"walks_against_history", verdict.walks},
       {"final_lists", verdict.lists},
+      {"unread_lists", findings.setting.lists - verdict.lists},
       {"history_seconds", to_seconds(std::min(findings.history.complete_until, traded))},
+      {"history_was_cut", findings.history.complete_until != kNever},
       {"clock_error_us", micros(findings.clock_error)}};
   for (size_t i = 0; i < kBreachNames.size(); ++i) {
     check["by_kind"][std::string(kBreachNames.at(i))] = verdict.breaches.at(i);

@@ -7,7 +7,7 @@ namespace farlist::floor {
 namespace {
 
 // These bound the memory and the time of the history check, over all of a machine's processes.
-constexpr double kMostOperations = 20e6;
+constexpr double kMostOperations = 40e6;
 constexpr size_t kMostWalks = 8'000'000;
 constexpr size_t kMostChanges = 128'000'000;
 // And this bounds what is touched beforehand on the strength of a forecast.
@@ -71,7 +71,7 @@ void Stage::seat_gateways(double sampled_share) {
     return static_cast<size_t>(count) * kRoomFactor + kLeastRoom;
   };
   forecast_ = {bounded(tickets, kMostForecast), bounded(lines, kMostForecast),
-               bounded(operations, kMostOperations)};
+               bounded(operations, kMostForecast)};
   most_orders_ = room(tickets) * market_.dealers();
   for (uint32_t number = part_.index; number < market_.dealers(); number += part_.count) {
     gateways_.push_back(&arena_.make<GatewaySeat>(

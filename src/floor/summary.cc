@@ -65,21 +65,23 @@ std::string figures(const Report& report) {
   return text;
 }
 
-// The longest wait of the updates that fell due from just before a fault to a second after its
-// start.
-double longest_wait_around(const Report& report, double at_s) {
+// How the updates fared that fell due from just before a fault to a second after its start.
+std::string effect_of_fault(const Report& report, double at_s) {
   constexpr double kBefore = 0.1;
   constexpr double kAfter = 1;
   double longest = 0;
+  double errors = 0;
   double ends_s = report["seconds"];
   for (auto moment = report["timeline"].rbegin(); moment != report["timeline"].rend(); ++moment) {
     const double begins_s = (*moment)["at_s"];
     if (begins_s < at_s + kAfter && ends_s > at_s - kBefore) {
       longest = std::max(longest, number((*moment)["max_us"]));
+      errors += number((*moment)["errors"]);
     }
     ends_s = begins_s;
   }
-  return longest;
+  if (errors > 0) return fmt::format("In the next second {} updates failed.", count(errors));
+  return fmt::format("In the next second nobody else waited over {}.", wait(longest));
 }
 
 std::string faults(const Report& report) {
@@ -93,9 +95,12 @@ std::string faults(const Report& report) {
     const double at_s = fault["at_s"];
     const std::string span =
         fault["until_s"].is_null() ? "good" : wait((number(fault["until_s"]) - at_s) * 1e6);
-    text += fmt::format("At {:.1f} s {} was {} for {}. Meanwhile nobody else waited over {}.\n",
-                        at_s, fault["target"].get<std::string>(), verbs.at(fault["kind"]), span,
-                        wait(longest_wait_around(report, at_s)));
+    text +=
+        fmt::format("At {:.1f} s {} was {} for {}. {}\n", at_s, fault["target"].get<std::string>(),
+                    verbs.at(fault["kind"]), span, effect_of_fault(report, at_s));
+  }
+  if (const Report& unread = report["check"]["unread_lists"]; unread != 0) {
+    text += fmt::format("{} lists could not be read to their end afterwards.\n", count(unread));
   }
   if (all.size() > kMostLines)
     text += fmt::format("{} more faults followed.\n", all.size() - kMostLines);
@@ -110,14 +115,19 @@ std::string verdict(const Report& check) {
     return text;
   }
   if (check["final_lists"] == 0 && check["operations"] == 0) return "";
-  const double clock_error = check["clock_error_us"];
-  return fmt::format(
+  std::string text = fmt::format(
       "No wrong answer: {} lists ended with just the orders that they should, {} walks were in "
-      "order,\n"
-      "and {} operations and {} walks of the sampled lists agree with their full history{}.\n",
+      "order,\nand {} operations and {} walks of the sampled lists agree with their history.\n",
       count(check["final_lists"]), count(check["walks"]), count(check["operations"]),
-      count(check["walks_against_history"]),
-      clock_error == 0 ? "" : ",\nallowing for clocks " + wait(clock_error) + " apart");
+      count(check["walks_against_history"]));
+  if (check["history_was_cut"]) {
+    text += fmt::format("There was room for only its first {:.1f} s.\n",
+                        number(check["history_seconds"]));
+  }
+  if (check["clock_error_us"] != 0) {
+    text += fmt::format("That allows for clocks {} apart.\n", wait(check["clock_error_us"]));
+  }
+  return text;
 }
 
 }  // namespace

@@ -1,0 +1,86 @@
+# Checking the floor's answers without slowing it
+
+## The problem
+
+The floor is both the benchmark and the witness, so one run has to do both. Harlow's is 46 million
+updates and 230 million walked entries. Recording all of that would take 2.2 GB for the updates (48
+bytes each) and 1.8 GB for the walks (IDs alone), and a general linearizability checker searches, at
+a cost that grows exponentially with the operations open at once, of which there can be 25,600.
+Processes are also killed at any instruction, and must not take their evidence with them.
+
+## Three checks, each as wide as it can afford to be
+
+| check | covers | costs |
+| --- | --- | --- |
+| order and garbage (`walker.cc`) | every walk | a comparison and a checksum for each entry, on the spot |
+| the ledger (`check_ledger.cc`) | every order of every list | nothing for an order that its own gateway cancels |
+| the history (`check_history.cc`) | the busiest list, those of ranks 4, 16, 64..., and each that becomes the busiest | 48 bytes an operation |
+
+**No search.** Every order has a key of its own, so it enters its list once and leaves at most once.
+Each answer is then a bound on one of two moments (`lifetime.h`), and the check is a sort and one sweep
+through time. The exception is an insert that ended `unknown` and was repeated while a cancel of the
+same order was about: it may have lived twice, and is held only to its number of cancels.
+
+**Walks as differences.** A checker records how a walk differs from its own previous one of that list.
+A `first` is checked as a walk of one entry.
+
+**The ledger.** Most orders are inserted and then cancelled by the same gateway, both
+acknowledged. Such an order needs no record: if it turns up in a fill or in the last walk, it has no
+line, and that is the violation. Only the others are written down, so the ledger's size follows the
+resting orders and the fills. Options that were weighed and not built:
+
+- A sum of hashes for each list costs less still, but each operation in doubt doubles the sums that
+  would be right, and one killed gateway leaves up to 64.
+- An invertible Bloom table would name the odd orders, but only up to a capacity that repeated kills
+  exceed, and its three updates for each order are not atomic under SIGKILL.
+
+**Kills.** Records are in shared memory, written before the call as in doubt, and completed by one
+store. A killed gateway so leaves the truth behind, and its next life takes over its resting orders.
+
+**Clocks.** Every comparison is of one span's end with another's start, so a clock error is allowed
+for by moving each end later by that much. On one machine it is zero. Parts bound their offsets through
+the directory, from its linearizability alone (`rendezvous.cc`). With all parts on one machine, where
+the true offset is zero, the bound between two parts came to 4.1 ms with 8 parts and 4.7 ms with 40.
+
+## Figures
+
+All on a shared 32-core machine.
+
+| run | operations | walks against the history | time to check |
+| --- | --- | --- | --- |
+| packed.toml, 2M updates/s | 2.79M | 494 | 1.9 s |
+| one list of 50,000, 2.8M updates/s | 12.6M | 161 | 4.5 s |
+| storm.toml, 4 s | 778k | 13.9k | 0.2 s |
+
+- One part of eight, with Harlow's share and books for 10 s, leaves a file of 316 to 331 KB.
+- The harness costs a gateway about 0.35 µs an update, apart from reading the clock, where the client
+  took about 6 µs. The aim was well under 0.3. The profile shows cache misses, since the client's own
+  work evicts the harness's tables. Prefetching took it from 356, 398 and 386 ns to 369, 338 and 346.
+
+## Can it fail?
+
+The unit tests give it a bad history of each kind, most beside a good twin that differs in one time.
+To try the recording too, three faults were put into a scratch copy of the client, under demo.toml:
+
+| fault | found |
+| --- | --- |
+| one insert in 20,000 acknowledged and not made | 3 lost, all by the ledger |
+| one cancel in 20,000 likewise | 297 ghosts, by the ledger and in walks |
+| an entry dropped from one large batch in 300 | 12 skipped |
+
+## What it cannot see
+
+- A skip or a late sighting in a list outside the sample, if the list ends right.
+- Anything but order, garbage and the ledger after 40 million operations, when the history is cut. The
+  report says so. Only one list at millions of updates a second gets there.
+- A checker's walks once its share of 128 million differences is used up.
+- `replace`, `find`, and two lives of one key, none of which the floor uses. The simulator and the
+  system tests do.
+
+## Wrong guesses
+
+- That a checker which fell behind should catch up. In storm.toml its arrears from the warm-up made
+  294,000 entries/s out of the 200,000 asked for. They are now forgiven when measuring starts.
+- That remembering a gateway's latest fault is enough. A 30 ms kill just after a 2.3 s partition
+  replaced that one's hold, and thousands of the gateway's own late updates were counted as others'
+  errors.
