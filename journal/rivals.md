@@ -1,0 +1,59 @@
+# Giving the rivals their best
+
+**Problem.** A comparison is worth only as much as the effort spent on the other side. `./run bench`
+(`bench/rivals/`) sets farlist against Redis, and against itself with a lock for each list.
+
+The figures here are from single runs of 2 or 3 s on a shared machine, held to the 20 of its 32 cores
+that were mostly free. The same setting gave 3.09M and 2.85M updates/s, so read nothing into 10%. They
+chose the settings, and are not the comparison.
+
+## Redis
+
+The driver uses floor's order flow and floor's way of counting. It checks the order and checksum of
+every entry walked, and that the replicas end with as many entries as were acknowledged. An update is
+acknowledged by the `WAIT 1` that ends its batch. Wherever there was a choice, Redis got the better:
+
+- Clients use Unix sockets, even against farlist on TCP. Nothing goes to disk.
+- Lists are dealt to shards by their known traffic, and not by a hash.
+- A fill is one `ZPOPMIN`, where farlist's gateway calls `first` and then `cancel`.
+- Checkers read the replicas, without scores, and hiredis allocates nothing for a reply.
+- It may have as many operations in flight as it likes. farlist keeps packed.toml's 16 x 64.
+- Its gateways record no history, and farlist's do.
+
+Flat out:
+
+| shards | gateways x in flight | updates/s | p99 |
+| --- | --- | --- | --- |
+| 8 | 4 x 2,048 | 2.21M | 14 ms |
+| 12 | 4 x 8,192 | 2.46M | 44 ms |
+| 20 | 2 x 16,384 | 2.49M | 26 ms |
+| 20 | 8 x 2,048 | 2.62M | 21 ms |
+| 20 | 4 x 4,096 | 2.73M | 16 ms |
+| 20 | 4 x 16,384 | 3.09M | 57 ms |
+| 20 | 4 x 65,536 | 3.08M | 201 ms |
+| 28 | 5 x 16,384 (kept) | 3.39M | 64 ms |
+
+**A wrong guess:** that a core for each primary and each replica would be best. With `WAIT` the two
+take turns, and each is busy less than half the time, so it takes more shards than cores to fill them.
+
+| part | tried | kept, for each core |
+| --- | --- | --- |
+| 1.25M updates/s with 6.25M entries/s | p99 of 13.2, 4.3 and 3.8 ms with 8, 12 and 20 shards; of 9.7, 4.3 and 7.4 ms with 1, 2 and 4 gateways | 1 shard, 0.1 gateways |
+| 200k updates/s with 1M entries/s | p99 of 7.4, 2.5 and 2.0 ms with 2, 4 and 8 shards; gateways made no difference | 0.4 shards, 0.1 gateways |
+| walks | 30.5M, 35.1M and 33.2M entries/s with 12, 20 and 32 shards and 24, 40 and 100 checkers | 1 shard, 2 checkers |
+
+Turning off the flat encoding of small sets made no clear difference to updates, and cost walks a
+fifth, so it stays at its default. The `tune-` parts of `./run bench` repeat these searches.
+
+## A lock for each list
+
+`locked_floor` is the floor, with its whole check, and a lock word around each insert and cancel. The
+head of `locked_floor.cc` lists what is done in the lock's favour.
+
+**The first version was a straw man.** A gateway with a queue sent its next CAS in the same message as
+its release, always won, and starved the others: offered 1M updates/s by 12 gateways, with no faults,
+it did 200-270k. Now the next CAS waits for the release to land, and it does 750k.
+
+That is still short of stalls.toml's 1M, since the busiest list takes one update at a time. A run at
+that rate shows this ceiling, and hides what a pause costs. So the benchmark also runs at 400k, which
+the lock holds with a p99 of 64 µs when nothing fails.
