@@ -14,15 +14,18 @@
 namespace farlist {
 namespace {
 
+std::string describe_host() {
+  Answer<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
+  struct stat pids {};
+  if (!boot || stat("/proc/self/ns/pid", &pids) != 0) return "";
+  absl::StripTrailingAsciiWhitespace(&*boot);
+  return fmt::format("{}.{}", *boot, pids.st_ino);
+}
+
+// Never destroyed, since a client with static lifetime may ask while the process exits.
 const std::string& this_host() {
-  static const std::string host = [] {
-    Answer<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
-    struct stat pids {};
-    if (!boot || stat("/proc/self/ns/pid", &pids) != 0) return std::string();
-    absl::StripTrailingAsciiWhitespace(&*boot);
-    return fmt::format("{}.{}", *boot, pids.st_ino);
-  }();
-  return host;
+  static const auto* const host = new std::string(describe_host());
+  return *host;
 }
 
 struct KernelView {
