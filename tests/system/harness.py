@@ -12,13 +12,14 @@ from pathlib import Path
 
 PROGRAM = os.environ.get("FARLIST", str(Path(__file__).parents[2] / "build/release/bin/farlist"))
 BUILD = Path(PROGRAM).resolve().parents[1]
+WRAPPER = []  # A command through which the program is run, if a test wants one.
 PATIENCE_S = 120
 # A starved machine must not turn into errors that a test takes for faults.
 DEADLINE_MS = 60_000
 
 
 def command_line(*arguments):
-    return [PROGRAM, *map(str, arguments)]
+    return [*WRAPPER, PROGRAM, *map(str, arguments)]
 
 
 def farlist(*arguments, exits=0, stdin=b""):

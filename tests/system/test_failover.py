@@ -1,6 +1,7 @@
 """Machines die, freeze, join and leave while shells trade."""
 
 import signal
+import socket
 
 import pytest
 
@@ -45,6 +46,22 @@ def test_a_frozen_machine_wakes_with_stale_memory_and_takes_its_share_again(up, 
             send(signal.SIGCONT, [node])
             traffic.await_progress()
             cluster.await_share(node["id"])
+
+
+def test_a_shell_that_slept_while_every_machine_was_replaced_finds_its_lists(up, transport):
+    cluster = up(transport=transport)
+    sleeper = cluster.shell()
+    assert [sleeper.ask(line) for line in ["create a", *inserts("a", range(3))]] == ["ok"] * 4
+    for node in cluster.status()["nodes"]:
+        send(signal.SIGKILL, [node])
+        cluster.await_mirrors()
+        # With its port taken, it comes back at an address that the sleeper has never heard of.
+        port = int(node["endpoint"].rpartition(":")[2]) if transport == "tcp" else 0
+        with socket.create_server(("127.0.0.1", port)):
+            cluster.run("restart", "--node", node["id"])
+        cluster.await_share(node["id"])
+    assert sleeper.ask(*inserts("a", [3])) == "ok"
+    assert sleeper.walk("a") == ([(price, 0, 0, price) for price in range(4)], "end 4")
 
 
 def test_a_node_is_added_and_another_drained(up, transport):

@@ -142,6 +142,7 @@ def test_an_idle_cluster_reports_its_use_of_the_processor(up, transport, capsys)
     def ticks():  # In user and in kernel mode.
         return sum(int(n) for process in processes for n in process_fields(process["pid"])[11:13])
 
+    time.sleep(seconds)  # Janitors slow down only once nothing has changed for a while.
     before = ticks()
     time.sleep(seconds)
     share = (ticks() - before) / os.sysconf("SC_CLK_TCK") / seconds

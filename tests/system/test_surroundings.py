@@ -1,0 +1,62 @@
+"""The network parts and the wall clock jumps, while shells trade."""
+
+import glob
+import os
+import subprocess
+import time
+
+import pytest
+
+import harness
+from traffic import Traffic
+
+pytestmark = pytest.mark.long
+
+
+@pytest.fixture
+def nft(monkeypatch):
+    """Puts every process of the test in a network of its own, and gives orders to its firewall."""
+    line = ["unshare", "--net", "sh", "-c", "ip link set lo up && echo ready && exec cat"]
+    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as keeper:
+        if not keeper.stdout.readline():
+            pytest.skip("making a network namespace needs root")
+        inside = ["nsenter", "--net", f"--target={keeper.pid}"]
+        monkeypatch.setattr(harness, "WRAPPER", inside)
+        yield lambda orders: subprocess.run([*inside, "nft", orders], check=True)
+
+
+@pytest.mark.parametrize("directory", ["embedded", "etcd"])
+@pytest.mark.parametrize(
+    "dropped", [["dport", "sport"], ["dport"], ["sport"]], ids=["both ways", "deaf", "dumb"]
+)
+def test_every_machine_is_cut_off_and_healed_in_turn(nft, up, dropped, directory):
+    cluster = up(transport="tcp", directory=directory)
+    nft("add table inet t; add chain inet t c { type filter hook input priority 0; }")
+    with Traffic(cluster) as traffic:
+        for node in cluster.status()["nodes"]:
+            port = node["endpoint"].rpartition(":")[2]
+            nft("; ".join(f"add rule inet t c tcp {end} {port} drop" for end in dropped))
+            traffic.await_progress()
+            assert cluster.await_mirrors()["nodes"][node["id"]]["state"] == "down"
+            nft("flush chain inet t c")
+            traffic.await_progress()
+            cluster.await_share(node["id"])
+
+
+def test_the_wall_clock_jumps_a_year_each_way(up, transport, tmp_path, monkeypatch):
+    offset, draft = tmp_path / "offset", tmp_path / "draft"
+
+    def jump(days):
+        draft.write_text(f"{days:+}d\n")
+        os.replace(draft, offset)
+        seen = int(subprocess.check_output([*harness.WRAPPER, "date", "+%s"]))
+        assert round((seen - time.time()) / 86400) == days
+
+    settings = [f"FAKETIME_TIMESTAMP_FILE={offset}", "FAKETIME_NO_CACHE=1", "DONT_FAKE_MONOTONIC=1"]
+    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    monkeypatch.setattr(harness, "WRAPPER", ["env", f"LD_PRELOAD={library}", *settings])
+    jump(0)
+    with Traffic(up(transport=transport)) as traffic:
+        for days in 365, -365, 0:
+            jump(days)
+            traffic.await_progress(calls=1000)
