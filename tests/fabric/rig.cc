@@ -71,20 +71,30 @@ void Rig::start(NodeId node) {
 void Rig::be_node(NodeId node, Board& board) const {
   if (settings_.session_per_node) setsid();
   Memory memory = must(Memory::create(settings_.regions, settings_.region_bytes));
+  const RelaySettings relay{settings_.relay_columns, node,
+                            [this](NodeId other) { return endpoint(other); }};
   const std::unique_ptr<Server> server =
       must(settings_.kind == Kind::kShm
                ? start_shm_server({segment_, node, settings_.latency}, memory, board.counters)
-               : start_tcp_server({.secret = settings_.secret, .cut_off = &board.cut_off}, memory,
-                                  board.counters));
+               : start_tcp_server(
+                     {.secret = settings_.secret, .cut_off = &board.cut_off, .relay = relay},
+                     memory, board.counters));
   server->endpoint().copy(board.endpoint.data(), board.endpoint.size() - 1);
   board.serving = true;
   while (true) pause();
 }
 
 std::unique_ptr<Transport> Rig::connect() const {
-  std::unique_ptr<Transport> transport =
-      must(settings_.kind == Kind::kShm ? make_shm_transport(segment_)
-                                        : make_tcp_transport(settings_.secret));
+  return introduce_nodes(must(settings_.kind == Kind::kShm ? make_shm_transport(segment_)
+                                                           : make_tcp_transport(settings_.secret)));
+}
+
+std::unique_ptr<Transport> Rig::connect_through(NodeId entry) const {
+  return introduce_nodes(
+      must(make_relayed_transport(settings_.secret, settings_.relay_columns, entry)));
+}
+
+std::unique_ptr<Transport> Rig::introduce_nodes(std::unique_ptr<Transport> transport) const {
   for (const auto& [id, node] : nodes_) transport->set_endpoint(id, endpoint(id));
   return transport;
 }
@@ -111,9 +121,11 @@ void Caller::poll_for(Nanos span) {
 
 Caller::Reply Caller::call(NodeId node, const Message& message) {
   const size_t replies_before = replies(node).size();
-  const size_t breaks_before = breaks(node);
+  const size_t failures_before = breaks(node) + losses(node);
   send(node, message);
-  poll_until([&] { return replies(node).size() > replies_before || breaks(node) > breaks_before; });
+  poll_until([&] {
+    return replies(node).size() > replies_before || breaks(node) + losses(node) > failures_before;
+  });
   return replies(node).size() > replies_before ? replies(node)[replies_before] : Reply{};
 }
 

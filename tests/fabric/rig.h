@@ -46,6 +46,7 @@ struct RigSettings {
   Nanos latency = 2 * kMicrosecond;
   std::string secret;
   bool session_per_node = false;
+  NodeId relay_columns = 0;  // Nodes must then be started by rising id.
 };
 
 // Each node is a process, so that it can be killed and frozen.
@@ -65,6 +66,7 @@ class Rig {
   const std::string& segment() const { return segment_; }
   // Knows the nodes that have been started so far.
   std::unique_ptr<Transport> connect() const;
+  std::unique_ptr<Transport> connect_through(NodeId entry) const;
 
  private:
   struct Board {
@@ -78,6 +80,7 @@ class Rig {
     std::unique_ptr<Child> process;
   };
 
+  std::unique_ptr<Transport> introduce_nodes(std::unique_ptr<Transport> transport) const;
   void be_node(NodeId node, Board& board) const;
 
   RigSettings settings_;
@@ -102,16 +105,19 @@ class Caller final : private Receiver {
   Transport& transport() { return *transport_; }
   const std::vector<Reply>& replies(NodeId node) { return replies_[node]; }
   size_t breaks(NodeId node) { return breaks_[node]; }
+  size_t losses(NodeId node) { return losses_[node]; }
 
  private:
   void on_reply(NodeId node, std::span<const uint64_t> reply) override {
     replies_[node].emplace_back(reply.begin(), reply.end());
   }
   void on_broken(NodeId node) override { ++breaks_[node]; }
+  void on_lost(NodeId node) override { ++losses_[node]; }
 
   std::unique_ptr<Transport> transport_;
   std::map<NodeId, std::vector<Reply>> replies_;
   std::map<NodeId, size_t> breaks_;
+  std::map<NodeId, size_t> losses_;
 };
 
 constexpr uint64_t kServed = Verdict(Verdict::kServed, 0).word();
