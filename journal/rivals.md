@@ -52,7 +52,8 @@ head of `locked_floor.cc` lists what is done in the lock's favour.
 
 **The first version was a straw man.** A gateway with a queue sent its next CAS in the same message as
 its release, always won, and starved the others: offered 1M updates/s by 12 gateways, with no faults,
-it did 200-270k. Now the next CAS waits for the release to land, and it does 750k.
+it did 200-270k. Now the next CAS waits for the release to land, and it does 750k. (The machine
+was not equally busy in the two runs, and a lock suffers much from that.)
 
 That is still short of stalls.toml's 1M, since the busiest list takes one update at a time. A run at
 that rate shows this ceiling, and hides what a pause costs. So the benchmark also runs at 400k, which
