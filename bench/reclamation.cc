@@ -39,7 +39,12 @@ class ExpiringEras final : public Scheme {
       co_await writer.client().insert(list_, key, 0);
   }
 
+  // Without an index, a search for the last key is a walk by links alone.
   Task<> walk(Process& reader) override {
+    if (reader.engine().memory().geometry().pages().size() == 0) {
+      co_await reader.client().find(list_, Key::max(), &cost_);
+      co_return;
+    }
     std::vector<Entry> entries;
     for (std::optional<Key> from = Key::min(); from;) {
       const auto next = co_await reader.client().scan(list_, *from, SIZE_MAX, entries, &cost_);
@@ -246,7 +251,8 @@ void measure(std::string_view name, Scheme&& scheme, uint32_t pages = 0) {
   writer.spawn(keep_churning(scheme, writer));
   fmt::print("| {} ", peak_garbage(world, scheme, 2 * kSecond));
   reader.spawn(scheme.walk(reader));
-  world.timeline().run_for(6 * kNear.latency);  // A few round trips into its walk.
+  const uint64_t mid_walk = reader.stats().round_trips + 3;
+  world.timeline().run_until([&] { return reader.stats().round_trips >= mid_walk; }, kSecond);
   reader.pause();
   fmt::print("| {} ", peak_garbage(world, scheme, kSecond));
   fmt::print("| {} |\n", peak_garbage(world, scheme, 9 * kSecond));

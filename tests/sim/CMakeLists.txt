@@ -11,7 +11,7 @@ function(simulator name engine)
   target_link_libraries(${name} PUBLIC ${engine} farlist_server absl::flat_hash_map)
   add_executable(farlist_${name} main.cc)
   target_link_libraries(farlist_${name} PRIVATE ${name} CLI11::CLI11)
-  add_test(NAME ${name} COMMAND farlist_${name} --schedules 3000 --threads 2)
+  add_test(NAME ${name} COMMAND farlist_${name} --from 0 --schedules 2000 --threads 2)
 endfunction()
 
 # The same sources once more, with tags that wrap and pages that split all the time.

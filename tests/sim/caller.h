@@ -5,6 +5,9 @@
 
 namespace farlist::sim {
 
+// More than any list here holds, and yet an end to a walk that goes in circles.
+constexpr size_t kWholeList = 1000;
+
 // Must outlive its tasks.
 class Caller {
  public:
@@ -20,7 +23,8 @@ class Caller {
   Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value);
   Task<Result<uint64_t>> find(List list, Key key);
   // To the end of the list, in batches of at most `batch`.
-  Task<Result<std::vector<Entry>>> walk(List list, Key from = Key::min(), size_t batch = SIZE_MAX);
+  Task<Result<std::vector<Entry>>> walk(List list, Key from = Key::min(),
+                                        size_t batch = kWholeList);
 
   Process& process() const { return process_; }
 

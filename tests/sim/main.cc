@@ -18,17 +18,39 @@ namespace {
 
 // Fewer schedules than this may miss a rare thing by chance.
 constexpr uint64_t kSchedulesToReachAll = 2000;
+constexpr time_t kMostSecondsForASchedule = 60;  // Most take milliseconds.
 
 thread_local uint64_t current_seed = 0;
 
 // The core's own checks abort, and the seed must not be lost with the process.
-void report_crash(int signal) {
-  std::array<char, 64> text{};
-  const char* end = fmt::format_to(text.data(), "FAILED: seed {}: crashed\n", current_seed);
+void report_signal(int signal) {
+  std::array<char, 80> text{};
+  const char* end = fmt::format_to(text.data(), "FAILED: seed {}: {}\n", current_seed,
+                                   signal == SIGXCPU ? "never ended" : "crashed");
   std::ignore = write(STDOUT_FILENO, text.data(), end - text.data());
   std::signal(signal, SIG_DFL);
   std::raise(signal);
 }
+
+// Virtual time cannot end a loop that never waits. This counts the thread's own processor time.
+class Watchdog {
+ public:
+  Watchdog() {
+    sigevent event{.sigev_signo = SIGXCPU, .sigev_notify = SIGEV_THREAD_ID};
+    event._sigev_un._tid = gettid();
+    timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_);
+  }
+  Watchdog(const Watchdog&) = delete;
+  ~Watchdog() { timer_delete(timer_); }
+
+  void restart() {
+    const itimerspec limit{.it_value = {.tv_sec = kMostSecondsForASchedule}};
+    timer_settime(timer_, 0, &limit, nullptr);
+  }
+
+ private:
+  timer_t timer_{};
+};
 
 struct Campaign {
   uint64_t first_seed = std::random_device()() * uint64_t{1'000'000'000};
@@ -58,9 +80,11 @@ class Run {
 
  private:
   void work() {
+    Watchdog watchdog;
     for (uint64_t i = begun_++; i < campaign_.schedules; i = begun_++) {
       if (failures_ >= campaign_.most_failures) return;
       current_seed = campaign_.first_seed + i;
+      watchdog.restart();
       record(run_schedule(current_seed));
     }
   }
@@ -124,6 +148,8 @@ int main(int argc, char** argv) {
   app.add_option("--replay", replayed, "Run this seed alone, and print all that happens");
   CLI11_PARSE(app, argc, argv);
 
-  for (const int signal : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE}) std::signal(signal, report_crash);
+  for (const int signal : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGXCPU}) {
+    std::signal(signal, report_signal);
+  }
   return (replayed ? replay(*replayed) : Run(campaign).passes()) ? 0 : 1;
 }

@@ -135,7 +135,7 @@ Task<> Market::call(Caller& caller, Book& book) {
     co_await caller.find(*book.list, key);
   } else {
     const Key from = dice_.one_in(4) ? key : Key::min();
-    const size_t batch = dice_.one_in(2) ? SIZE_MAX : dice_.spread(1, plan_.keys);
+    const size_t batch = dice_.one_in(2) ? kWholeList : dice_.spread(1, plan_.keys);
     co_await caller.walk(*book.list, from, batch);
   }
 }

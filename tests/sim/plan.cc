@@ -58,6 +58,7 @@ Plan Plan::draw(Dice& dice) {
   plan.directory_odds = perhaps(4, 3, 12);
 
   plan.deaths = perhaps(3, 1, 3);
+  plan.ambushes = perhaps(6, 1, 2);
   plan.freezes = perhaps(4, 1, 2);
   plan.partitions = perhaps(3, 1, 3);
   plan.outages = perhaps(8, 1, 2);

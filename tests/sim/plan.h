@@ -41,6 +41,7 @@ struct Plan {
 
   // How many of each, at random times.
   size_t deaths;
+  size_t ambushes;  // Deaths that wait for a repair, and strike in the middle of it.
   size_t freezes;
   size_t partitions;
   size_t outages;  // Of the directory.

@@ -12,20 +12,20 @@ bool is_decisive(const Access& access) {
   return access.swaps() && access.offset() != header::kFloor && access.offset() != header::kEra;
 }
 
+bool is_rekeying(const Access& access) { return access.swaps() && access.offset() == header::kKey; }
+
 }  // namespace
 
 void Saboteur::start(Nanos duration) {
   active_ = true;
   world_.network().interleave_odds = plan_.interleave_odds;
   world_.registry().error_odds = world_.registry().stall_odds = plan_.directory_odds;
-  world_.meddler = [this](Process& process, NodeId /*node*/, std::span<const std::byte> message) {
-    return meddle(process, message);
-  };
+  world_.meddler = std::bind_front(&Saboteur::meddle, this);
   const std::initializer_list<std::pair<size_t, Trouble>> troubles{
       {plan_.deaths, &Saboteur::kill_machine},  {plan_.freezes, &Saboteur::freeze_machine},
       {plan_.partitions, &Saboteur::partition}, {plan_.outages, &Saboteur::stop_directory},
       {plan_.additions, &Saboteur::add_node},   {plan_.drains, &Saboteur::drain_node},
-      {plan_.scribbles, &Saboteur::scribble}};
+      {plan_.scribbles, &Saboteur::scribble},   {plan_.ambushes, &Saboteur::lay_ambush}};
   for (const auto& [count, trouble] : troubles) {
     for (size_t i = 0; i < count; ++i) later(dice_.below(duration), std::bind_front(trouble, this));
   }
@@ -56,9 +56,12 @@ void Saboteur::relent() {
   }
 }
 
-Fate Saboteur::meddle(Process& process, std::span<const std::byte> message) {
+Fate Saboteur::meddle(Process& process, NodeId node, std::span<const std::byte> message) {
   static constexpr std::array kLosses{Fate::kLost, Fate::kUnanswered, Fate::kSevered};
   static constexpr std::array kDelays{Fate::kStalled, Fate::kStraggling};
+  if (ambushes_ != 0 && any_access(message, is_rekeying) && dice_.one_in(4)) {
+    ambush(world_.network().nodes()[node].machine);
+  }
   const bool target = plan_.aimed && any_access(message, is_decisive);
   const auto strikes = [&](uint32_t odds) {
     return dice_.strikes(!plan_.aimed ? odds : target ? odds / kAimFactor : odds * 2);
@@ -91,6 +94,15 @@ void Saboteur::kill_machine() {
   world_.set_state(machine, Node::kDead);
   later(a_while(), [this, machine] {
     if (world_.state_of(machine) == Node::kDead) world_.set_state(machine, Node::kUp);
+  });
+}
+
+// The machine is back at once, so that what is on its way lands in empty memory.
+void Saboteur::ambush(size_t machine) {
+  --ambushes_;
+  later(dice_.spread(1, 16) * plan_.latency, [this, machine] {
+    world_.set_state(machine, Node::kDead);
+    world_.set_state(machine, Node::kUp);
   });
 }
 

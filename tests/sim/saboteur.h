@@ -25,12 +25,14 @@ class Saboteur {
  private:
   using Trouble = void (Saboteur::*)();
 
-  Fate meddle(Process& process, std::span<const std::byte> message);
+  Fate meddle(Process& process, NodeId node, std::span<const std::byte> message);
   // Does `deed` after a while, unless the trouble has ended by then.
   void later(Nanos delay, std::function<void()> deed);
   Nanos a_while() { return dice_.spread(8 * plan_.latency, plan_.longest_delay); }
 
   void kill_machine();
+  void lay_ambush() { ++ambushes_; }
+  void ambush(size_t machine);
   void freeze_machine();
   void partition();
   void stop_directory();
@@ -45,6 +47,7 @@ class Saboteur {
   std::function<void(Process&)> on_crash_;
   Scribbler scribbler_{world_};
   bool active_ = false;
+  size_t ambushes_ = 0;
 };
 
 }  // namespace farlist::sim
