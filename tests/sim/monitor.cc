@@ -74,10 +74,16 @@ void Monitor::on_effect(const Effect& effect) {
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
 }
 
+// Only the primary that the directory names: what lands on a deposed copy has no effect.
 void Monitor::on_primary(const Access& access) {
   if (access.offset() == header::kEra) era_ = EraWord{access.key.home(), access.desired}.era();
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
     reachable_in_[Link(access.expected).target().block()] = era_;
+  }
+  if (access.at_slot_word(world_.geometry(), Slot::kClaimWord) && !Claim(access.desired).held()) {
+    const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
+    if (Claim(access.desired).era() >= reachable_in_[slot.block()]) return;
+    world_.timeline().fail("a slot was stamped with an era before its unlink");  // E1
   }
 }
 
@@ -94,10 +100,6 @@ void Monitor::on_link(const Effect& effect) {
 
 void Monitor::on_claim(const Access& access) {
   const Claim claim(access.desired);
-  const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
-  if (!claim.held() && claim.era() < reachable_in_[slot.block()]) {
-    world_.timeline().fail("a slot was stamped with an era before its unlink");  // E1
-  }
   if (!claim.held() || claim.generation() == 1) return;
   ++tally_[Rare::kReuse];
   if (!kNarrow) return;
