@@ -130,7 +130,8 @@ Task<> Sweep::judge(Held block) {
 Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
   if (slot.owner.kind() == Owner::kHead) {
     const Name name = Name::of_head(slot);
-    const Result<uint64_t> head = co_await chains_.find(op, name.catalogue(), name.key);
+    Op lookup = op;  // It may go on in a later era, in which `slot` says nothing.
+    const Result<uint64_t> head = co_await chains_.find(lookup, name.catalogue(), name.key);
     if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
     co_return head&&* head == slot.self.block();
   }
