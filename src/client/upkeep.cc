@@ -42,11 +42,12 @@ Task<> Upkeep::run() {
     co_await scheduler_.sleep(std::clamp(left, kHungryPeriod, janitor_ ? kIdlePeriod : kPeriod));
     slots_.shed();
     // A busy client sees the floors rise in its answers, and never has to ask.
-    if (homes.count() != 0 && (janitor_ || scheduler_.now() - homes.era_since() >= patience())) {
-      co_await consider();
-    } else if (homes.count() == 0 && janitor_) {
+    if (!janitor_ && scheduler_.now() - homes.era_since() < patience()) continue;
+    if (homes.all_lost()) {  // Or none is made yet. Only the directory can tell of others.
       co_await scheduler_.sleep(kIdlePeriod);
       co_await homes.reload();
+    } else {
+      co_await consider();
     }
   }
 }
