@@ -60,18 +60,32 @@ Monitor::Monitor(World& world) : world_(world), tally_(world.tally()) {
 void Monitor::on_effect(const Effect& effect) {
   const Access& access = effect.access;
   if (world_.timeline().traced()) trace(effect);
+  const bool current = access.key == world_.route(access.key.home()).primary().key;
+  if (current && access.writes()) check_writer(effect);
   if (!access.swaps()) return;
   if (access.offset() == header::kKey) return on_key(effect);
   if (access.offset() == header::kFloor && access.desired < access.expected) {
     return world_.timeline().fail("p{} lowered a floor", effect.process);
   }
-  if (access.key == world_.route(access.key.home()).primary().key) on_primary(access);
+  if (current) on_primary(access);
   if (!access.on_mirror()) return;
   if (access.offset() == header::kEra) {
     newest_era_ = std::max(newest_era_, EraWord{access.key.home(), access.desired}.era());
   }
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) on_link(effect);
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
+}
+
+// E3, for slots and pages: an owner word is written only under the claim that the block has.
+void Monitor::check_writer(const Effect& effect) {
+  const Access& access = effect.access;
+  const bool is_page = world_.geometry().pages().has(access.offset() / Geometry::kPageBytes);
+  if (access.offset() % (is_page ? Geometry::kPageBytes : Geometry::kSlotBytes) != 0) return;
+  const std::span<const uint64_t> words = world_.words({effect.node, access.region});
+  const Claim claim(words[access.offset() / kWordBytes + Slot::kClaimWord]);
+  if (!Owner(access.desired).written_under(claim)) {
+    world_.timeline().fail("p{} wrote to a block that has been reused", effect.process);
+  }
 }
 
 // Only the primary that the directory names: what lands on a deposed copy has no effect.

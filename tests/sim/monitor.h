@@ -22,6 +22,7 @@ class Monitor {
 
  private:
   void on_effect(const Effect& effect);
+  void check_writer(const Effect& effect);
   void on_primary(const Access& access);
   void on_link(const Effect& effect);
   void on_claim(const Access& access);
