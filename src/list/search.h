@@ -26,6 +26,8 @@ class Search {
   // Drops every pointer, as a new attempt must, but for a hint of how far this one came.
   void reset();
 
+  // A hint, of an entry that may be just before the key.
+  void resume_from(Pointer slot) { resume_ = slot; }
   // The search is for the place of `draft`, which it may write on the way.
   void carry(Draft& draft) { wish_ = {true, &draft}; }
   // The search is only to get past this marked entry. `next` is then its target, which is not read.

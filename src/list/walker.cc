@@ -28,18 +28,23 @@ Task<Result<std::optional<Key>>> Walker::scan(Op& op, List list, Key from, size_
   stretch->limit = limit;
 
   const size_t before = out.size();
-  End end = co_await attempt(op, *stretch, out);
+  Search search(memory_, hints_, op, list, from);
+  const Bookmark& bookmark = bookmark_of(list);
+  if (bookmark.key.successor() == from) search.resume_from(bookmark.slot);
+  End end = co_await attempt(search, *stretch, out);
   while (end == End::kInterrupted && out.size() == before) {
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return tl::unexpected(ready.error());
-    end = co_await attempt(op, *stretch, out);
+    search.reset();
+    end = co_await attempt(search, *stretch, out);
   }
   if (spare_.size() < kMostSpareStretches) spare_.push_back(std::move(stretch));
   if (end == End::kOfList) co_return std::nullopt;
   co_return out.back().key.successor();
 }
 
-Task<Walker::End> Walker::attempt(Op& op, Stretch& stretch, std::vector<Entry>& out) {
+Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<Entry>& out) {
+  Op& op = search.op();
   stretch.horizon = Key::max();
   stretch.leaves.clear();
   stretch.slots.clear();
@@ -52,7 +57,6 @@ Task<Walker::End> Walker::attempt(Op& op, Stretch& stretch, std::vector<Entry>& 
     if (!co_await read_hinted_slots(op, stretch)) co_return End::kInterrupted;
   }
 
-  Search search(memory_, hints_, op, stretch.list, stretch.from);
   if (const Slot* start = last_before(stretch.slots, stretch.from)) {
     search.know(*start);
     if (const Slot* next = stretch.find(start->link.target())) search.know(*next);
@@ -62,7 +66,9 @@ Task<Walker::End> Walker::attempt(Op& op, Stretch& stretch, std::vector<Entry>& 
     stretch.trusted[search.next().bits()] = stretch.slots.size();
     stretch.slots.push_back(search.next_slot());
   }
+  stretch.last = {};
   const End end = co_await follow(op, stretch, search.next(), out);
+  if (stretch.last) bookmark_of(stretch.list) = {out.back().key, stretch.last};
   if (stretch.unhinted.size() >= (stretch.leaves.empty() ? kSpareHints : 1)) {
     hints_.restore(op.era, std::move(stretch.unhinted));
   }
@@ -159,6 +165,7 @@ Task<Walker::End> Walker::follow(Op& op, Stretch& stretch, Pointer at, std::vect
       at = slot->link.target();
       if (slot->link.marked()) continue;
       out.push_back({slot->key, slot->value});
+      stretch.last = slot->self;
       ++delivered;
       continue;
     }

@@ -45,12 +45,19 @@ class Walker {
     size_t hinted = 0;    // The slots before this were read by their hints.
     size_t explored = 0;  // The slots before this have had their links' targets read.
     std::vector<Slot> unhinted;
+    Pointer last;  // Of the entries delivered.
 
     const Slot* find(Pointer slot) const;
   };
+  // Where a batch ended: a hint for the next, which without an index would start from the head.
+  struct Bookmark {
+    Key key = Key::max();
+    Pointer slot;
+  };
   enum class End : uint8_t { kOfList, kOfBatch, kInterrupted };
 
-  Task<End> attempt(Op& op, Stretch& stretch, std::vector<Entry>& out);
+  Bookmark& bookmark_of(List list) { return bookmarks_[mix(list.id) % bookmarks_.size()]; }
+  Task<End> attempt(Search& search, Stretch& stretch, std::vector<Entry>& out);
   Task<bool> read_leaves(Op& op, Stretch& stretch);
   static void choose_hints(Stretch& stretch);
   Task<bool> read_hinted_slots(Op& op, Stretch& stretch);
@@ -61,6 +68,7 @@ class Walker {
   Tree& tree_;
   Hints& hints_;
   std::vector<std::unique_ptr<Stretch>> spare_;
+  std::array<Bookmark, 32> bookmarks_;
 };
 
 }  // namespace farlist

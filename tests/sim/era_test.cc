@@ -1,4 +1,6 @@
 // The rules of reclamation, E1 to E4, and what a long pause or a full memory may do.
+#include <numeric>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -137,6 +139,20 @@ TEST(Eras, PausedReaderHoldsUpNoReuseAndFinishesItsWalk) {
   reader.process().resume();
   EXPECT_EQ(story.finish(walked), (std::vector<Entry>{{at(10), 10}, {at(30), 30}}));
   EXPECT_GE(stats(reader).expired, 1U);
+}
+
+TEST(Eras, WalkWithoutAnIndexGoesOnFromWhereItWas) {
+  Prices prices(300);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  Story story(prices, {.slots_per_home = 40, .pages_per_home = 0});
+  Caller& reader = story.new_client();
+  story.pause_before(reader, Story::read_of(story.slot_of(150)));
+  const auto walked = story.start(reader, reader.walk(story.list(), at(200), 10));
+  story.await_cues();
+  story.pass_eras(kLag + 1);
+  reader.process().resume();
+  EXPECT_EQ(story.finish(walked)->size(), 101U);
+  EXPECT_LT(stats(reader).hops, prices.size() + 20);
 }
 
 TEST(Eras, UnlinkAfterALongPauseSparesTheSlotsNextUser) {
