@@ -39,12 +39,7 @@ class ExpiringEras final : public Scheme {
       co_await writer.client().insert(list_, key, 0);
   }
 
-  // Without an index, a search for the last key is a walk by links alone.
   Task<> walk(Process& reader) override {
-    if (reader.engine().memory().geometry().pages().size() == 0) {
-      co_await reader.client().find(list_, Key::max(), &cost_);
-      co_return;
-    }
     std::vector<Entry> entries;
     for (std::optional<Key> from = Key::min(); from;) {
       const auto next = co_await reader.client().scan(list_, *from, SIZE_MAX, entries, &cost_);
