@@ -7,7 +7,7 @@ namespace {
 constexpr size_t kMostAtOnce = 2;
 constexpr Nanos kShortestWatch = 200 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
-constexpr Nanos kMostDeference = 640 * kMillisecond;
+constexpr Nanos kMostDeference = 1400 * kMillisecond;  // Longer than anyone watches an intent.
 constexpr Nanos kReloadPause = 250 * kMillisecond;
 // Going on with one copy forgets the other, so mere silence has to last before it counts.
 constexpr Nanos kSilenceBeforeAlone = kSecond;
