@@ -1,4 +1,6 @@
 // The rules of failover, R1 to R5.
+#include <numeric>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -8,7 +10,7 @@ constexpr Shape kTwoMachines{.machines = 2, .pages_per_home = 0};
 
 // Starts a client that repairs the home of `slot`, and does nothing else.
 Caller& start_repair(Story& story, Pointer slot, const std::function<void(Caller&)>& prepare) {
-  Caller& client = story.new_client();
+  Caller& client = story.new_puppet();
   prepare(client);
   client.process().engine().memory().repair().attend(slot.home());
   story.world().timeline().wake(client.process(), 0);
@@ -150,7 +152,7 @@ TEST(Repair, R4_RepairerThatKeepsFailingMakesWayForASlowerOne) {
   story.kill(story.placement(story.slot_of(10)).primary);
   cut_off.process().spawn(keep_walking(cut_off, story.list()));
   story.world().timeline().run_for(10 * kMillisecond);
-  for (int tries = 0; story.insert(slow, 20) != "ok"; ++tries) ASSERT_LT(tries, 5);
+  for (int tries = 0; !story.run(slow, slow.walk(story.list())); ++tries) ASSERT_LT(tries, 5);
 }
 
 TEST(Repair, R4_MoveOfASealedHomeLeavesTheTurnToRepairers) {
@@ -223,6 +225,29 @@ TEST(Repair, R5_NetworkThatGrowsSlowStartsNoRepair) {
     for (int i = 0; i < 20; ++i) EXPECT_EQ(story.walk(client), (Prices{10, 20}));
   }
   EXPECT_EQ(stats(client).repairs, 0U);
+}
+
+TEST(Repair, RoomIsMadeEvenWhileTheErasHomeHasOneCopy) {
+  Story story({10});
+  World& world = story.world();
+  const Placement first = world.route(0).at;
+  const uint64_t taken = RegionKey::claimed(99, 1, 0).word();
+  world.words(first.primary)[0] = taken;
+  for (Node& node : world.network().nodes()) {
+    for (RegionId id = 0; id < node.info.regions; ++id) {
+      if (node.key(id).spare()) node.memory.region(id)[0] = taken;
+    }
+  }
+  world.add_node(story.machine(first.mirror));  // The only spares are beside the survivor.
+  story.await_tidiness();
+}
+
+TEST(Repair, HomesTooLargeForOneRoundTripAreCopiedWhole) {
+  Prices prices(200);
+  std::iota(prices.begin(), prices.end(), 1);
+  Story story(prices, {.slots_per_home = 5000, .pages_per_home = 100});
+  for (NodeId node = 0; node < story.world().machines(); ++node) story.lose_and_mend({node, 0});
+  EXPECT_EQ(story.walk(), prices);
 }
 
 TEST(Repair, ClientThatSeesOnlyOneMachineGivesUpNoCopy) {

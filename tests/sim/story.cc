@@ -26,8 +26,7 @@ Story::Story(const Prices& prices, const Shape& shape)
     return meddle(process, message);
   };
   world_.found();
-  janitor_ = &add_caller();
-  run(*janitor_, janitor_->process().engine().memory().homes().reload());
+  janitor_ = &new_puppet();
 
   Caller& client = new_client();
   list_ = run(client, client.create("book")).value();
@@ -54,6 +53,12 @@ Caller& Story::new_client() {
   Caller& client = add_caller();
   run(client, join(client.process()));
   return client;
+}
+
+Caller& Story::new_puppet() {
+  Caller& puppet = add_caller();
+  run(puppet, puppet.process().engine().memory().homes().reload());
+  return puppet;
 }
 
 Task<bool> Story::finishing(Task<> task) {

@@ -35,6 +35,8 @@ class Story {
   World& world() { return world_; }
   List list() const { return list_; }
   Caller& new_client();
+  // One without the upkeep that every real client has, which does nothing unless told.
+  Caller& new_puppet();
 
   template <typename T>
   Outcome<T> start(Caller& client, Task<T> task) {
@@ -76,7 +78,7 @@ class Story {
   static Cue read_of(Pointer slot);
   static Cue rekeying_to(RegionKey::State state);
 
-  // By a janitor that does nothing unless told.
+  // By a puppet.
   Caller& janitor() { return *janitor_; }
   void pass_eras(Era count);
   void sweep();
