@@ -144,11 +144,17 @@ Answer<Rendezvous::Offset> Rendezvous::compare_clocks(std::string_view step) {
 Answer<Rendezvous::Offset> Rendezvous::send_beats(const std::string& beats) {
   constexpr int kReadsByEachPart = 25;
   constexpr int kMostBeats = 400;
+  constexpr int kMostSpans = 30;
   const Nanos span = 3 * kNotice + kReadsByEachPart * polling_period();
   const Nanos first = monotonic_now();
   std::string log;
-  for (uint64_t version = 0; monotonic_now() < first + span; ++version) {
+  // A part that stalls may miss a whole span, so the beats go on until each has said that it heard.
+  const auto all_heard = [&] {
+    return store_.list(beats + "/").value_or(std::vector<Record>()).size() + 1 >= part_.count;
+  };
+  for (uint64_t version = 0; monotonic_now() < first + span || !all_heard(); ++version) {
     const Nanos began = monotonic_now();
+    if (began > first + kMostSpans * span) return failure("some part never heard `{}`", beats);
     FARLIST_TRY(poll(beats, [&] {
       return store_.put(beats, kBeat, version).value_or(Record()).version > version;
     }));
@@ -166,6 +172,8 @@ Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
     uint64_t version;
     Nanos ended;
   };
+  constexpr int kBeatsToHear = 10;
+  int heard = 0;
   std::vector<Glance> glances;
   std::istringstream log;
   FARLIST_TRY(poll(beats, [&] {
@@ -173,6 +181,9 @@ Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
     const Answer<Record> seen = store_.get(beats);
     if (!seen) return false;
     glances.push_back({began, seen->version, monotonic_now()});
+    if (seen->value == kBeat && ++heard == kBeatsToHear) {
+      if (!set(fmt::format("{}/{}", beats, part_.index), "heard")) heard = 0;
+    }
     log.str(seen->value);
     return seen->version != 0 && seen->value != kBeat;
   }));
