@@ -39,6 +39,7 @@ add_library(farlist_floor STATIC
   rendezvous.cc
   replay.cc
   report.cc
+  seating.cc
   shared_memory.cc
   stage.cc
   steward.cc

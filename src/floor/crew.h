@@ -34,6 +34,7 @@ class Worker {
 
   const std::string& name() const { return name_; }
   Seat& seat() const { return *seat_; }
+  pid_t pid() const { return process_->pid(); }  // Requires: it was started.
   bool running() const { return process_ && process_->alive(); }
 
   // Forks a process that connects and runs the body. Called again, it begins the seat's next life.

@@ -8,6 +8,7 @@
 #include "floor/gateway.h"
 #include "floor/injector.h"
 #include "floor/rendezvous.h"
+#include "floor/seating.h"
 #include "floor/steward.h"
 
 namespace farlist::floor {
@@ -87,10 +88,20 @@ class Floor {
 
   Answer<void> fill() {
     fmt::print(stderr, "Filling them with {} orders.\n", stage_.market().resting_orders());
-    for (Worker& gateway : gateways_) FARLIST_TRY(gateway.start());
-    FARLIST_TRY(await_ready(gateways_));
-    for (Worker& checker : checkers_) FARLIST_TRY(checker.start());
-    return await_ready(checkers_);
+    // Somebody else's nodes are not ours to move.
+    std::vector<LocalNode> nodes;
+    if (venue_.is_own()) nodes = venue_.local()->nodes().value_or(nodes);
+    const Seating seating({nodes.size(), gateways_.size(), checkers_.size()});
+    for (const LocalNode& node : nodes) seating.seat(Seating::kNode, node.id, node.process.pid());
+    const auto start = [&](std::vector<Worker>& workers, Seating::Role role) -> Answer<void> {
+      for (Worker& worker : workers) {
+        FARLIST_TRY(worker.start());
+        if (venue_.is_own()) seating.seat(role, worker.seat().number, worker.pid());
+      }
+      return await_ready(workers);
+    };
+    FARLIST_TRY(start(gateways_, Seating::kGateway));
+    return start(checkers_, Seating::kChecker);
   }
 
   Answer<void> trade() {

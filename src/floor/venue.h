@@ -20,6 +20,7 @@ class Venue {
   const Address& address() const { return address_; }
   TransportKind transport() const { return transport_; }
   size_t nodes() const { return load_.size(); }
+  bool is_own() const { return !own_folder_.empty(); }
   ClusterDirectory& directory() { return *directory_; }
   // Null for a cluster on other machines, whose processes are out of reach.
   const LocalCluster* local() const { return local_ ? &*local_ : nullptr; }
