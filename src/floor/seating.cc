@@ -10,7 +10,7 @@ namespace farlist::floor {
 namespace {
 
 constexpr size_t kFewestCores = 8;
-constexpr size_t kProcessesThatCrowdACore = 4;
+constexpr size_t kNodesThatCrowdACore = 2;
 
 std::vector<int> allowed_cores() {
   cpu_set_t set;
@@ -27,8 +27,7 @@ std::vector<int> allowed_cores() {
 // Every update waits for several nodes, so they share no core with a client, whose turns are long.
 Seating::Seating(const std::array<size_t, kRoles>& processes) {
   std::vector<int> cores = allowed_cores();
-  const size_t all = processes[kNode] + processes[kGateway] + processes[kChecker];
-  if (cores.size() < kFewestCores || all < kProcessesThatCrowdACore * cores.size()) return;
+  if (cores.size() < kFewestCores || processes[kNode] < kNodesThatCrowdACore * cores.size()) return;
   const auto give = [&](Role role, size_t most) {
     const size_t count = std::min(processes[role], most);
     cores_[role].assign(cores.end() - static_cast<ptrdiff_t>(count), cores.end());
