@@ -170,7 +170,8 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t o
   slot = slots.data();
   for_each_bit(cells, [&](uint32_t i) {
     dropped += static_cast<uint32_t>(drop_if_dead(op, page, i, *slot));
-    if (slot->vouches_for(page.list())) put_in(window, *slot);
+    // A hint that a split left behind leads to a real entry, but one that may be far away.
+    if (slot->vouches_for(page.list()) && page.covers(slot->key)) put_in(window, *slot);
     ++slot;
   });
   if (dropped != 0) tree_.thinned(page, occupied - dropped);

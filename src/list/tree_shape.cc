@@ -250,6 +250,8 @@ Task<bool> Tree::move_lower_part(Op& op, const Page& page, Key key) {
   lower->set_left(Link(page.left.target()), page.low);
   Page upper = page;
   upper.set_left(page.left.pointing_to(lower->self), cut->fence);
+  const uint64_t all = (uint64_t{1} << page.capacity()) - 1;
+  for_each_bit(all & ~page.occupied(), [&](uint32_t stray) { upper.set(stray, Cell()); });
   uint32_t filled = 0;
   for (const uint32_t index : cut->moved) {
     if (!lower->holds(page.cell(index))) lower->set(filled++, page.cell(index));
