@@ -1,0 +1,124 @@
+#!/usr/bin/python3
+"""Checks farlist's promises from outside: trades on a cluster, injects faults, judges the record.
+
+Every kind of fault strikes at least once, however short --seconds is. The folder with the records
+and logs is kept if a promise was broken. docs/promises.md says what is checked.
+"""
+
+import argparse
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import record
+from clusters import Cluster, LocalCluster, SplitCluster
+from faults import Faults
+from network import Network
+from processes import Trader, Violation, wait_until
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--programs", type=lambda path: Path(path).resolve(), default="build/release/bin")
+    add("--seconds", type=float, default=0)
+    add("--seed", type=int, default=random.getrandbits(32))
+    add("--folder", help="in which to make the run's own; a minute takes about 400 MB")
+    add("--keep", action="store_true", help="keep the run's folder even if all is well")
+    add("--transport", choices=["shm", "tcp"], default="shm")
+    add("--directory", choices=["embedded", "etcd"], default="embedded")
+    add("--namespaces", action="store_true", help="tcp and etcd, with partitions; needs root")
+    add("--cluster", help="a new cluster of yours, whose machines you fail yourself")
+    add("--nodes", type=int, default=4)
+    add("--machines", type=int, default=4)
+    add("--relay-columns", type=int, default=0)
+    add("--latency-us", type=float, default=2)
+    add("--traders", type=int, default=6)
+    add("--calls-per-s", type=int, default=90_000, help="the most that all traders together send")
+    add("--lose", action="store_true", help="end by losing more machines than it can survive")
+    return parser.parse_args()
+
+
+def create_lists(cluster):
+    for number in range(record.LISTS):
+        command = f"create outside.{number}\n"
+        wait_until(lambda: cluster.farlist("shell", text=command).strip() in ("ok", "exists"),
+                   "a list is created")
+
+
+def trade_through_faults(cluster, faults, options):
+    cluster.start()
+    create_lists(cluster)
+    cluster.start_traders()
+    faults.await_progress()
+    end = time.monotonic() + options.seconds
+    for fault in faults.deck():
+        faults.inject(fault)
+    deck = []
+    while time.monotonic() < end:
+        deck = deck or faults.deck()
+        faults.inject(deck.pop())
+    faults.await_mirrors()
+    faults.await_progress()
+    if options.lose:
+        faults.inject(faults.lose_machines)
+
+
+def read_what_is_left(cluster, faults):
+    traders = cluster.with_role("trader")
+    faults.strike(traders, signal.SIGTERM)
+    for trader in traders:
+        trader.finish()
+    Trader(cluster, "reader", None, calls_per_s=0).finish()
+    if not faults.loss_ns:
+        faults.log(cluster.farlist("check", "--patience-s", 60).strip())
+
+
+def judge(options, folder, loss_ns):
+    command = [options.programs / "outside_judge", folder / "records", str(loss_ns)]
+    verdict = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    print(verdict.stdout, end="")
+    return verdict.returncode == 0
+
+
+def main():
+    options = parse_options()
+    if options.namespaces and not Network.is_possible():
+        print("SKIPPED: partitions and clock jumps need root, for network namespaces and nftables.")
+        return 0
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped."))
+    folder = Path(tempfile.mkdtemp(prefix="outside-", dir=options.folder))
+    (folder / "records").mkdir()
+    print(f"{' '.join(sys.argv[1:])}: seed {options.seed}, in {folder}")
+
+    def log(line):
+        print(time.monotonic_ns(), line, flush=True)
+
+    kind = Cluster if options.cluster else SplitCluster if options.namespaces else LocalCluster
+    cluster = kind(options, folder, random.Random(options.seed))
+    faults = Faults(cluster, log)
+    began, kept_promises = time.monotonic(), True
+    try:
+        trade_through_faults(cluster, faults, options)
+        read_what_is_left(cluster, faults)
+    except Violation as violation:
+        log(f"VIOLATION, {violation}")
+        kept_promises = False
+    finally:
+        cluster.stop()
+    seconds = time.monotonic() - began
+    kept_promises &= judge(options, folder, faults.loss_ns)
+    print(" ".join(f"{name}={count}" for name, count in sorted(faults.counts.items())))
+    print(f"{'PASSED' if kept_promises else 'FAILED'}: {faults.counts.total()} faults, {seconds:.0f} s")
+    if kept_promises and not options.keep:
+        shutil.rmtree(folder)
+    return 0 if kept_promises else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,202 @@
+"""The clusters under test, run through the command line alone."""
+
+import json
+import os
+import secrets
+import subprocess
+from pathlib import Path
+
+from network import Network
+from processes import PATIENCE_S, Process, Trader, Violation, wait_until
+
+MEMORY_MIB = 4  # So little that every slot is reused within seconds.
+
+
+class Cluster:
+    """Someone else's cluster: only its traders are within reach."""
+
+    network = None
+
+    def __init__(self, options, folder, random):
+        self.options, self.folder, self.random = options, folder, random
+        self.programs = options.programs
+        self.address = options.cluster
+        self.environment = dict(os.environ)
+        self.processes, self.children, self.machines = [], [], []
+        self.last_status = None
+
+    def start(self):
+        pass
+
+    def start_traders(self):
+        for number in range(self.options.traders):
+            rate = self.options.calls_per_s // self.options.traders
+            self.processes.append(Trader(self, f"trader{number}", self.host_of_trader(number), rate))
+
+    def host_of_trader(self, number):
+        return self.machines[number] if number < len(self.machines) else None
+
+    def stop(self):
+        for process in self.processes:
+            process.end()
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+    def on(self, machine, command):
+        """The command line that runs `command` on a machine, or with None beside them all."""
+        return [str(word) for word in command]
+
+    def spawn(self, name, machine, command):
+        with open(self.folder / f"{name}.log", "ab") as log:
+            command = self.on(machine, command)
+            child = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
+        self.children.append(child)
+        return child
+
+    def command(self, verb, *words):
+        return [self.programs / "farlist", verb, "--cluster", self.address, *words]
+
+    def run(self, command, text=None):
+        return subprocess.run(self.on(None, command), input=text, env=self.environment, text=True,
+                              capture_output=True, timeout=2 * PATIENCE_S, check=False)
+
+    def farlist(self, verb, *words, text=None):
+        done = self.run(self.command(verb, *words), text)
+        if done.returncode != 0:
+            raise Violation(f"`farlist {verb}` failed: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def status(self):
+        """None while the directory is out of reach."""
+        done = self.run(self.command("status", "--json"))
+        if done.returncode != 0:
+            return None
+        (self.folder / "status.json").write_text(done.stdout)
+        self.last_status = json.loads(done.stdout)
+        return self.last_status
+
+    def with_role(self, role):
+        return [process for process in self.processes if process.role == role]
+
+    def etcd_leader(self):
+        def leads(member):
+            words = Path(f"/proc/{member.pid}/cmdline").read_text().split("\0")
+            url = next(word for word in words if "advertise-client-urls" in word).split("=")[1]
+            done = self.run(["etcdctl", "--endpoints", url, "endpoint", "status"])
+            return done.returncode == 0 and done.stdout.split(", ")[4] == "true"
+
+        leaders = []
+        wait_until(lambda: leaders.extend(filter(leads, self.with_role("etcd"))) or leaders,
+                   "etcd has a leader")
+        return leaders[0]
+
+
+class LocalCluster(Cluster):
+    """What `farlist up` starts."""
+
+    def start(self):
+        options = self.options
+        self.address = self.folder / "cluster"
+        self.machines = [f"m{number}" for number in range(options.machines)]
+        self.farlist("up", "--nodes", options.nodes, "--machines", options.machines,
+                     "--memory-mib", MEMORY_MIB, "--transport", options.transport,
+                     "--directory", options.directory, "--latency-us", options.latency_us,
+                     *relay_words(options))
+        status = self.status()
+        for role in ("node", "janitor"):
+            for row in status[f"{role}s"]:
+                self.adopt(role, row, lambda role=role, row=row: self.restart(role, row["id"]))
+        for row in status.get("etcd_members", []):
+            words = Path(f"/proc/{row['pid']}/cmdline").read_text().split("\0")[:-1]
+            self.adopt("etcd", row, lambda words=words: self.spawn("etcd", None, words).pid)
+
+    def adopt(self, role, row, launch):
+        name = f"{role}{row['id']}"
+        self.processes.append(Process(role, name, row.get("machine"), launch, row["pid"]))
+
+    def restart(self, role, number):
+        self.farlist("restart", f"--{role}", number)
+        wait_until(self.status, "`status` answers")
+        rows = self.last_status[f"{role}s"]
+        return next(row["pid"] for row in rows if row["id"] == number)
+
+    def stop(self):
+        super().stop()
+        self.run(self.command("down"))
+
+
+class SplitCluster(Cluster):
+    """A deployment as docs/deploy.md has it. Each machine is a network namespace, with its own
+    wall clock. Traders beyond the number of machines get a machine that lends no memory."""
+
+    ETCD_MEMBERS = 3
+    JANITORS = 2
+    FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+
+    def start(self):
+        self.machines = [f"m{number}" for number in range(self.options.machines)]
+        self.network = Network([self.host_of_trader(number) for number in
+                                range(max(self.options.traders, self.options.machines))])
+        self.network.create()
+        for machine in self.network.hosts:
+            self.set_clock(machine, 0)
+        secret = self.folder / "secret"
+        secret.touch(0o600)
+        secret.write_text(secrets.token_hex(32))
+        self.environment["FARLIST_SECRET_FILE"] = str(secret)
+        self.start_etcd()
+        for number in range(self.options.nodes):
+            machine = self.machines[number % len(self.machines)]
+            self.add("node", number, machine, self.command(
+                "node", "--id", number, "--machine", machine, "--memory-mib", MEMORY_MIB,
+                "--listen", f"{self.network.address(machine)}:{7400 + number}"))
+        self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", MEMORY_MIB,
+                     *relay_words(self.options))
+        for number in range(self.JANITORS):
+            self.add("janitor", number, self.machines[-1 - number], self.command("janitor"))
+
+    def start_etcd(self):
+        hosts = {name: self.network.address(name) for name in self.machines[:self.ETCD_MEMBERS]}
+        self.address = f"etcd://{','.join(f'{host}:2379' for host in hosts.values())}/outside"
+        peers = ",".join(f"{name}=http://{host}:2380" for name, host in hosts.items())
+        for number, (name, host) in enumerate(hosts.items()):
+            self.add("etcd", number, name, [
+                "etcd", f"--name={name}", f"--data-dir={self.folder}/etcd-{name}",
+                f"--listen-client-urls=http://{host}:2379",
+                f"--advertise-client-urls=http://{host}:2379",
+                f"--listen-peer-urls=http://{host}:2380",
+                f"--initial-advertise-peer-urls=http://{host}:2380",
+                f"--initial-cluster={peers}", "--logger=zap", "--log-level=error"])
+
+    def add(self, role, number, machine, command):
+        name = f"{role}{number}"
+        self.processes.append(
+            Process(role, name, machine, lambda: self.spawn(name, machine, command).pid))
+
+    def host_of_trader(self, number):
+        return f"m{number}"
+
+    def set_clock(self, machine, offset_s):
+        draft = self.folder / "clock"
+        draft.write_text(f"{offset_s:+d}\n")
+        draft.rename(self.folder / f"{machine}.clock")
+
+    def on(self, machine, command):
+        if machine and command[0] != "etcd":  # Go does not ask libc for the time.
+            command = ["env", f"LD_PRELOAD={self.FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                       "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_CACHE_DURATION=1",
+                       f"FAKETIME_TIMESTAMP_FILE={self.folder}/{machine}.clock", *command]
+        return super().on(machine, self.network.inside(machine, command))
+
+    def stop(self):
+        super().stop()
+        for child in self.children:  # What libfaketime leaves behind a killed process.
+            for name in ("faketime_shm", "sem.faketime_sem"):
+                Path(f"/dev/shm/{name}_{child.pid}").unlink(missing_ok=True)
+        if self.network:
+            self.network.destroy()
+
+
+def relay_words(options):
+    return ["--relay-columns", options.relay_columns] if options.relay_columns else []

@@ -1,0 +1,265 @@
+"""The faults, and what must hold while each lasts and once it is over."""
+
+import contextlib
+import signal
+import time
+from collections import Counter
+
+from processes import Violation, wait_until
+
+STEPS_AS_PROOF = 5  # Updates, and batches of walks, on each list.
+
+
+class Faults:
+    def __init__(self, cluster, log):
+        self.cluster, self.random, self.log = cluster, cluster.random, log
+        self.counts = Counter()
+        self.loss_ns = 0
+
+    def deck(self):
+        deck = [self.kill_trader, self.pause_trader, self.stutter_trader, self.outlast_trader]
+        if self.cluster.machines:
+            deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
+                     self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
+                     self.drain_node]
+        if self.cluster.with_role("etcd"):
+            deck += [self.kill_etcd_leader, self.pause_etcd_leader, self.pause_etcd_majority]
+        if self.cluster.network:
+            deck += [self.cut_both_ways, self.cut_inbound, self.cut_outbound, self.cut_one_link,
+                     self.cut_from_etcd, self.lose_packets, self.jump_clock]
+        self.random.shuffle(deck)
+        return deck
+
+    def inject(self, fault):
+        if self.cluster.machines:
+            self.await_mirrors()
+        self.log(fault.__name__)
+        self.counts[fault.__name__] += 1
+        fault()
+        self.require_alive()
+
+    # What must hold.
+
+    def require_alive(self):
+        for process in self.cluster.processes:
+            if not process.is_alive():
+                raise Violation(f"{process.name} died unprovoked")
+
+    def await_progress(self, struck=()):
+        """Every trader that was spared goes on updating and walking every list."""
+        spared = [trader for trader in self.cluster.with_role("trader") if trader not in struck]
+        goals = [(trader, trader.progress()["steps"] + STEPS_AS_PROOF) for trader in spared]
+        for trader, goal in goals:
+            wait_until(lambda: (trader.progress()["steps"] >= goal).all(),
+                       f"{trader.name} makes progress on every list")
+
+    def await_mirrors(self, away=None):
+        def mirrored():
+            status = self.cluster.status()
+            if status and status["homes_lost"]:
+                raise Violation("a home is lost, though only one machine failed at a time")
+            return status and status["homes_without_mirror"] == 0 and all(
+                node["state"] == ("down" if node["machine"] == away else "up")
+                for node in status["nodes"])
+
+        # Twice, since `status` is no snapshot.
+        wait_until(lambda: mirrored() and mirrored(), "every home is mirrored")
+
+    def hold(self, struck, machine=None):
+        """Ends a fault in the midst of the others' reaction, or shows that they get over it."""
+        if self.random.random() < 0.5:
+            time.sleep(10 ** self.random.uniform(-2, 0.5))
+            return
+        self.await_progress(struck)
+        if machine:
+            self.await_mirrors(away=machine)
+            self.await_progress(struck)
+
+    # Means.
+
+    def any(self, role):
+        return self.random.choice(self.cluster.with_role(role))
+
+    def processes_on(self, machine):
+        return [process for process in self.cluster.processes if process.machine == machine]
+
+    def strike(self, processes, number):
+        self.log(f"  {number.name} {' '.join(process.name for process in processes)}")
+        for process in processes:
+            process.signal(number)
+
+    @contextlib.contextmanager
+    def killed(self, processes):
+        self.strike(processes, signal.SIGKILL)
+        for process in processes:
+            process.end()
+        yield processes
+        self.log("  restart")
+        for process in processes:
+            process.restart()
+
+    @contextlib.contextmanager
+    def paused(self, processes):
+        self.strike(processes, signal.SIGSTOP)
+        yield processes
+        self.strike(processes, signal.SIGCONT)
+
+    def stutter(self, process):
+        self.log(f"  {process.name}")
+        for _ in range(20):
+            process.signal(signal.SIGSTOP)
+            time.sleep(10 ** self.random.uniform(-3, -0.5))
+            process.signal(signal.SIGCONT)
+            time.sleep(self.random.uniform(0, 0.02))
+
+    # Clients.
+
+    def kill_trader(self):
+        with self.killed([self.any("trader")]) as struck:
+            self.await_progress(struck)
+
+    def pause_trader(self):
+        with self.paused([self.any("trader")]) as struck:
+            self.await_progress(struck)
+
+    def stutter_trader(self):
+        self.stutter(self.any("trader"))
+
+    def outlast_trader(self):
+        """Holds a trader until the others have inserted more entries than there are slots."""
+        wait_until(self.cluster.status, "`status` answers")
+        slots = self.cluster.last_status["slots"]["total"]
+        traders = self.cluster.with_role("trader")
+
+        def inserts():
+            return sum(int(trader.progress()["inserts"]) for trader in traders)
+
+        with self.paused([self.any("trader")]):
+            goal = inserts() + slots
+            while (so_far := inserts()) < goal:
+                wait_until(lambda: inserts() > so_far + 1000, "memory is reused behind a pause")
+
+    def some_janitors(self):
+        return self.random.sample(self.cluster.with_role("janitor"), self.random.randint(1, 2))
+
+    def kill_janitors(self):
+        with self.killed(self.some_janitors()) as struck:
+            self.hold(struck)
+
+    def pause_janitors(self):
+        with self.paused(self.some_janitors()) as struck:
+            self.hold(struck)
+
+    # Machines.
+
+    def kill_machine(self):
+        machine = self.any("node").machine
+        with self.killed(self.processes_on(machine)) as struck:
+            self.hold(struck, machine)
+
+    def pause_machine(self):
+        machine = self.any("node").machine
+        with self.paused(self.processes_on(machine)) as struck:
+            self.hold(struck, machine)
+
+    def bounce_node(self):
+        """It may be back, empty, before anybody has missed it."""
+        with self.killed([self.any("node")]):
+            pass
+        self.await_progress()
+
+    def stutter_node(self):
+        self.stutter(self.any("node"))
+
+    def kill_machine_and_repairers(self):
+        """Clients that may be in the middle of the repair freeze, and wake when it is long done."""
+        machine = self.any("node").machine
+        with self.killed(self.processes_on(machine)) as dead:
+            time.sleep(10 ** self.random.uniform(-3, -1))
+            clients = self.cluster.with_role("janitor") + self.cluster.with_role("trader")[2:]
+            with self.paused([client for client in clients if client not in dead]) as frozen:
+                self.await_progress(dead + frozen)
+                self.await_mirrors(away=machine)
+
+    def drain_node(self):
+        number = self.any("node").name.removeprefix("node")
+        self.cluster.farlist("drain", "--node", number, "--wait-s", 120)
+        self.cluster.farlist("drain", "--node", number, "--undo")
+
+    def lose_machines(self):
+        """Beyond the promise of survival: all machines but one die at once, and come back empty."""
+        self.loss_ns = time.monotonic_ns()
+        spared = self.any("node").machine
+        with self.killed([node for node in self.cluster.with_role("node") if node.machine != spared]):
+            time.sleep(self.random.uniform(0, 3))
+        wait_until(lambda: (self.cluster.status() or {}).get("homes_lost"), "`status` owns up")
+        time.sleep(3)  # For the traders to run into the loss.
+
+    # The directory.
+
+    def kill_etcd_leader(self):
+        with self.killed([self.cluster.etcd_leader()]) as struck:
+            self.hold(struck)
+
+    def pause_etcd_leader(self):
+        """A node dies meanwhile, so that the repair needs the directory just then."""
+        with self.paused([self.cluster.etcd_leader()]) as struck:
+            with self.killed([self.any("node")]):
+                self.await_progress(struck)
+
+    def pause_etcd_majority(self):
+        with self.paused(self.random.sample(self.cluster.with_role("etcd"), 2)):
+            time.sleep(self.random.uniform(0.5, 3))
+
+    # The network, and time.
+
+    @contextlib.contextmanager
+    def cut(self):
+        host = self.random.choice(self.cluster.network.hosts)
+        self.log(f"  {host}")
+        yield self.cluster.network, host
+        self.cluster.network.heal()
+        self.log("  heal")
+        self.await_progress()
+
+    def cut_both_ways(self):
+        with self.cut() as (network, host):
+            network.deafen(host)
+            network.mute(host)
+            self.hold(self.processes_on(host), host)
+
+    def cut_inbound(self):
+        with self.cut() as (network, host):
+            network.deafen(host)
+            self.hold(self.processes_on(host), host)
+
+    def cut_outbound(self):
+        with self.cut() as (network, host):
+            network.mute(host)
+            self.hold(self.processes_on(host), host)
+
+    def cut_one_link(self):
+        """A trader cannot reach a machine that everybody else can."""
+        with self.cut() as (network, host):
+            other = self.random.choice([other for other in network.hosts if other != host])
+            self.log(f"  from {other}")
+            network.drop(host, f"ip saddr {network.address(other)}")
+            self.hold(self.processes_on(host) + self.processes_on(other))
+
+    def cut_from_etcd(self):
+        with self.cut() as (network, host):
+            network.drop(host, "tcp sport 2379")
+            self.hold(self.processes_on(host))
+
+    def lose_packets(self):
+        with self.cut() as (network, host):
+            network.drop(host, "numgen random mod 100 < 20")
+            time.sleep(self.random.uniform(0.5, 3))
+
+    def jump_clock(self):
+        host = self.random.choice(self.cluster.network.hosts)
+        offset_s = self.random.choice([-1, 1]) * self.random.choice([5, 3600, 400 * 86400])
+        self.log(f"  {host} {offset_s:+d} s")
+        self.cluster.set_clock(host, offset_s)
+        time.sleep(1.5)  # libfaketime looks once a second.
+        self.await_progress()

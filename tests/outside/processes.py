@@ -1,0 +1,79 @@
+"""The processes that faults strike. Each is known by its id, and signalled only by that."""
+
+import contextlib
+import os
+import select
+import signal
+import time
+from pathlib import Path
+
+import record
+
+# Not a measure of speed: only what is stuck for good takes this long.
+PATIENCE_S = 120
+
+
+class Violation(Exception):
+    """A promise was broken."""
+
+
+def wait_until(condition, what):
+    give_up = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > give_up:
+            raise Violation(f"waited {PATIENCE_S} s in vain until {what}")
+        time.sleep(0.05)
+
+
+class Process:
+    """`launch` starts it, and returns its id."""
+
+    def __init__(self, role, name, machine, launch, pid=None):
+        self.role, self.name, self.machine, self.launch = role, name, machine, launch
+        self.pid = self.handle = None
+        self.adopt(pid or launch())
+
+    def adopt(self, pid):
+        # Unlike an id, a pidfd cannot come to mean another process.
+        self.pid, self.handle = pid, os.pidfd_open(pid)
+
+    def is_alive(self):
+        return not select.select([self.handle], [], [], 0)[0]
+
+    def signal(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.handle, number)
+
+    def end(self, number=signal.SIGKILL):
+        self.signal(number)
+        wait_until(lambda: not self.is_alive(), f"{self.name} has ended")
+
+    def restart(self):
+        os.close(self.handle)
+        self.adopt(self.launch())
+
+
+class Trader(Process):
+    """Each life has a record and a seed of its own."""
+
+    def __init__(self, cluster, name, machine, calls_per_s):
+        self.cluster, self.calls_per_s, self.lives = cluster, calls_per_s, 0
+        super().__init__("trader", name, machine, self.begin_life)
+
+    def begin_life(self):
+        self.lives += 1
+        stem = self.cluster.folder / "records" / f"{self.name}-{self.lives}"
+        self.calls = Path(f"{stem}.calls")
+        seed = self.cluster.random.getrandbits(63)
+        command = [self.cluster.programs / "outside_trader", self.cluster.address, stem, seed]
+        self.child = self.cluster.spawn(self.name, self.machine, [*command, self.calls_per_s])
+        return self.child.pid
+
+    def progress(self):
+        return record.read_progress(self.calls)
+
+    def finish(self):
+        """Every call has a deadline, so a trader that is asked to stop does."""
+        wait_until(lambda: not self.is_alive(), f"{self.name} has had all its answers")
+        if self.child.wait() not in (0, -signal.SIGTERM):
+            raise Violation(f"{self.name} ended with {self.child.returncode}")

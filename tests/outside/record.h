@@ -1,0 +1,89 @@
+// What a trader writes down and the judge reads. record.py has the same layouts.
+//
+// Each trader has two files, mapped so that they outlive a SIGKILL. NAME.calls holds a Progress and
+// then Calls, in the order in which they began. NAME.seen holds the Sightings of its walks.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <system_error>
+
+namespace outside {
+
+// List N is named "outside.N", and its keys are numbered from 0 in ascending order.
+inline constexpr std::array<uint32_t, 6> kKeysOfList = {16384, 4096, 1024, 256, 64, 32};
+inline constexpr size_t kLists = kKeysOfList.size();
+inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
+inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".
+
+enum class Verb : uint8_t { kNone, kOpen, kInsert, kCancel, kReplace, kFind, kWalk };
+
+enum class Answer : uint8_t {
+  kNone,  // The trader died first.
+  kOk,
+  kExists,
+  kAbsent,
+  kDiffers,
+  kFull,
+  kUnavailable,
+  kUnknown,
+  kLost,
+  kRefused,  // `invalid` or `no_such_list`, neither of which a trader ever deserves.
+};
+
+struct Call {
+  uint64_t began_ns;  // On the monotonic clock, which all traders must share.
+  // For kUnknown, when a repetition got a definite answer, or 0 if none did.
+  uint64_t ended_ns;
+  uint64_t value;     // Sent or got. A walk: the position of its first Sighting.
+  uint64_t expected;  // By a replace. A walk: how many Sightings it has.
+  uint16_t key;       // A walk vouches for the keys from `key` up to, but without, `end_key`.
+  uint16_t end_key;
+  uint16_t list;
+  Verb verb;      // Written last when the call begins,
+  Answer answer;  // and this when it ends.
+};
+static_assert(sizeof(Call) == 40);
+
+struct [[gnu::packed]] Sighting {
+  uint32_t key;
+  uint64_t value;
+};
+
+// Lets the faults' author see, while a fault lasts, that this trader is not held up.
+struct Progress {
+  std::array<uint64_t, kLists> updates;  // Acknowledged.
+  std::array<uint64_t, kLists> walks;    // Batches without an error.
+  uint64_t inserts;
+};
+
+inline constexpr size_t kFileBytes = size_t{16} << 30;  // Sparse.
+
+inline char* map_file(const std::string& path, bool create) {
+  const int file = open(path.c_str(), create ? O_RDWR | O_CREAT | O_EXCL : O_RDONLY, 0644);
+  const bool ready = file >= 0 && (!create || ftruncate(file, kFileBytes) == 0);
+  const int access = create ? PROT_READ | PROT_WRITE : PROT_READ;
+  void* bytes = ready ? mmap(nullptr, kFileBytes, access, MAP_SHARED, file, 0) : MAP_FAILED;
+  if (bytes == MAP_FAILED) throw std::system_error(errno, std::generic_category(), path);
+  close(file);
+  return static_cast<char*>(bytes);
+}
+
+// One trader's files, mapped until the process ends.
+struct Record {
+  Record(const std::string& stem, bool create)
+      : seen(reinterpret_cast<Sighting*>(map_file(stem + ".seen", create))),
+        progress(reinterpret_cast<Progress*>(map_file(stem + ".calls", create))),
+        calls(reinterpret_cast<Call*>(progress + 1)) {}
+
+  Sighting* seen;
+  Progress* progress;
+  Call* calls;  // Up to the first whose verb is kNone.
+};
+
+}  // namespace outside

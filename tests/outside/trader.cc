@@ -1,0 +1,342 @@
+// A client that fights other traders over a fixed set of keys, and records every call and answer.
+//
+//   outside_trader CLUSTER RECORD SEED CALLS_PER_S
+//
+// It trades until SIGTERM. With a rate of 0 it reads every list once instead.
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <iostream>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "farlist/farlist.h"
+#include "record.h"
+
+namespace outside {
+namespace {
+
+using farlist::Error;
+using farlist::Key;
+using farlist::Result;
+using farlist::Task;
+using namespace std::chrono_literals;
+
+constexpr int kUpdaters = 16;
+constexpr int kWalkers = 2;
+constexpr int kWalkedKeysPerCall = 4;  // The walkers' pace, against the updaters'.
+constexpr uint32_t kHotKeys = 8;
+constexpr uint64_t kHotStepNs = 2'000'000;
+constexpr uint64_t kTideNs = 4'000'000'000;
+constexpr uint64_t kBurstNs = 50'000'000;
+
+volatile std::sig_atomic_t stopping = 0;
+
+uint64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+// Neighbours tie on price and on time. The low bits are noise, so that no mixture of two keys is a
+// third.
+std::vector<Key> make_keys(uint16_t list) {
+  std::mt19937_64 noise(list);
+  const int64_t count = kKeysOfList[list];
+  std::vector<Key> keys;
+  uint64_t time = 0;
+  for (int64_t i = 0; i < count; ++i) {
+    if (i % 4 == 0) time = static_cast<uint64_t>(i / 4 % 4) << 62 | noise() >> 2;
+    const uint64_t id = static_cast<uint64_t>(i % 4) << 62 | noise() >> 2;
+    keys.push_back({(i / 16 - count / 32) * 1'000'000'007, time, id});
+  }
+  keys.front() = Key::min();
+  keys.back() = Key::max();
+  return keys;
+}
+
+template <typename T>
+Answer answer_of(const Result<T>& result) {
+  if (result) return Answer::kOk;
+  switch (result.error()) {
+    case Error::kExists:
+      return Answer::kExists;
+    case Error::kAbsent:
+      return Answer::kAbsent;
+    case Error::kFull:
+      return Answer::kFull;
+    case Error::kUnavailable:
+      return Answer::kUnavailable;
+    case Error::kUnknown:
+      return Answer::kUnknown;
+    case Error::kLost:
+      return Answer::kLost;
+    default:
+      return Answer::kRefused;
+  }
+}
+
+bool is_definite(Answer answer) { return answer >= Answer::kOk && answer <= Answer::kDiffers; }
+
+struct Book {
+  uint16_t position_of(Key key) const { return std::ranges::lower_bound(keys, key) - keys.begin(); }
+
+  uint16_t number = 0;
+  farlist::List list;
+  std::vector<Key> keys;
+  std::vector<std::optional<farlist::Handle>> handles;  // Kept long after they have gone stale.
+  std::vector<bool> busy;  // One update a key from each trader keeps the judge's search small.
+};
+
+class Trader {
+ public:
+  Trader(farlist::AsyncClient client, Record record, uint64_t seed)
+      : client_(std::move(client)), record_(record), random_(seed) {}
+
+  void open_books() {
+    for (uint16_t number = 0; number < kLists; ++number) client_.run(open_book(number));
+  }
+
+  void read_everything() {
+    for (Book& book : books_) {
+      std::optional<Key> from = Key::min();
+      while (from && !stopping) from = client_.run(walk_batch(book, *from, book.keys.size()));
+    }
+  }
+
+  void trade(uint64_t calls_per_s) {
+    if (books_.empty()) return;
+    call_gap_ns_ = 1'000'000'000 / calls_per_s;
+    running_ = kUpdaters + kWalkers;
+    for (int i = 0; i < kUpdaters; ++i) client_.spawn(keep_updating());
+    for (int i = 0; i < kWalkers; ++i) client_.spawn(keep_walking());
+    while (running_ > 0) {
+      if (!client_.poll()) client_.wait(1ms);
+    }
+  }
+
+ private:
+  uint64_t below(uint64_t bound) { return random_() % bound; }
+
+  Call& begin(Call call) {
+    const Verb verb = std::exchange(call.verb, Verb::kNone);
+    call.began_ns = now_ns();
+    Call& written = *record_.calls++ = call;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    written.verb = verb;
+    return written;
+  }
+
+  static void end(Call& call, Answer answer) {
+    if (answer != Answer::kUnknown) call.ended_ns = now_ns();
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    call.answer = answer;
+  }
+
+  Task<> open_book(uint16_t number) {
+    const std::string name = "outside." + std::to_string(number);
+    while (!stopping) {
+      Call& call = begin({.list = number, .verb = Verb::kOpen});
+      const Result<farlist::List> list = co_await client_.open(name);
+      end(call, answer_of(list));
+      if (list) {
+        Book& book = books_.emplace_back(Book{number, *list, make_keys(number)});
+        book.handles.resize(book.keys.size());
+        book.busy.resize(book.keys.size());
+      }
+      if (call.answer != Answer::kUnavailable) break;
+    }
+  }
+
+  Task<> pace(uint64_t& due_ns, uint64_t cost_ns) {
+    const uint64_t now = now_ns();
+    due_ns = std::max(due_ns, now - kBurstNs) + cost_ns;
+    if (due_ns > now) co_await client_.sleep(std::chrono::nanoseconds(due_ns - now));
+  }
+
+  // Most calls meet in a narrow window, which all traders move along the list together.
+  uint16_t pick_key(const Book& book) {
+    const uint64_t hot = now_ns() / kHotStepNs + below(kHotKeys);
+    return (below(3) == 0 ? random_() : hot) % book.keys.size();
+  }
+
+  // Lists fill and empty by turns, so that their index splits and merges.
+  Verb pick_verb() {
+    if (below(4) == 0) return Verb::kFind;
+    const uint64_t inserts_in_ten = std::array{9, 5, 1, 5}[now_ns() / kTideNs % 4];
+    return below(10) < inserts_in_ten ? Verb::kInsert : Verb::kCancel;
+  }
+
+  Task<> keep_updating() {
+    while (!stopping) {
+      co_await pace(updates_due_ns_, call_gap_ns_);
+      Book& book = books_[below(books_.size())];
+      Call request{.value = random_() | 1, .key = pick_key(book), .list = book.number};
+      request.verb = pick_verb();
+      if (book.busy[request.key]) continue;
+      book.busy[request.key] = true;
+      const Call* call = co_await send_until_settled(book, request);
+      if (call->verb == Verb::kFind && call->answer == Answer::kOk) {
+        request.verb = Verb::kReplace;
+        request.expected = call->value;
+        co_await send_until_settled(book, request);
+      }
+      book.busy[request.key] = false;
+      if (!is_definite(call->answer)) co_await client_.sleep(1ms);
+    }
+    --running_;
+  }
+
+  // "Repeat it to settle it": once a repetition is answered, the doubtful ones must be over.
+  Task<const Call*> send_until_settled(Book& book, Call request) {
+    std::vector<Call*> doubtful;
+    while (true) {
+      Call& call = begin(request);
+      const Answer answer = co_await send(book, call);
+      end(call, answer);
+      if (answer == Answer::kUnknown) doubtful.push_back(&call);
+      if (is_definite(answer)) {
+        for (Call* earlier : doubtful) earlier->ended_ns = call.ended_ns;
+      }
+      if (answer == Answer::kOk && call.verb != Verb::kFind) ++record_.progress->updates[call.list];
+      if (doubtful.empty() || is_definite(answer) || answer == Answer::kLost || stopping) {
+        co_return &call;
+      }
+      co_await client_.sleep(1ms);
+    }
+  }
+
+  Task<Answer> send(Book& book, Call& call) {
+    switch (call.verb) {
+      case Verb::kInsert:
+        return insert(book, call);
+      case Verb::kCancel:
+        return cancel(book, call);
+      case Verb::kReplace:
+        return replace(book, call);
+      default:
+        return find(book, call);
+    }
+  }
+
+  Task<Answer> insert(Book& book, const Call& call) {
+    const auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value);
+    if (handle) {
+      book.handles[call.key] = *handle;
+      ++record_.progress->inserts;
+    }
+    co_return answer_of(handle);
+  }
+
+  Task<Answer> cancel(const Book& book, const Call& call) {
+    const std::optional<farlist::Handle>& handle = book.handles[call.key];
+    auto task = handle && below(2) == 0 ? client_.cancel(*handle)
+                                        : client_.cancel(book.list, book.keys[call.key]);
+    const Result<void> result = co_await task;
+    co_return answer_of(result);
+  }
+
+  Task<Answer> replace(const Book& book, Call& call) {
+    const auto replaced =
+        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value);
+    if (!replaced) co_return answer_of(replaced);
+    call.value = replaced->value;
+    co_return replaced->done ? Answer::kOk : Answer::kDiffers;
+  }
+
+  Task<Answer> find(const Book& book, Call& call) {
+    const Result<uint64_t> value = co_await client_.find(book.list, book.keys[call.key]);
+    call.value = value.value_or(kNoValue);
+    co_return answer_of(value);
+  }
+
+  // Whole walks, peeks at the first entry, and short walks through the window of the updates.
+  Task<> keep_walking() {
+    while (!stopping) {
+      Book& book = books_[below(books_.size())];
+      const uint64_t kind = below(64);
+      if (kind == 0) {
+        std::optional<Key> from = Key::min();
+        while (from && !stopping) from = co_await walk_batch(book, *from, 1 + below(2000));
+      } else if (kind < 8) {
+        co_await peek(book);
+      } else {
+        const size_t from = std::max<int>(0, pick_key(book) - kHotKeys);
+        co_await walk_batch(book, book.keys[from], 1 + below(4 * kHotKeys));
+      }
+    }
+    --running_;
+  }
+
+  // Returns where to go on, which is nowhere after `lost`.
+  Task<std::optional<Key>> walk_batch(const Book& book, Key from, size_t limit) {
+    std::vector<farlist::Entry> entries;
+    Call& call = begin({.key = book.position_of(from), .list = book.number, .verb = Verb::kWalk});
+    const auto next = co_await client_.scan(book.list, from, limit, entries);
+    std::optional<Key> rest = from;
+    if (!entries.empty()) rest = entries.back().key.successor();
+    if (next) rest = *next;
+    end_walk(book, call, entries, rest, answer_of(next));
+    const uint64_t keys = 1 + std::max(0, call.end_key - call.key);
+    co_await pace(walks_due_ns_, keys * call_gap_ns_ / kWalkedKeysPerCall);
+    if (!next) co_await client_.sleep(1ms);
+    if (call.answer == Answer::kLost) rest.reset();
+    co_return rest;
+  }
+
+  Task<> peek(const Book& book) {
+    Call& call = begin({.list = book.number, .verb = Verb::kWalk});
+    const Result<farlist::Entry> first = co_await client_.first(book.list);
+    if (first) {
+      end_walk(book, call, {*first}, first->key.successor(), Answer::kOk);
+    } else if (first.error() == Error::kAbsent) {
+      end_walk(book, call, {}, std::nullopt, Answer::kOk);
+    } else {
+      end_walk(book, call, {}, Key::min(), answer_of(first));
+    }
+  }
+
+  void end_walk(const Book& book, Call& call, const std::vector<farlist::Entry>& entries,
+                std::optional<Key> rest, Answer answer) {
+    call.value = sightings_;
+    call.expected = entries.size();
+    call.end_key = rest ? book.position_of(*rest) : book.keys.size();
+    for (const farlist::Entry& entry : entries) {
+      const uint32_t key = book.position_of(entry.key);  // In range: the last key is Key::max().
+      record_.seen[sightings_++] = {book.keys[key] == entry.key ? key : kGarbageKey, entry.value};
+    }
+    end(call, answer);
+    if (answer == Answer::kOk) ++record_.progress->walks[call.list];
+  }
+
+  farlist::AsyncClient client_;
+  Record record_;
+  std::mt19937_64 random_;
+  std::vector<Book> books_;
+  uint64_t sightings_ = 0;
+  uint64_t call_gap_ns_ = 0;
+  uint64_t updates_due_ns_ = 0;
+  uint64_t walks_due_ns_ = 0;
+  int running_ = 0;
+};
+
+}  // namespace
+}  // namespace outside
+
+int main(int argc, char** argv) {
+  using namespace outside;
+  if (argc != 5) {
+    std::cerr << "usage: outside_trader CLUSTER RECORD SEED CALLS_PER_S\n";
+    return 2;
+  }
+  std::signal(SIGTERM, [](int) { stopping = 1; });
+  const Record record(argv[2], /*create=*/true);
+  auto client = farlist::AsyncClient::connect(argv[1]);
+  for (; !client; client = farlist::AsyncClient::connect(argv[1])) {
+    std::cerr << client.error() << '\n';
+    if (stopping) return 0;
+    std::this_thread::sleep_for(100ms);
+  }
+  Trader trader(std::move(*client), record, std::stoull(argv[3]));
+  trader.open_books();
+  const uint64_t calls_per_s = std::stoull(argv[4]);
+  calls_per_s == 0 ? trader.read_everything() : trader.trade(calls_per_s);
+}
