@@ -37,7 +37,7 @@ class Cluster:
         return self.machines[number] if number < len(self.machines) else None
 
     def stop(self):
-        for process in self.processes:
+        for process in reversed(self.processes):  # Traders first, or they would record the end.
             process.end()
         for child in self.children:
             child.kill()

@@ -43,7 +43,8 @@ class Faults:
     def require_alive(self):
         for process in self.cluster.processes:
             if not process.is_alive():
-                raise Violation(f"{process.name} died unprovoked")
+                codes = [child.wait() for child in self.cluster.children if child.pid == process.pid]
+                raise Violation(f"{process.name} died unprovoked, with status {codes or 'unknown'}")
 
     def await_progress(self, struck=()):
         """Every trader that was spared goes on updating and walking every list."""
@@ -86,7 +87,7 @@ class Faults:
     def strike(self, processes, number):
         self.log(f"  {number.name} {' '.join(process.name for process in processes)}")
         for process in processes:
-            process.signal(number)
+            process.send(number)
 
     @contextlib.contextmanager
     def killed(self, processes):
@@ -107,9 +108,9 @@ class Faults:
     def stutter(self, process):
         self.log(f"  {process.name}")
         for _ in range(20):
-            process.signal(signal.SIGSTOP)
+            process.send(signal.SIGSTOP)
             time.sleep(10 ** self.random.uniform(-3, -0.5))
-            process.signal(signal.SIGCONT)
+            process.send(signal.SIGCONT)
             time.sleep(self.random.uniform(0, 0.02))
 
     # Clients.

@@ -40,12 +40,12 @@ class Process:
     def is_alive(self):
         return not select.select([self.handle], [], [], 0)[0]
 
-    def signal(self, number):
+    def send(self, number):
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self.handle, number)
 
     def end(self, number=signal.SIGKILL):
-        self.signal(number)
+        self.send(number)
         wait_until(lambda: not self.is_alive(), f"{self.name} has ended")
 
     def restart(self):

@@ -1,0 +1,140 @@
+"""The judge can fail: it passes honest records, and convicts doctored ones."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from record import (ABSENT, CALL, CANCEL, DIFFERS, EXISTS, FIND, FULL, GARBAGE_KEY, INSERT, LOST,
+                    OK, OPEN, PROGRESS, REFUSED, REPLACE, SIGHTING, UNANSWERED, UNAVAILABLE,
+                    UNKNOWN, WALK)
+
+PROGRAMS = Path(os.environ.get("FARLIST", "build/release/bin/farlist")).resolve().parent
+KEY = 3
+
+
+def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
+    return (began, ended, value, expected, key, 0, 0, verb, answer), []
+
+
+def walk(began, ended, *seen, answer=OK, end_key=8):
+    return (began, ended, 0, len(seen), 0, end_key, 0, WALK, answer), list(seen)
+
+
+def write(stem, calls, seen):
+    ending = np.zeros(1, CALL).tobytes()
+    Path(f"{stem}.calls").write_bytes(bytes(PROGRESS.itemsize) + calls.tobytes() + ending)
+    Path(f"{stem}.seen").write_bytes(seen.tobytes())
+
+
+def convicts(folder, loss_ns=0):
+    verdict = subprocess.run([PROGRAMS / "outside_judge", folder, str(loss_ns)],
+                             capture_output=True, text=True, check=False)
+    assert verdict.returncode == int("VIOLATION" in verdict.stdout)
+    return verdict.returncode == 1
+
+
+def convicts_story(folder, story, loss_ns=0):
+    """Each call is made by a trader of its own."""
+    folder.mkdir()
+    for number, (fields, seen) in enumerate(story):
+        write(folder / str(number), np.array([fields], CALL), np.array(seen, SIGHTING))
+    return convicts(folder, loss_ns)
+
+
+INSERTED = call(1, 2, INSERT, OK, 7)
+CRASHED = call(1, 0, INSERT, UNANSWERED, 7)
+ENTRY = (KEY, 7)
+PAIR = [INSERTED, call(1, 2, INSERT, OK, 9, key=5)]
+
+# What came before, then an honest ending, then a doctored one.
+STORIES = {
+    "insert_is_not_seen": ([INSERTED], walk(2, 4), walk(3, 4)),
+    "insert_is_not_found": ([INSERTED], call(3, 4, FIND, OK, 7), call(3, 4, FIND, ABSENT)),
+    "out_of_order": (PAIR, walk(3, 4, ENTRY, (5, 9)), walk(3, 4, (5, 9), ENTRY)),
+    "duplicate": ([INSERTED], walk(3, 4, ENTRY), walk(3, 4, ENTRY, ENTRY)),
+    "torn_entry": (PAIR, walk(3, 4, ENTRY, (5, 9)), walk(3, 4, (KEY, 9), (5, 9))),
+    "garbage_key": ([INSERTED], walk(3, 4, ENTRY), walk(3, 4, ENTRY, (GARBAGE_KEY, 7))),
+    "skip_during_replace": ([INSERTED, call(3, 6, REPLACE, OK, 9, 7)],
+                            walk(4, 5, (KEY, 9)), walk(4, 5)),
+    "skip_before_an_error": (PAIR, walk(3, 4, ENTRY, answer=UNAVAILABLE, end_key=4),
+                             walk(3, 4, (5, 9), answer=UNAVAILABLE, end_key=6)),
+    "cancelled_entry_returns": ([INSERTED, call(3, 5, CANCEL, OK)],
+                                walk(4, 7, ENTRY), walk(6, 7, ENTRY)),
+    "two_inserts_win": ([INSERTED], call(1, 2, INSERT, EXISTS, 9), call(1, 2, INSERT, OK, 9)),
+    "two_cancels_win": ([INSERTED, call(3, 5, CANCEL, OK)],
+                        call(3, 5, CANCEL, ABSENT), call(3, 5, CANCEL, OK)),
+    "replace_ignores_expected": ([INSERTED], call(3, 4, REPLACE, DIFFERS, 7, 5),
+                                 call(3, 4, REPLACE, OK, 9, 5)),
+    "crashed_insert_flickers": ([CRASHED, walk(2, 3), walk(4, 5, ENTRY)],
+                                walk(6, 7, ENTRY), walk(6, 7)),
+    "crashed_insert_lands_twice": ([CRASHED, call(2, 3, CANCEL, OK)], walk(4, 5), walk(4, 5, ENTRY)),
+    "unknown_lands_after_it_was_settled": (
+        [call(1, 4, INSERT, UNKNOWN, 7), call(3, 4, INSERT, OK, 7), call(5, 6, CANCEL, OK)],
+        walk(7, 8), walk(7, 8, ENTRY)),
+    "unavailable_changed_something": ([INSERTED, walk(5, 6)], call(3, 0, CANCEL, UNKNOWN),
+                                      call(3, 4, CANCEL, UNAVAILABLE)),
+    "full_changed_something": ([call(1, 2, INSERT, FULL, 7)], walk(3, 4), walk(3, 4, ENTRY)),
+    "list_is_called_unknown": ([], call(1, 2, OPEN, UNAVAILABLE), call(1, 2, OPEN, REFUSED)),
+    "lost_without_a_double_failure": ([], call(1, 2, FIND, UNAVAILABLE), call(1, 2, FIND, LOST)),
+}
+
+
+@pytest.mark.parametrize("name", STORIES)
+def test_story(tmp_path, name):
+    before, honest, doctored = STORIES[name]
+    assert not convicts_story(tmp_path / "honest", [*before, honest])
+    assert convicts_story(tmp_path / "doctored", [*before, doctored])
+
+
+def test_a_lost_list_must_not_pass_for_an_empty_one(tmp_path):
+    honest = walk(4, 5, answer=LOST, end_key=0)
+    assert not convicts_story(tmp_path / "honest", [INSERTED, honest], loss_ns=3)
+    assert convicts_story(tmp_path / "doctored", [INSERTED, walk(4, 5)], loss_ns=3)
+
+
+def farlist(verb, cluster, *words):
+    subprocess.run([PROGRAMS / "farlist", verb, "--cluster", cluster, *words], check=True)
+
+
+@pytest.fixture(scope="module")
+def real_records(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("real")
+    cluster = folder / "cluster"
+    farlist("up", cluster, "--nodes", "3", "--memory-mib", "4")
+    try:
+        subprocess.run([sys.executable, Path(__file__).with_name("check.py"), "--keep", "--traders=3",
+                        "--programs", PROGRAMS, "--cluster", cluster, "--folder", folder], check=True)
+    finally:
+        farlist("down", cluster)
+    return next(folder.glob("outside-*/records"))
+
+
+def drop_last_entry(calls, _):
+    calls["expected"][np.argmax(calls["expected"])] -= 1
+
+
+def flip_one_bit(_, seen):
+    seen["value"][len(seen) // 2] ^= np.uint64(1 << 40)
+
+
+def move_into_the_past(calls, _):
+    calls["began_ns"], calls["ended_ns"] = 1, 2
+
+
+@pytest.mark.parametrize("doctor", [None, drop_last_entry, flip_one_bit, move_into_the_past])
+def test_real_record(tmp_path, real_records, doctor):
+    """Doctors the last reading of the lists, and leaves the traders' records as they are."""
+    for path in real_records.glob("trader*"):
+        (tmp_path / path.name).symlink_to(path)
+    stem = real_records / "reader-1"
+    calls = np.fromfile(f"{stem}.calls", CALL, count=100_000, offset=PROGRESS.itemsize)
+    calls = calls[calls["verb"] == WALK]
+    seen = np.fromfile(f"{stem}.seen", SIGHTING, count=int(calls["expected"].sum()))
+    if doctor:
+        doctor(calls, seen)
+    write(tmp_path / "reader", calls, seen)
+    assert convicts(tmp_path) == bool(doctor)
