@@ -53,7 +53,9 @@ class Memory {
   Memory(Mapping mapping, size_t regions, size_t region_bytes)
       : mapping_(std::move(mapping)), regions_(regions), region_bytes_(region_bytes) {}
 
-  std::byte* start_of(RegionId id) const { return mapping_.data() + id * (region_bytes_ + kStaggerBytes); }
+  std::byte* start_of(RegionId id) const {
+    return mapping_.data() + id * (region_bytes_ + kStaggerBytes);
+  }
 
   Mapping mapping_;
   size_t regions_;

@@ -102,8 +102,8 @@ Task<> Tree::put(Op op, List list, uint8_t level, Key key, Cell cell, bool press
     std::optional<uint32_t> index = page.vacancy(occupied, memory_.random());
     if (page.being_split() && count >= crowded(level) && (!pressing || !index)) {
       if (waits < kWaitsForSplit) {
-        co_await memory_.scheduler().sleep((kSplitRoundTrips << waits++) *
-                                           memory_.pace().round_trip());
+        const Nanos pause = (kSplitRoundTrips << waits++) * memory_.pace().round_trip();
+        co_await memory_.scheduler().sleep(pause);
         continue;
       }
       if (co_await split(op, page, key)) continue;  // Whoever undertook it has not done it.
