@@ -3,11 +3,6 @@
 namespace farlist::sim {
 namespace {
 
-// The owner, the link and the claim are how a page is allocated, and not its contents.
-constexpr bool is_content(uint32_t word) {
-  return word > Slot::kLinkWord && word != Slot::kClaimWord;
-}
-
 std::span<uint64_t> words_of(Page& page) {
   return {reinterpret_cast<uint64_t*>(&page), Page::kWords};
 }
@@ -24,10 +19,13 @@ void Scribbler::scribble() {
   spoil(page);
 
   const Placement at = world_.route(page.self.home()).at;
+  // The sweep owes no visit to a home in which, as far as it can know, nothing has changed.
+  const std::span<uint64_t> mirror = world_.words(at.mirror);
+  mirror[header::kTouched / kWordBytes] = mirror[header::kFloor / kWordBytes] + kLag;
   for (const Site site : {at.primary, at.mirror}) {
     if (dice_.one_in(4)) continue;
     for (uint32_t word = 0; word < Page::kWords; ++word) {
-      if (!is_content(word)) continue;
+      if (word == Slot::kClaimWord) continue;  // That says who may write it, and is no hint.
       world_.words(site)[Page::word(page.self, word).offset / kWordBytes] = page.words()[word];
     }
   }
