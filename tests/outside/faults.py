@@ -1,13 +1,14 @@
 """The faults, and what must hold while each lasts and once it is over."""
 
 import contextlib
+import operator
 import signal
 import time
 from collections import Counter
 
 from processes import Violation, wait_until
 
-STEPS_AS_PROOF = 5  # Updates, and batches of walks, on each list.
+PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
 
 
 class Faults:
@@ -49,9 +50,8 @@ class Faults:
     def await_progress(self, struck=()):
         """Every trader that was spared goes on updating and walking every list."""
         spared = [trader for trader in self.cluster.with_role("trader") if trader not in struck]
-        goals = [(trader, trader.progress()["steps"] + STEPS_AS_PROOF) for trader in spared]
-        for trader, goal in goals:
-            wait_until(lambda: (trader.progress()["steps"] >= goal).all(),
+        for trader, before in [(trader, trader.progress().steps) for trader in spared]:
+            wait_until(lambda: min(map(operator.sub, trader.progress().steps, before)) >= PROOF_STEPS,
                        f"{trader.name} makes progress on every list")
 
     def await_mirrors(self, away=None):
@@ -133,7 +133,7 @@ class Faults:
         traders = self.cluster.with_role("trader")
 
         def inserts():
-            return sum(int(trader.progress()["inserts"]) for trader in traders)
+            return sum(trader.progress().inserts for trader in traders)
 
         with self.paused([self.any("trader")]):
             goal = inserts() + slots

@@ -1,4 +1,5 @@
-// What a trader writes down and the judge reads. record.py has the same layouts.
+// What a trader writes down and the judge reads. record.py and test_judge.py repeat the
+// layouts.
 //
 // Each trader has two files, mapped so that they outlive a SIGKILL. NAME.calls holds a Progress and
 // then Calls, in the order in which they began. NAME.seen holds the Sightings of its walks.

@@ -1,16 +1,24 @@
 """The judge can fail: it passes honest records, and convicts doctored ones."""
 
 import os
+import random
 import subprocess
 import sys
+from collections import namedtuple
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from record import (ABSENT, CALL, CANCEL, DIFFERS, EXISTS, FIND, FULL, GARBAGE_KEY, INSERT, LOST,
-                    OK, OPEN, PROGRESS, REFUSED, REPLACE, SIGHTING, UNANSWERED, UNAVAILABLE,
-                    UNKNOWN, WALK)
+from record import PROGRESS
+
+OPEN, INSERT, CANCEL, REPLACE, FIND, WALK = range(1, 7)
+UNANSWERED, OK, EXISTS, ABSENT, DIFFERS, FULL, UNAVAILABLE, UNKNOWN, LOST, REFUSED = range(10)
+GARBAGE_KEY = 0xFFFFFFFF
+SIGHTING = np.dtype([("key", "u4"), ("value", "u8")])
+CALL = np.dtype([(name, "u8") for name in ("began_ns", "ended_ns", "value", "expected")]
+                + [(name, "u2") for name in ("key", "end_key", "list")]
+                + [("verb", "u1"), ("answer", "u1")])
 
 PROGRAMS = Path(os.environ.get("FARLIST", "build/release/bin/farlist")).resolve().parent
 KEY = 3
@@ -26,7 +34,7 @@ def walk(began, ended, *seen, answer=OK, end_key=8):
 
 def write(stem, calls, seen):
     ending = np.zeros(1, CALL).tobytes()
-    Path(f"{stem}.calls").write_bytes(bytes(PROGRESS.itemsize) + calls.tobytes() + ending)
+    Path(f"{stem}.calls").write_bytes(bytes(PROGRESS.size) + calls.tobytes() + ending)
     Path(f"{stem}.seen").write_bytes(seen.tobytes())
 
 
@@ -96,6 +104,53 @@ def test_a_lost_list_must_not_pass_for_an_empty_one(tmp_path):
     assert convicts_story(tmp_path / "doctored", [INSERTED, walk(4, 5)], loss_ns=3)
 
 
+Step = namedtuple("Step", ["began", "ended", "verb", "answer", "value", "expected"])
+
+
+def outcome(step, held):
+    """What the key holds after the step, or None if the step cannot happen now."""
+    if step.answer == EXISTS:
+        return held or None
+    if step.answer == ABSENT:
+        return None if held else 0
+    if step.verb == CANCEL:
+        return 0 if held else None
+    needed = {INSERT: 0, REPLACE: step.expected, FIND: step.value}[step.verb]
+    return step.value if held == needed else None
+
+
+def can_be_ordered(steps, held=0):
+    """By trying every order."""
+    for index, step in enumerate(steps):
+        rest = steps[:index] + steps[index + 1:]
+        if any(0 < other.ended < step.began for other in rest):
+            continue
+        sequels = [outcome(step, held), held if step.answer == UNKNOWN else None]
+        if any(after is not None and can_be_ordered(rest, after) for after in sequels):
+            return True
+    return not steps
+
+
+def random_step(dice):
+    verb, answer = dice.choice([(INSERT, OK), (INSERT, OK), (INSERT, EXISTS), (INSERT, UNKNOWN),
+                                (CANCEL, OK), (CANCEL, ABSENT), (CANCEL, UNKNOWN), (FIND, OK),
+                                (REPLACE, OK), (REPLACE, UNKNOWN)])
+    began = dice.randint(1, 10)
+    ended = 0 if answer == UNKNOWN and dice.random() < 0.5 else began + dice.randint(0, 8)
+    return Step(began, ended, verb, answer, dice.randint(1, 2), dice.randint(1, 2))
+
+
+def test_the_judge_agrees_with_brute_force(tmp_path):
+    dice = random.Random(1)
+    verdicts = set()
+    for number in range(500):
+        steps = [random_step(dice) for _ in range(7)]
+        verdict = convicts_story(tmp_path / str(number), [call(*step) for step in steps])
+        assert verdict != can_be_ordered(steps), steps
+        verdicts.add(verdict)
+    assert verdicts == {False, True}
+
+
 def farlist(verb, cluster, *words):
     subprocess.run([PROGRAMS / "farlist", verb, "--cluster", cluster, *words], check=True)
 
@@ -131,7 +186,7 @@ def test_real_record(tmp_path, real_records, doctor):
     for path in real_records.glob("trader*"):
         (tmp_path / path.name).symlink_to(path)
     stem = real_records / "reader-1"
-    calls = np.fromfile(f"{stem}.calls", CALL, count=100_000, offset=PROGRESS.itemsize)
+    calls = np.fromfile(f"{stem}.calls", CALL, count=100_000, offset=PROGRESS.size)
     calls = calls[calls["verb"] == WALK]
     seen = np.fromfile(f"{stem}.seen", SIGHTING, count=int(calls["expected"].sum()))
     if doctor:
