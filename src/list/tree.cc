@@ -40,6 +40,33 @@ Task<Lookup> Tree::fetch(Op& op, List list, uint8_t level, Key key, Page& page) 
   co_return *lookup;
 }
 
+Task<bool> Tree::fetch_branches(Op& op, List list, Key key, size_t most,
+                                std::vector<Page>& branches) {
+  branches.clear();
+  for (std::optional<Key> from = key; from && branches.size() < most;) {
+    Key high;
+    const Pointer guess = cache_.guess(list, 1, *from, &high);
+    if (!guess) break;
+    branches.emplace_back().self = guess;
+    from = high.successor();
+  }
+  Round round(memory_, op);
+  for (Page& branch : branches) read_page(round, branch);
+  if (!co_await round.run()) co_return false;
+
+  size_t adjacent = 0;
+  for (std::optional<Key> from = key; from && adjacent < branches.size(); ++adjacent) {
+    const Page& branch = branches[adjacent];
+    if (!branch.serves(list, 1) || !branch.covers(*from)) break;
+    from = branch.high.successor();
+  }
+  branches.resize(adjacent);
+  if (adjacent != 0) co_return true;
+  const Lookup lookup = co_await fetch(op, list, 1, key, branches.emplace_back());
+  if (lookup != Lookup::kFound) branches.clear();
+  co_return lookup != Lookup::kInterrupted;
+}
+
 // Asks the level above afresh.
 Task<std::optional<Lookup>> Tree::descend(Op& op, List list, uint8_t level, Key key, Page& page) {
   if (cache_.root(list).level() <= level) {

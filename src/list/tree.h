@@ -26,6 +26,9 @@ class Tree {
   // Reads the page of `level` that covers `key`: one round trip if the cache is right, and
   // otherwise one more for each level that is not. Mends what it finds broken.
   Task<Lookup> fetch(Op& op, List list, uint8_t level, Key key, Page& page);
+  // Reads the lowest branch that covers `key`, and in the same round trip as many of those after it
+  // as the cache knows, up to `most`. Leaves `branches` empty if the list has none.
+  Task<bool> fetch_branches(Op& op, List list, Key key, size_t most, std::vector<Page>& branches);
   // Whether the list had more than one page when this client last looked.
   bool has_branches(List list) const { return cache_.root(list).level() != 0; }
   // Adds the reading of `page.self` to a round, if it could be a page at all.

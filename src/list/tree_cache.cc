@@ -54,12 +54,13 @@ TreeCache::Branch* TreeCache::copy_of(Step& step) {
   return step.branch = found == branches_.end() ? nullptr : &found->second;
 }
 
-Pointer TreeCache::guess(List list, uint8_t level, Key key) {
+Pointer TreeCache::guess(List list, uint8_t level, Key key, Key* high) {
   const auto found = tops_.find(list.id);
   if (found == tops_.end() || found->second.root.level() < level) return {};
   Top& top = found->second;
   uint64_t prefix = prefix_of(sketch_of(key));
   Step* step = &top.step;
+  if (high != nullptr) *high = Key::max();
   for (uint8_t at = top.root.level(); at > level; --at) {
     Branch* branch = copy_of(*step);
     if (branch == nullptr) return {};
@@ -70,6 +71,7 @@ Pointer TreeCache::guess(List list, uint8_t level, Key key) {
       ++i;
     if (i < branch->steps.size()) {
       step = &branch->steps[i];
+      if (high != nullptr) *high = branch->highs[i];
       continue;
     }
     // The branch's last child was absorbed by the next branch's first.

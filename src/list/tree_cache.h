@@ -43,8 +43,8 @@ class TreeCache {
   Root root(List list) const;
   void remember(List list, Root root);
   void remember(const Page& branch);
-  // The page of `level` that covered `key` when last seen, or null.
-  Pointer guess(List list, uint8_t level, Key key);
+  // The page of `level` that covered `key` when last seen, or null. Can also tell its `high`.
+  Pointer guess(List list, uint8_t level, Key key, Key* high = nullptr);
 
  private:
   // A lookup is a few cache misses and little else, so what it needs lies close together.

@@ -9,11 +9,20 @@ namespace {
 
 constexpr size_t kMostLeaves = 96;
 constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;
+constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
 // Fewer entries than this are reached sooner by their links.
 constexpr size_t kLeastWorthHints = 3;
 constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
 constexpr size_t kMostSpareStretches = 4;
+
+const Slot* first_from(std::span<const Slot> slots, const Key& key) {
+  const Slot* best = nullptr;
+  for (const Slot& slot : slots) {
+    if (slot.key >= key && (best == nullptr || slot.key < best->key)) best = &slot;
+  }
+  return best;
+}
 
 }  // namespace
 
@@ -57,10 +66,8 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
     if (!co_await read_hinted_slots(op, stretch)) co_return End::kInterrupted;
   }
 
-  if (const Slot* start = last_before(stretch.slots, stretch.from)) {
-    search.know(*start);
-    if (const Slot* next = stretch.find(start->link.target())) search.know(*next);
-  }
+  if (const Slot* start = last_before(stretch.slots, stretch.from)) search.know(*start);
+  if (const Slot* next = first_from(stretch.slots, stretch.from)) search.know(*next);
   if (!co_await search.run()) co_return End::kInterrupted;
   if (search.next()) {
     stretch.trusted[search.next().bits()] = stretch.slots.size();
@@ -75,7 +82,7 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   co_return end;
 }
 
-// One round trip for each branch, and one for all their leaves.
+// One round trip for the branches, if the cache knows them, and one for all their leaves.
 Task<bool> Walker::read_leaves(Op& op, Stretch& stretch) {
   std::vector<Page>& leaves = stretch.leaves;
   if (!tree_.has_branches(stretch.list)) {
@@ -87,18 +94,20 @@ Task<bool> Walker::read_leaves(Op& op, Stretch& stretch) {
   }
 
   const size_t wanted = std::min(kMostLeaves, 2 + stretch.limit / kFewHintsInLeaf);
-  Page branch;
-  for (std::optional<Key> from = stretch.from; from && leaves.size() < wanted;
-       from = branch.high.successor()) {
-    const Lookup lookup = co_await tree_.fetch(op, stretch.list, 1, *from, branch);
-    if (lookup == Lookup::kInterrupted) co_return false;
-    if (lookup == Lookup::kNoIndex) break;
-    for (const uint32_t index : branch.sorted()) {
-      const Child child = *branch.child(index);
-      if (child.high < *from || leaves.size() == wanted) continue;
-      leaves.emplace_back().self = child.page;
-      stretch.horizon = child.high;
+  for (std::optional<Key> from = stretch.from; from && leaves.size() < wanted;) {
+    const size_t branches = 1 + (wanted - leaves.size()) / kFewLeavesInBranch;
+    if (!co_await tree_.fetch_branches(op, stretch.list, *from, branches, stretch.branches))
+      co_return false;
+    if (stretch.branches.empty()) break;
+    for (const Page& branch : stretch.branches) {
+      for (const uint32_t index : branch.sorted()) {
+        const Child child = *branch.child(index);
+        if (child.high < *from || leaves.size() == wanted) continue;
+        leaves.emplace_back().self = child.page;
+        stretch.horizon = child.high;
+      }
     }
+    from = stretch.branches.back().high.successor();
   }
   Round round(memory_, op);
   for (Page& leaf : leaves) tree_.read_page(round, leaf);

@@ -38,6 +38,7 @@ class Walker {
     Key from;
     size_t limit = 0;
     Key horizon;  // The hints that were read go no further.
+    std::vector<Page> branches;
     std::vector<Page> leaves;
     std::vector<Source> sources;
     std::vector<Slot> slots;
