@@ -14,6 +14,8 @@ constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
 constexpr size_t kLeastWorthHints = 3;
 constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
+constexpr int kGapRoundsBeforeHints = 5;
+constexpr size_t kMostToCatchUp = 400;
 constexpr size_t kMostSpareStretches = 4;
 
 const Slot* first_from(std::span<const Slot> slots, const Key& key) {
@@ -58,12 +60,12 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   stretch.leaves.clear();
   stretch.slots.clear();
   stretch.trusted.erase(stretch.trusted.begin(), stretch.trusted.end());  // Keeps its table.
-  stretch.hinted = stretch.explored = 0;
+  stretch.explored = 0;
   stretch.unhinted.clear();
   if (stretch.limit >= kLeastWorthHints) {
-    if (!co_await read_leaves(op, stretch)) co_return End::kInterrupted;
-    choose_hints(stretch);
-    if (!co_await read_hinted_slots(op, stretch)) co_return End::kInterrupted;
+    const std::optional<Key> horizon = co_await prefetch(op, stretch, stretch.from, stretch.limit);
+    if (!horizon) co_return End::kInterrupted;
+    stretch.horizon = *horizon;
   }
 
   if (const Slot* start = last_before(stretch.slots, stretch.from)) search.know(*start);
@@ -82,29 +84,36 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   co_return end;
 }
 
+// Adds copies of about `limit` hinted entries from `from` on. Gives the key up to which they go.
+Task<std::optional<Key>> Walker::prefetch(Op& op, Stretch& stretch, Key from, size_t limit) {
+  if (!co_await read_leaves(op, stretch, from, limit)) co_return std::nullopt;
+  const Key horizon = choose_hints(stretch, from, limit);
+  if (!co_await read_hinted_slots(op, stretch)) co_return std::nullopt;
+  co_return horizon;
+}
+
 // One round trip for the branches, if the cache knows them, and one for all their leaves.
-Task<bool> Walker::read_leaves(Op& op, Stretch& stretch) {
+Task<bool> Walker::read_leaves(Op& op, Stretch& stretch, Key first, size_t limit) {
   std::vector<Page>& leaves = stretch.leaves;
+  leaves.clear();
   if (!tree_.has_branches(stretch.list)) {
-    const Lookup lookup =
-        co_await tree_.fetch(op, stretch.list, 0, stretch.from, leaves.emplace_back());
+    const Lookup lookup = co_await tree_.fetch(op, stretch.list, 0, first, leaves.emplace_back());
     if (lookup == Lookup::kFound && !tree_.has_branches(stretch.list)) co_return true;
     leaves.clear();
     if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
   }
 
-  const size_t wanted = std::min(kMostLeaves, 2 + stretch.limit / kFewHintsInLeaf);
-  for (std::optional<Key> from = stretch.from; from && leaves.size() < wanted;) {
+  const size_t wanted = std::min(kMostLeaves, 2 + limit / kFewHintsInLeaf);
+  for (std::optional<Key> from = first; from && leaves.size() < wanted;) {
     const size_t branches = 1 + (wanted - leaves.size()) / kFewLeavesInBranch;
-    if (!co_await tree_.fetch_branches(op, stretch.list, *from, branches, stretch.branches))
+    if (!co_await tree_.fetch_branches(op, stretch.list, *from, branches, stretch.branches)) {
       co_return false;
+    }
     if (stretch.branches.empty()) break;
     for (const Page& branch : stretch.branches) {
       for (const uint32_t index : branch.sorted()) {
         const Child child = *branch.child(index);
-        if (child.high < *from || leaves.size() == wanted) continue;
-        leaves.emplace_back().self = child.page;
-        stretch.horizon = child.high;
+        if (child.high >= *from && leaves.size() < wanted) leaves.emplace_back().self = child.page;
       }
     }
     from = stretch.branches.back().high.successor();
@@ -114,49 +123,47 @@ Task<bool> Walker::read_leaves(Op& op, Stretch& stretch) {
   co_return co_await round.run();
 }
 
-void Walker::choose_hints(Stretch& stretch) {
+Key Walker::choose_hints(Stretch& stretch, const Key& from, size_t limit) {
   stretch.sources.clear();
-  const Sketch from = sketch_of(stretch.from);
+  const Sketch first = sketch_of(from);
+  Key horizon = Key::max();
   size_t ahead = 0;
   for (size_t i = 0; i < stretch.leaves.size(); ++i) {
     const Page& leaf = stretch.leaves[i];
     if (!leaf.is(stretch.list, 0)) continue;
     for_each_bit(leaf.occupied(), [&](uint32_t cell) {
+      if (!stretch.slots.empty() && stretch.find(leaf.hint(cell).slot()) != nullptr) return;
       stretch.sources.push_back({static_cast<uint16_t>(i), static_cast<uint8_t>(cell)});
-      ahead += static_cast<size_t>(leaf.hint(cell).sketch() >= from);
+      ahead += static_cast<size_t>(leaf.hint(cell).sketch() >= first);
     });
-    if (ahead > kSpareHints && ahead - kSpareHints >= stretch.limit) {
-      stretch.horizon = leaf.high;
-      break;
-    }
+    horizon = leaf.high;
+    if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
   }
+  return horizon;
 }
 
 Task<bool> Walker::read_hinted_slots(Op& op, Stretch& stretch) {
-  if (stretch.sources.empty()) co_return true;
   std::vector<Slot>& slots = stretch.slots;
-  slots.resize(stretch.sources.size());
+  const size_t first = slots.size();
+  slots.resize(first + stretch.sources.size());
   Round round(memory_, op);
-  for (size_t i = 0; i < slots.size(); ++i) {
-    const auto [leaf, cell] = stretch.sources[i];
+  for (size_t i = first; const auto [leaf, cell] : stretch.sources) {
     slots[i].self = stretch.leaves[leaf].hint(cell).slot();
-    read_hinted(memory_, round, slots[i]);
+    read_hinted(memory_, round, slots[i++]);
   }
   if (!co_await round.run()) co_return false;
 
-  size_t kept = 0;
-  for (size_t i = 0; i < slots.size(); ++i) {
-    const bool vouches = slots[i].vouches_for(stretch.list);
-    if (!vouches || slots[i].link.marked()) {
-      const auto [leaf, cell] = stretch.sources[i];
-      hints_.drop_if_dead(op, stretch.leaves[leaf], cell, slots[i]);
-    }
-    if (vouches && stretch.trusted.emplace(slots[i].self.bits(), kept).second) {
-      slots[kept++] = slots[i];
+  // A marked entry that only a hint led to may have left the list long ago (I2).
+  size_t kept = first;
+  for (size_t i = first; const auto [leaf, cell] : stretch.sources) {
+    const Slot& slot = slots[i++];
+    if (!slot.vouches_for(stretch.list) || slot.link.marked()) {
+      hints_.drop_if_dead(op, stretch.leaves[leaf], cell, slot);
+    } else if (stretch.trusted.emplace(slot.self.bits(), kept).second) {
+      slots[kept++] = slot;
     }
   }
   slots.resize(kept);
-  stretch.hinted = kept;
   co_return true;
 }
 
@@ -180,7 +187,15 @@ Task<Walker::End> Walker::follow(Op& op, Stretch& stretch, Pointer at, std::vect
     }
     const Key reached = out.back().key;
     if (reached >= stretch.horizon || ++gap_rounds > kMostGapRounds) co_return End::kOfBatch;
-    if (!co_await fill_gaps(op, stretch, at, reached)) co_return End::kInterrupted;
+    if (gap_rounds % kGapRoundsBeforeHints == 0 && !stretch.leaves.empty()) {
+      // The end of a busy price level recedes faster than links can be followed. A fresh hint lands
+      // at the very end, and a copy whose link leads on to the next level ends the chase for good.
+      const size_t limit = std::min(kMostToCatchUp, stretch.limit - delivered);
+      const std::optional<Key> horizon = co_await prefetch(op, stretch, reached, limit);
+      if (!horizon) co_return End::kInterrupted;
+    } else if (!co_await fill_gaps(op, stretch, at, reached)) {
+      co_return End::kInterrupted;
+    }
   }
   co_return End::kOfList;
 }
@@ -195,8 +210,6 @@ Task<bool> Walker::fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key
   want(needed);
   for (size_t i = std::exchange(stretch.explored, first); i < first; ++i) {
     const Link link = slots[i].link;
-    // A marked entry that only a hint led to may have left the list long ago (I2).
-    if (link.marked() && i < stretch.hinted) continue;
     if (slots[i].key <= reached || slots[i].key >= stretch.horizon) continue;
     if (link.target() && !memory_.homes().lost(link.target().home())) want(link.target());
   }

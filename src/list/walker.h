@@ -43,7 +43,6 @@ class Walker {
     std::vector<Source> sources;
     std::vector<Slot> slots;
     absl::flat_hash_map<uint64_t, uint32_t> trusted;  // By pointer.
-    size_t hinted = 0;    // The slots before this were read by their hints.
     size_t explored = 0;  // The slots before this have had their links' targets read.
     std::vector<Slot> unhinted;
     Pointer last;  // Of the entries delivered.
@@ -59,8 +58,9 @@ class Walker {
 
   Bookmark& bookmark_of(List list) { return bookmarks_[mix(list.id) % bookmarks_.size()]; }
   Task<End> attempt(Search& search, Stretch& stretch, std::vector<Entry>& out);
-  Task<bool> read_leaves(Op& op, Stretch& stretch);
-  static void choose_hints(Stretch& stretch);
+  Task<std::optional<Key>> prefetch(Op& op, Stretch& stretch, Key from, size_t limit);
+  Task<bool> read_leaves(Op& op, Stretch& stretch, Key first, size_t limit);
+  static Key choose_hints(Stretch& stretch, const Key& from, size_t limit);
   Task<bool> read_hinted_slots(Op& op, Stretch& stretch);
   Task<End> follow(Op& op, Stretch& stretch, Pointer at, std::vector<Entry>& out);
   Task<bool> fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key& reached);
