@@ -1,5 +1,9 @@
 #include "floor/gateway.h"
 
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <queue>
 
@@ -13,6 +17,24 @@ namespace {
 
 // A gateway that is never idle still offers its core, which it may share, this often.
 constexpr Nanos kLongestTurn = 100 * kMicrosecond;
+
+// Huge pages cost each some megabytes, which hundreds of gateways cannot spare.
+constexpr uint32_t kMostWithHugePages = 64;
+
+// What GLIBC_TUNABLES=glibc.malloc.hugetlb=1 does for a program that starts by exec. A client's
+// time goes to cache misses, and under a hypervisor each may bring a long walk of the page tables
+// too.
+void prefer_huge_pages_for_heap() {
+  constexpr int kReservedBytes = 256 << 20;  // Addresses only, until they are used.
+  constexpr uintptr_t kPageBytes = 4096;
+  const uintptr_t start = reinterpret_cast<uintptr_t>(sbrk(0)) & ~(kPageBytes - 1);
+  mallopt(M_TOP_PAD, kReservedBytes);
+  mallopt(M_MMAP_THRESHOLD, kReservedBytes / 8);
+  void* volatile grown = std::malloc(kReservedBytes / 16);
+  std::free(grown);
+  madvise(reinterpret_cast<void*>(start), reinterpret_cast<uintptr_t>(sbrk(0)) - start,
+          MADV_HUGEPAGE);
+}
 
 // The cancel that is to follow an insert.
 struct OwedCancel {
@@ -178,6 +200,7 @@ class Gateway {
 }  // namespace
 
 Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, Books& books) {
+  if (stage.workload().gateways.count <= kMostWithHugePages) prefer_huge_pages_for_heap();
   Gateway gateway(stage, seat, books);
   if (seat.seat.life == 0) {
     if (Answer<void> filled = gateway.fill_books(); !filled) return filled;

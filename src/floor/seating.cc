@@ -34,9 +34,8 @@ Seating::Seating(const std::array<size_t, kRoles>& processes) {
     cores.resize(cores.size() - count);
   };
   const size_t total = cores.size();
-  size_t a=total*3/8,b=total/8; if (const char* e=getenv("SEATS")) { sscanf(e,"%zu,%zu",&a,&b); if(!a) return; }
-  give(kNode, a);
-  give(kChecker, b);
+  give(kNode, total * 11 / 32);
+  give(kChecker, total / 8);
   give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
 }
 

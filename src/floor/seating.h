@@ -1,5 +1,6 @@
-// Which cores a floor's processes run on, when they far outnumber the cores. Left alone, Linux piles
-// fifty of them on one core and leaves one on the next; journal/crowded-cores.md has the figures.
+// Which cores a floor's processes run on, when they far outnumber the cores. Left alone, Linux
+// piles fifty of them on one core and leaves one on the next; journal/crowded-cores.md has the
+// figures.
 #pragma once
 
 #include <sys/types.h>

@@ -18,16 +18,18 @@ Nanos ride_wait(Urgency urgency, const Pace& pace) {
 
 }  // namespace
 
-void Messenger::Outbox::grow(size_t size) {
+void Messenger::Message::grow(size_t size) {
   FARLIST_CHECK(size <= fabric::kMaxMessageBytes);
-  capacity = std::bit_ceil(std::max<size_t>(size, 128));
+  capacity = std::bit_ceil(size);
   auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity);
-  std::copy_n(bytes.get(), used, larger.get());
-  bytes = std::move(larger);
+  std::copy_n(bytes, used, larger.get());
+  large = std::move(larger);
+  bytes = large.get();
 }
 
 void Messenger::introduce(const NodeInfo& node) {
   if (node.id >= peers_.size()) peers_.resize(node.id + 1);
+  silences_.resize(peers_.size());
   peers_[node.id].known = true;
   transport_.set_endpoint(node.id, node.endpoint);
 }
@@ -35,43 +37,49 @@ void Messenger::introduce(const NodeInfo& node) {
 // Whether chains may be sent to a node that is unknown or has been silent.
 bool Messenger::admits(NodeId node) {
   if (node >= peers_.size() || !peers_[node].known) return false;
-  if (scheduler_.now() >= peers_[node].shunned_until) return true;
+  if (scheduler_.now() >= silences_[node].shunned_until) return true;
   inquire(node);
   return false;
 }
 
 void Messenger::start_message(NodeId node) {
   send(node);
-  peers_[node].outbox.extend(sizeof(fabric::MessageHeader));
+  if (spare_ == nullptr) spare_ = messages_.emplace_back(std::make_unique<Message>()).get();
+  Message* message = std::exchange(spare_, spare_->next);
+  message->next = nullptr;
+  message->used = sizeof(fabric::MessageHeader);
+  message->reply_words = 0;
+  peers_[node].open = message;
 }
 
 void Messenger::hasten(NodeId node, Urgency urgency) {
   Peer& peer = peers_[node];
   if (urgency == Urgency::kNow) {
-    peer.outbox.due = 0;
+    peer.due = 0;
     urgent_.push_back(node);
     return;
   }
-  peer.outbox.due = std::min(peer.outbox.due, scheduler_.now() + ride_wait(urgency, pace_));
-  lazy_due_ = std::min(lazy_due_, peer.outbox.due);
+  peer.due = std::min(peer.due, scheduler_.now() + ride_wait(urgency, pace_));
+  lazy_due_ = std::min(lazy_due_, peer.due);
   if (!std::exchange(peer.listed_lazy, true)) lazy_.push_back(node);
 }
 
 void Messenger::send(NodeId node) {
   Peer& peer = peers_[node];
-  Outbox& outbox = peer.outbox;
-  if (outbox.chains == 0) return;
+  Message* message = std::exchange(peer.open, nullptr);
+  if (message == nullptr) return;
   // The id, and for each chain a verdict and either its results or a key.
-  const uint32_t reply_words = 1 + 2 * outbox.chains + outbox.reply_words;
-  const fabric::MessageHeader header{peer.next_id++, reply_words * kWordBytes};
-  std::memcpy(outbox.bytes.get(), &header, sizeof header);
-  transport_.send(node, {outbox.bytes.get(), outbox.used});
-  peer.in_flight.push(outbox.chains);
+  const size_t reply_words = 1 + 2 * message->chains.size() + message->reply_words;
+  const fabric::MessageHeader header{peer.next_id++,
+                                     static_cast<uint32_t>(reply_words * kWordBytes)};
+  std::memcpy(message->bytes, &header, sizeof header);
+  transport_.send(node, {message->bytes, message->used});
+  (peer.oldest == nullptr ? peer.oldest : peer.newest->next) = message;
+  peer.newest = message;
+  peer.due = kNever;
   departures_.push({node, header.id, 0});
   ++undated_;
   ++scheduler_.stats().messages;
-  outbox.used = outbox.chains = outbox.reply_words = 0;
-  outbox.due = kNever;
 }
 
 bool Messenger::send_due() {
@@ -81,9 +89,9 @@ bool Messenger::send_due() {
     lazy_due_ = kNever;
     std::erase_if(lazy_, [&](NodeId node) {
       Peer& peer = peers_[node];
-      if (peer.outbox.due <= now) send(node);
-      lazy_due_ = std::min(lazy_due_, peer.outbox.due);
-      peer.listed_lazy = peer.outbox.due != kNever;
+      if (peer.due <= now) send(node);
+      lazy_due_ = std::min(lazy_due_, peer.due);
+      peer.listed_lazy = peer.due != kNever;
       return !peer.listed_lazy;
     });
   }
@@ -115,31 +123,38 @@ void Messenger::on_reply(NodeId node, std::span<const uint64_t> reply) {
   Peer& peer = peers_[node];
   heard_ = true;
   peer.heard_at = scheduler_.now();
-  if (std::exchange(peer.silent_since, 0) != 0) pace_.misjudged();
-  uint32_t skipped = static_cast<uint32_t>(reply[0]) - peer.oldest_id();
-  if (skipped >= peer.in_flight.size()) return;  // Given up already.
-  for (; skipped != 0; --skipped) fail(peer, peer.in_flight.pop(), Receipt::kUnanswered);
-  deliver(peer, peer.in_flight.pop(), reply.subspan(1));
+  if (std::exchange(peer.silent, false)) pace_.misjudged();
+  const auto id = static_cast<uint32_t>(reply[0]);
+  if (!peer.awaits(id)) return;  // Given up already.
+  while (peer.oldest_id != id) close(take_oldest(peer), Receipt::kUnanswered);
+  deliver(take_oldest(peer), reply.subspan(1));
 }
 
 void Messenger::on_broken(NodeId node) { broken_.push_back(node); }
 
 void Messenger::on_lost(NodeId node) {
   Peer& peer = peers_[node];
-  while (!peer.in_flight.empty()) fail(peer, peer.in_flight.pop(), Receipt::kUnanswered);
+  while (peer.oldest != nullptr) close(take_oldest(peer), Receipt::kUnanswered);
 }
 
-void Messenger::deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> answers) {
-  for (; chains != 0 && !answers.empty(); --chains) {
+Messenger::Message* Messenger::take_oldest(Peer& peer) {
+  ++peer.oldest_id;
+  return std::exchange(peer.oldest, peer.oldest->next);
+}
+
+void Messenger::deliver(Message* message, std::span<const uint64_t> answers) {
+  size_t done = 0;
+  for (; done < message->chains.size() && !answers.empty(); ++done) {
+    const Expected& expected = message->chains[done];
     const Verdict verdict(answers[0]);
     const bool served = verdict.status() == Verdict::kServed;
-    const size_t words = served ? peer.expected.front().words
-                                : static_cast<size_t>(verdict.status() == Verdict::kWrongKey);
+    const size_t words =
+        served ? expected.words : static_cast<size_t>(verdict.status() == Verdict::kWrongKey);
     if (answers.size() <= words) break;
-    const Expected expected = peer.expected.pop();
     if (served) {
-      if (expected.results != nullptr)
+      if (expected.results != nullptr) {
         std::memcpy(expected.results, answers.data() + 1, words * kWordBytes);
+      }
       conclude(expected, Receipt::kServed, verdict.floor());
     } else if (verdict.status() == Verdict::kWrongKey) {
       conclude(expected, Receipt::kWrongKey, answers[1]);
@@ -149,11 +164,15 @@ void Messenger::deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> a
     }
     answers = answers.subspan(1 + words);
   }
-  fail(peer, chains, Receipt::kUnanswered);  // None, unless the reply was cut short.
+  close(message, Receipt::kUnanswered, done);  // None is left, unless the reply was cut short.
 }
 
-void Messenger::fail(Peer& peer, uint32_t chains, Receipt::Fate fate) {
-  for (; chains != 0; --chains) conclude(peer.expected.pop(), fate, 0);
+// Gives the chains from `from` on their fate, and frees the message.
+void Messenger::close(Message* message, Receipt::Fate fate, size_t from) {
+  auto& chains = message->chains;
+  for (; from < chains.size(); ++from) conclude(chains[from], fate, 0);
+  chains.erase(chains.begin(), chains.end());  // Unlike clear, keeps its room.
+  message->next = std::exchange(spare_, message);
 }
 
 void Messenger::conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail) {
@@ -172,14 +191,14 @@ void Messenger::watch_departures() {
   for (; !departures_.empty(); departures_.pop()) {
     const Departure& oldest = departures_.front();
     const Peer& peer = peers_[oldest.node];
-    if (oldest.id - peer.oldest_id() < peer.in_flight.size()) {
+    if (peer.awaits(oldest.id)) {
       if (now - std::max(oldest.at, peer.heard_at) < pace_.patience()) return;
       if (transport_.try_another_way(oldest.node)) {
         on_lost(oldest.node);
       } else {
         suspect(oldest.node);
       }
-    } else if (peer.silent_since == 0 && peer.heard_at == now) {
+    } else if (!peer.silent && peer.heard_at == now) {
       pace_.replied(now - oldest.at);
       pace_.age(now);
     }
@@ -189,30 +208,28 @@ void Messenger::watch_departures() {
 void Messenger::suspect(NodeId node) {
   Peer& peer = peers_[node];
   on_lost(node);
-  fail(peer, peer.outbox.chains, Receipt::kUnsent);
-  peer.outbox.used = peer.outbox.chains = peer.outbox.reply_words = 0;
-  peer.outbox.due = kNever;
+  if (peer.open != nullptr) close(std::exchange(peer.open, nullptr), Receipt::kUnsent);
+  peer.due = kNever;
   // Chains for a shunned node fail at once. The verdict lapses unless inquiries keep renewing it,
   // so that a client that was idle does not act on old news.
   const Nanos now = scheduler_.now();
-  peer.shunned_until = now + 4 * pace_.patience();
-  if (peer.silent_since != 0) return;
-  peer.silent_since = std::max<Nanos>(now, 1);
+  silences_[node].shunned_until = now + 4 * pace_.patience();
+  if (std::exchange(peer.silent, true)) return;
+  silences_[node].since = now;
   ++scheduler_.stats().suspicions;
 }
 
 void Messenger::inquire(NodeId node) {
-  if (node >= peers_.size()) return;
-  Peer& peer = peers_[node];
+  if (node >= peers_.size() || !peers_[node].known || peers_[node].oldest != nullptr) return;
   const Nanos now = scheduler_.now();
-  if (!peer.known || !peer.in_flight.empty() || now - peer.asked_at < pace_.patience() / 2) return;
-  peer.asked_at = now;
+  if (now - silences_[node].asked_at < pace_.patience() / 2) return;
+  silences_[node].asked_at = now;
   open_anyway({{node, 0}, RegionKey()}, 0, Urgency::kNow, {});
 }
 
 Nanos Messenger::silent_for(NodeId node) {
-  if (node >= peers_.size() || peers_[node].silent_since == 0) return 0;
-  return scheduler_.now() - peers_[node].silent_since;
+  if (node >= peers_.size() || !peers_[node].silent) return 0;
+  return scheduler_.now() - silences_[node].since;
 }
 
 Nanos Messenger::idle_for() {

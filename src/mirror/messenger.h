@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstring>
 #include <memory>
 #include <span>
@@ -59,7 +60,7 @@ class Messenger final : private fabric::Receiver {
   Chain post(const Copy& copy, Era era, Urgency urgency);
 
   // Whether `node` has failed to answer, and not been heard from since.
-  bool silent(NodeId node) const { return node >= peers_.size() || peers_[node].silent_since != 0; }
+  bool silent(NodeId node) const { return node >= peers_.size() || peers_[node].silent; }
   Nanos silent_for(NodeId node);
   // Asks a silent node, at a bounded rate, whether it is back.
   void inquire(NodeId node);
@@ -87,33 +88,45 @@ class Messenger final : private fabric::Receiver {
     uint32_t receipt;
     uint32_t words;
   };
-  struct Outbox {
-    std::unique_ptr<std::byte[]> bytes;
+  // With hundreds of nodes, whatever is kept for each is never in the cache. So all that a message
+  // needs is in an object of its own, and the one freed last is used next.
+  struct Message {
+    static constexpr uint32_t kInlineBytes = 160;
+
+    Message* next = nullptr;
+    std::byte* bytes = small.data();
     uint32_t used = 0;
-    uint32_t capacity = 0;
-    uint32_t chains = 0;
+    uint32_t capacity = kInlineBytes;
     uint32_t reply_words = 0;
-    Nanos due = kNever;
+    absl::InlinedVector<Expected, 3> chains;
+    std::array<std::byte, kInlineBytes> small;
+    std::unique_ptr<std::byte[]> large;
 
     std::byte* extend(size_t size) {
       if (used + size > capacity) grow(used + size);
-      return bytes.get() + std::exchange(used, used + size);
+      return bytes + std::exchange(used, used + size);
     }
     void grow(size_t size);
   };
-  struct Peer {
-    Outbox outbox;
-    Ring<Expected> expected;   // Of the messages in flight, and then of the outbox.
-    Ring<uint32_t> in_flight;  // The number of chains in each message, oldest first.
-    uint32_t next_id = 0;
-    bool known = false;
-    bool listed_lazy = false;
+  struct alignas(64) Peer {
+    Message* open = nullptr;    // Still taking chains.
+    Message* oldest = nullptr;  // In flight, and linked from here to the newest.
+    Message* newest = nullptr;
+    Nanos due = kNever;  // When the open one must leave.
     Nanos heard_at = 0;
-    Nanos silent_since = 0;
+    uint32_t next_id = 0;
+    uint32_t oldest_id = 0;
+    bool known = false;
+    bool silent = false;
+    bool listed_lazy = false;
+
+    bool awaits(uint32_t id) const { return id - oldest_id < next_id - oldest_id; }
+  };
+  static_assert(sizeof(Peer) == 64);
+  struct Silence {
+    Nanos since = 0;
     Nanos shunned_until = 0;
     Nanos asked_at = 0;
-
-    uint32_t oldest_id() const { return next_id - in_flight.size(); }
   };
   struct Departure {
     NodeId node;
@@ -130,8 +143,9 @@ class Messenger final : private fabric::Receiver {
   void on_reply(NodeId node, std::span<const uint64_t> reply) override;
   void on_broken(NodeId node) override;
   void on_lost(NodeId node) override;
-  void deliver(Peer& peer, uint32_t chains, std::span<const uint64_t> answers);
-  void fail(Peer& peer, uint32_t chains, Receipt::Fate fate);
+  static Message* take_oldest(Peer& peer);
+  void deliver(Message* message, std::span<const uint64_t> answers);
+  void close(Message* message, Receipt::Fate fate, size_t from = 0);
   void conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail);
   void suspect(NodeId node);
   void watch_departures();
@@ -140,6 +154,9 @@ class Messenger final : private fabric::Receiver {
   Scheduler& scheduler_;
   Pace pace_;
   std::vector<Peer> peers_;
+  std::vector<Silence> silences_;  // By node, like the peers.
+  std::vector<std::unique_ptr<Message>> messages_;
+  Message* spare_ = nullptr;
   std::vector<NodeId> urgent_;
   std::vector<NodeId> lazy_;
   Nanos lazy_due_ = kNever;
@@ -147,7 +164,7 @@ class Messenger final : private fabric::Receiver {
   Ring<Departure> departures_;
   uint32_t undated_ = 0;  // The newest departures, which get their time at the next turn.
   bool heard_ = false;
-  Outbox nowhere_;  // Takes the verbs of chains that will not be sent.
+  Message nowhere_;  // Takes the verbs of chains that will not be sent.
 };
 
 // Appends verbs to one chain, which ends when this object does. Only one may be open at a time.
@@ -157,8 +174,8 @@ class Chain {
   Chain& operator=(const Chain&) = delete;
   ~Chain() {
     const auto verbs = static_cast<uint16_t>(verbs_);
-    std::memcpy(outbox_.bytes.get() + header_at_ + offsetof(fabric::ChainHeader, verbs), &verbs, 2);
-    outbox_.reply_words += words_;
+    std::memcpy(message_.bytes + header_at_ + offsetof(fabric::ChainHeader, verbs), &verbs, 2);
+    message_.reply_words += words_;
     if (expected_ != nullptr) expected_->words = words_;
     stats_.verbs += verbs_;
   }
@@ -166,7 +183,7 @@ class Chain {
   // One read for each of `words` consecutive words.
   Chain& read(uint32_t offset, uint32_t words = 1) { return read_each(offset, words, kWordBytes); }
   Chain& read_each(uint32_t offset, uint32_t count, uint32_t stride) {
-    std::byte* at = outbox_.extend(count * sizeof(fabric::Verb));
+    std::byte* at = message_.extend(count * sizeof(fabric::Verb));
     for (uint32_t i = 0; i < count; ++i) {
       at = put(at, fabric::Verb(fabric::Verb::kRead, offset + i * stride));
     }
@@ -175,7 +192,7 @@ class Chain {
 
   Chain& write(uint32_t offset, uint64_t value) { return write(offset, std::span(&value, 1)); }
   Chain& write(uint32_t offset, std::span<const uint64_t> values) {
-    std::byte* at = outbox_.extend(values.size() * (sizeof(fabric::Verb) + kWordBytes));
+    std::byte* at = message_.extend(values.size() * (sizeof(fabric::Verb) + kWordBytes));
     for (const uint64_t value : values) {
       at = put(put(at, fabric::Verb(fabric::Verb::kWrite, offset)), value);
       offset += kWordBytes;
@@ -184,7 +201,7 @@ class Chain {
   }
 
   Chain& cas(uint32_t offset, uint64_t expected, uint64_t desired) {
-    std::byte* at = outbox_.extend(sizeof(fabric::Verb) + sizeof expected + sizeof desired);
+    std::byte* at = message_.extend(sizeof(fabric::Verb) + sizeof expected + sizeof desired);
     put(put(put(at, fabric::Verb(fabric::Verb::kCas, offset)), expected), desired);
     return counted(1, 1);
   }
@@ -192,10 +209,10 @@ class Chain {
  private:
   friend class Messenger;
 
-  Chain(Messenger::Outbox& outbox, const Copy& copy, Era era, Messenger::Expected* expected,
+  Chain(Messenger::Message& message, const Copy& copy, Era era, Messenger::Expected* expected,
         Stats& stats)
-      : outbox_(outbox), expected_(expected), stats_(stats), header_at_(outbox.used) {
-    put(put(put(outbox.extend(sizeof(fabric::ChainHeader)), copy.key), era), copy.site.region);
+      : message_(message), expected_(expected), stats_(stats), header_at_(message.used) {
+    put(put(put(message.extend(sizeof(fabric::ChainHeader)), copy.key), era), copy.site.region);
   }
 
   template <typename T>
@@ -209,7 +226,7 @@ class Chain {
     return *this;
   }
 
-  Messenger::Outbox& outbox_;
+  Messenger::Message& message_;
   Messenger::Expected* expected_;
   Stats& stats_;
   uint32_t header_at_;
@@ -282,13 +299,11 @@ inline Chain Messenger::post(const Copy& copy, Era era, Urgency urgency) {
                                                            Urgency urgency,
                                                            const Expected& expected) {
   Peer& peer = peers_[copy.site.node];
-  Outbox& outbox = peer.outbox;
-  if (outbox.used == 0 || outbox.used >= kFullMessageBytes) start_message(copy.site.node);
-  if (outbox.due != 0) hasten(copy.site.node, urgency);
-  ++outbox.chains;
-  peer.expected.push(expected);
+  if (peer.open == nullptr || peer.open->used >= kFullMessageBytes) start_message(copy.site.node);
+  if (peer.due != 0) hasten(copy.site.node, urgency);
+  Expected& entered = peer.open->chains.emplace_back(expected);
   if (expected.batch != nullptr) ++expected.batch->open_;
-  return {outbox, copy, era, &peer.expected.back(), scheduler_.stats()};
+  return {*peer.open, copy, era, &entered, scheduler_.stats()};
 }
 
 }  // namespace farlist

@@ -2,6 +2,8 @@
 //
 // Nodes never wake clients. A client polls the oldest block that it has with each node, and naps
 // only when the reply is already so late that the nap adds little.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstring>
 #include <limits>
@@ -50,8 +52,8 @@ struct Link {
   Life life;
   uint32_t latency_ns = 0;
   Sequence next = 0;
-  bool listed = false;         // In `waiting_`.
-  std::vector<Posted> posted;  // Oldest first. Seldom more than a few.
+  bool listed = false;                    // In `waiting_`.
+  absl::InlinedVector<Posted, 2> posted;  // Oldest first. Seldom more than a few.
   size_t disowned = 0;  // So many of the oldest were reported broken, though the node has them yet.
   FrameQueue backlog;   // Messages for which there was no ticket or no block.
 };
