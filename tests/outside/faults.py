@@ -11,6 +11,10 @@ from processes import Violation, wait_until
 PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
 
 
+def codes_in(answers):
+    return [line.removeprefix("error ").split()[0] for line in answers.splitlines()]
+
+
 class Faults:
     def __init__(self, cluster, log):
         self.cluster, self.random, self.log = cluster, cluster.random, log
@@ -22,7 +26,7 @@ class Faults:
         if self.cluster.machines:
             deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
                      self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
-                     self.drain_node]
+                     self.drain_node, self.fill_memory, self.pause_two_machines]
         if self.cluster.with_role("etcd"):
             deck += [self.kill_etcd_leader, self.pause_etcd_leader, self.pause_etcd_majority]
         if self.cluster.network:
@@ -81,6 +85,10 @@ class Faults:
     def any(self, role):
         return self.random.choice(self.cluster.with_role(role))
 
+    def total_slots(self):
+        wait_until(self.cluster.status, "`status` answers")
+        return self.cluster.last_status["slots"]["total"]
+
     def processes_on(self, machine):
         return [process for process in self.cluster.processes if process.machine == machine]
 
@@ -128,8 +136,7 @@ class Faults:
 
     def outlast_trader(self):
         """Holds a trader until the others have inserted more entries than there are slots."""
-        wait_until(self.cluster.status, "`status` answers")
-        slots = self.cluster.last_status["slots"]["total"]
+        slots = self.total_slots()
         traders = self.cluster.with_role("trader")
 
         def inserts():
@@ -187,14 +194,43 @@ class Faults:
         self.cluster.farlist("drain", "--node", number, "--wait-s", 120)
         self.cluster.farlist("drain", "--node", number, "--undo")
 
+    def fill_memory(self):
+        """Takes every free slot for a list of its own, and gives them back."""
+        keys = [f"ballast 0 {number} 0" for number in range(self.total_slots())]
+        self.cluster.farlist("shell", text="create ballast\n")
+        inserted = self.cluster.farlist("shell", text="".join(f"insert {key} 1\n" for key in keys))
+        cancelled = self.cluster.farlist("shell", text="".join(f"cancel {key}\n" for key in keys))
+        answers = Counter(zip(codes_in(inserted), codes_in(cancelled), strict=True))
+        self.log(f"  {dict(answers)}")
+        if answers.keys() & {("ok", "absent"), ("full", "ok"), ("unavailable", "ok")}:
+            raise Violation("a cancel contradicts the insert before it")
+        self.await_progress()
+
+    # Two machines at once, which is beyond the promise of survival.
+
+    def nodes_of_two_machines(self):
+        return [[node for node in self.cluster.with_role("node") if node.machine == machine]
+                for machine in self.random.sample(self.cluster.machines, 2)]
+
+    def pause_two_machines(self):
+        """Nothing is lost, since both wake with their memory."""
+        first, second = self.nodes_of_two_machines()
+        with self.paused(first + second):
+            time.sleep(self.random.uniform(0.1, 3))
+        self.await_progress()
+
     def lose_machines(self):
-        """Beyond the promise of survival: all machines but one die at once, and come back empty."""
+        """Both come back empty. If they shared no home, another two are tried."""
+
+        def lose_two():
+            first, second = self.nodes_of_two_machines()
+            with self.killed(first + second):
+                time.sleep(self.random.uniform(0, 3))
+            time.sleep(3)  # For the traders to run into the loss.
+            return (self.cluster.status() or {}).get("homes_lost")
+
         self.loss_ns = time.monotonic_ns()
-        spared = self.any("node").machine
-        with self.killed([node for node in self.cluster.with_role("node") if node.machine != spared]):
-            time.sleep(self.random.uniform(0, 3))
-        wait_until(lambda: (self.cluster.status() or {}).get("homes_lost"), "`status` owns up")
-        time.sleep(3)  # For the traders to run into the loss.
+        wait_until(lose_two, "`status` owns up to a loss")
 
     # The directory.
 
