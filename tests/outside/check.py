@@ -19,7 +19,7 @@ import record
 from clusters import Cluster, LocalCluster, SplitCluster
 from faults import Faults
 from network import Network
-from processes import Trader, Violation, wait_until
+from processes import Trader, Violation
 
 
 def parse_options():
@@ -40,25 +40,21 @@ def parse_options():
     add("--latency-us", type=float, default=2)
     add("--traders", type=int, default=6)
     add("--calls-per-s", type=int, default=90_000, help="the most that all traders together send")
+    add("--fill", action="store_true", help="once, take all free memory")
     add("--lose", action="store_true", help="end by losing two machines at once")
     return parser.parse_args()
 
 
-def create_lists(cluster):
-    for number in range(record.LISTS):
-        command = f"create outside.{number}\n"
-        wait_until(lambda: cluster.farlist("shell", text=command).strip() in ("ok", "exists"),
-                   "a list is created")
-
-
 def trade_through_faults(cluster, faults, options):
     cluster.start()
-    create_lists(cluster)
+    cluster.create_lists(*(f"outside.{number}" for number in range(record.LISTS)))
     cluster.start_traders()
     faults.await_progress()
     end = time.monotonic() + options.seconds
     for fault in faults.deck():
         faults.inject(fault)
+    if options.fill:
+        faults.inject(faults.fill_memory)
     deck = []
     while time.monotonic() < end:
         deck = deck or faults.deck()

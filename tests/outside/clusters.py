@@ -1,5 +1,6 @@
 """The clusters under test, run through the command line alone."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -57,15 +58,35 @@ class Cluster:
     def command(self, verb, *words):
         return [self.programs / "farlist", verb, "--cluster", self.address, *words]
 
-    def run(self, command, text=None):
-        return subprocess.run(self.on(None, command), input=text, env=self.environment, text=True,
+    def run(self, command):
+        return subprocess.run(self.on(None, command), env=self.environment, text=True,
                               capture_output=True, timeout=2 * PATIENCE_S, check=False)
 
-    def farlist(self, verb, *words, text=None):
-        done = self.run(self.command(verb, *words), text)
+    def farlist(self, verb, *words):
+        done = self.run(self.command(verb, *words))
         if done.returncode != 0:
             raise Violation(f"`farlist {verb}` failed: {done.stdout}{done.stderr}")
         return done.stdout
+
+    @contextlib.contextmanager
+    def shell(self):
+        """Gives a function from a command to the code of its answer."""
+        with subprocess.Popen(self.on(None, self.command("shell")), env=self.environment, text=True,
+                              bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+
+            def ask(command):
+                shell.stdin.write(f"{command}\n")
+                answer = shell.stdout.readline()
+                if not answer:
+                    raise Violation(f"the shell ended at `{command}`")
+                return answer.removeprefix("error ").split()[0]
+
+            yield ask
+
+    def create_lists(self, *names):
+        with self.shell() as ask:
+            for name in names:
+                wait_until(lambda: ask(f"create {name}") in ("ok", "exists"), f"{name} is created")
 
     def status(self):
         """None while the directory is out of reach."""

@@ -11,10 +11,6 @@ from processes import Violation, wait_until
 PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
 
 
-def codes_in(answers):
-    return [line.removeprefix("error ").split()[0] for line in answers.splitlines()]
-
-
 class Faults:
     def __init__(self, cluster, log):
         self.cluster, self.random, self.log = cluster, cluster.random, log
@@ -26,7 +22,7 @@ class Faults:
         if self.cluster.machines:
             deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
                      self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
-                     self.drain_node, self.fill_memory, self.pause_two_machines]
+                     self.drain_node, self.pause_two_machines]
         if self.cluster.with_role("etcd"):
             deck += [self.kill_etcd_leader, self.pause_etcd_leader, self.pause_etcd_majority]
         if self.cluster.network:
@@ -196,14 +192,17 @@ class Faults:
 
     def fill_memory(self):
         """Takes every free slot for a list of its own, and gives them back."""
-        keys = [f"ballast 0 {number} 0" for number in range(self.total_slots())]
-        self.cluster.farlist("shell", text="create ballast\n")
-        inserted = self.cluster.farlist("shell", text="".join(f"insert {key} 1\n" for key in keys))
-        cancelled = self.cluster.farlist("shell", text="".join(f"cancel {key}\n" for key in keys))
-        answers = Counter(zip(codes_in(inserted), codes_in(cancelled), strict=True))
-        self.log(f"  {dict(answers)}")
-        if answers.keys() & {("ok", "absent"), ("full", "ok"), ("unavailable", "ok")}:
-            raise Violation("a cancel contradicts the insert before it")
+        self.cluster.create_lists("ballast")
+        with self.cluster.shell() as ask:
+            name, inserts = f"ballast {self.counts.total()} 0", []
+            while inserts[-1:] != ["full"]:
+                inserts.append(ask(f"insert {name} {len(inserts)} 1"))
+            time.sleep(2)  # For the traders to run into it.
+            self.log(f"  {dict(Counter(inserts))}")
+            for number, inserted in enumerate(inserts):
+                cancelled = ask(f"cancel {name} {number}")
+                if (inserted, cancelled) in (("ok", "absent"), ("full", "ok")):
+                    raise Violation(f"{name} {number}: insert {inserted}, but cancel {cancelled}")
         self.await_progress()
 
     # Two machines at once, which is beyond the promise of survival.
