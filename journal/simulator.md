@@ -1,0 +1,150 @@
+# The simulator, and the bugs that it found
+
+**Problem.** The promises are about pauses and crashes at the worst instant. A real cluster meets a
+given instant once in millions of operations, and never again for whoever wants to look at it.
+
+    build/release/bin/farlist_sim_narrow --schedules 100000     # on all cores, from a fresh seed
+    build/release/bin/farlist_sim_narrow --replay SEED          # every call, fault and changed word
+    FARLIST_TRACE=1 build/release/bin/story_test --gtest_filter='*M3*'
+    tests/sim/safeguards.py
+
+## What it is
+
+`tests/sim` runs the shipped client, from `AsyncClient` down, over the shipped `fabric::Memory`. It
+replaces only the transport and the directory. Time is virtual, and all chance comes from one seed.
+A schedule has eight or more homes of a few slots each, and goes through four phases.
+
+1. **Storm.** Two to four traders fight over a few keys. Processes pause and crash between any two
+   messages. Messages are lost, stalled, or land seconds after their sender gave up. Nodes turn to
+   other clients between any two verbs. Machines die, return empty, freeze, are cut off one way or
+   both, join and drain. The directory stalls and errs, also after or long before an `advance` takes
+   effect. Clocks run at 25% to 400%. Some janitors advance eras as fast as they can. Index pages are
+   overwritten with garbage, zeros, stale copies and forged hints. Each schedule draws only some of
+   these, since a third fault often masks a bug that needs two.
+2. **Progress.** The network heals. The paused stay paused, and a machine may stay dead. One client
+   must open, walk, cancel and insert in every list.
+3. **Tidiness.** Every home must get two copies again, and every slot left behind must come back.
+4. **Waking.** The paused go on with what they held, and everything is read once more.
+
+Each key's history must be linearizable. `unavailable`, `full` and `lost` count as no effect. An
+`unknown` update may take effect at any later time, but once its messages have landed, not after a
+call has settled the key (M6). A batch of a walk counts as a read of every key in its range. Besides
+that, a monitor sees every changed word, and an audit reads both copies of all memory every 100 ms.
+
+## Narrow tags, and their bounds
+
+A second build has versions of 4 bits, generations of 1 bit and leaves of 8 hints. The tags rest on
+two bounds:
+
+| | must happen fewer than 2^bits times | while one attempt is admitted to | shipped |
+| --- | --- | --- | --- |
+| version | a change of one link | that link's home | 8 million |
+| generation | a reuse of one slot | any home | 1,024 |
+
+No width makes these hold by construction, since one home's floor can stand still while the others
+rise. We thought of throttling the workload to fit, and of excusing failures after the fact. The
+first is a second implementation of the floors, and the second would hide real bugs. So the monitor
+ends a schedule just before it breaks a bound, and what it has done so far is judged. That happens
+to 12% of the narrow schedules. A generation wraps in half of them, and a version in 9%.
+
+## Bugs
+
+How often is in schedules, at the time; each fix uncovered rarer bugs. Those marked † were found by
+reading, and then shown by a story. All but 1, 13 and 14 have a story in `tests/sim/*_test.cc` that fails
+without the fix.
+
+Wrong answers and lost data:
+
+| | what happened | how often | fix |
+| --- | --- | --- | --- |
+| 1 | Nothing ran. g++ 12 misplaces the frame of a coroutine that has no variable and awaits in an `if`. | all | Name the result. `Task` now aborts on such a frame. |
+| 2 | A repairer sent the same claim twice. The first landed after the node's restart, the empty region was opened as the copy, and a list became `no_such_list`. | 1 in 20,000 | A nonce for each try. |
+| 3 | An unlink slept until its slot's generation had wrapped, took the slot's new user for its victim, and cut an acknowledged entry out. | 1 in 10,000, narrow | It keeps its era, and forgets the victim when that expires. An insert in doubt compares the whole claim. |
+| 4† | An interrupted search flagged the entries that it had passed under its *next* era, and so wrote over reused slots. | | Flag under the era of the reading. |
+| 5 | The sweep did the same to a list's head, whose slot had become another head of the same name. | 1 in 125,000 | The same. |
+| 6† | A client that could see only one machine left homes with that one copy. Its crash then lost them. | | Silence counts only if every other machine answers. |
+| 7 | `full`, from a client that had not heard of a new node's homes. | 1 in 10,000 | Ask the era word first. |
+| 8 | `full` or `unavailable`, and not `lost`, when every home was gone. | 1 in 250 | Say so. |
+
+Hangs and leaks:
+
+| | what happened | how often | fix |
+| --- | --- | --- | --- |
+| 9 | No spare region: deposed ones waited for the janitor on duty, duty went with the era, and the era's home was the one in need. Claims of dead repairers were never freed either. | 1 in 300 | A repairer that finds none collects, and lets a lone copy's epoch pass. |
+| 10 | The same circle, when the only spares were beside the survivor and a move had to make room. | 1 in 10,000 | Tend even while the era stands. |
+| 11 | The sweep completed a mark, then called the home tidy, and the slot leaked. | 1 in 5,000 | Count it as loose. |
+| 12 | A janitor's failing attempts to move a sealed home kept renewing its intent, so nobody repaired it for a minute. A repairer without a directory could do the same†. | 1 in 60,000 | Move only sound homes. Defer longer after each failure. |
+| 13 | A client whose homes were all lost never learned of new ones. | 1 in 125,000 | Ask the directory. |
+| 14 | A search resumed from a slot that now held a greater key, and aborted. | 1 in 2,000, narrow | Gone with the index, where it is one hint among others. |
+| 15 | Without an index, a walk searched from the head in every attempt, and never got as far as its key. | 1 in 100,000 | Go on from the last slot. |
+
+None was in the mirrored CAS or in the rules of failover, which had been modelled beforehand. Bugs
+3, 4 and 5 are one mistake: what an attempt has read was used under a later era. The monitor now
+checks every write of an owner word against the block's claim, to catch the next one sooner.
+
+Our own wrong guesses: most of the first "hangs" were deadlines of 10 ms on a network with round trips
+of 10 ms, and the first "stale stamps" had landed on deposed copies, where they do nothing. The
+history check took minutes on a key with dozens of calls in doubt, until it learned that a state
+with fewer of them done covers one with more.
+
+## The checks can fail
+
+`safeguards.py` takes out one safeguard at a time in a scratch copy, and runs the narrow build from
+seed 0.
+
+| taken out | first seed to fail | how it showed |
+| --- | --- | --- |
+| the version in a link | 166 | a history that no order explains |
+| the generation | 1,579 | the copies differ |
+| the flag | 599 | a leak |
+| the signature in a mark | 409 | a history |
+| helping | 4 | a history |
+| knowing one's own value after a doubt (M3) | 5 | a history |
+| the mirror's word before `absent` (M6) | 61 | a history |
+| the floor | 2 | a list leads to a retired slot |
+| the fresh stamp (E1) | 26 | a stamp older than its unlink |
+| the claim (E3) | 6 | a list leads to a retired slot |
+| the claim's era on writes (E3) | 307 | the same |
+| the sweep's wait for the floors (E4) | 18 | the core's own check |
+| the sweep's mirror read (E4) | 54 | a list leads to a retired slot |
+| the seal before the copy | 6 | the copies differ |
+| the probe (R1) | 94 | the core's own check |
+| the nonce (R3) | 6,312 | a list leads to a retired slot |
+
+The seeds shift with every change to the core.
+
+Two were missed at first, in 20,000 schedules. A stale stamp does harm only if a reader sleeps for
+exactly one era, so the monitor now compares each stamp with the era of the unlink. A repeated nonce
+needs a restart inside a repair, so some deaths now lie in wait for one.
+
+## Figures
+
+A schedule has about 10,000 events and takes 2.6 ms of one core, on a shared machine, so ten million
+should take 18 minutes on 24. The profile is flat, and link-time optimisation gained nothing.
+`./run test` runs 2,000 schedules of each build, and CI 250,000 of each from fresh seeds. A run fails
+if any of some twenty rare things never happened in it.
+
+At 54d82df, 700,000 narrow schedules from a fresh seed passed. Some of what they reached:
+
+| | times | share of schedules |
+| --- | --- | --- |
+| a client completed another's change | 1,228,100 | 69% |
+| a floor refused an attempt | 6,454,165 | 73% |
+| a CAS was in doubt | 1,025,331 | 57% |
+| the sweep recovered a slot | 20,113,330 | 95% |
+| a home got a new copy | 3,711,677 | 66% |
+| a null repair | 432,133 | 34% |
+| a repair was taken over | 498,922 | 35% |
+| `unknown` | 284,423 | 26% |
+| `lost` | 1,488,657 | 7% |
+| two pages merged | 219,009 | 10% |
+
+## What it does not show
+
+- The transports, the relays and the real directories. They have tests of their own.
+- Homes of real size, but for one story, and an index of the shipped pages beyond its first splits.
+- With two machines, a client that is cut off from one for a second leaves homes with the other copy
+  alone. If that machine dies before they are mirrored again, they are `lost`. That is two faults, and
+  the simulator allows it.
+- A page that is held and flagged counts as in use. The pages of an index that was given up come
+  back only as the sweep audits them, one for each visit to a busy home.
