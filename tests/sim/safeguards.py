@@ -63,7 +63,7 @@ SAFEGUARDS = {
         Edit("src/slots/pool.cc", "stamped(now->era())", "stamped(cached)"),
     ],
     "claim": [Edit("src/slots/pool.cc", "if (!change.won) continue;", "")],
-    "era-of-the-claim": [Edit("src/list/chains.cc", "op.era = block->claim.era();", "")],
+    "era-of-the-claim": [Edit("src/list/chains_calls.cc", "op.era = block->claim.era();", "")],
     "sweep-waits-for-floors": [Edit("src/list/sweep.cc", "block.claim.era() < horizon &&", "")],
     "sweep-reads-mirror": [
         Edit("src/list/sweep.cc", "if (searched) searched = co_await chains_.settle(search);", "")
