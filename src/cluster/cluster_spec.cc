@@ -23,6 +23,9 @@ Answer<void> validate(const ClusterSpec& spec) {
     return failure("a node's memory is from {} to {} MiB", kMinMemoryMib, kMaxMemoryMib);
   }
   if (spec.latency < 0 || spec.latency > kSecond) return failure("the latency is from 0 to 1 s");
+  if (spec.relay_columns != 0 && spec.transport != TransportKind::kTcp) {
+    return failure("nodes relay only on tcp");
+  }
   return {};
 }
 

@@ -120,3 +120,11 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
     survivor = min(set(names) - lost)
     cluster.perform([f"insert {survivor} 9 0 0 9", f"cancel {survivor} 9 0 0"])
     cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_traffic_gets_round_a_node_that_was_relaying_it(up, fate):
+    cluster = up(nodes=5, transport="tcp", relay_columns=2)
+    with Traffic(cluster) as traffic:
+        send(fate, cluster.status()["nodes"][:1])
+        traffic.await_progress()
