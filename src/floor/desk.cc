@@ -35,7 +35,7 @@ Desk::Desk(const Stage& stage, GatewaySeat& seat, Books& books)
 }
 
 Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
-  const List list = stage_.lists()[order.book];
+  const List list = lane_for(stage_.lanes(order.book), order.key);
   const TicketId id = blotter_.open_new(order);
   blotter_.prefetch(order.book);
   for (bool in_doubt = false;;) {
@@ -82,15 +82,15 @@ Task<Desk::Cancelled> Desk::cancel(TicketId id, bool by_key, Call& call) {
 }
 
 Task<Desk::Cancelled> Desk::fill(BookId book, Call& call) {
-  const List list = stage_.lists()[book];
   Order order = {.book = book};
   Operation* const look = begin(Operation::Kind::kFirst, order, call);
-  const Result<Entry> first = co_await books_.client().first(list, &call.cost);
+  const Result<Entry> first = co_await first_of(books_.client(), stage_.lanes(book), &call.cost);
   if (first) order.key = first->key;
   end(look, first, order, call);
   if (!first) co_return first.error() == Error::kAbsent ? Cancelled::kDone : Cancelled::kFailed;
   if (first->value != value_of(book, first->key)) object(Breach::kGarbage, order, "is garbage");
 
+  const List list = lane_for(stage_.lanes(book), order.key);
   LedgerLine& line = note(order, Line::kFillInDoubt);
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kCancel, order, call);

@@ -10,6 +10,7 @@
 #include "farlist/async_client.h"
 #include "floor/blotter.h"
 #include "floor/history.h"
+#include "floor/lanes.h"
 #include "floor/shared_memory.h"
 #include "floor/tally.h"
 #include "floor/verdict.h"
@@ -91,7 +92,9 @@ class Stage {
   Part part() const { return part_; }
   Arena& arena() { return arena_; }
 
-  std::span<List> lists() const { return lists_; }  // By book.
+  std::span<List> lanes(BookId book) const {
+    return lists_.subspan(book * lanes_of(0), lanes_of(book));
+  }
   // Whether this book's full history is kept.
   bool is_sampled(BookId book) const { return sampled_[book]; }
   const Forecast& forecast() const { return forecast_; }

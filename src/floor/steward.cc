@@ -71,7 +71,8 @@ Answer<void> Steward::prepare_lists() {
     Random random(stage_.workload().seed);
     shuffle(leftovers_, random);
     return explained(side_by_side(client, leftovers_.size(), kSideBySide, [&](size_t i) {
-      return remove(client, stage_.lists()[leftovers_[i].book], leftovers_[i].key);
+      return remove(client, lane_for(stage_.lanes(leftovers_[i].book), leftovers_[i].key),
+                    leftovers_[i].key);
     }));
   });
 }
@@ -79,7 +80,14 @@ Answer<void> Steward::prepare_lists() {
 Task<Result<void>> Steward::prepare(AsyncClient& client, BookId book) {
   const Result<List> list = co_await open_or_create(client, stage_.market().name(book));
   if (!list) co_return tl::unexpected(list.error());
-  stage_.lists()[book] = *list;
+  stage_.lanes(book)[0] = *list;
+  // The other lanes are taken to be new, and are not shared between the parts of a floor.
+  for (size_t i = 1; i < lanes_of(book); ++i) {
+    const std::string name = fmt::format("{}.{}", stage_.market().name(book), i);
+    const Result<List> lane = co_await open_or_create(client, name);
+    if (!lane) co_return tl::unexpected(lane.error());
+    stage_.lanes(book)[i] = *lane;
+  }
   std::vector<Entry> entries;
   for (std::optional<Key> from = Key::min(); from;) {
     const Result<std::optional<Key>> next = co_await client.scan(*list, *from, kBatch, entries);
@@ -109,7 +117,7 @@ Answer<void> Steward::open_lists() {
 Task<Result<void>> Steward::open(AsyncClient& client, BookId book) {
   if (stage_.part().has(book)) co_return Result<void>();
   const Result<List> list = co_await client.open(stage_.market().name(book));
-  co_return list.map([&](List opened) { stage_.lists()[book] = opened; });
+  co_return list.map([&](List opened) { stage_.lanes(book)[0] = opened; });
 }
 
 Worker Steward::memory_watcher(const Schedule& schedule) {

@@ -13,7 +13,9 @@ class Walker {
  public:
   Walker(const Stage& stage, Seat& seat, AsyncClient& client, BookId book,
          std::vector<Entry>& buffer)
-      : seat_(seat), client_(client), list_(stage.lists()[book]), book_(book), batch_(buffer) {}
+      : seat_(seat), client_(client), list_(stage.lanes(book)[0]), book_(book), batch_(buffer) {
+    if (lanes_of(book) > 1) merged_.emplace(client, stage.lanes(book));
+  }
 
   bool at_end() const { return !from_; }
   bool is_sound() const { return sound_; }
@@ -29,6 +31,7 @@ class Walker {
   Seat& seat_;
   AsyncClient& client_;
   List list_;
+  std::optional<MergedWalk> merged_;
   BookId book_;
   std::vector<Entry>& batch_;
   std::optional<Key> from_ = Key::min();
