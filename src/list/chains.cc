@@ -1,18 +1,10 @@
 // The algorithm: one attempt at each step. chains_calls.cc sees a call through faults.
 #include "list/chains.h"
 
-#include <cstdlib>
-
 namespace farlist {
 namespace {
 
 Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord); }
-
-// An experiment: the longest pause after a lost CAS, in round trips. 0 is none.
-Nanos longest_backoff() {
-  static const char* const text = std::getenv("FARLIST_BACKOFF");
-  return text != nullptr ? std::atoi(text) : 0;
-}
 
 }  // namespace
 
@@ -43,7 +35,7 @@ Task<Swap> Chains::swing(Search& search, Pointer target) {
 
 Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
   search.carry(draft);
-  for (Nanos backoff = 1;;) {
+  for (;;) {
     if (!co_await search.run()) co_return Try::kInterrupted;
     if (search.found() != nullptr) {
       if (!co_await settle(search)) co_return Try::kInterrupted;
@@ -56,15 +48,6 @@ Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
     if (swap.outcome == Swap::kInterrupted) co_return Try::kInterrupted;
     if (swap.outcome == Swap::kOvertaken) co_return Try::kOvertaken;
     if (swap.outcome == Swap::kUnknown) co_return Try::kInDoubt;
-    if (longest_backoff() == 0) continue;
-    backoff = std::min(2 * backoff, longest_backoff());
-    const uint64_t longest = backoff * memory_.pace().round_trip();
-    co_await memory_.scheduler().sleep(static_cast<Nanos>(memory_.random().below(longest)));
-    // What was known is stale by now, and a CAS on it would only lose again.
-    if (backoff > 2) {
-      search.reset();
-      search.carry(draft);
-    }
   }
 }
 
