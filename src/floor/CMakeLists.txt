@@ -33,7 +33,6 @@ add_library(farlist_floor STATIC
   floor.cc
   gateway.cc
   injector.cc
-  lanes.cc
   ${CMAKE_CURRENT_BINARY_DIR}/page.cc
   part_file.cc
   player.cc

@@ -35,7 +35,7 @@ Desk::Desk(const Stage& stage, GatewaySeat& seat, Books& books)
 }
 
 Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
-  const List list = lane_for(stage_.lanes(order.book), order.key);
+  const List list = stage_.list_of(order);
   const TicketId id = blotter_.open_new(order);
   blotter_.prefetch(order.book);
   for (bool in_doubt = false;;) {
@@ -90,7 +90,7 @@ Task<Desk::Cancelled> Desk::fill(BookId book, Call& call) {
   if (!first) co_return first.error() == Error::kAbsent ? Cancelled::kDone : Cancelled::kFailed;
   if (first->value != value_of(book, first->key)) object(Breach::kGarbage, order, "is garbage");
 
-  const List list = lane_for(stage_.lanes(book), order.key);
+  const List list = stage_.list_of(order);
   LedgerLine& line = note(order, Line::kFillInDoubt);
   for (bool in_doubt = false;;) {
     Operation* const operation = begin(Operation::Kind::kCancel, order, call);

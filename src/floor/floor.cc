@@ -78,7 +78,7 @@ class Floor {
     const Answer<uint64_t> run = rendezvous_.join(stage_.workload().terms);
     FARLIST_TRY(run);
     findings_.setting.run = *run;
-    fmt::print(stderr, "Creating {} lists.\n", stage_.market().books());
+    fmt::print(stderr, "Creating {} lists.\n", stage_.market().lists());
     FARLIST_TRY(steward_.prepare_lists());
     FARLIST_TRY(rendezvous_.meet("prepared"));
     FARLIST_TRY(steward_.open_lists());

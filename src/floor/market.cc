@@ -19,6 +19,8 @@ Market::Market(const Workload& workload)
     shares_.push_back(weight);
     depths_.push_back(std::max(depth, books.shallowest));
     resting_orders_ += uint64_t{depths_.back()} * books.sides;
+    const auto lanes = std::max(static_cast<uint32_t>(std::ceil(books.lanes * weight)), 1U);
+    for (uint32_t side = 0; side < books.sides; ++side) first_lists_.push_back(lists() + lanes);
   }
   const double total = std::accumulate(shares_.begin(), shares_.end(), 0.0);
   for (double& share : shares_) share /= total;
@@ -105,9 +107,9 @@ uint32_t enough_memory_mib(const Market& market) {
       std::min(workload.gateways.cancel_after_ms / 1000, workload.total_seconds());
   const double in_passing = expected_rate(workload) / 2 * (kSecondsAwaitingReuse + open_seconds);
   const double at_rest = static_cast<double>(market.resting_orders()) +
-                         market.books() * kSlotsPerList + market.dealers() * kSlotsInStock;
+                         market.lists() * kSlotsPerList + market.dealers() * kSlotsInStock;
   // Very many short lists run out of pages for their hints before they run out of slots.
-  const double slots = std::max(at_rest + in_passing, market.books() * kSlotsPerPage);
+  const double slots = std::max(at_rest + in_passing, market.lists() * kSlotsPerPage);
   const uint32_t nodes = workload.cluster.nodes;
   const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
   const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;

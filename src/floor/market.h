@@ -40,6 +40,10 @@ class Market {
   std::string name(BookId book) const;
 
   uint32_t depth(BookId book) const { return depths_[instrument_of(book)]; }
+  // A book is kept in one list for each of its lanes. All books' lists are numbered in turn.
+  uint32_t lanes(BookId book) const { return first_lists_[book + 1] - first_lists_[book]; }
+  uint32_t first_list(BookId book) const { return first_lists_[book]; }
+  uint32_t lists() const { return first_lists_.back(); }
   uint64_t resting_orders() const { return resting_orders_; }
   // Somebody must fill the lists, even if the workload has no gateways.
   uint32_t dealers() const { return std::max(workload_.gateways.count, 1U); }
@@ -64,6 +68,7 @@ class Market {
 
   Workload workload_;
   std::vector<uint32_t> depths_;
+  std::vector<uint32_t> first_lists_ = {0};
   std::vector<double> shares_;
   std::vector<Column> columns_;
   std::vector<uint32_t> shuffled_;

@@ -26,7 +26,7 @@ Stage::Stage(const Workload& workload, Part part)
     : market_(workload),
       part_(part),
       start_(arena_.make<std::atomic<Nanos>>(kNever)),
-      lists_(arena_.array<List>(market_.books() * lanes_of(0))),
+      lists_(arena_.array<List>(market_.lists())),
       sampled_(market_.books()) {
   seat_gateways(choose_sample());
   seat_checkers();

@@ -7,10 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "farlist/async_client.h"
+#include "farlist/lanes.h"
 #include "floor/blotter.h"
 #include "floor/history.h"
-#include "floor/lanes.h"
 #include "floor/shared_memory.h"
 #include "floor/tally.h"
 #include "floor/verdict.h"
@@ -93,8 +92,9 @@ class Stage {
   Arena& arena() { return arena_; }
 
   std::span<List> lanes(BookId book) const {
-    return lists_.subspan(book * lanes_of(0), lanes_of(book));
+    return lists_.subspan(market_.first_list(book), market_.lanes(book));
   }
+  List list_of(const Order& order) const { return lane_for(lanes(order.book), order.key); }
   // Whether this book's full history is kept.
   bool is_sampled(BookId book) const { return sampled_[book]; }
   const Forecast& forecast() const { return forecast_; }

@@ -71,28 +71,23 @@ Answer<void> Steward::prepare_lists() {
     Random random(stage_.workload().seed);
     shuffle(leftovers_, random);
     return explained(side_by_side(client, leftovers_.size(), kSideBySide, [&](size_t i) {
-      return remove(client, lane_for(stage_.lanes(leftovers_[i].book), leftovers_[i].key),
-                    leftovers_[i].key);
+      return remove(client, stage_.list_of(leftovers_[i]), leftovers_[i].key);
     }));
   });
 }
 
 Task<Result<void>> Steward::prepare(AsyncClient& client, BookId book) {
-  const Result<List> list = co_await open_or_create(client, stage_.market().name(book));
-  if (!list) co_return tl::unexpected(list.error());
-  stage_.lanes(book)[0] = *list;
-  // The other lanes are taken to be new, and are not shared between the parts of a floor.
-  for (size_t i = 1; i < lanes_of(book); ++i) {
-    const std::string name = fmt::format("{}.{}", stage_.market().name(book), i);
-    const Result<List> lane = co_await open_or_create(client, name);
-    if (!lane) co_return tl::unexpected(lane.error());
-    stage_.lanes(book)[i] = *lane;
+  const std::span<List> lanes = stage_.lanes(book);
+  for (size_t i = 0; i < lanes.size(); ++i) {
+    const std::string name = lane_name(stage_.market().name(book), i, lanes.size());
+    const Result<List> list = co_await open_or_create(client, name);
+    if (!list) co_return tl::unexpected(list.error());
+    lanes[i] = *list;
   }
   std::vector<Entry> entries;
-  for (std::optional<Key> from = Key::min(); from;) {
-    const Result<std::optional<Key>> next = co_await client.scan(*list, *from, kBatch, entries);
-    if (!next) co_return tl::unexpected(next.error());
-    from = *next;
+  for (MergedWalk walk(client, lanes); !walk.at_end();) {
+    const Result<void> outcome = co_await walk.advance(kBatch, entries);
+    if (!outcome) co_return outcome;
   }
   for (const Entry& entry : entries) leftovers_.push_back({book, entry.key});
   co_return Result<void>();
@@ -116,8 +111,14 @@ Answer<void> Steward::open_lists() {
 
 Task<Result<void>> Steward::open(AsyncClient& client, BookId book) {
   if (stage_.part().has(book)) co_return Result<void>();
-  const Result<List> list = co_await client.open(stage_.market().name(book));
-  co_return list.map([&](List opened) { stage_.lanes(book)[0] = opened; });
+  const std::span<List> lanes = stage_.lanes(book);
+  for (size_t i = 0; i < lanes.size(); ++i) {
+    const std::string name = lane_name(stage_.market().name(book), i, lanes.size());
+    const Result<List> list = co_await client.open(name);
+    if (!list) co_return tl::unexpected(list.error());
+    lanes[i] = *list;
+  }
+  co_return Result<void>();
 }
 
 Worker Steward::memory_watcher(const Schedule& schedule) {

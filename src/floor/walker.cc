@@ -9,20 +9,10 @@ namespace farlist::floor {
 Task<Result<void>> Walker::advance(size_t depth, Cost* cost) {
   constexpr size_t kBatch = 4096;
   batch_.clear();
-  if (merged_) {
-    const Result<bool> more =
-        co_await merged_->advance(std::min(kBatch, depth - delivered_), batch_, cost);
-    check_batch();
-    if (!more) co_return tl::unexpected(more.error());
-    if (!*more) from_.reset();
-    co_return Result<void>();
-  }
-  const Result<std::optional<Key>> next =
-      co_await client_.scan(list_, *from_, std::min(kBatch, depth - delivered_), batch_, cost);
+  const Result<void> outcome =
+      co_await walk_.advance(std::min(kBatch, depth - delivered_), batch_, cost);
   check_batch();
-  if (!next) co_return tl::unexpected(next.error());
-  from_ = *next;
-  co_return Result<void>();
+  co_return outcome;
 }
 
 void Walker::check_batch() {

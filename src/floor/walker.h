@@ -1,7 +1,6 @@
 // One walk, checked for what needs no history: strict order, and no garbage.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,11 +12,9 @@ class Walker {
  public:
   Walker(const Stage& stage, Seat& seat, AsyncClient& client, BookId book,
          std::vector<Entry>& buffer)
-      : seat_(seat), client_(client), list_(stage.lanes(book)[0]), book_(book), batch_(buffer) {
-    if (lanes_of(book) > 1) merged_.emplace(client, stage.lanes(book));
-  }
+      : seat_(seat), walk_(client, stage.lanes(book)), book_(book), batch_(buffer) {}
 
-  bool at_end() const { return !from_; }
+  bool at_end() const { return walk_.at_end(); }
   bool is_sound() const { return sound_; }
   size_t delivered() const { return delivered_; }
 
@@ -29,12 +26,9 @@ class Walker {
   void check_batch();
 
   Seat& seat_;
-  AsyncClient& client_;
-  List list_;
-  std::optional<MergedWalk> merged_;
+  MergedWalk walk_;
   BookId book_;
   std::vector<Entry>& batch_;
-  std::optional<Key> from_ = Key::min();
   Key last_ = Key::min();  // No order of the floor has this key.
   size_t delivered_ = 0;
   bool sound_ = true;

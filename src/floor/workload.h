@@ -53,6 +53,7 @@ struct Workload {
     double scatter = 0.3;
     double near_best_ticks = 8;
     double drift_ticks_per_s = 5;
+    uint32_t lanes = 1;
   };
   struct Gateways {
     uint32_t count = 0;

@@ -85,6 +85,7 @@ def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, t
         "books.deepest=0 books.shallowest=0 gateways.fills=0.5 gateways.cancel_after_ms=0",
         "books.price_levels=1 books.drift_ticks_per_s=0 gateways.cancel_by_key=1",
         "books.rerank_every_s=0.2 books.drift_ticks_per_s=1000 gateways.clock_skew_us=20000",
+        "books.lanes=8 gateways.fills=0.5 checkers.depth=20",
     ],
 )
 def test_rough_flow_gives_no_wrong_answer(workload, report_of, overrides):
@@ -101,6 +102,13 @@ def test_each_fault_befalls_each_target(workload, report_of, kind, transport):
     report = report_of("floor", workload(*faults), "--transport", transport)
     targets = [happened["target"].split()[0] for happened in report["faults"]]
     assert targets == ["gateway", "checker", "janitor", "machine", "gateway"]
+    assert report["memory"]["leaked_slots"] == 0
+
+
+def test_lanes_keep_the_promises_through_faults(workload, report_of):
+    faults = [fault(0.2, "pause", "checker", 600), fault(0.5, "kill", "busiest_machine", 500)]
+    report = report_of("floor", workload(*faults), "--set=books.lanes=4")
+    assert report["check"]["walks_against_history"] > 0
     assert report["memory"]["leaked_slots"] == 0
 
 
