@@ -1,0 +1,60 @@
+# Failover without a stampede
+
+**Problem.** When a machine dies, a quarter of all homes in `faults.toml` lose a copy, and within a
+millisecond every operation in flight is waiting for one of them. They must all be back within 100 ms.
+A thousand clients notice at once, and must not all run to etcd.
+
+DESIGN 4 gives the safe sequence: seal, copy, advance the directory, open. This file is about who does
+it, and how the others find out.
+
+## The key is the placement
+
+| how clients learn of a new epoch | directory calls for one failover |
+| --- | --- |
+| each asks when it is refused | clients × homes |
+| each watches etcd | one stream a client, and an event a home for each |
+| **an open key names the home, the epoch and the other copy** | two or three a home |
+
+A refusal reports the key that the region has, so the refusal *is* the new placement. Only placements
+that the directory has accepted are ever opened, so it can be believed. In a run of `thousand.toml`,
+1,000 clients made 65 directory calls for 21 repairs.
+
+## One repairer a home, without a lock
+
+The repairer announces itself by a CAS on an *intent* word in the surviving copy, and changes the word
+with each round trip of its copy. The others watch, and whoever sees it stand still for twice its
+patience replaces it. Safety does not depend on this word. A client takes on two homes at a time, which
+spreads a dead node's homes over all who noticed.
+
+The longest wait in the first run of `faults.toml` was 49 ms, at the full million updates a second, so
+we did not build the alternative of opening the home at once and copying in the background. The wait
+grows with the memory of the dead machine; see `docs/performance.md` for the current figures.
+
+## Suspicion
+
+Patience is four times the slowest recent reply, at least 15 ms or 40 round trips, and at most 600 ms.
+A suspected node that answers after all doubles it, and it halves in half a second. Two details came from
+thinking about a client that is itself paused: a message is dated only after it has left, and deadlines
+run on a clock that leaves out the client's own pauses.
+
+On a crowded machine it still errs. `harlow.toml` in overload, with processes left where the kernel put
+them, saw 23 to 35 needless repairs in 4 s among some 1,300 homes. With the nodes on cores of their own
+(`crowded-cores.md`) the same runs had none.
+
+## What we got wrong
+
+The simulator found these; `simulator.md` has the seeds' stories.
+
+- We let any client go on with one copy after a second of silence, if it saw no spare region. A client
+  that could reach just one machine did so, that machine crashed, and the home was lost although its
+  other copy was fine.
+- We used one nonce for all of a repairer's tries. With a restart in between, an empty region passed
+  for a finished copy.
+- A janitor trying to move a copy of a broken home renewed the intent at each try, and so kept the real
+  repairers waiting for ever.
+
+## Room to repair
+
+Homes are made only while they would fit twice without the largest machine, less an eighth for racing
+repairers. So three machines hold 29% of their raw memory and eight hold 38%. Janitors make homes
+whenever there is room, which is all that adding a node takes.

@@ -1,0 +1,69 @@
+# Finding the place
+
+**Problem.** From the head, an insert into 50,000 entries takes 25,000 round trips (`baseline.md`). The
+target is five, two of which are the CAS, and seven with a million entries at one price.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Cache price levels | No help inside a level of a million, and most inserts open a level. |
+| Guide nodes in the chain, with hints near each (DESIGN 6) | Guides must be inserted, removed and indexed themselves, by mirrored CASes. The index is needed either way. |
+| A skip list | A round trip a level, and nothing stable to cache. |
+| A copy-on-write tree | One root CAS for each split. The hottest list needs about 2,000 splits a second, and a 4 ms link allows 50. |
+| **A B-link tree of hints, with no guides** | Kept. |
+
+Only the last was built. A leaf holds 58 two-word cells: 88 bits of the key and a pointer. Branches
+hold whole keys and are cached. Each level is a Harris list of pages, so splits and merges are the same
+mark and swing, and anyone completes one that was left half done.
+
+Three choices in it matter more than they look:
+
+- **Splits move the lower part away.** Orders arrive at the end of a price level, and that end stays in the
+  page that every gateway has cached.
+- **Pages are mirrored**, lazily. DESIGN has hints unreplicated, but then a dead machine takes the roots of
+  an eighth of the lists along, and one search from the head is twice the 100 ms that a failover may take.
+- **The new entry is written while its neighbours are read**, leading to the hinted successor. That is the
+  difference between five round trips and four.
+
+## What measuring changed
+
+| what we saw | cause | change | after |
+| --- | --- | --- | --- |
+| `lone.toml`: 4.2 round trips an insert after 3 s, 5.1 after 8 s | As old orders die, leaves come to end where levels end, so the successor is in the next leaf | A leaf remembers the entry beyond it | 4.03 |
+| Longest wait 150-230 ms in `packed.toml` | A search whose page was merged away under it went to the head | Look again | 11-15 ms |
+| Up to 3,000 hops while lists fill | The list grew ahead of a search faster than it hopped | Ask the hints again after 4, 12, 28... hops | at most 240 round trips in that run |
+| One search in 30,000 still took 100-1,700 hops | A hint stored just as its page split stayed behind. It led to a real entry, far to the left | Use only hints within the page's range, and clear strays at each split | at most 15 |
+| Walks at 103-133 entries a round trip | One round trip for each branch | Read all cached branches at once | 193-248 |
+| On 32 machines, walks fell from 1.5M to under 50,000 entries a second | They chased the growing end of the best level, a hop at a time | Read hints again every fifth round | see `docs/scaling.md` |
+
+For the strays we first suspected dropped hints, then lost pages, and logged both without finding any.
+Printing what the search had actually read took one try.
+
+## What did not help
+
+Flat out with 4 gateways on a shared Intel machine, alternating, in millions of updates a second:
+
+| change | before | after |
+| --- | --- | --- |
+| leaves of 30 cells, to halve the bytes of each read | 1.30, 1.31, 1.32 | 1.11, 1.23, 1.27 |
+| link-time optimisation | 1.27, 1.32 | 1.27, 1.28 |
+| clang 16 in place of g++ 12 | 1.27, 1.32 | 1.24, 1.53 |
+
+We had been sure that the leaf's kilobyte was the cost. It is cache misses, spread thinly: the largest
+single item, the lookup in the cache of branches, is a tenth of a gateway's time.
+
+## What did
+
+On a quiet 32-core AMD machine, one run each, as the changes were made:
+
+| | flat out | `packed.toml` p99 |
+| --- | --- | --- |
+| first version with the index | 2.6M/s | 1.2-26 ms |
+| a leaf scanned without branches; runs of reads served a line at a time; region headers staggered across cache sets; a denser branch cache | 3.0M/s | 2.1 ms |
+| no more searches from strays; branches read at once | 3.6M/s | 0.28-0.38 ms |
+
+Huge pages for a gateway's heap and one recycled object for each message were then timed against their
+parent commit, alternately: p99 483, 279 and 199 µs against 844, 127,926 and 307. The second of the old
+runs had its processors taken by the host for 9.5 s, so only the other two count, and the ranges overlap.
+How long background work waits for a ride (3, 8 or 20 round trips) made no difference.

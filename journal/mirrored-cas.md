@@ -1,0 +1,46 @@
+# One word on two machines
+
+**Problem.** A link must survive any one machine, change atomically, and never make one client wait
+for another. The nodes cannot help: they know three verbs.
+
+## Options
+
+| option | round trips | why not |
+| --- | --- | --- |
+| CAS the primary, then write the mirror | 2 | Readers see a value that is on one machine. If that dies, an entry that a walk has shown is gone. Writes to the mirror can also overtake each other. |
+| CAS both at once | 1 | Two rivals can each win one copy, and someone has to decide and undo. |
+| CAS the backups, and losers wait for the winner (FUSEE) | 2-3 | A winner that pauses stalls its losers, which is what we set out to avoid. |
+| Consensus on three copies | 2 | Half as much memory again, and reads need a majority. |
+| **Mirror first, then primary, and losers help** | 2 | Kept. |
+
+These were weighed on paper and by DESIGN's models; only the last was built.
+
+## What it costs
+
+A lone cancel is one read and the two CASes: 3.11 round trips on average in `lone.toml`, the rest being
+the tenth that go by key. Every trusted read also sends an empty chain to the mirror (R1). Those
+probes are 4 of the 24 chains that an insert and its cancel take. We looked at dropping the ones that a
+CAS follows. It is sound only if the CAS runs in the epoch of the read, and a CAS in doubt is repeated
+in a later one. One rule without exceptions seemed worth more than the messages.
+
+Helping is rare, since the winner is nearly always quicker: in one run of `storm.toml`, 508,000 lost
+CASes led to 24,000 helps that took effect. The helping round trip is not wasted, though. It also reads
+the winner's entry, which the loser needs next.
+
+## Doubt
+
+A CAS without an answer may land later, so looking cannot settle it (M3). `Memory::swap` repeats it in
+the current epoch under the original era. That leaves two cases that DESIGN calls `unknown`:
+
+- **The word has moved on.** For a mark that is a plain loss, since a mark is final and is signed
+  (`pointers.md`). For an insert, the CAS can no longer land, so now looking does settle it: the entry
+  was linked if it is in the list or is marked. On a busy link this is the usual case in a failover.
+- **The era has expired**, after some 300 ms without the home. This one stays `unknown`.
+
+## A trap
+
+M6 wants the deciding word read on the mirror before `absent` or `exists`. It is tempting to let the
+probe do that, for free. But the two reads of one round trip are not ordered. The mirror may be read
+first and look *older*, and a hinted slot may even be read in two different uses. Helping from that would
+roll the primary back. So `confirm` is a round trip of its own, paid only by those two answers and by
+`find`.

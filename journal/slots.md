@@ -1,0 +1,50 @@
+# Handing out slots
+
+**Problem.** An insert needs a slot that no other client is using and no traversal can reach. Claiming
+one takes a mirrored CAS (E3), which would add two round trips. A client may die holding any number.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A free list in each home | A pop is two more dependent round trips, and a crash between them leaks or tears the list. The sweep would be needed anyway. |
+| Each client leases blocks of slots | Orders outlive their gateway's lease, so blocks fragment, and leases need a clock. |
+| **No list: read a run of claim words, and claim the free ones in a batch** | Kept. The claim word is the only state, so there is nothing to tear. |
+
+These were not built side by side. With memory at most 60% occupied, the scan costs about three reads
+a slot, of the 185 verbs of an update. A batch doubles until it lasts 64 round trips and is refilled ahead
+of need, so `lone.toml` shows 4.02 round trips an insert.
+
+`full` is said at once only when a complete scan found every slot live. If some await reuse, the
+insert waits, and its client shortens the era from 50 ms to 5 ms itself.
+
+## Where the slots are: not with their neighbours
+
+DESIGN's H3 puts an entry in its neighbours' home. We take each batch from a random home instead.
+
+A gateway at Harlow's size makes about 12 inserts a second for each node, and a claim is good for 150 ms.
+Stock for every home would mostly expire unused, and claiming on demand costs a round trip. Random homes
+also balance the load for nothing: in `harlow.toml` the busiest node serves 0.8% of the verbs, and the
+busiest list is on all 200.
+
+The price is messages. With 8 nodes they merge anyway: 4.7 to 6.8 an update. With 200 nodes they are 9 to
+14, and they are most of what a gateway spends its time on there (`crowded-cores.md`). **We did not build
+H3 to compare, and it is the first thing to try for that miss.** On paper it takes an insert and its cancel
+from about 21 messages to 15, before the cost of claims.
+
+## Nobody reads the era
+
+A thousand clients reading the era word 40 times a second would be more than one machine can serve
+over TCP. But every answer reports the floor that it was checked against, and a floor is raised only to
+six less than an era that exists. So a client takes floor + 6 for its era and never asks. It also sees from
+this whether the janitors are alive. Only stamps read the word, once for a batch (E1).
+
+If the era word's home is lost, the next home takes over from its own number times 2^32, which is
+ahead of every era handed out before.
+
+## An idle cluster sweeps nothing
+
+A sweep reads four words of every slot, which an idle cluster cannot afford. The first step of every swap
+also writes the era into its home's header, and the janitor reads that as it raises the floor. It visits
+only homes touched since they were last tidy, and searches only for slots that stay loose from one visit
+to the next.
