@@ -38,7 +38,7 @@ thinking about a client that is itself paused: a message is dated only after it 
 run on a clock that leaves out the client's own pauses.
 
 On a crowded machine it still errs. `harlow.toml` in overload, with processes left where the kernel put
-them, saw 23 to 35 needless repairs in 4 s among some 1,300 homes. With the nodes on cores of their own
+them, saw 23 to 35 needless repairs in 4 s among some 1,500 homes. With the nodes on cores of their own
 (`crowded-cores.md`) the same runs had none.
 
 ## What we got wrong

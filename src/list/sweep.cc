@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kHomesForAWorker = 64;
 constexpr size_t kMostWorkers = 32;
 constexpr size_t kJudgedAtOnce = 32;
+constexpr Era kErasUntilQuiet = 2;
+constexpr int kExtraPausesWhenBusy = 3;
 
 uint64_t fingerprint(const Held& block) { return mix(block.claim.word()) ^ block.pointer.bits(); }
 
@@ -37,6 +39,12 @@ Task<> Sweep::work_on(std::vector<HomeId>& due, Nanos pause) {
     const Nanos began = scheduler.now();
     co_await visit(home);
     co_await scheduler.sleep(began + pause - scheduler.now());
+    // A sweep reads all memory, which costs a busy cluster's clients time. What a crashed client
+    // left is little, and can wait.
+    for (int i = 0; i < kExtraPausesWhenBusy; ++i) {
+      if (eras_.last_touched() + kErasUntilQuiet < memory_.homes().era()) break;
+      co_await scheduler.sleep(pause);
+    }
   }
 }
 
