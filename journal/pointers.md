@@ -18,7 +18,7 @@ never take a value twice while anybody still holds the old one.
 
 ## A marked link has no use for its version
 
-DESIGN's rule M3 notes that two cancels write the same marked word, so a cancel that lost its answer
+Two cancels would write the same marked word (M3 in `docs/rules.md`), so a cancel that lost its answer
 cannot tell its mark from a rival's. But a marked link never changes again, so its 23 version bits are
 free. They hold a random signature. A cancel in doubt repeats its CAS: its own signature is a win, any
 other value is a loss. That removes `unknown` from cancels in every failover that ends within the
@@ -31,7 +31,7 @@ of one client.
 
 ## A hint carries no generation that matters
 
-DESIGN's hints hold a 32-bit generation, and are safe because they are published only after the link.
+The starting design's hints hold a 32-bit generation, and are safe because they are published only after the link.
 That makes *garbage* hints merely unlikely to hurt. We moved the evidence into the slot: the inserter
 sets a flag there after linking, and the slot names its list. Any 40 bits can then be tried as a hint,
 and the other 88 bits of a two-word cell are left for the key (see `hints.md`). It costs one more word

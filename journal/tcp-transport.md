@@ -1,6 +1,6 @@
 # The TCP transport
 
-Plain non-blocking sockets and epoll, with one `send` to each node for each flush. DESIGN's probes found
+Plain non-blocking sockets and epoll, with one `send` to each node for each flush. Early probes found
 libfabric and UCX slower over TCP, and slow to report a death. On loopback on a shared machine a lone read
 takes 8.2 µs, and one connection reads 247M words a second (`bench/fabric_bench`). Twelve clients and
 eight nodes exchange 0.9M messages a second (`bench/fabric_crowd --tcp`).
