@@ -36,8 +36,9 @@ void fill(ClusterDirectory directory) {
     const NodeInfo node{id, fmt::format("m{}", id / 5), "192.0.2.100:7400", 32};
     FARLIST_CHECK(directory.put_node({node, self}));
   }
-  for (HomeId home = 0; home < kHomes; ++home)
+  for (HomeId home = 0; home < kHomes; ++home) {
     directory.advance(home, placement_of(home, 1)).value();
+  }
 }
 
 void load(benchmark::State& state, const std::string& address) {

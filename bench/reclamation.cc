@@ -35,8 +35,9 @@ class ExpiringEras final : public Scheme {
     co_await join(writer);
     const Result<List> list = co_await writer.client().create("book");
     list_ = list.value();
-    for (Key key{kEntries}; key.price != 0; --key.price)
+    for (Key key{kEntries}; key.price != 0; --key.price) {
       co_await writer.client().insert(list_, key, 0);
+    }
   }
 
   Task<> walk(Process& reader) override {

@@ -5,7 +5,6 @@
 // queue in the gateway, so that only one of them spins, and pass the lock among themselves a few
 // times before they free it. A holder that dies is robbed after a lease, which is just long enough
 // to outlast a pause.
-#include <algorithm>
 #include <deque>
 #include <unordered_map>
 
@@ -25,9 +24,9 @@ constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
 const Nanos kOrigin = monotonic_now();
 
 // The lock is in the value of the list's head, of which the list uses only the low half.
+// A lease ends so many microseconds after kOrigin.
 //
-//   High to low: | end of the lease in microseconds since kOrigin, or 0 if free 32 | the list's 32
-//   |
+//   High to low: | end of the lease, or 0 if free 32 | the list's own 32 |
 class LockWord {
  public:
   explicit LockWord(uint64_t word = 0) : word_(word) {}

@@ -31,8 +31,9 @@ void run_measured(Crew& crew, const floor::Workload& workload) {
   for (uint32_t i = 0; i < workload.gateways.count; ++i) {
     threads.emplace_back([&, i] { crew.gateways[i].trade(schedule); });
   }
-  for (RedisChecker& checker : crew.checkers)
+  for (RedisChecker& checker : crew.checkers) {
     threads.emplace_back([&] { checker.check(schedule); });
+  }
   threads.clear();
 }
 

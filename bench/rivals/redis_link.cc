@@ -21,8 +21,9 @@ Reply* begin_reply(const redisReadTask* task, int64_t number) {
 
 redisReplyObjectFunctions flatten = {
     .createString = [](const redisReadTask* task, char* text, size_t size) -> void* {
-      if (task->parent == nullptr)
+      if (task->parent == nullptr) {
         begin_reply(task, task->type == REDIS_REPLY_ERROR ? kErrorReply : 0);
+      }
       reply_of(task).strings.append(text, size);
       return task->privdata;
     },

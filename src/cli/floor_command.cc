@@ -26,8 +26,9 @@ Answer<floor::Part> parse_part(const std::string& text) {
   std::istringstream in(text);
   char slash = 0;
   in >> part.index >> slash >> part.count;
-  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts)
+  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts) {
     return part;
+  }
   return failure("--part must be I/N, with I from 0 to N - 1, not `{}`", text);
 }
 

@@ -60,13 +60,15 @@ Answer<Request> parse_request(std::string_view line) {
   const auto* form = std::ranges::find_if(kForms, [&](const auto& one) {
     return !words.empty() && one.second.substr(0, one.second.find(' ')) == words.front();
   });
-  if (form == kForms.end())
+  if (form == kForms.end()) {
     return failure("the commands are create, insert, cancel, find, replace and walk");
+  }
 
   const Words roles = split(form->second);
   const size_t required = roles.size() - (roles.back().starts_with('[') ? 1 : 0);
-  if (words.size() < required || words.size() > roles.size())
+  if (words.size() < required || words.size() > roles.size()) {
     return failure("the form is: {}", form->second);
+  }
   Request request{.kind = form->first};
   for (size_t i = 1; i < words.size(); ++i) FARLIST_TRY(parse_word(roles[i], words[i], request));
   return request;

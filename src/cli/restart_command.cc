@@ -13,8 +13,9 @@ struct Arguments {
 };
 
 Answer<void> restart(const Arguments& arguments) {
-  if (arguments.node.has_value() == arguments.janitor.has_value())
+  if (arguments.node.has_value() == arguments.janitor.has_value()) {
     return failure("give either --node or --janitor");
+  }
   const Answer<LocalCluster> cluster = LocalCluster::open(arguments.folder);
   FARLIST_TRY(cluster);
   return arguments.node ? cluster->restart_node(*arguments.node)

@@ -80,8 +80,9 @@ void print_table(std::string_view title, const Json& rows) {
     std::vector<std::string> cells = {column.key() == "id" ? std::string(title) : column.key()};
     for (const Json& row : rows) cells.push_back(text_of(row[column.key()]));
     const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
-    for (size_t i = 0; i < cells.size(); ++i)
+    for (size_t i = 0; i < cells.size(); ++i) {
       lines[i] += fmt::format("{}{:>{}}", lines[i].empty() ? "" : "  ", cells[i], width);
+    }
   }
   fmt::print("{}\n\n", fmt::join(lines, "\n"));
 }
@@ -95,10 +96,12 @@ void print_for_people(const Survey& survey, const Json& status) {
              slots.awaiting_reuse, slots.free);
   fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", survey.homes,
              survey.homes_without_mirror, survey.homes_lost);
-  if (!survey.lists_affected.empty())
+  if (!survey.lists_affected.empty()) {
     fmt::print("Lists that need a lost home: {}\n", fmt::join(survey.lists_affected, " "));
-  if (survey.list_names_lost)
+  }
+  if (survey.list_names_lost) {
     fmt::print("Some names are lost too, so other lists may be affected.\n");
+  }
 }
 
 Answer<void> show_status(const Arguments& arguments) {
@@ -107,8 +110,9 @@ Answer<void> show_status(const Arguments& arguments) {
   const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
   FARLIST_TRY(survey);
   Json status = describe(*survey);
-  if (const Answer<LocalCluster> local = LocalCluster::open(arguments.cluster))
+  if (const Answer<LocalCluster> local = LocalCluster::open(arguments.cluster)) {
     add_local_facts(*local, status);
+  }
   if (arguments.json) {
     fmt::print("{}\n", status.dump());
   } else {

@@ -33,8 +33,9 @@ Answer<void> check_secret(const std::vector<NodeInfo>& nodes, const std::string&
 Answer<std::unique_ptr<fabric::Transport>> make_transport(ClusterDirectory& directory,
                                                           const ClusterSettings& settings,
                                                           const std::string& secret) {
-  if (settings.transport == TransportKind::kShm)
+  if (settings.transport == TransportKind::kShm) {
     return fabric::make_shm_transport(settings.shm_name);
+  }
   if (settings.relay_columns == 0) return fabric::make_tcp_transport(secret);
   Answer<std::vector<NodeInfo>> nodes = directory.nodes();
   FARLIST_TRY(nodes);
@@ -72,8 +73,9 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   const bool on_tcp = settings->transport == TransportKind::kTcp;
   auto transport = make_transport(**directory, *settings, *secret);
   FARLIST_TRY(transport);
-  if (on_tcp && cut_off != nullptr)
+  if (on_tcp && cut_off != nullptr) {
     *transport = fabric::make_severable(std::move(*transport), *cut_off);
+  }
   const auto make_runner = location->on_etcd() ? make_threaded_runner : make_inline_runner;
   std::random_device entropy;
   auto engine = std::make_unique<Engine>(

@@ -11,8 +11,9 @@ uint32_t ClusterSpec::node_memory_mib() const {
 }
 
 Answer<void> validate(const ClusterSpec& spec) {
-  if (spec.nodes > fabric::kMaxNodes)
+  if (spec.nodes > fabric::kMaxNodes) {
     return failure("a cluster has at most {} nodes", fabric::kMaxNodes);
+  }
   if (spec.machine_count() < 2) {
     return failure("a cluster needs at least 2 machines, since it keeps everything on two");
   }

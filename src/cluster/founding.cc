@@ -25,8 +25,9 @@ Answer<void> found_cluster(const std::string& cluster, const std::string& secret
   if (!founded && founded.error() == Error::kFull) {
     return failure("the nodes that answer have too little memory for a cluster's first homes");
   }
-  if (!founded)
+  if (!founded) {
     return failure("cannot make the first homes: the nodes or the directory do not answer");
+  }
   return open_directory(cluster).and_then(
       [](const auto& directory) { return directory->declare_founded(); });
 }

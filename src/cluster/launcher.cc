@@ -61,8 +61,9 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
     if (!registered) return;
     for (const auto& [node, process, listening] : *registered) {
       const auto ours = starting.find(node.id);
-      if (listening && ours != starting.end() && ours->second.identity() == process)
+      if (listening && ours != starting.end() && ours->second.identity() == process) {
         starting.erase(ours);
+      }
     }
   });
 }

@@ -25,8 +25,8 @@ struct NodeCounters {
   uint64_t verbs = 0;
 };
 
-// All state is in the folder, so any process may open the cluster and act on it. Nothing
-// stops when this object goes.
+// All state is in the folder, so any process may open the cluster and act on it. Nothing stops
+// when this object goes.
 class LocalCluster {
  public:
   // Returns once the cluster serves. Validates the spec and prepares the host first, and leaves no

@@ -47,8 +47,9 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
   FARLIST_TRY(known);
   const NodeInfo& self = reservation.node;
   for (const auto& [node, process, listening] : *known) {
-    if (!self.endpoint.empty() && node.endpoint == self.endpoint && node.machine == self.machine)
+    if (!self.endpoint.empty() && node.endpoint == self.endpoint && node.machine == self.machine) {
       return node.id;
+    }
   }
   return directory.add_node(reservation);
 }

@@ -101,8 +101,9 @@ Copies Observer::copies(HomeId home) const {
 std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
   if (site.region >= keys_[site.node].size()) return std::nullopt;
   const RegionKey key = keys_[site.node][site.region];
-  if (key.spare() || key.home() != route.home || key.epoch() + 1 < route.at.epoch)
+  if (key.spare() || key.home() != route.home || key.epoch() + 1 < route.at.epoch) {
     return std::nullopt;
+  }
   return Copy{site, key};
 }
 

@@ -83,8 +83,9 @@ void Picture::trace_catalogue(uint32_t part) {
       if (slot.vouches_for(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
     }
   }
-  for (const Slot* entry : entries)
+  for (const Slot* entry : entries) {
     trace_list(Name::of_entry(*entry), {static_cast<uint32_t>(entry->value)});
+  }
 }
 
 void Picture::trace_list(const Name& name, List list) {
@@ -113,10 +114,12 @@ Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
     const Slot& slot = found->second;
     if (previous != nullptr) {
       if (slot.self != next || !slot.intact()) return flawed("to a slot that has been reused");
-      if (slot.owner.list() != list || slot.owner.kind() != Owner::kEntry)
+      if (slot.owner.list() != list || slot.owner.kind() != Owner::kEntry) {
         return flawed("out of its list");
-      if (previous->self.block() != list.id && !in_order(*previous, slot))
+      }
+      if (previous->self.block() != list.id && !in_order(*previous, slot)) {
         return flawed("to a key that is out of order");
+      }
       if (!slot.link.marked()) entries.push_back(&slot);
     }
     previous = &slot;
@@ -135,8 +138,9 @@ void Picture::account_for(const Slot& slot) {
     const auto traced = endings_.find(list.id);
     const Ending if_untraced = findings_.names_lost ? Ending::kLost : Ending::kWhole;
     const Ending ending = traced == endings_.end() ? if_untraced : traced->second;
-    if (is_head && ending == Ending::kLost)
+    if (is_head && ending == Ending::kLost) {
       findings_.lists_affected.insert(Name::of_head(slot).text());
+    }
     if (ending != Ending::kWhole) return;
   }
   findings_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");

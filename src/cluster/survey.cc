@@ -28,8 +28,9 @@ class Tally {
   Tally(Observer& observer, SurveyDepth depth)
       : observer_(observer), live_by_node_(fabric::kMaxNodes) {
     const uint64_t slots = observer.homes().count() * observer.shelf().size();
-    if (depth == SurveyDepth::kSampled)
+    if (depth == SurveyDepth::kSampled) {
       step_ = std::clamp<uint64_t>(slots / kSlotsInSample, 1, observer.shelf().size());
+    }
   }
 
   Task<bool> visit(HomeId home) {

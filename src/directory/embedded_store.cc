@@ -61,8 +61,9 @@ class EmbeddedStore final : public Store {
   Answer<std::vector<Record>> list(std::string_view prefix) override {
     std::vector<Record> records;
     for (const Offset offset : table_->cells) {
-      if (offset != kEmpty && at(offset).key().starts_with(prefix))
+      if (offset != kEmpty && at(offset).key().starts_with(prefix)) {
         records.push_back(at(offset).copy());
+      }
     }
     return records;
   }
@@ -125,8 +126,9 @@ class EmbeddedStore final : public Store {
 Answer<void> create_embedded_store(const std::filesystem::path& path) {
   const auto table = std::make_unique<Table>();
   FARLIST_TRY(write_private_file(path, {reinterpret_cast<char*>(table.get()), sizeof(Table)}));
-  if (truncate(path.c_str(), kFileBytes) != 0)
+  if (truncate(path.c_str(), kFileBytes) != 0) {
     return system_failure("cannot size {}", path.string());
+  }
   return {};
 }
 

@@ -43,8 +43,9 @@ Answer<std::string> read_credentials(const std::string& file) {
   if (file.empty()) return "";
   Answer<std::string> credentials = read_secret_file(file);
   FARLIST_TRY(credentials);
-  if (credentials->find(':') == std::string::npos)
+  if (credentials->find(':') == std::string::npos) {
     return failure("{} must hold USER:PASSWORD", file);
+  }
   return credentials;
 }
 
@@ -131,8 +132,9 @@ Answer<json> EtcdClient::post(const std::string& path, const json& request) {
   if (!response) return failure("{} error", httplib::to_string(response.error()));
 
   json reply = json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (!reply.is_object())
+  if (!reply.is_object()) {
     return failure("HTTP status {}, and not in etcd's format", response->status);
+  }
   if (response->status != 200) return failure("{}", reply.value("error", "refused"));
   return reply;
 }

@@ -45,8 +45,9 @@ Answer<std::string> Location::read_secret(std::string file) const {
   if (file.empty() && !folder_.empty()) file = folder_ / kSecretFile;
   if (file.empty()) return "";
   Answer<std::string> secret = read_secret_file(file);
-  if (secret && secret->size() < kLeastBytes)
+  if (secret && secret->size() < kLeastBytes) {
     return failure("the secret in {} is shorter than {} bytes", file, kLeastBytes);
+  }
   return secret;
 }
 

@@ -38,8 +38,9 @@ inline std::optional<uint32_t> run_of_reads(const std::byte* verbs, size_t count
   if (Verb(first).kind() != Verb::kRead) return std::nullopt;
   uint32_t differences = 0;
   uint32_t expected = first;
-  for (size_t i = 1; i < count; ++i)
+  for (size_t i = 1; i < count; ++i) {
     differences |= take<uint32_t>(verbs) ^ (expected += kWordBytes);
+  }
   return differences == 0 ? std::optional(first) : std::nullopt;
 }
 

@@ -87,8 +87,9 @@ class BookCheck {
       complete &= operation->ended < complete_until_ || complete_until_ == kNever;
     }
     for (const Operation* operation : operations) {
-      if (operation->kind == Kind::kFirst)
+      if (operation->kind == Kind::kFirst) {
         lifetime.note_sighting(operation->began, operation->ended);
+      }
     }
     std::optional<Lifetime::Objection> objection = lifetime.objection();
     for (const Operation* operation : operations) {

@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <array>
-#include <tuple>
 
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
@@ -61,8 +60,9 @@ Verdict check_ledger(std::vector<LedgerLine> ledger) {
   for (auto line = ledger.begin(); line != ledger.end();) {
     const LedgerLine& first = *line;
     Account account;
-    for (; line != ledger.end() && subject(*line) == subject(first); ++line)
+    for (; line != ledger.end() && subject(*line) == subject(first); ++line) {
       account.add(line->kind);
+    }
     account.judge(first, !unread.contains(first.book), verdict);
   }
   return verdict;

@@ -72,8 +72,9 @@ uint32_t nodes_of_deepest_list(const Stage& stage, const std::vector<Placement>&
     for (const Ticket& ticket : gateway->tickets.items()) {
       if (ticket.book != 0 || ticket.state != Ticket::State::kResting) continue;
       const Pointer slot = Pointer::to_block(ticket.handle.slot, 0);
-      if (slot && slot.home() < placements.size())
+      if (slot && slot.home() < placements.size()) {
         nodes.insert(placements[slot.home()].primary.node);
+      }
     }
   }
   return nodes.size();

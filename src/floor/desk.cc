@@ -48,8 +48,9 @@ Task<Result<TicketId>> Desk::insert(Order order, Call& call) {
       co_return id;
     }
     in_doubt |= answer.error() == Error::kUnknown;
-    if (answer.error() == Error::kExists)
+    if (answer.error() == Error::kExists) {
       object(Breach::kWrongAnswer, order, "was new, yet `exists`");
+    }
     if (!should_repeat(answer.error(), in_doubt, call)) {
       if (!in_doubt) blotter_.free(id);
       co_return tl::unexpected(answer.error());

@@ -100,8 +100,9 @@ std::vector<Injector::Candidate*> Injector::draw(const Fault& fault) {
 Answer<void> Injector::strike(const Fault& fault, Nanos planned) {
   for (Candidate* const candidate : draw(fault)) {
     candidate->held_by = &fault;
-    if (fault.for_ms > 0)
+    if (fault.for_ms > 0) {
       steps_.emplace(planned + from_millis(fault.for_ms), Step{&fault, candidate});
+    }
     if (!candidate->target) continue;
     FARLIST_TRY(candidate->target->strike(fault.kind));
     candidate->incident = incidents_.size();

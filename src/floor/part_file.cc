@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <span>
 #include <tuple>
 
 #include "directory/files.h"
@@ -199,8 +198,9 @@ Answer<Findings> merge_part_files(const std::vector<std::string>& paths) {
       return failure("{} and {} are from different runs", paths.front(), path);
     }
     const uint32_t index = part->hosts.front().part;
-    if (!parts.emplace(index, std::move(*part)).second)
+    if (!parts.emplace(index, std::move(*part)).second) {
       return failure("part {} is there twice", index);
+    }
   }
   for (uint32_t index = 0; index < parts.begin()->second.setting.parts; ++index) {
     if (!parts.contains(index)) return failure("part {} is missing", index);

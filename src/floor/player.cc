@@ -42,8 +42,9 @@ class Player {
   };
 
   void skip_to_own_row() {
-    while (next_ < rows_.size() && rows_[next_].gateway % score_.players != seat_.seat.number)
+    while (next_ < rows_.size() && rows_[next_].gateway % score_.players != seat_.seat.number) {
       ++next_;
+    }
   }
 
   Nanos next_due(Nanos now) const {

@@ -196,10 +196,12 @@ Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
   Nanos ended = 0;
   for (uint64_t version = 1; log >> began >> ended; ++version) {
     for (const Glance& glance : glances) {
-      if (glance.version >= version)
+      if (glance.version >= version) {
         offset.most = std::min(offset.most, glance.ended - first - began);
-      if (glance.version < version)
+      }
+      if (glance.version < version) {
         offset.least = std::max(offset.least, glance.began - first - ended);
+      }
     }
   }
   if (offset.least == -kUnbounded) return failure("the directory is too slow to compare clocks");

@@ -1,7 +1,6 @@
 #include "floor/report.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace farlist::floor {
 namespace {

@@ -130,8 +130,9 @@ Worker Steward::memory_watcher(const Schedule& schedule) {
          next = monotonic_now() + kSurveyPeriod) {
       FARLIST_TRY(nap_until(next));
       const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
-      if (survey && monotonic_now() >= schedule.from)
+      if (survey && monotonic_now() >= schedule.from) {
         peak = std::max(peak, survey->slots.awaiting_reuse);
+      }
     }
     return {};
   };

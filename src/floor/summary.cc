@@ -1,4 +1,3 @@
-#include <cmath>
 #include <map>
 
 #include <fmt/format.h>
@@ -102,16 +101,18 @@ std::string faults(const Report& report) {
   if (const Report& unread = report["check"]["unread_lists"]; unread != 0) {
     text += fmt::format("{} lists could not be read to their end afterwards.\n", count(unread));
   }
-  if (all.size() > kMostLines)
+  if (all.size() > kMostLines) {
     text += fmt::format("{} more faults followed.\n", all.size() - kMostLines);
+  }
   return text;
 }
 
 std::string verdict(const Report& check) {
   if (check["violations"] != 0) {
     std::string text = fmt::format("WRONG ANSWERS: {}. Among them:\n", count(check["violations"]));
-    for (const Report& example : check["examples"])
+    for (const Report& example : check["examples"]) {
       text += "  " + example.get<std::string>() + "\n";
+    }
     return text;
   }
   if (check["final_lists"] == 0 && check["operations"] == 0) return "";

@@ -1,7 +1,5 @@
 #include "floor/tally.h"
 
-#include <algorithm>
-
 namespace farlist::floor {
 namespace {
 

@@ -56,8 +56,9 @@ class Parser {
     FARLIST_TRY(read_number("gateway", cells[1], row.gateway));
     FARLIST_TRY(read_list(cells[2], row));
     const auto* const op = std::ranges::find(kOps, cells[3]);
-    if (op == kOps.end())
+    if (op == kOps.end()) {
       return failure("`op` must be insert, cancel or replace, not `{}`", cells[3]);
+    }
     row.update = static_cast<Update>(op - kOps.begin());
     FARLIST_TRY(read_number("price", cells[4], row.key.price));
     FARLIST_TRY(read_number("time", cells[5], row.key.time));
@@ -82,8 +83,9 @@ class Parser {
   }
 
   Answer<void> read_list(std::string_view name, Row& row) {
-    if (!is_list_name(name))
+    if (!is_list_name(name)) {
       return failure("`list` must be 1 to 32 of A-Za-z0-9._-, not `{}`", name);
+    }
     const auto [known, is_new] = lists_.try_emplace(std::string(name), lists_.size());
     if (is_new) trace_.lists.emplace_back(name);
     row.list = known->second;

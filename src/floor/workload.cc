@@ -84,8 +84,9 @@ class Section {
   Section section(std::string_view key) {
     static const toml::table kEmpty;
     const toml::node* node = take(key);
-    if (node != nullptr && !node->is_table())
+    if (node != nullptr && !node->is_table()) {
       refuse(key, fmt::format("must be a table, [{}]", key));
+    }
     Section inner(node != nullptr ? *node->as_table() : kEmpty, fmt::format("{}.", key));
     inner.fallback_origin_ = origin();
     return inner;
@@ -140,8 +141,9 @@ void read_cluster(Section in, Workload::Cluster& cluster) {
   in.read("machines", cluster.machines, {0, kMaxProcesses});
   in.read("memory_mib", cluster.memory_mib, {0, 1 << 20});
   in.finish();
-  if (cluster.machines == 1)
+  if (cluster.machines == 1) {
     in.refuse("machines", "must be 0 or at least 2: a mirror needs its own");
+  }
   if (cluster.machines > cluster.nodes) in.refuse("machines", "must not exceed `cluster.nodes`");
   if (cluster.memory_mib != 0 && cluster.memory_mib < kLeastMemoryMib) {
     in.refuse("memory_mib", fmt::format("must be 0 or at least {}", kLeastMemoryMib));

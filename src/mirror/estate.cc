@@ -155,8 +155,9 @@ std::optional<Estate::Move> Estate::choose_move() {
     const Inventory* node;
   };
   std::vector<Rank> ranks;
-  for (const Inventory& node : nodes_)
+  for (const Inventory& node : nodes_) {
     ranks.push_back({node.node.draining ? 2 : load(node), &node});
+  }
   std::ranges::stable_sort(ranks, {}, &Rank::load);
   for (auto from = ranks.rbegin(); from != ranks.rend(); ++from) {
     const double after = from->node->node.draining ? 1 : load(*from->node, -1);

@@ -54,8 +54,7 @@ struct Change {
 
 class Memory {
  public:
-  // Adds chains to the second round trip of a swap. It is told what the mirror holds after the
-  // first.
+  // Adds chains to the second round trip of a swap, knowing what the first left on the mirror.
   using Rider = absl::FunctionRef<void(Round*, uint64_t)>;
 
   Memory(Messenger& messenger, DirectoryRunner& directory, const Geometry& geometry, Nanos deadline)

@@ -108,8 +108,9 @@ bool Messenger::receive() {
   // Dated after the flush, a message is never taken for overdue because this process was paused
   // before it left.
   if (undated_ != 0) transport_.flush();
-  for (; undated_ != 0; --undated_)
+  for (; undated_ != 0; --undated_) {
     departures_[departures_.size() - undated_].at = scheduler_.now();
+  }
   heard_ = false;
   transport_.poll(*this);
   for (const NodeId node : broken_) suspect(node);

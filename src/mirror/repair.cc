@@ -48,8 +48,9 @@ Task<bool> Repair::await_turn(Route route) {
     if (found.sound() || homes_.route(route.home).at.epoch != route.at.epoch) co_return false;
 
     const Finding& survivor = found.survivor();
-    if (std::exchange(watched, survivor.intent) != survivor.intent)
+    if (std::exchange(watched, survivor.intent) != survivor.intent) {
       watched_since = scheduler_.now();
+    }
     const bool in_hand =
         Intent(watched).epoch() == route.at.epoch &&
         scheduler_.now() - watched_since < 2 * messenger_.pace().patience() + deference_;
@@ -108,8 +109,9 @@ Task<bool> Repair::repair(Route suspected) {
   if (route->at.epoch != suspected.at.epoch || route->at.lost()) co_return true;
 
   for (const Site site : std::array{route->at.primary, route->at.mirror}) {
-    if (site.exists() && homes_.node(site.node) == nullptr)
+    if (site.exists() && homes_.node(site.node) == nullptr) {
       co_return co_await homes_.reload_nodes();
+    }
   }
   const Examination found = co_await examine(*route);
   if (found.sound()) {

@@ -9,8 +9,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <array>
-
 #include "mirror/regions.h"
 
 namespace farlist {

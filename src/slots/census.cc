@@ -31,8 +31,9 @@ Task<std::optional<Census>> Census::take(Memory& memory, Op& op, HomeId home, Sh
       read(round.probed(home, &census.links_[done]), Slot::kLinkWord);
     }
     read(round.probed(home, &census.claims_[done]), Slot::kClaimWord);
-    if (depth == kBothLinks)
+    if (depth == kBothLinks) {
       read(round.mirror(route, &census.mirror_links_[done]), Slot::kLinkWord);
+    }
   }
   if (!co_await round.run()) co_return std::nullopt;
   for (const Receipt& receipt : round.receipts()) {

@@ -3,9 +3,8 @@
 // of holding up reuse: nobody announces anything, and nobody is waited for.
 //
 // I1: No client's era is newer than the era word. Floors are raised only from a value read there.
-// I2: So an era read after an unlink is at least that of every operation that could reach the
-// block. I3: A home's floor stays zero, and nothing in it can be claimed, until the era word counts
-// it.
+// I2: So an era read after an unlink is at least that of any operation that could reach the block.
+// I3: Until the era word counts a home, its floor stays zero and nothing in it can be claimed.
 #pragma once
 
 #include <array>

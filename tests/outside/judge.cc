@@ -7,7 +7,6 @@
 // history.
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <queue>

@@ -27,8 +27,9 @@ std::string show_change(const Access& access, const Geometry& geometry) {
   const uint64_t value = access.desired;
   if (access.offset() == header::kKey) return "key " + show(RegionKey(value));
   if (access.key.state() == RegionKey::kClaimed) return {};  // A repair's copying.
-  if (access.offset() == header::kFloor && access.on_mirror())
+  if (access.offset() == header::kFloor && access.on_mirror()) {
     return fmt::format("floor {}", value);
+  }
   if (access.offset() < Geometry::kSlotBytes) return {};
 
   const bool is_page = geometry.pages().has(access.offset() / Geometry::kPageBytes);
@@ -191,8 +192,9 @@ bool Monitor::holds(Site site, HomeId home) {
   if (!site.exists()) return false;
   const Placement at = world_.route(home).at;
   const RegionKey key = world_.node(site).key(site.region);
-  if (key.state() == RegionKey::kClaimed)
+  if (key.state() == RegionKey::kClaimed) {
     return key == RegionKey::claimed(home, at.epoch, at.nonce);
+  }
   return !key.spare() && key.home() == home;
 }
 

@@ -1,8 +1,6 @@
 // One client process: the shipped engine, behind a simulated transport and directory.
 #pragma once
 
-#include <memory>
-
 #include "client/engine.h"
 #include "farlist/async_client.h"
 #include "sim/registry.h"

@@ -1,7 +1,5 @@
 #include "sim/saboteur.h"
 
-#include <algorithm>
-
 namespace farlist::sim {
 namespace {
 

@@ -7,10 +7,9 @@
 // node, and rings the node's bell. The node writes the reply over the message.
 //
 // F2 holds because no word is ever waited for or taken in turns:
-// S1: A ring has one writer, its client. A ticket is one word, so it is wholly posted or not at
-// all. S2: A posted block belongs to the node until the node fills in its outcome, or its life
-// ends. S3: A ticket names one life of its node, and no other life touches its block. So nothing
-// runs
+// S1: A ring has one writer, its client. A ticket is one word, so no post is ever half done.
+// S2: A posted block belongs to the node until the node fills in its outcome, or its life ends.
+// S3: A ticket names one life of its node, and no other life touches its block. So nothing runs
 //     twice, and nothing that was given up for broken is written over later.
 // S4: A place passes to a new client only when no living node has a ticket of it left to serve.
 #pragma once
@@ -36,8 +35,7 @@ constexpr size_t kPlaceBytes = size_t{8} << 20;
 constexpr size_t kRingTickets = 8;
 
 // High to low: | how many servers the node has had 32 | the serving thread, as a robust futex 32 |
-// The kernel clears the thread when it ends, however it ends, so one load tells a client of a
-// crash.
+// The kernel clears the thread when it ends, however it ends, so one load shows a crash.
 class Life {
  public:
   constexpr Life() = default;

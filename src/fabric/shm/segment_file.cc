@@ -60,8 +60,9 @@ Answer<SegmentFile> SegmentFile::open(const std::string& name) {
 
 Answer<void> SegmentFile::allocate(size_t offset, size_t bytes) const {
   while (fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) != 0) {
-    if (errno != EINTR)
+    if (errno != EINTR) {
       return system_failure("/dev/shm needs 2 MiB for each client and 4 to spare");
+    }
   }
   return {};
 }

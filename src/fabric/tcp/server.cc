@@ -44,8 +44,9 @@ class TcpServer final : public Server {
         cut_off_(settings.cut_off),
         memory_(memory),
         counters_(counters) {
-    if (settings.relay.columns != 0)
+    if (settings.relay.columns != 0) {
       relay_.emplace(settings.relay, secret_, poller_, memory, counters);
+    }
   }
 
   ~TcpServer() override {
@@ -118,8 +119,9 @@ class TcpServer final : public Server {
       if (connection.session.admitted()) connection.heard = now_;
     }
     if (connection.session.met_parcel()) {
-      if (relay_)
+      if (relay_) {
         relay_->adopt({std::move(connection.socket), std::move(connection.session.pipes())});
+      }
       return false;
     }
     // Even an unsound connection gets what it is owed, such as the refusal of its secret.

@@ -2,8 +2,6 @@
 // After the handshake each frame is one message, or one reply.
 #pragma once
 
-#include <optional>
-
 #include "base/answer.h"
 #include "fabric/frames.h"
 #include "fabric/server.h"
