@@ -18,8 +18,7 @@ class Task;
 
 namespace detail {
 
-// Keeps the frames of finished coroutines for the next ones, so that an operation allocates
-// nothing.
+// Keeps finished coroutines' frames for the next ones, so that an operation allocates nothing.
 class FramePool {
  public:
   static FramePool& of_this_thread() {
@@ -69,8 +68,9 @@ class FramePool {
 
   void* find(size_t bytes) {
     const size_t shelf = shelf_for(bytes);
+    const size_t rounded = shelf * kStep;
     if (shelf >= kShelves) return ::operator new(bytes);
-    if (shelves_[shelf] == nullptr) return ::operator new(shelf* kStep);
+    if (shelves_[shelf] == nullptr) return ::operator new(rounded);
     return std::exchange(shelves_[shelf], shelves_[shelf]->next);
   }
 

@@ -94,13 +94,15 @@ class Messenger final : private fabric::Receiver {
     static constexpr uint32_t kInlineBytes = 160;
 
     Message* next = nullptr;
-    std::byte* bytes = small.data();
+    std::byte* bytes;  // Those of `small`, or of `large` once they have outgrown it.
     uint32_t used = 0;
     uint32_t capacity = kInlineBytes;
     uint32_t reply_words = 0;
     absl::InlinedVector<Expected, 3> chains;
-    std::array<std::byte, kInlineBytes> small;
+    std::array<std::byte, kInlineBytes> small{};
     std::unique_ptr<std::byte[]> large;
+
+    Message() { bytes = small.data(); }
 
     std::byte* extend(size_t size) {
       if (used + size > capacity) grow(used + size);
