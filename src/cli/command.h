@@ -22,8 +22,7 @@ struct Help {
   std::string example;  // What follows `farlist NAME`.
 };
 
-// Adds a command, which runs once its options are parsed. An error is printed, and exits as
-// kRefused.
+// Adds a command, which runs once its options are parsed. An error is printed, and is kRefused.
 CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run);
 
 // For a command that either works or is refused.

@@ -49,8 +49,8 @@ void add_replay(CLI::App& program) {
       ->required();
   add_cluster_option(command, options.address.cluster);
   add_secret_option(command, options.address.secret_file);
-  command.add_option("--gateways", options.gateways, "Processes; gateway g runs in number g % N")
-      ->check(CLI::Range(1U, kMostGateways))
+  add_number(command, "--gateways", options.gateways, "Processes; gateway g runs in number g % N",
+             1, kMostGateways)
       ->capture_default_str();
   command.add_option("--speed", options.speed, "Times the recorded pace; 0 is as fast as possible")
       ->capture_default_str();

@@ -60,7 +60,7 @@ Json describe(const Survey& survey) {
 // What only the machine that runs the cluster can tell.
 void add_local_facts(const LocalCluster& cluster, Json& status) {
   for (Json& node : status["nodes"]) {
-    const NodeCounters served = cluster.counters(node["id"]).value_or(NodeCounters{});
+    const NodeCounters served = cluster.counters(node["id"]);
     node["messages"] = served.messages;
     node["verbs"] = served.verbs;
   }

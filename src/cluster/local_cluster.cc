@@ -188,23 +188,17 @@ Answer<void> LocalCluster::restart_janitor(size_t index) const {
   });
 }
 
-Answer<NodeCounters> LocalCluster::counters(NodeId node) const {
+NodeCounters LocalCluster::counters(NodeId node) const {
   const fabric::ServerCounters& served = panel_->of(node).counters;
-  return NodeCounters{served.messages.load(), served.verbs.load()};
+  return {served.messages.load(), served.verbs.load()};
 }
 
-Answer<void> LocalCluster::cut_off(NodeId node) const {
-  panel_->of(node).cut_off = true;
-  return {};
+void LocalCluster::set_node_cut_off(NodeId node, bool cut_off) const {
+  panel_->of(node).cut_off = cut_off;
 }
 
 void LocalCluster::set_janitor_cut_off(size_t index, bool cut_off) const {
   panel_->of_janitor(index).cut_off = cut_off;
-}
-
-Answer<void> LocalCluster::heal(NodeId node) const {
-  panel_->of(node).cut_off = false;
-  return {};
 }
 
 }  // namespace farlist

@@ -53,11 +53,10 @@ class LocalCluster {
   Answer<void> restart_janitor(size_t index) const;
 
   // Works on a stopped or dead node too.
-  Answer<NodeCounters> counters(NodeId node) const;
+  NodeCounters counters(NodeId node) const;
 
-  // TCP only: until it is healed, the node hears and answers nobody, and closes nothing.
-  Answer<void> cut_off(NodeId node) const;
-  Answer<void> heal(NodeId node) const;
+  // TCP only: while it is cut off, the node hears and answers nobody, and closes nothing.
+  void set_node_cut_off(NodeId node, bool cut_off) const;
   // Likewise for a janitor, which still reaches the directory.
   void set_janitor_cut_off(size_t index, bool cut_off) const;
 

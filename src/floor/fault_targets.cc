@@ -87,7 +87,7 @@ class MachineTarget final : public FaultTarget {
     nodes_ = std::move(*nodes);
     for (const LocalNode& node : nodes_) {
       if (kind == Kind::kPartition) {
-        FARLIST_TRY(venue_.local()->cut_off(node.id));
+        venue_.local()->set_node_cut_off(node.id, true);
       } else {
         node.process.signal(signal_for(kind));
       }
@@ -106,8 +106,8 @@ class MachineTarget final : public FaultTarget {
 
  private:
   Answer<void> relieve(const LocalNode& node, Kind kind) {
-    if (kind == Kind::kPartition) return venue_.local()->heal(node.id);
-    if (kind == Kind::kPause) {
+    if (kind != Kind::kKill) {
+      venue_.local()->set_node_cut_off(node.id, false);
       node.process.signal(SIGCONT);
       return {};
     }

@@ -81,15 +81,14 @@ Answer<void> Venue::look_around() {
   FARLIST_TRY(nodes);
   for (const NodeInfo& node : *nodes) {
     load_.push_back({.id = node.id, .machine = node.machine});
-    last_seen_.push_back(local_ ? local_->counters(node.id).value_or(NodeCounters())
-                                : NodeCounters());
+    last_seen_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
   }
   return {};
 }
 
 const std::vector<NodeLoad>& Venue::load() {
   for (size_t i = 0; local_ && i < load_.size(); ++i) {
-    const NodeCounters seen = local_->counters(load_[i].id).value_or(last_seen_[i]);
+    const NodeCounters seen = local_->counters(load_[i].id);
     // Counters that fell belong to a new life, which somebody else began.
     if (seen.messages < last_seen_[i].messages) last_seen_[i] = {};
     load_[i].messages += seen.messages - last_seen_[i].messages;

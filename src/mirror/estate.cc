@@ -19,9 +19,8 @@ double load(const Inventory& node, int extra = 0) {
 }
 
 void record(std::vector<Inventory>& nodes, Site site, RegionKey key) {
-  std::ranges::find(nodes, site.node, [](const Inventory& n) {
-    return n.node.id;
-  })->keys[site.region] = key;
+  const auto id_of = [](const Inventory& inventory) { return inventory.node.id; };
+  std::ranges::find(nodes, site.node, id_of)->keys[site.region] = key;
 }
 
 }  // namespace

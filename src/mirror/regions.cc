@@ -6,6 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kNodesToCompare = 4;
+constexpr size_t kSparesOfANode = 3;  // Other repairers may claim some of them first.
 constexpr uint32_t kChunkWords = Messenger::kMaxReads / 2;
 constexpr uint32_t kRoundWords = 16 * kChunkWords;
 
@@ -90,7 +91,7 @@ Task<Spares> Regions::find_spares(NodeId partner) {
     for (Inventory& node : found) {
       // No janitor may be on duty, since duty goes with the era, whose home may be this one.
       if (spares.regions.empty() && node.spare() == 0) co_await collect(node);
-      for (size_t i = 0; i < std::min<size_t>(node.spare(), 3); ++i) {
+      for (size_t i = 0; i < std::min(node.spare(), kSparesOfANode); ++i) {
         spares.regions.push_back(node.draw_spare(messenger_.scheduler().random()));
       }
       for (const RegionKey key : node.keys) {
@@ -105,7 +106,8 @@ Task<bool> Regions::rekey(Copy copy, RegionKey next) {
   Batch batch(messenger_);
   batch.add(copy, kTimeless).cas(header::kKey, copy.key.word(), next.word());
   if (co_await batch.run()) co_return true;
-  co_return batch[0].fate == Receipt::kWrongKey&& batch[0].key() == next;
+  const bool done_already = batch[0].fate == Receipt::kWrongKey && batch[0].key() == next;
+  co_return done_already;
 }
 
 // Each round trip writes what the one before it read.
