@@ -8,27 +8,27 @@ namespace farlist {
 namespace {
 
 constexpr size_t kLargestWindow = 128;
+constexpr uint32_t kMostHopsInARow = 12;
 constexpr size_t kMostToRestore = 1024;
 constexpr size_t kHopsWorthAnIndex = 6;
 
 }  // namespace
 
 Task<bool> Search::run() {
-  bool lost_track = !choose_start();
-  for (Pointer at = pred_.link.target(); at || lost_track;) {
-    if (lost_track) {
-      if (!co_await approach()) co_return false;
-      FARLIST_CHECK(choose_start());
-      at = pred_.link.target();
-      lost_track = false;
-      continue;
-    }
+  if (!choose_start()) {
+    if (!co_await approach()) co_return false;
+    FARLIST_CHECK(choose_start());
+  }
+  for (Pointer at = pred_.link.target(); at;) {
     if (const Slot* slot = known(at)) {
       next_ = *slot;
     } else if (hops_ == hops_allowed_) {
       // A busy list can grow ahead of a search faster than it hops. The hints will have caught up.
-      hops_allowed_ = 2 * hops_allowed_ + kFirstHops;
-      lost_track = true;
+      hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
+      const Slot before = pred_;
+      if (!co_await approach()) co_return false;
+      FARLIST_CHECK(choose_start());
+      if (pred_.self != before.self || pred_.link != before.link) at = pred_.link.target();
       continue;
     } else if (!co_await hop(at)) {
       co_return false;

@@ -29,8 +29,11 @@ class Tree {
   // Reads the lowest branch that covers `key`, and in the same round trip as many of those after it
   // as the cache knows, up to `most`. Leaves `branches` empty if the list has none.
   Task<bool> fetch_branches(Op& op, List list, Key key, size_t most, std::vector<Page>& branches);
-  // Whether the list had more than one page when this client last looked.
-  bool has_branches(List list) const { return cache_.root(list).level() != 0; }
+  // Whether the list's index was a single page when this client last looked.
+  bool is_one_leaf(List list) const {
+    const Root root = cache_.root(list);
+    return root.page() && root.level() == 0;
+  }
   // Adds the reading of `page.self` to a round, if it could be a page at all.
   void read_page(Round& round, Page& page);
 

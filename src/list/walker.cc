@@ -96,15 +96,9 @@ Task<std::optional<Key>> Walker::prefetch(Op& op, Stretch& stretch, Key from, si
 Task<bool> Walker::read_leaves(Op& op, Stretch& stretch, Key first, size_t limit) {
   std::vector<Page>& leaves = stretch.leaves;
   leaves.clear();
-  if (!tree_.has_branches(stretch.list)) {
-    const Lookup lookup = co_await tree_.fetch(op, stretch.list, 0, first, leaves.emplace_back());
-    if (lookup == Lookup::kFound && !tree_.has_branches(stretch.list)) co_return true;
-    leaves.clear();
-    if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
-  }
-
   const size_t wanted = std::min(kMostLeaves, 2 + limit / kFewHintsInLeaf);
-  for (std::optional<Key> from = first; from && leaves.size() < wanted;) {
+  for (std::optional<Key> from = first;
+       from && leaves.size() < wanted && !tree_.is_one_leaf(stretch.list);) {
     const size_t branches = 1 + (wanted - leaves.size()) / kFewLeavesInBranch;
     if (!co_await tree_.fetch_branches(op, stretch.list, *from, branches, stretch.branches)) {
       co_return false;
@@ -117,6 +111,11 @@ Task<bool> Walker::read_leaves(Op& op, Stretch& stretch, Key first, size_t limit
       }
     }
     from = stretch.branches.back().high.successor();
+  }
+  if (leaves.empty() && tree_.is_one_leaf(stretch.list)) {
+    const Lookup lookup = co_await tree_.fetch(op, stretch.list, 0, first, leaves.emplace_back());
+    if (lookup != Lookup::kFound) leaves.clear();
+    co_return lookup != Lookup::kInterrupted;
   }
   Round round(memory_, op);
   for (Page& leaf : leaves) tree_.read_page(round, leaf);
