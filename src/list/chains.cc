@@ -6,19 +6,11 @@ namespace {
 
 Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord); }
 
-// Rivals for a gap within one price are spread over its times.
-bool rival_likely_after(const Search& search, const Key& key) {
-  const Key& before = search.pred().key;
-  const Key& after = search.next_slot().key;
-  if (!search.next() || before.price != key.price || after.price != key.price) return false;
-  return after.time - key.time > key.time - before.time;
-}
-
 }  // namespace
 
 // Points the predecessor's link at `target`, which also unlinks the marked entries that the search
 // passed. After a loss the search goes on from the winner, never from the head.
-Task<Swap> Chains::swing(Search& search, Pointer target, Draft* draft) {
+Task<Swap> Chains::swing(Search& search, Pointer target) {
   const Slot& pred = search.pred();
   const Link desired = pred.link.pointing_to(target);
   Link rival = desired;
@@ -28,11 +20,6 @@ Task<Swap> Chains::swing(Search& search, Pointer target, Draft* draft) {
     if (rival == desired || rival.marked() || search.known(rival.target()) != nullptr) return;
     winner.self = rival.target();
     read_hinted(memory_, *round, winner);
-    // The swap is lost, so the draft is still private. A right guess saves the round trip that
-    // rewrites it, and a wrong one may cost that round trip.
-    if (draft != nullptr && rival_likely_after(search, draft->slot.key)) {
-      draft->write(*round, rival.target());
-    }
   };
   const Swap swap = co_await memory_.swap(search.op(), link_of(pred), pred.link.word(),
                                           desired.word(), Memory::Rider(read_winner));
@@ -56,7 +43,7 @@ Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
     }
     if (!co_await write(search.op(), draft, search.next())) co_return Try::kInterrupted;
     // Linearization point, if this wins. A crash before it leaves a slot that the sweep recovers.
-    const Swap swap = co_await swing(search, draft.slot.self, &draft);
+    const Swap swap = co_await swing(search, draft.slot.self);
     if (swap.outcome == Swap::kWon) co_return Try::kDone;
     if (swap.outcome == Swap::kInterrupted) co_return Try::kInterrupted;
     if (swap.outcome == Swap::kOvertaken) co_return Try::kOvertaken;

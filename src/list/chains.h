@@ -35,7 +35,7 @@ class Chains {
 
   Task<Result<Draft>> draft(Op& op, List list, Entry entry);
   Task<bool> write(Op& op, Draft& draft, Pointer next);
-  Task<Swap> swing(Search& search, Pointer target, Draft* draft = nullptr);
+  Task<Swap> swing(Search& search, Pointer target);
   Task<Try> link(Search& search, Draft& draft);
   Task<Try> was_linked(Search& search, const Draft& draft);
   Task<Try> mark(Search& search, std::optional<uint64_t> expected, Draft* replacement);
