@@ -1,25 +1,10 @@
 // The algorithm: one attempt at each step. chains_calls.cc sees a call through faults.
 #include "list/chains.h"
 
-#include <cstdlib>
-
 namespace farlist {
 namespace {
 
 Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord); }
-
-// An experiment. Rivals retry in the order in which they came, which is that of their keys, so the
-// winner hardly splits their gap. Those in its lower half wait, for this many round trips at most.
-double deference(const Search& search, const Key& key) {
-  static const char* const text = std::getenv("FARLIST_DEFER");
-  static const double most = text != nullptr ? std::atof(text) : 0;
-  const Key& before = search.pred().key;
-  const Key& after = search.next_slot().key;
-  if (!search.next() || before.price != key.price || after.price != key.price) return 0;
-  const double place = static_cast<double>(key.time - before.time) /
-                       (static_cast<double>(after.time - before.time) + 1);
-  return most * std::max(0.0, 1 - 2 * place);
-}
 
 }  // namespace
 
@@ -57,11 +42,6 @@ Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
       if (search.found() != nullptr) co_return Try::kRefused;
     }
     if (!co_await write(search.op(), draft, search.next())) co_return Try::kInterrupted;
-    if (search.op().cost.failed_cas != 0) {
-      const auto pause = static_cast<Nanos>(deference(search, draft.slot.key) *
-                                            static_cast<double>(memory_.pace().round_trip()));
-      if (pause != 0) co_await memory_.scheduler().sleep(pause);
-    }
     // Linearization point, if this wins. A crash before it leaves a slot that the sweep recovers.
     const Swap swap = co_await swing(search, draft.slot.self);
     if (swap.outcome == Swap::kWon) co_return Try::kDone;
