@@ -1,0 +1,24 @@
+# The journal
+
+One file for each decision: the problem, what was tried and with what figures, and where we guessed wrong.
+
+| | |
+| --- | --- |
+| [baseline](baseline.md) | The first whole version, which later ones are measured against |
+| [pointers](pointers.md) | What goes into one word |
+| [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
+| [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
+| [slots](slots.md) | Claims without free lists, and where entries are put |
+| [failover](failover.md) | Who repairs a home, and how the others find out |
+| [hints](hints.md) | The index: four round trips wherever the key falls |
+| [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |
+| [names](names.md) | The catalogue of lists |
+| [directory](directory.md) | The embedded directory, and etcd |
+| [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |
+| [waiting](waiting.md) | Spinning, yielding and sleeping |
+| [crowded-cores](crowded-cores.md) | 1,200 processes on one machine, and why that target is missed |
+| [many-machines](many-machines.md) | What saturates on a real network, and the relay |
+| [simulator](simulator.md) | How it works, and every bug that it found |
+| [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |
+| [rivals](rivals.md) | Redis, and a lock for each list |
+| [library](library.md) | The public surface |
