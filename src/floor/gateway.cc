@@ -22,18 +22,17 @@ constexpr Nanos kLongestTurn = 100 * kMicrosecond;
 constexpr uint32_t kMostWithHugePages = 64;
 
 // What GLIBC_TUNABLES=glibc.malloc.hugetlb=1 does for a program that starts by exec. A client's
-// time goes to cache misses, and under a hypervisor each may bring a long walk of the page tables
-// too.
+// time goes to cache misses, and under a hypervisor each may add a long walk of the page tables.
 void prefer_huge_pages_for_heap() {
   constexpr int kReservedBytes = 256 << 20;  // Addresses only, until they are used.
   constexpr uintptr_t kPageBytes = 4096;
-  const uintptr_t start = reinterpret_cast<uintptr_t>(sbrk(0)) & ~(kPageBytes - 1);
+  const auto heap_end = [] { return static_cast<char*>(sbrk(0)); };
+  char* const start = heap_end() - reinterpret_cast<uintptr_t>(heap_end()) % kPageBytes;
   mallopt(M_TOP_PAD, kReservedBytes);
   mallopt(M_MMAP_THRESHOLD, kReservedBytes / 8);
   void* volatile grown = std::malloc(kReservedBytes / 16);
   std::free(grown);
-  madvise(reinterpret_cast<void*>(start), reinterpret_cast<uintptr_t>(sbrk(0)) - start,
-          MADV_HUGEPAGE);
+  madvise(start, heap_end() - start, MADV_HUGEPAGE);
 }
 
 // The cancel that is to follow an insert.
