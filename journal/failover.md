@@ -4,8 +4,8 @@
 millisecond every operation in flight is waiting for one of them. They must all be back within 100 ms.
 A thousand clients notice at once, and must not all run to etcd.
 
-DESIGN 4 gives the safe sequence: seal, copy, advance the directory, open. This file is about who does
-it, and how the others find out.
+The safe sequence was known from the start: seal, copy, advance the directory, open. This file is about
+who does it, and how the others find out.
 
 ## The key is the placement
 

@@ -8,7 +8,7 @@ target is five, two of which are the CAS, and seven with a million entries at on
 | option | why not |
 | --- | --- |
 | Cache price levels | No help inside a level of a million, and most inserts open a level. |
-| Guide nodes in the chain, with hints near each (DESIGN 6) | Guides must be inserted, removed and indexed themselves, by mirrored CASes. The index is needed either way. |
+| Guide nodes in the chain, with hints near each (the starting design) | Guides must be inserted, removed and indexed themselves, by mirrored CASes. The index is needed either way. |
 | A skip list | A round trip a level, and nothing stable to cache. |
 | A copy-on-write tree | One root CAS for each split. The hottest list needs about 2,000 splits a second, and a 4 ms link allows 50. |
 | **A B-link tree of hints, with no guides** | Kept. |
@@ -21,7 +21,7 @@ Three choices in it matter more than they look:
 
 - **Splits move the lower part away.** Orders arrive at the end of a price level, and that end stays in the
   page that every gateway has cached.
-- **Pages are mirrored**, lazily. DESIGN has hints unreplicated, but then a dead machine takes the roots of
+- **Pages are mirrored**, lazily. At first they were not to be, but then a dead machine takes the roots of
   an eighth of the lists along, and one search from the head is twice the 100 ms that a failover may take.
 - **The new entry is written while its neighbours are read**, leading to the hinted successor. That is the
   difference between five round trips and four.

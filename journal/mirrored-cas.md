@@ -13,7 +13,7 @@ for another. The nodes cannot help: they know three verbs.
 | Consensus on three copies | 2 | Half as much memory again, and reads need a majority. |
 | **Mirror first, then primary, and losers help** | 2 | Kept. |
 
-These were weighed on paper and by DESIGN's models; only the last was built.
+These were weighed on paper and by earlier models; only the last was built.
 
 ## What it costs
 
@@ -30,7 +30,7 @@ the winner's entry, which the loser needs next.
 ## Doubt
 
 A CAS without an answer may land later, so looking cannot settle it (M3). `Memory::swap` repeats it in
-the current epoch under the original era. That leaves two cases that DESIGN calls `unknown`:
+the current epoch under the original era. That leaves two cases that the starting design calls `unknown`:
 
 - **The word has moved on.** For a mark that is a plain loss, since a mark is final and is signed
   (`pointers.md`). For an insert, the CAS can no longer land, so now looking does settle it: the entry

@@ -20,7 +20,7 @@ insert waits, and its client shortens the era from 50 ms to 5 ms itself.
 
 ## Where the slots are: not with their neighbours
 
-DESIGN's H3 puts an entry in its neighbours' home. We take each batch from a random home instead.
+The starting design puts an entry in its neighbours' home. We take each batch from a random home instead.
 
 A gateway at Harlow's size makes about 12 inserts a second for each node, and a claim is good for 150 ms.
 Stock for every home would mostly expire unused, and claiming on demand costs a round trip. Random homes
