@@ -28,8 +28,9 @@ Task<Swap> Chains::swing(Search& search, Pointer target) {
     const bool linked = Link(swap.found) == rival || winner.owner.flagged();  // M1
     if (linked && winner.intact() && winner.owner.list() == search.list()) search.know(winner);
   }
-  if (swap.decided())
+  if (swap.decided()) {
     search.saw(pred.self, swap.outcome == Swap::kWon ? desired : Link(swap.found));
+  }
   co_return swap;
 }
 

@@ -105,8 +105,9 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   leaf.occupied = std::popcount(nearest.filled);
   Pointer next;
   if (wish.next) {
-    if (const auto index = page.vacancy(nearest.filled, memory_.random()))
+    if (const auto index = page.vacancy(nearest.filled, memory_.random())) {
       leaf.vacant = page.spot(*index);
+    }
     if (nearest.above != 0) {
       next = page.hint(std::countr_zero(nearest.above)).slot();
     } else if (page.high != Key::max()) {
@@ -121,16 +122,16 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   co_return co_await back_up(op, key, page, cells_below(page, sketch) & ~cells, window);
 }
 
-// The nearest hints were dead, or there were none: tries the `untried` ones, and then leaf after
-// leaf.
+// The nearest hints were dead, or there were none: tries the `untried`, then leaf after leaf.
 Task<bool> Hints::back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window) {
   for (int width = kWiderTry; last_before(window, key) == nullptr;) {
     uint64_t cells = 0;
     for (int i = 0; i < width; ++i) cells |= take_greatest(page, untried);
     width = kWiderTry;
     if (cells != 0) {
-      if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window))
+      if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window)) {
         co_return false;
+      }
       continue;
     }
     if (page.leftmost()) break;

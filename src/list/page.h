@@ -42,8 +42,7 @@ struct Child {
 };
 
 // A hint or a child as it lies in a page. Zeros are a vacant cell. A cell changes by one CAS on
-// each word, and every word depends on the first, so that of two rivals one wins all or both leave
-// garbage.
+// each word, and every word depends on the first, so of two rivals one wins all, or both spoil it.
 struct Cell {
   std::array<uint64_t, 4> words{};
 
@@ -63,8 +62,8 @@ struct Spot {
   uint64_t split = 0;
 };
 
-//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 claim | 7-9 low | 10 beyond | 11 split
-//   | cells |
+//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 claim | 7-9 low | 10 beyond |
+//         | 11 split | 12 and on: cells |
 //
 // A page covers the keys above `low`, up to `high`. Only `left` decides the range: it is a link
 // like an entry's, and `low` is just a copy of its target's `high`. A page's `high` never changes.

@@ -104,8 +104,9 @@ Task<bool> Search::hop(Pointer to) {
   Round round(memory_, op_);
   read_slot(round, next_);
   // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
-  if (hops_++ == 0 && wish_.draft != nullptr && !wish_.draft->leads_to(to))
+  if (hops_++ == 0 && wish_.draft != nullptr && !wish_.draft->leads_to(to)) {
     wish_.draft->write(round, to);
+  }
   if (!co_await round.run()) co_return false;
   // The floor admitted this attempt, so nothing that it can reach has been reused.
   FARLIST_CHECK(next_.intact() && next_.owner.list() == list_);

@@ -141,7 +141,7 @@ Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
     Op lookup = op;  // It may go on in a later era, in which `slot` says nothing.
     const Result<uint64_t> head = co_await chains_.find(lookup, name.catalogue(), name.key);
     if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
-    co_return head&&* head == slot.self.block();
+    co_return head.has_value() && head.value() == slot.self.block();
   }
   Search search(memory_, hints_, op, slot.owner.list(), slot.key);
   for (bool clear = false; !clear;) {

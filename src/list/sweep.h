@@ -1,9 +1,8 @@
 // Recovers the slots and pages that crashed or idle clients left claimed, marked, or linked but not
 // flagged.
 //
-// I1: A slot is judged only once every floor has passed its claim, so no CAS can still link it
-// (E4). I2: It is retired only if a search for its key, settled on the mirror too, does not lead to
-// it.
+// I1: A slot is judged only once every floor has passed its claim, so no CAS can link it (E4).
+// I2: It is retired only if a search for its key, settled on the mirror too, does not lead to it.
 //     Otherwise a slot that is linked on the mirror alone would be freed.
 #pragma once
 

@@ -88,8 +88,9 @@ Task<std::optional<Lookup>> Tree::descend(Op& op, List list, uint8_t level, Key 
       const Child child = *parent.child(*index);
       page.self = child.page;
       if (!co_await read(op, page)) co_return Lookup::kInterrupted;
-      if (page.serves(list, level) && page.high == child.high)
+      if (page.serves(list, level) && page.high == child.high) {
         co_return co_await crawl(op, key, page);
+      }
       erase(op, parent.spot(*index));
       parent.set(*index, Cell());
     }

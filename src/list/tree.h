@@ -1,11 +1,9 @@
 // The index of a list: a B-link tree of pages whose leaves hold hints to entries. The chain of
-// links is the only truth, so the tree may drop or duplicate a hint; it has only to keep being
-// useful.
+// links is the only truth, so the tree may drop or duplicate a hint; it has only to stay useful.
 //
 // I1: Each level is a Harris list of pages, linked leftwards. The level above holds hints to it.
 // I2: A split moves the *lower* half away, and a merge absorbs the *left* neighbour. So a page
-// keeps
-//     its `high` for life, and the busy end of a price level stays where clients remember it.
+//     keeps its `high` for life, and the busy end of a price level stays where clients remember it.
 // I3: Pages are on both copies of their homes, so a failover does not send searches to the head.
 #pragma once
 

@@ -67,8 +67,10 @@ Pointer TreeCache::guess(List list, uint8_t level, Key key, Key* high) {
     // Counting has no branch to mispredict, and fetches all the lines at once.
     size_t i = 0;
     for (const Step& next : branch->steps) i += static_cast<size_t>(next.prefix < prefix);
-    while (i < branch->steps.size() && branch->steps[i].prefix == prefix && branch->highs[i] < key)
+    while (i < branch->steps.size() && branch->steps[i].prefix == prefix &&
+           branch->highs[i] < key) {
       ++i;
+    }
     if (i < branch->steps.size()) {
       step = &branch->steps[i];
       if (high != nullptr) *high = branch->highs[i];

@@ -5,8 +5,7 @@
 // I2: Every link followed was that of an entry in the list at some time during this attempt. So
 //     nothing that was present all along lies between an entry and its link's target.
 // I3: A copy stands for a link's target only if it vouches for itself under the link's generation,
-// or
-//     was read after that link was.
+//     or was read after that link was.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
