@@ -159,6 +159,8 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
     const Copy fresh{spare.site, claim};
     if (!co_await regions_.fill(fresh, survivor)) break;
     (survivor.site == route.at.primary ? next.at.mirror : next.at.primary) = spare.site;
+    // The copies are alike now. Otherwise a node that was once alone would keep all the primaries.
+    if (!route.mirrored() && route.home % 2 == 0) std::swap(next.at.primary, next.at.mirror);
     co_return co_await commit(next);
   }
   co_return false;
