@@ -32,13 +32,18 @@ Three choices in it matter more than they look:
 | --- | --- | --- | --- |
 | `lone.toml`: 4.2 round trips an insert after 3 s, 5.1 after 8 s | As old orders die, leaves come to end where levels end, so the successor is in the next leaf | A leaf remembers the entry beyond it | 4.03 |
 | Longest wait 150-230 ms in `packed.toml` | A search whose page was merged away under it went to the head | Look again | 11-15 ms |
-| Up to 3,000 hops while lists fill | The list grew ahead of a search faster than it hopped | Ask the hints again after 4, 12, 28... hops | at most 240 round trips in that run |
+| Up to 3,000 hops while lists fill | The list grew ahead of a search faster than it hopped | Ask the hints again every 4 to 12 hops | at most 240 round trips in that run |
 | One search in 30,000 still took 100-1,700 hops | A hint stored just as its page split stayed behind. It led to a real entry, far to the left | Use only hints within the page's range, and clear strays at each split | at most 15 |
 | Walks at 103-133 entries a round trip | One round trip for each branch | Read all cached branches at once | 193-248 |
 | On 32 machines, walks fell from 1.5M to under 50,000 entries a second | They chased the growing end of the best level, a hop at a time | Read hints again every fifth round | see `docs/scaling.md` |
 
 For the strays we first suspected dropped hints, then lost pages, and logged both without finding any.
 Printing what the search had actually read took one try.
+
+## Pages do not pile up
+
+With the best price taking 2,000 steps a second, seconds 1 to 5 of a run saw 6,044 splits and 3,534 merges,
+and seconds 25 to 29 saw 4,176 and 4,043. No insert or cancel took more than 27 round trips.
 
 ## What did not help
 
