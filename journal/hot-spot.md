@@ -31,7 +31,7 @@ wait on a slow link.
 | Splice one gateway's adjacent inserts with one CAS | not built | A storm gateway has one insert in flight. Among 400 gateways, two adjacent orders come from the same one once in 400 times. |
 | Combining through announcement words | not built | |
 
-All runs were on 20 cores of a shared machine that was often overloaded, with 4 nodes and 2 checkers,
+Runs were on 20 cores of a shared machine that was often overloaded, with 4 nodes and 2 checkers,
 over shm with 2 µs or 2 ms injected (`up --latency-us`). Each measured 2 s with a fresh seed, and the
 candidates took turns. A cell holds all three runs, or one number if they agree. No run gave a wrong
 answer or leaked a slot. Trust the counts more than the times.
@@ -69,7 +69,8 @@ An earlier run of the lanes' prototype made only 135k, with a p99 of 16.5 ms, ag
 
 ### packed.toml at 2 µs: 10 gateways, 500,000 updates/s
 
-There is nothing to cure: 4.2 round trips an insert and under 0.01 lost CASes, for all four.
+There is nothing to cure: 4.2 round trips an insert and under 0.01 lost CASes, for all four. Even the
+starred runs had at most 4.4 and 0.07.
 
 | | winner | backoff, cap 2 | backoff, cap 16 | 8 lanes |
 | --- | --- | --- | --- | --- |
@@ -90,9 +91,12 @@ machine had no core to spare, and the waits say little:
 | 16 lanes | 948, 805, 268, 266 | 35, 35, 33, 20 | 6, 1, 0, 0 |
 | 32 lanes | 34, 94, 520, 1,980 | 14, 20, 30, 23 | 0, 0, 0, 8 |
 
-Lanes had most of the worst runs and all the errors, though they sent about as many verbs. We have not
-ruled out that they do worse when processors are short. **The target of 20 round trips is missed by one
-chain, and with lanes it is met in some runs only.**
+The fourth runs had only 8 cores. So had one more of packed.toml each, in which the same three had 382, 31
+and 524 ms, and 34, 15 and 26 round trips.
+
+Lanes had most of the worst runs and all the errors, whose kind we did not record, though they sent about
+as many verbs. We have not ruled out that they do worse when processors are short. **The target of 20 round
+trips is missed by one chain, and with lanes it is met in some runs only.**
 
 ## Where a hot insert's round trips go
 
@@ -103,7 +107,7 @@ cannot do with less than two round trips, since it must learn the winner's key b
 
 - **Backoff trades round trips for sleep.** A cap of 2 saves a third of them in the slow storm, finishes
   15% more updates and lowers the median, but leaves the p99 as it was, or a little worse. A cap of 16
-  makes the p99 40-50% worse. A lost CAS is not wasted here: it tells the loser which half of the gap is
+  makes the p99 40-60% worse. A lost CAS is not wasted here: it tells the loser which half of the gap is
   its own. A sleeper learns nothing.
 - **The guessed rewrite** could save only part of those 3. In the slow storm, the p99 of round trips was
   46, 44 and 42 against 50, 50 and 45; in packed.toml it was 37, 39 and 46 against 37, 43 and 41. That is
