@@ -82,7 +82,8 @@ detour round the link between them; that would be the next thing to try.
 - A part that missed the 0.7 s in which clocks are compared ended a 90 s run. The beats now go on until
   every part has heard them.
 - Checkers got caught at the end of the busiest price level, which grew as fast as they followed it, and
-  walks fell from 1.5 million entries a second to under 50,000 for seconds on end. Walks now ask the hints again.
+  walks fell from 1.5 million entries a second to under 50,000 for seconds on end. Walks now ask the hints
+  again, which has not been measured on these machines.
 
 ## What is left: one link
 
@@ -92,4 +93,6 @@ insert's own count of round trips shows why: its p99 is 11 with even traffic, an
 to the fabric can mend that. The target is missed from 32 machines on, and the bottleneck is the link at the
 end of the busiest list's best price.
 
-The run on 200 machines was prepared, but that many could not be had.
+The run on 200 machines was prepared, but that many could not be had. One short try on 64, with lanes, was
+still filling the lists when its limit of 45 s ended it, and gave no figures. The limit was probably just too
+short: with 4 ms injected on one machine, the same floor takes 14 s to create its lists and 17 s to fill them.
