@@ -21,8 +21,7 @@ class Engine {
          const EngineSettings& settings);
   ~Engine();
 
-  // Loads the directory. Comes before all else. On failure `memory().homes().last_error()` says
-  // why.
+  // Loads the directory. Call it first. On failure `memory().homes().last_error()` says why.
   Task<Result<void>> join();
   // Makes the homes of a new cluster, on the nodes that have registered. kFull: they are too few.
   Task<Result<void>> found();

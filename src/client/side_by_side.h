@@ -33,8 +33,7 @@ inline Answer<void> explained(const Result<void>& outcome) {
   return outcome.map_error([](Error error) { return std::string(explain(error)); });
 }
 
-// Runs the tasks `job(0)` to `job(count - 1)`, `width` at a time, and starts no more after an
-// error.
+// Runs the tasks `job(0)` to `job(count - 1)`, `width` at a time, and starts none after an error.
 template <typename Job>
 Result<void> side_by_side(AsyncClient& client, size_t count, size_t width, Job job) {
   detail::Jobs jobs = {.count = count, .lanes = width};

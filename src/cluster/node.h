@@ -1,5 +1,4 @@
-// A node: memory, a thread that serves it, and a record in the directory. It knows nothing of
-// lists.
+// A node: memory, a thread that serves it, and a record in the directory. It knows no lists.
 #pragma once
 
 #include <memory>

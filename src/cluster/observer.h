@@ -46,8 +46,7 @@ class Observer {
   const Homes& homes() const { return engine_->memory().homes(); }
   Copies copies(HomeId home) const;
 
-  // Every `step`-th slot from `first` on, in two round trips: the claims, and then the slots in
-  // use.
+  // Every `step`-th slot from `first` on, in two round trips: the claims, then the slots in use.
   Task<std::optional<Reading>> read(Copy copy, uint32_t first, uint32_t step);
 
   const Shelf& shelf() const { return engine_->memory().geometry().slots(); }

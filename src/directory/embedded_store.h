@@ -3,8 +3,7 @@
 //   | magic | end | cell | cell | ... | record | record | ...        (the rest is a hole)
 //   record   | version | key bytes | value bytes | key | value |
 //
-// The cells are a hash table with linear probing. Each is empty, or points at a key's latest
-// record.
+// The cells are a hash table with linear probing. Each is empty, or has a key's latest record.
 //
 // S1: A record is written in full before a cell points at it, and is never changed or reused.
 // S2: A cell changes only by CAS, from empty or from an older record of the same key.

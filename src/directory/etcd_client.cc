@@ -82,16 +82,14 @@ Answer<json> EtcdClient::call(const std::string& path, const json& request,
                               std::chrono::milliseconds patience) {
   const SigpipeShield shield;
   std::string problem;
-  // The first member gets a second turn, as it may only have been its connection or token that
-  // aged.
+  // The first member gets a second turn, as perhaps only its connection or token had aged.
   for (size_t turn = 0; turn < std::max(kLeastTurns, members_.size() + 1); ++turn) {
     Answer<json> reply = connect(patience).and_then([&] { return post(path, request); });
     if (reply) return reply;
     problem = fmt::format("{}: {}", members_[current_], reply.error());
     connection_.reset();
     token_.clear();
-    // Silence may be overload, as when hundreds connect at once, and asking again only adds to
-    // that.
+    // Silence may be overload, as when hundreds connect at once, which asking again makes worse.
     patience = std::min(2 * patience, kMostPatience);
     current_ = (current_ + 1) % members_.size();
   }

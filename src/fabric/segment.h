@@ -11,8 +11,7 @@ namespace farlist::fabric {
 // `name` is a file name that no other cluster on this machine uses. Fails if it is taken.
 Answer<void> create_shm_segment(const std::string& name);
 
-// Does nothing if there is none. The memory comes back when the last process that uses it has
-// ended.
+// Does nothing if there is none. The memory comes back when its last user has ended.
 void remove_shm_segment(const std::string& name);
 
 }  // namespace farlist::fabric

@@ -24,8 +24,7 @@ struct PlayerSeat {
   Nanos finished_at = 0;
 };
 
-// Sends the rows that are this seat's, each when it is due and the row before it on its key is
-// done.
+// Sends this seat's rows, each when it is due and the row before it on its key is done.
 void play(const Score& score, const Schedule& schedule, PlayerSeat& seat, AsyncClient& client);
 
 }  // namespace farlist::floor

@@ -12,8 +12,7 @@ constexpr size_t kMostWalks = 8'000'000;
 constexpr size_t kMostChanges = 128'000'000;
 // And this bounds what is touched beforehand on the strength of a forecast.
 constexpr double kMostForecast = 16e6;
-// Room that is never touched is free, so a log that must not fill up gets far more than its
-// forecast.
+// Room that is never touched is free, so a log that must not fill up gets a wide margin.
 constexpr size_t kRoomFactor = 32;
 constexpr size_t kLeastRoom = 1 << 20;
 

@@ -16,8 +16,7 @@
 
 namespace farlist::floor {
 
-// Which of a workload's processes run on this machine: those whose number is `index` modulo
-// `count`.
+// The workload's processes that run on this machine: those numbered `index` modulo `count`.
 struct Part {
   uint32_t index = 0;
   uint32_t count = 1;

@@ -2,6 +2,12 @@
 #include "list/chains.h"
 
 namespace farlist {
+namespace {
+
+// Finding memory full can use up the deadline, and the call may have an answer that needs no slot.
+constexpr Nanos kGraceWhenFull = kSecond;
+
+}  // namespace
 
 // kRefused: the handle is no help, and the key must be searched for.
 Task<Chains::Try> Chains::mark_by_handle(Op& op, Handle handle) {
@@ -41,7 +47,7 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
   for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
-      op.deadline += kSecond;
+      op.deadline += kGraceWhenFull;
       const Result<uint64_t> present = co_await find(op, list, entry.key);
       if (present) co_return tl::unexpected(Error::kExists);
     }
@@ -82,7 +88,7 @@ Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t 
   for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
-      op.deadline += kSecond;
+      op.deadline += kGraceWhenFull;
       const Result<uint64_t> value = co_await find(op, list, entry.key);
       if (!value) co_return tl::unexpected(value.error());
       if (*value != expected) co_return Replaced{false, *value};

@@ -1,5 +1,4 @@
-// Recovers the slots and pages that crashed or idle clients left claimed, marked, or linked but not
-// flagged.
+// Recovers the blocks that crashed or idle clients left claimed, marked, or linked but not flagged.
 //
 // I1: A slot is judged only once every floor has passed its claim, so no CAS can link it (E4).
 // I2: It is retired only if a search for its key, settled on the mirror too, does not lead to it.

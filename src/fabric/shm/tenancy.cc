@@ -29,8 +29,7 @@ constexpr size_t resident_bytes() {
 }
 static_assert(resident_bytes() <= kHugePageBytes);
 
-// Each try costs the kernel a walk over all holders, so a thousand clients cannot each try them
-// all.
+// Each try costs the kernel a walk over all holders, so a thousand clients cannot each try all.
 constexpr size_t kTriesBeforeOpening = 16;
 
 // S4. The last tenant may have died between posting and ringing, so this rings on its behalf.

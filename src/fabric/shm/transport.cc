@@ -132,8 +132,7 @@ class ShmTransport final : public Transport {
     Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free ticket.
   };
 
-  // The node's count of tickets trails its replies, so it is read only for a life that is new to
-  // us.
+  // The node's count of tickets trails its replies, so it is read only for a new life.
   void connect(NodeId node, Link& link) {
     const Life life = lobby_.signs[node].life.load();
     if (life == link.life) return;
