@@ -10,6 +10,9 @@ constexpr size_t kLeastPageBatch = 2;
 // The directory's thread cannot wake the transport's wait.
 constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
 constexpr int kFoundingTries = 10;
+// A node may miss its first message, as when its relays are still connecting. Only later tries take
+// silence for absence, or a sound cluster could be founded too small, or be called so.
+constexpr int kTriesForEveryNode = kFoundingTries / 2;
 // Long enough for a node that only stalled to be heard again.
 constexpr Nanos kFoundingPause = 300 * kMillisecond;
 
@@ -46,7 +49,7 @@ Task<Result<void>> Engine::join() {
 Task<Result<void>> Engine::found() {
   for (int i = 0; i < kFoundingTries; ++i) {
     if (i != 0) co_await scheduler_.sleep(kFoundingPause);
-    if (!co_await estate_.grow()) continue;
+    if (!co_await estate_.grow(i < kTriesForEveryNode)) continue;
     if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
     if (co_await upkeep_.tick()) co_return Result<void>();  // Nothing is free below floor 1.
   }

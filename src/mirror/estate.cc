@@ -41,10 +41,11 @@ Task<bool> Estate::tend() {
   co_return false;
 }
 
-Task<bool> Estate::grow() {
+Task<bool> Estate::grow(bool needs_every_node) {
   const bool loaded = co_await homes_.reload();
   if (!loaded) co_return false;
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  if (needs_every_node && nodes_.size() < homes_.nodes().size()) co_return false;
   co_return co_await make_homes();
 }
 

@@ -16,7 +16,8 @@ class Estate {
   // draining or have more than their share. Returns whether more remains to be done.
   Task<bool> tend();
   // Makes homes for as long as they would all still have two copies after any machine's loss.
-  Task<bool> grow();
+  // With `needs_every_node`, it makes none unless they all answer.
+  Task<bool> grow(bool needs_every_node);
 
  private:
   struct Plan {

@@ -35,6 +35,6 @@ simulator(sim_narrow narrow_engine)
 add_test(NAME safeguards COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/safeguards.py --dry-run)
 
 farlist_test(story_test
-  SOURCES crash_test.cc era_test.cc lanes_test.cc mirror_test.cc repair_test.cc simulator_test.cc
-          story.cc
+  SOURCES crash_test.cc era_test.cc founding_test.cc lanes_test.cc mirror_test.cc repair_test.cc
+          simulator_test.cc story.cc
   LIBRARIES sim)

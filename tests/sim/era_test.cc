@@ -228,7 +228,8 @@ TEST(Full, EndsWithANewNodeEvenForAClientThatHasNotHeardOfIt) {
   client.process().pause();
   const size_t homes = story.world().homes();
   story.world().add_node(story.world().machines());
-  story.run(story.janitor(), story.janitor().process().engine().estate().grow());
+  Estate& estate = story.janitor().process().engine().estate();
+  story.run(story.janitor(), estate.grow(/*needs_every_node=*/false));
   story.pass_eras(1);
   ASSERT_GT(story.world().homes(), homes);
 
