@@ -67,7 +67,12 @@ Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement) {
         // The linearization point was in the swap. A crash here leaves a marked entry, which every
         // search passes over, and which an insert beside it or the sweep unlinks.
         victim.link = marked;
-        memory_.scheduler().chore(bury(victim, op.era));
+        if (hints_.in_run(victim.owner.list())) {
+          // Marking is quicker than unlinking, so a mass cancel has to pay as it goes.
+          co_await bury(victim, op.era, Urgency::kNow);
+        } else {
+          memory_.scheduler().chore(bury(victim, op.era, Urgency::kSoon));
+        }
         co_return Try::kDone;
       case Swap::kLost:
         ++op.cost.failed_cas;

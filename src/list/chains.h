@@ -41,7 +41,7 @@ class Chains {
   Task<Try> mark(Search& search, std::optional<uint64_t> expected, Draft* replacement);
   Task<Try> mark_at(Op& op, Slot& victim, Draft* replacement);
   Task<Try> mark_by_handle(Op& op, Handle handle);
-  Task<> bury(Slot victim, Era era);
+  Task<> bury(Slot victim, Era era, Urgency urgency);
 
   Memory& memory_;
   Pool& slots_;

@@ -123,8 +123,8 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
 }
 
 // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
-Task<> Chains::bury(Slot victim, Era era) {
-  Op op = memory_.begin(Urgency::kSoon);
+Task<> Chains::bury(Slot victim, Era era, Urgency urgency) {
+  Op op = memory_.begin(urgency);
   op.era = era;
   Search search(memory_, hints_, op, victim.owner.list(), victim.key);
   search.stop_after(victim);

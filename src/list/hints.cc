@@ -9,7 +9,7 @@ namespace {
 // A page costs as much as 16 slots, so a list gets its first after about this many inserts.
 constexpr uint64_t kInsertsBeforeIndex = 4;
 constexpr size_t kMostRestoring = 8;
-constexpr int kWiderTry = 6;
+constexpr uint32_t kWiderTry = 6;
 
 // The cells of a leaf that are nearest to a sketch. Every update comes through here, so the passes
 // over all cells look at prefixes only, and have no branches.
@@ -122,12 +122,31 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   co_return co_await back_up(op, key, page, cells_below(page, sketch) & ~cells, window);
 }
 
+void Hints::note_run(Op& op, List list) {
+  constexpr Nanos kRoundTripsRemembered = 32;
+  op.urgency = Urgency::kNow;
+  run_list_ = list;
+  run_until_ = memory_.scheduler().now() + kRoundTripsRemembered * memory_.pace().round_trip();
+}
+
+Task<bool> Hints::read_ahead(Op& op, List list, Key key, Window& window) {
+  note_run(op, list);
+  Page page;
+  const Lookup lookup = co_await tree_.fetch(op, list, 0, key, page);
+  if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
+  const uint64_t cells = page.occupied() & ~cells_below(page, sketch_of(key));
+  co_return co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window);
+}
+
 // The nearest hints were dead, or there were none: tries the `untried`, then leaf after leaf.
 Task<bool> Hints::back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window) {
-  for (int width = kWiderTry; last_before(window, key) == nullptr;) {
+  int tries = 0;
+  for (uint32_t width = kWiderTry; last_before(window, key) == nullptr;) {
     uint64_t cells = 0;
-    for (int i = 0; i < width; ++i) cells |= take_greatest(page, untried);
-    width = kWiderTry;
+    for (uint32_t i = 0; i < width && untried != 0; ++i) cells |= take_greatest(page, untried);
+    // Two tries in vain mean a run of marked entries, which grows for as long as this takes.
+    if (cells != 0 && ++tries > 1) note_run(op, page.list());
+    width = tries > 1 ? Page::capacity(0) : kWiderTry;
     if (cells != 0) {
       if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window)) {
         co_return false;
@@ -140,7 +159,7 @@ Task<bool> Hints::back_up(Op& op, Key key, Page& page, uint64_t untried, Window&
     if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
     untried = page.occupied();
     if (untried == 0) tree_.thinned(page, 0);
-    width = 1;
+    if (tries == 0) width = 1;
   }
   co_return true;
 }
@@ -150,12 +169,14 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t o
                             Draft* draft, Pointer next, Window& window) {
   Window slots(std::popcount(cells));
   Round round(memory_, op);
+  uint64_t victims = 0;
   Slot* slot = slots.data();
   for_each_bit(cells, [&](uint32_t i) {
     slot->self = page.hint(i).slot();
     const auto known = std::ranges::find(window, slot->self, &Slot::self);
     if (known != window.end() && known->link.marked()) {
       *slot = *known;
+      victims |= uint64_t{std::popcount(cells) <= 2} << i;
     } else {
       read_hinted(memory_, round, *slot);
     }
@@ -167,10 +188,16 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t o
   if (!co_await round.run()) co_return false;
 
   if (following.vouches_for(page.list())) put_in(window, following);
+  // An entry that this search came to unlink loses its hint now, unless it is in a run of marked
+  // ones. Their hints are all that lets anybody get past such a run faster than a hop at a time.
+  const bool in_run =
+      std::ranges::count_if(slots, [](const Slot& s) { return s.link.marked(); }) > 1;
   uint32_t dropped = 0;
   slot = slots.data();
   for_each_bit(cells, [&](uint32_t i) {
-    dropped += static_cast<uint32_t>(drop_if_dead(op, page, i, *slot));
+    const bool leaving = (victims >> i & 1) != 0 && !in_run;
+    if (leaving) tree_.erase(op, page.spot(i));
+    dropped += static_cast<uint32_t>(leaving || drop_if_dead(op, page, i, *slot));
     // A hint that a split left behind leads to a real entry, but one that may be far away.
     if (slot->vouches_for(page.list()) && page.covers(slot->key)) put_in(window, *slot);
     ++slot;
@@ -180,7 +207,7 @@ Task<bool> Hints::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t o
 }
 
 bool Hints::drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot) {
-  const bool alive = slot.intact() && !slot.link.marked() && slot.owner.list() == leaf.list() &&
+  const bool alive = slot.intact() && slot.claim.held() && slot.owner.list() == leaf.list() &&
                      slot.owner.kind() == Owner::kEntry && leaf.covers(slot.key);
   if (!alive) tree_.erase(op, leaf.spot(index));
   return !alive;

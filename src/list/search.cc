@@ -7,7 +7,7 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kLargestWindow = 128;
+constexpr size_t kLargestWindow = 512;
 constexpr uint32_t kMostHopsInARow = 12;
 constexpr size_t kMostToRestore = 1024;
 constexpr size_t kHopsWorthAnIndex = 6;
@@ -23,10 +23,8 @@ Task<bool> Search::run() {
     if (const Slot* slot = known(at)) {
       next_ = *slot;
     } else if (hops_ == hops_allowed_) {
-      // A busy list can grow ahead of a search faster than it hops. The hints will have caught up.
-      hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
       const Slot before = pred_;
-      if (!co_await approach()) co_return false;
+      if (!co_await ask_again()) co_return false;
       FARLIST_CHECK(choose_start());
       if (pred_.self != before.self || pred_.link != before.link) at = pred_.link.target();
       continue;
@@ -81,6 +79,16 @@ Task<bool> Search::approach() {
   }
   if (choose_start()) co_return true;
   co_return co_await read_head();
+}
+
+// A busy list can grow ahead of a search faster than it hops, and so can a run of marked entries.
+Task<bool> Search::ask_again() {
+  hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
+  if (!next_.link.marked()) co_return co_await approach();
+  const size_t known_before = window_.size();
+  if (!co_await hints_.read_ahead(op_, list_, next_.key, window_)) co_return false;
+  if (window_.size() > known_before) hops_allowed_ = hops_ + 1;
+  co_return true;
 }
 
 Task<bool> Search::read_head() {

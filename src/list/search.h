@@ -56,6 +56,7 @@ class Search {
 
   bool choose_start();
   Task<bool> approach();
+  Task<bool> ask_again();
   Task<bool> read_head();
   Task<bool> hop(Pointer to);
   bool arrive();

@@ -152,11 +152,10 @@ Task<bool> Walker::read_hinted_slots(Op& op, Stretch& stretch) {
   }
   if (!co_await round.run()) co_return false;
 
-  // A marked entry that only a hint led to may have left the list long ago (I2).
   size_t kept = first;
   for (size_t i = first; const auto [leaf, cell] : stretch.sources) {
     const Slot& slot = slots[i++];
-    if (!slot.vouches_for(stretch.list) || slot.link.marked()) {
+    if (!slot.vouches_for(stretch.list) || !slot.claim.held()) {
       hints_.drop_if_dead(op, stretch.leaves[leaf], cell, slot);
     } else if (stretch.trusted.emplace(slot.self.bits(), kept).second) {
       slots[kept++] = slot;
@@ -209,6 +208,7 @@ Task<bool> Walker::fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key
   want(needed);
   for (size_t i = std::exchange(stretch.explored, first); i < first; ++i) {
     const Link link = slots[i].link;
+    if (link.marked()) continue;  // If only a hint led to it, it may have left long ago (I2).
     if (slots[i].key <= reached || slots[i].key >= stretch.horizon) continue;
     if (link.target() && !memory_.homes().lost(link.target().home())) want(link.target());
   }
