@@ -143,7 +143,7 @@ Answer<void> Steward::audit() {
   return in_process("reading the lists", [this](AsyncClient& client) -> Answer<void> {
     FARLIST_TRY(for_own_books(client, &Steward::read_finally));
     client.run(client.settle());
-    return stage_.part().index == 0 ? count_leaks() : Answer<void>();
+    return stage_.part().index == 0 ? count_leaks(client) : Answer<void>();
   });
 }
 
@@ -161,8 +161,22 @@ Task<Result<void>> Steward::read_finally(AsyncClient& client, BookId book) {
   co_return Result<void>();
 }
 
+// The entries that walks of this floor's lists reach now.
+uint64_t Steward::count_entries(AsyncClient& client) {
+  uint64_t count = 0;
+  for (BookId book = 0; book < stage_.market().books(); ++book) {
+    std::vector<Entry> entries;
+    for (MergedWalk walk(client, stage_.lanes(book)); !walk.at_end();) {
+      if (!client.run(walk.advance(kBatch, entries))) break;
+    }
+    count += entries.size();
+  }
+  client.run(client.settle());
+  return count;
+}
+
 // A slot is leaked if, after time to drain, it is neither free nor an entry of a list.
-Answer<void> Steward::count_leaks() {
+Answer<void> Steward::count_leaks(AsyncClient& client) {
   Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
   FARLIST_TRY(surveyor);
   const Nanos until = monotonic_now() + kTimeToDrain;
@@ -170,8 +184,10 @@ Answer<void> Steward::count_leaks() {
     const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
     FARLIST_TRY(survey);
     // One part of several has read only its own lists, so it must take the survey's word for them.
-    const uint64_t entries =
+    uint64_t entries =
         stage_.part().count == 1 ? seat_.strangers + seat_.ledger.size() : survey->slots.live;
+    // Since the last walk, the sweep may have completed a dead gateway's half-done insert.
+    if (entries < survey->slots.live) entries = seat_.strangers + count_entries(client);
     const uint64_t taken = survey->slots.total - survey->slots.free;
     seat_.memory.leaked_slots = taken - std::min({taken, entries, survey->slots.live});
     if (seat_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};

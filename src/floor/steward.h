@@ -42,7 +42,8 @@ class Steward {
   Task<Result<void>> prepare(AsyncClient& client, BookId book);
   Task<Result<void>> open(AsyncClient& client, BookId book);
   Task<Result<void>> read_finally(AsyncClient& client, BookId book);
-  Answer<void> count_leaks();
+  uint64_t count_entries(AsyncClient& client);
+  Answer<void> count_leaks(AsyncClient& client);
 
   Stage& stage_;
   Address address_;
