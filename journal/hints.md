@@ -40,6 +40,21 @@ Three choices in it matter more than they look:
 For the strays we first suspected dropped hints, then lost pages, and logged both without finding any.
 Printing what the search had actually read took one try.
 
+## Mass cancels
+
+Marking an entry takes three round trips, and any number go side by side. Unlinking a run of marked
+entries took a hop for each, because their hints were erased at first sight. Cancelling 50,000 entries in
+order, 64 at a time, on a shared machine:
+
+| | cancels a second | longest wait |
+| --- | --- | --- |
+| at first, ascending and descending | 9,000 and 3,900 | 1.4 and 3.1 s |
+| hints of a run are kept, and read a leaf at a time | no better | 4.9 s |
+| also, a client that has met a run unlinks before it acknowledges | 30,000 and 33,000 | 10 and 24 ms |
+
+The second alone failed because thousands of unlinks each read the whole run. It is still a tenth of the
+usual rate, since each of the 64 reads the same run. Sharing that within a client is the next step.
+
 ## Pages do not pile up
 
 With the best price taking 2,000 steps a second, seconds 1 to 5 of a run saw 6,044 splits and 3,534 merges,

@@ -44,3 +44,9 @@ probe do that, for free. But the two reads of one round trip are not ordered. Th
 first and look *older*, and a hinted slot may even be read in two different uses. Helping from that would
 roll the primary back. So `confirm` is a round trip of its own, paid only by those two answers and by
 `find`.
+
+We fell into another. `settle` first repeated search and `confirm` until the link stood still between
+them. Next to the end of a busy price level it never does. Flat out, a cancel that ended in `absent` took
+up to 4,300 round trips. But M6 is only about a change that was half done *before* the call, and such a
+change holds its link still. So one look is enough, and in a smaller run of the same kind the longest cancel
+went from 393 round trips to 22.

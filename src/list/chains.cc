@@ -97,16 +97,16 @@ Task<bool> Chains::unlink(Search& search) {
   }
 }
 
+// A change at the key that was half done before this attempt has held its link still ever since, so
+// that link is the first decider. Waiting for a busy link to stand still could take for ever.
 Task<bool> Chains::settle(Search& search) {
-  for (;;) {
-    if (!co_await search.run()) co_return false;
-    const Slot& decider = search.decider();
-    const std::optional<uint64_t> now =
-        co_await memory_.confirm(search.op(), link_of(decider), decider.link.word());
-    if (!now) co_return false;
-    if (Link(*now) == decider.link) co_return true;
-    search.saw(decider.self, Link(*now));
-  }
+  if (!co_await search.run()) co_return false;
+  const Slot& decider = search.decider();
+  const std::optional<uint64_t> now =
+      co_await memory_.confirm(search.op(), link_of(decider), decider.link.word());
+  if (!now) co_return false;
+  search.saw(decider.self, Link(*now));
+  co_return co_await search.run();
 }
 
 // Marks the entry with the key, if it has the expected value. After kRefused the search says why.

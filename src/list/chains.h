@@ -24,7 +24,7 @@ class Chains {
   Task<Result<Replaced>> replace(Op& op, List list, Entry entry, uint64_t expected);
   Task<Result<uint64_t>> find(Op& op, List list, Key key);
 
-  // Searches until the answer stands on both copies, with no change under way (M6).
+  // Searches, and completes any change that was left half done where the key belongs (M6).
   Task<bool> settle(Search& search);
   // Unlinks the marked entries at the key.
   Task<bool> unlink(Search& search);
