@@ -18,11 +18,11 @@ class Faults:
         self.loss_ns = 0
 
     def deck(self):
-        deck = [self.kill_trader, self.pause_trader, self.stutter_trader, self.outlast_trader]
+        deck = [self.kill_trader, self.pause_trader, self.stutter_trader]
         if self.cluster.machines:
             deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
                      self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
-                     self.drain_node, self.pause_two_machines]
+                     self.drain_node, self.pause_two_machines, self.outlast_trader]
         if self.cluster.with_role("etcd"):
             deck += [self.kill_etcd_leader, self.pause_etcd_leader, self.pause_etcd_majority]
         if self.cluster.network:

@@ -1,0 +1,52 @@
+# Checking the promises from outside
+
+The floor's check and the simulator were written by people who knew the design, and share its blind
+spots. [tests/outside](../tests/outside) was written from the documents and the public headers alone.
+[docs/promises.md](../docs/promises.md) says what it checks and what it cannot see.
+
+## Choices
+
+**Shared keys, not owned ones.** If each client owns its keys, checking is a table lookup, but two
+inserts of one key never race. Here all traders fight over 21,856 keys in six lists, mostly within a
+window of eight that moves every 2 ms. The window moves so that the updates which dead traders leave
+open for ever, and which the judge must keep in mind, do not pile up on a few keys.
+
+**A walk is a look at every key that it passed.** That turns promises 1, 2, 3 and 5 into one question
+for each key, and is stricter than the promise: if one walk has seen an insert that is still in flight,
+a later one must see it too.
+
+**Nothing is sampled.** The judge sweeps through time and keeps, for each key, only the ways in which
+the open calls can still be ordered. It agrees with brute force on 500 random histories, and convicts
+20 doctored stories and three doctored real records.
+
+**No timed assertions.** While a fault lasts, every other trader must complete five updates and five
+batches on each list, and gets two minutes for it. Half of the machine faults end without that demand,
+after 10 ms to 3 s, so that the machine comes back in the midst of the repair.
+
+## Runs
+
+On one machine, several clusters ran side by side on 10 cores that other work also used. Nodes had
+4 MiB. "Calls" leaves out walks.
+
+| commit | cluster | seconds | faults | calls | entries walked | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 54d82df | namespaces: tcp, etcd, partitions, clock jumps | 1,817 | 794 | 46.0 M | 174 M | 0 |
+| 54d82df | 4 clusters on shm | 1,760 | 1,349 | 120.8 M | 241 M | 0 |
+| 54d82df | 4 clusters on tcp, 2 of them relaying | 1,618 | 916 | 70.5 M | 179 M | 0 |
+| 331f057 | 3 clusters: shm, tcp, namespaces | 858 | 573 | 68.4 M | 238 M | 0 |
+| 331f057 | 17 virtual machines, relaying | about 550 | 42 | 4.0 M | 22 M | 0 |
+
+Of the virtual machines, 16 took the faults: 11 losses of power, 3 freezes, 21 partitions, some one-way,
+and 7 jumps of the clock by 400 days. They came on a timetable, and a log of `status` shows every home
+mirrored again before the next. All traders ran on the 17th, since the judge needs one clock. Holding
+a trader until all slots had been reused took 316 s there, so that run was stopped by hand, then read
+and judged, and `--cluster` now leaves that fault out.
+
+## False alarms
+
+- The very first run reported a dead trader, and 18,578 answers of `lost`. Both were the check's own
+  doing. The trader, stopped at the time, died of a SIGHUP when the shell that had launched the run
+  left; the same seed did so again, and passed once launched with `setsid`. And the check, in clearing
+  up, killed the nodes before the traders, which rightly recorded the loss.
+- Filling the memory by sending as many inserts as there are slots did not end within 100 s. Once memory
+  is full, each `full` takes tens to hundreds of milliseconds. The check now stops at the first.
