@@ -18,6 +18,13 @@ struct Arguments {
   std::string secret_file;
 };
 
+// etcd may have been started a moment ago. If it stays silent, the next request says why.
+void await_directory(ClusterDirectory& directory, const Arguments& arguments) {
+  constexpr Nanos kLongestStart = 15 * kSecond;
+  const Nanos limit = std::min<Nanos>(kLongestStart, arguments.wait_s * kSecond);
+  std::ignore = wait_until(limit, [&] { return directory.nodes().has_value(); });
+}
+
 Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments) {
   constexpr Nanos kPause = 250 * kMillisecond;
   std::vector<NodeInfo> nodes;
@@ -49,6 +56,7 @@ Answer<void> init(Arguments arguments) {
   FARLIST_TRY(validate(arguments.spec));
   const auto directory = open_directory(arguments.cluster);
   FARLIST_TRY(directory);
+  await_directory(**directory, arguments);
   FARLIST_TRY(propose_settings(**directory, arguments.spec, ""));
   fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
