@@ -88,7 +88,8 @@ Task<bool> Search::ask_again() {
   const size_t known_before = window_.size();
   if (!co_await hints_.read_ahead(op_, list_, next_.key, window_)) co_return false;
   if (window_.size() > known_before) hops_allowed_ = hops_ + 1;
-  co_return true;
+  if (choose_start()) co_return true;
+  co_return co_await approach();  // The new copies show that the only start has been marked.
 }
 
 Task<bool> Search::read_head() {
