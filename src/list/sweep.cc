@@ -141,7 +141,12 @@ Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
     Op lookup = op;  // It may go on in a later era, in which `slot` says nothing.
     const Result<uint64_t> head = co_await chains_.find(lookup, name.catalogue(), name.key);
     if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
-    co_return head.has_value() && head.value() == slot.self.block();
+    if (!head || head.value() != slot.self.block()) co_return false;
+    // The catalogue names no generation, and a slot that nothing leads to is not protected by the
+    // era: it may have been retired on the mirror already, and now be a new head of the same name.
+    const auto claim = co_await memory_.read(lookup, slot_word(slot.self, Slot::kClaimWord));
+    if (claim != slot.claim.word()) co_return std::nullopt;
+    co_return true;
   }
   Search search(memory_, hints_, op, slot.owner.list(), slot.key);
   for (bool clear = false; !clear;) {

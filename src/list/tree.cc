@@ -150,7 +150,12 @@ Task<bool> Tree::mend(Op& op, Page& page) {
 // The last page of some level is lost or garbage. The list starts a new index, which searches and
 // walks fill again, and the sweep frees the old one.
 Task<Lookup> Tree::uproot(Op& op, List list) {
-  const Root root = cache_.root(list);
+  Root root = cache_.root(list);
+  if (!root.page()) {  // The cache has been emptied since.
+    const std::optional<Root> now = co_await read_root(op, list);
+    if (!now) co_return Lookup::kInterrupted;
+    root = *now;
+  }
   cache_.remember(list, Root());
   if (!root.page()) co_return Lookup::kNoIndex;
   const Swap swap = co_await memory_.swap(op, slot_word(head_of(list), Slot::kRootWord),

@@ -57,16 +57,29 @@ Task<bool> Repair::await_turn(Route route) {
     if (!in_hand && repairing_ < kMostAtOnce) {
       ++repairing_;
       if (!survivor.holds()) co_return true;
-      uint64_t before = 0;
-      Batch batch(messenger_);
-      batch.add(survivor.copy, kTimeless, &before)
-          .cas(header::kIntent, watched, Intent(route.at.epoch, scheduler_.random()).word());
-      const bool served = co_await batch.run();
-      if (served && before == watched) co_return true;
+      if (co_await take_intent(route, survivor)) co_return true;
       --repairing_;
     }
     co_await scheduler_.sleep(std::max(kShortestWatch, 2 * messenger_.pace().round_trip()));
   }
+}
+
+Task<bool> Repair::take_intent(Route route, Finding survivor) {
+  // A client without a directory would otherwise keep the turn from those who could use it.
+  if (directory_failed_) {
+    const std::optional<Route> known = co_await homes_.look_up(route.home);
+    directory_failed_ = !known;
+  }
+  if (directory_failed_) {
+    co_await scheduler_.sleep(kReloadPause);
+    co_return false;
+  }
+  uint64_t before = 0;
+  Batch batch(messenger_);
+  batch.add(survivor.copy, kTimeless, &before)
+      .cas(header::kIntent, survivor.intent, Intent(route.at.epoch, scheduler_.random()).word());
+  const bool served = co_await batch.run();
+  co_return served&& before == survivor.intent;
 }
 
 Task<Repair::Examination> Repair::examine(Route route) {
@@ -104,6 +117,7 @@ Task<Repair::Examination> Repair::examine(Route route) {
 // The directory comes first: a seal is not to be left behind by one who cannot finish (R4).
 Task<bool> Repair::repair(Route suspected) {
   const std::optional<Route> route = co_await homes_.look_up(suspected.home);
+  directory_failed_ = !route;
   if (!route) co_return false;
   co_await regions_.open(*route);
   if (route->at.epoch != suspected.at.epoch || route->at.lost()) co_return true;

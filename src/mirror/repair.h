@@ -52,6 +52,7 @@ class Repair {
 
   Task<> see_to(HomeId home);
   Task<bool> await_turn(Route route);
+  Task<bool> take_intent(Route route, Finding survivor);
   Task<Examination> examine(Route route);
   Task<bool> repair(Route suspected);
   Task<bool> renew(const Examination& found);
@@ -69,6 +70,7 @@ class Repair {
   Regions& regions_;
   absl::flat_hash_set<HomeId> attending_;
   size_t repairing_ = 0;
+  bool directory_failed_ = false;
   Nanos next_reload_ = 0;
   // Grows with each failure. A client that is cut off would otherwise take its turn again and
   // again, just ahead of a more patient one that could finish the job.
