@@ -27,6 +27,9 @@ Nanos Upkeep::period() {
 
 // How long this client lets an era stand (E2).
 Nanos Upkeep::patience() {
+  // Whoever keeps the era is the one who notices broken homes, so it had better be another.
+  if (memory_.repair().thwarted() && !slots_.hungry())
+    return 4 * std::max(kClientPatience, 6 * period());
   if (slots_.hungry() || advanced_to_ == memory_.homes().era()) return period();
   return janitor_ ? std::max(kJanitorPatience, 3 * period())
                   : std::max(kClientPatience, 6 * period()) + jitter_;

@@ -149,6 +149,11 @@ Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
     co_return true;
   }
   Search search(memory_, hints_, op, slot.owner.list(), slot.key);
+  if (slot.link.marked()) {
+    search.stop_after(slot);  // What comes after it may be lost.
+    if (!co_await chains_.unlink(search)) co_return std::nullopt;
+    co_return false;
+  }
   for (bool clear = false; !clear;) {
     bool searched = co_await chains_.unlink(search);
     if (searched) searched = co_await chains_.settle(search);

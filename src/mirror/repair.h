@@ -25,6 +25,9 @@ class Repair {
   void attend(HomeId home);
   bool attending(HomeId home) const { return attending_.contains(home); }
 
+  // Whether a home needs repair, and this client cannot reach the directory to do it.
+  bool thwarted() const { return directory_failed_ && !attending_.empty(); }
+
   // Moves the copy at `from` of a sound home to the spare region `to`. True if it did.
   Task<bool> move(HomeId home, Site from, Copy to);
 
