@@ -3,9 +3,9 @@
 **Problem.** A comparison is worth only as much as the effort spent on the other side. `./run bench`
 (`bench/rivals/`) sets farlist against Redis, and against itself with a lock for each list.
 
-The figures here are from single runs of 2 or 3 s on a shared machine, held to the 20 of its 32 cores
-that were mostly free. The same setting gave 3.09M and 2.85M updates/s, so read nothing into 10%. They
-chose the settings, and are not the comparison.
+Until the last section, the figures here are from single runs of 2 or 3 s on a shared machine, held to
+the 20 of its 32 cores that were mostly free. The same setting gave 3.09M and 2.85M updates/s, so read
+nothing into 10%. They chose the settings, and are not the comparison.
 
 ## Redis
 
@@ -31,7 +31,7 @@ Flat out:
 | 20 | 4 x 4,096 | 2.73M | 16 ms |
 | 20 | 4 x 16,384 | 3.09M | 57 ms |
 | 20 | 4 x 65,536 | 3.08M | 201 ms |
-| 28 | 5 x 16,384 (kept) | 3.39M | 64 ms |
+| 28 | 5 x 16,384 | 3.39M | 64 ms |
 
 **A wrong guess:** that a core for each primary and each replica would be best. With `WAIT` the two
 take turns, and each is busy less than half the time, so it takes more shards than cores to fill them.
@@ -58,3 +58,29 @@ was not equally busy in the two runs, and a lock suffers much from that.)
 That is still short of stalls.toml's 1M, since the busiest list takes one update at a time. A run at
 that rate shows this ceiling, and hides what a pause costs. So the benchmark also runs at 400k, which
 the lock holds with a p99 of 64 µs when nothing fails.
+
+## The comparison
+
+At 93d9bbe, on an idle machine with 32 vCPUs of an AMD EPYC. Medians of three runs, and the worst.
+
+**The settings did not carry over.** Scaled to 32 cores, the best row above is 45 shards and 8 gateways,
+which gave only 2.60M updates/s there, and 4 gateways gave 3.26M (single runs). Leaving it would have
+handed farlist a win of a third. With 4 gateways the number of shards hardly matters.
+
+| flat out | updates/s | p99 |
+| --- | --- | --- |
+| farlist, shm | 3.51M (3.23M) | 0.98 ms (1.03) |
+| farlist, tcp | 0.72M (0.67M) | 6.1 ms (6.2) |
+| Redis, 16 shards, 4 x 16,384 (kept) | 3.41M (3.30M) | 42 ms (43) |
+| Redis, 32 shards, 4 x 16,384 | 3.40M (3.25M) | 52 ms (63) |
+| Redis, 45 shards, 4 x 16,384 | 3.34M (3.09M) | 91 ms (105) |
+
+That is a tie over shared memory, and a clear win for Redis over sockets. So flat a result may mean that
+Redis's four gateways are the bound; five or six were not tried.
+
+At 200k updates/s with 1M entries/s, the p99 was 63 µs (65) over shm, 1,753 µs (1,819) over tcp, and
+1,196 µs (1,212) for Redis, whose settings for that part were not tuned again. Walks were not compared.
+
+With gateways pausing and dying at 400k updates/s, the lock raised the p99 from 63 µs (67) to 98 µs
+(118), the p99.9 from 110 µs (116) to 4.9 ms (19.7), and the longest wait from 0.66 ms (0.67) to 53 ms
+(55), which is one whole pause.

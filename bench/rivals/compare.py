@@ -89,7 +89,7 @@ PARTS = {
         "packed.toml",
         FLAT_OUT,
         [UPDATES, P99],
-        against(redis(1.4, 0.25)),
+        against(redis(0.5, 0.12)),
     ),
     "full": Part(
         "2M updates/s and 10M entries/s",
