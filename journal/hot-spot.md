@@ -117,6 +117,10 @@ cannot do with less than two round trips, since it must learn the winner's key b
   to 6.0, and raised the p99 from 103 to 116 ms. Up to 0.3 changed nothing. One run each.
 - **A wrong guess:** that n rivals finish in about log n rounds. A hundred lose 10 times each, not 7.
 
+Afterwards, on 32 separate machines at 326,000 updates a second, 32 lanes gave a p99 of 73 and 84 ms, or 18
+and 20 round trips, against 212 ms for one chain, with no errors (`docs/scaling.md`). The errors above may
+have been the cancels that `mirrored-cas.md` tells of, which were mended in between.
+
 ## What lanes cost
 
 Lanes are ordinary lists, so the core, the sweep and repair know nothing of them. An update of one key

@@ -27,6 +27,8 @@ void record(std::vector<Inventory>& nodes, Site site, RegionKey key) {
 
 Task<bool> Estate::tend() {
   if (!co_await homes_.reload_nodes()) co_return false;
+  // A home whose maker never heard that it was accepted may have left no other trace.
+  if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   std::vector<int> answered(fabric::kMaxNodes);
   for (const Inventory& node : nodes_) {
