@@ -11,6 +11,7 @@ constexpr Nanos kIdlePeriod = 200 * kMillisecond;
 constexpr Era kErasUntilIdle = 4 * kLag;
 constexpr Nanos kJanitorPatience = 300 * kMillisecond;
 constexpr Nanos kClientPatience = 500 * kMillisecond;
+constexpr Nanos kThwartedPatience = 2 * kClientPatience;
 constexpr Nanos kSweepDuration = 700 * kMillisecond;
 constexpr Nanos kTendingPeriod = 400 * kMillisecond;
 
@@ -28,8 +29,7 @@ Nanos Upkeep::period() {
 // How long this client lets an era stand (E2).
 Nanos Upkeep::patience() {
   // Whoever keeps the era is the one who notices broken homes, so it had better be another.
-  if (memory_.repair().thwarted() && !slots_.hungry())
-    return 4 * std::max(kClientPatience, 6 * period());
+  if (memory_.repair().thwarted() && !slots_.hungry()) return kThwartedPatience + 6 * period();
   if (slots_.hungry() || advanced_to_ == memory_.homes().era()) return period();
   return janitor_ ? std::max(kJanitorPatience, 3 * period())
                   : std::max(kClientPatience, 6 * period()) + jitter_;

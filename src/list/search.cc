@@ -67,7 +67,7 @@ bool Search::choose_start() {
 }
 
 Task<bool> Search::approach() {
-  if (key_ != Key::min() && !memory_.homes().lost(head_of(list_).home())) {
+  if (key_ != Key::min() && !op_.shuns_hints() && !memory_.homes().lost(head_of(list_).home())) {
     if (!co_await hints_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
   }
   if (resume_) {
@@ -84,7 +84,7 @@ Task<bool> Search::approach() {
 // A busy list can grow ahead of a search faster than it hops, and so can a run of marked entries.
 Task<bool> Search::ask_again() {
   hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
-  if (!next_.link.marked()) co_return co_await approach();
+  if (!next_.link.marked() || op_.shuns_hints()) co_return co_await approach();
   const size_t known_before = window_.size();
   if (!co_await hints_.read_ahead(op_, list_, next_.key, window_)) co_return false;
   if (window_.size() > known_before) hops_allowed_ = hops_ + 1;

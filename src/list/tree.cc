@@ -180,7 +180,14 @@ Task<> Tree::judge(Held block) {
     const Lookup lookup = co_await fetch(op, list, page.level(), page.high, covering);
     if (lookup == Lookup::kInterrupted) co_return;
     if (lookup == Lookup::kFound && covering.self == page.self) {
-      if (!page.owner.flagged()) flag(memory_, op, Page::word(page.self, 0), page.owner);
+      if (page.owner.flagged()) co_return;
+      // By CAS, because a page can be retired by mistake while the index still leads to it.
+      const Route route = memory_.homes().route(page.self.home());
+      for (const Copy& copy : std::array{route.primary(), route.mirror()}) {
+        memory_.messenger()
+            .post(copy, op.era, Urgency::kSoon)
+            .cas(Page::word(page.self, 0).offset, page.owner.word(), page.owner.with_flag().word());
+      }
       co_return;
     }
   }

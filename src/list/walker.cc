@@ -62,7 +62,7 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   stretch.trusted.erase(stretch.trusted.begin(), stretch.trusted.end());  // Keeps its table.
   stretch.explored = 0;
   stretch.unhinted.clear();
-  if (stretch.limit >= kLeastWorthHints) {
+  if (stretch.limit >= kLeastWorthHints && !op.shuns_hints()) {
     const std::optional<Key> horizon = co_await prefetch(op, stretch, stretch.from, stretch.limit);
     if (!horizon) co_return End::kInterrupted;
     stretch.horizon = *horizon;

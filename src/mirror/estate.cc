@@ -30,6 +30,7 @@ Task<bool> Estate::tend() {
   // A home whose maker never heard that it was accepted may have left no other trace.
   if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  co_await free_unborn();
   std::vector<int> answered(fabric::kMaxNodes);
   for (const Inventory& node : nodes_) {
     answered[node.node.id] = answered_.empty() ? 1 : answered_[node.node.id] + 1;
@@ -49,6 +50,23 @@ Task<bool> Estate::grow(bool needs_every_node) {
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   if (needs_every_node && nodes_.size() < homes_.nodes().size()) co_return false;
   co_return co_await make_homes();
+}
+
+// Frees regions that were claimed for a new home, and still are a round later. If its maker is only
+// slow, the home is born without them, and is repaired or given up before it holds anything.
+Task<> Estate::free_unborn() {
+  const std::vector<RegionKey> before = std::exchange(unborn_, {});
+  for (Inventory& node : nodes_) {
+    for (size_t region = 0; region < node.keys.size(); ++region) {
+      const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
+      if (copy.key.state() != RegionKey::kClaimed || copy.key.epoch() != 1) continue;
+      if (copy.key.home() < homes_.count()) continue;
+      unborn_.push_back(copy.key);
+      if (std::ranges::count(before, copy.key) == 0) continue;
+      if (co_await memory_.regions().rekey(copy, RegionKey::free()))
+        node.keys[region] = RegionKey::free();
+    }
+  }
 }
 
 size_t Estate::room_for_homes() const {

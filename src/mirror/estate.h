@@ -32,6 +32,7 @@ class Estate {
 
   std::optional<Plan> plan_home(std::vector<size_t>& primaries);
   Task<bool> prepare(Route route, Plan plan);
+  Task<> free_unborn();
   Task<bool> make_homes();
   Task<bool> rebalance();
   std::optional<Move> choose_move();
@@ -40,8 +41,9 @@ class Estate {
 
   Memory& memory_;
   Homes& homes_;
-  std::vector<Inventory> nodes_;  // Those that answered.
-  std::vector<int> answered_;     // By node: how many inventories in a row.
+  std::vector<Inventory> nodes_;   // Those that answered.
+  std::vector<RegionKey> unborn_;  // Claims for homes that did not exist, at the last inventory.
+  std::vector<int> answered_;      // By node: how many inventories in a row.
 };
 
 }  // namespace farlist

@@ -32,6 +32,7 @@ bool Round::conclude(bool served) {
   }
   if (std::ranges::count(receipts(), Receipt::kExpired, &Receipt::fate) != 0) {
     ++memory_.stats().expired;
+    ++op_.expiries;
   }
   return false;
 }

@@ -25,6 +25,11 @@ struct Op {
   Cost cost;
   std::optional<Error> hopeless;  // Why another attempt would be in vain.
   absl::InlinedVector<HomeId, 4> troubled;
+  uint32_t expiries = 0;
+
+  // An index can be so tangled that an era ends before a lookup does. Following links always makes
+  // headway, so after a few such attempts every other one does without hints.
+  bool shuns_hints() const { return expiries >= 3 && expiries % 2 == 1; }
 };
 
 class Round;
