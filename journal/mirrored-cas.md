@@ -46,7 +46,8 @@ roll the primary back. So `confirm` is a round trip of its own, paid only by tho
 `find`.
 
 We fell into another. `settle` first repeated search and `confirm` until the link stood still between
-them. Next to the end of a busy price level it never does. Flat out, a cancel that ended in `absent` took
-up to 4,300 round trips. But M6 is only about a change that was half done *before* the call, and such a
-change holds its link still. So one look is enough, and in a smaller run of the same kind the longest cancel
-went from 393 round trips to 22.
+them. Next to the end of a busy price level it never does. With a round trip of 3 ms, a cancel that was to end in
+`absent` could retry until its deadline. But M6 is only about a change that was half done *before* the call, and such a
+change holds its link still. So one look is enough, and with 6 gateways flat out the longest cancel
+went from 393 round trips to 22. We thought that this also explained the cancels of 3,000 round trips
+with 16 gateways flat out. It did not; see `docs/performance.md`.
