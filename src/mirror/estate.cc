@@ -52,19 +52,20 @@ Task<bool> Estate::grow(bool needs_every_node) {
   co_return co_await make_homes();
 }
 
-// Frees regions that were claimed for a new home, and still are a round later. If its maker is only
-// slow, the home is born without them, and is repaired or given up before it holds anything.
+// A node that has no spare region takes back one that was claimed for a new home, and still is a
+// round later. The maker may be only slow, so it is left its other region to be repaired from.
 Task<> Estate::free_unborn() {
   const std::vector<RegionKey> before = std::exchange(unborn_, {});
   for (Inventory& node : nodes_) {
-    for (size_t region = 0; region < node.keys.size(); ++region) {
+    for (size_t region = 0; region < node.keys.size() && node.spare() == 0; ++region) {
       const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
       if (copy.key.state() != RegionKey::kClaimed || copy.key.epoch() != 1) continue;
-      if (copy.key.home() < homes_.count()) continue;
+      if (copy.key.home() < homes_.count() || std::ranges::count(robbed_, copy.key) != 0) continue;
       unborn_.push_back(copy.key);
       if (std::ranges::count(before, copy.key) == 0) continue;
-      if (co_await memory_.regions().rekey(copy, RegionKey::free()))
-        node.keys[region] = RegionKey::free();
+      robbed_.push_back(copy.key);
+      const bool freed = co_await memory_.regions().rekey(copy, RegionKey::free());
+      if (freed) node.keys[region] = RegionKey::free();
     }
   }
 }

@@ -43,6 +43,7 @@ class Estate {
   Homes& homes_;
   std::vector<Inventory> nodes_;   // Those that answered.
   std::vector<RegionKey> unborn_;  // Claims for homes that did not exist, at the last inventory.
+  std::vector<RegionKey> robbed_;  // Those of which a region has been taken back.
   std::vector<int> answered_;      // By node: how many inventories in a row.
 };
 
