@@ -8,6 +8,7 @@ namespace {
 constexpr Nanos kPeriod = 50 * kMillisecond;
 constexpr Nanos kHungryPeriod = 5 * kMillisecond;
 constexpr Nanos kIdlePeriod = 200 * kMillisecond;
+constexpr Nanos kLongestExpectedPeriod = 500 * kMillisecond;
 constexpr Era kErasUntilIdle = 4 * kLag;
 constexpr Nanos kJanitorPatience = 300 * kMillisecond;
 constexpr Nanos kClientPatience = 500 * kMillisecond;
@@ -28,11 +29,13 @@ Nanos Upkeep::period() {
 
 // How long this client lets an era stand (E2).
 Nanos Upkeep::patience() {
+  // A pause can inflate the measured round trip, and an idle client never measures it again.
+  const Nanos others_period = std::min(period(), kLongestExpectedPeriod);
   // Whoever keeps the era is the one who notices broken homes, so it had better be another.
-  if (memory_.repair().thwarted() && !slots_.hungry()) return kThwartedPatience + 6 * period();
+  if (memory_.repair().thwarted() && !slots_.hungry()) return kThwartedPatience + 6 * others_period;
   if (slots_.hungry() || advanced_to_ == memory_.homes().era()) return period();
-  return janitor_ ? std::max(kJanitorPatience, 3 * period())
-                  : std::max(kClientPatience, 6 * period()) + jitter_;
+  return janitor_ ? std::max(kJanitorPatience, 3 * others_period)
+                  : std::max(kClientPatience, 6 * others_period) + jitter_;
 }
 
 bool Upkeep::on_duty() { return scheduler_.now() < on_duty_until_ || slots_.hungry(); }
