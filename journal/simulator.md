@@ -87,6 +87,31 @@ of 10 ms, and the first "stale stamps" had landed on deposed copies, where they 
 history check took minutes on a key with dozens of calls in doubt, until it learned that a state
 with fewer of them done covers one with more.
 
+## Ten million at a time
+
+We ran 10 million schedules, half of each build, four times on 33 machines, mending between the runs.
+The first two found faults that a few hundred thousand never had:
+
+| what happened | fix |
+| --- | --- |
+| **The sweep flagged a list's head under an earlier use of its slot**, which could have lost the list. The slot was retired on the mirror alone, so the era did not protect it, and the catalogue names no generation. | Read the claim again after the catalogue. |
+| The same for an index page, at the cost of hints only. | Flag it by CAS. |
+| A client without a directory kept the turn to repair, or kept the era and so was the only one to notice. | It asks the directory first, and steps aside. |
+| Regions claimed for a home that was never made used up the spares. | A node with no spare takes one back. |
+| A home whose maker never heard the directory's answer was known to nobody. | The janitor asks for the next home. |
+| A marked entry just before a lost one was never unlinked. | Do not read past it. |
+| A tangled index took longer than an era to search, or was not given up. | Every other attempt follows links. |
+| A pause inflated an idle client's round trip, and it did not take over the era for a minute. | Bound the wait. |
+
+The third run found our own mistake: the first fix for unborn homes freed every stale claim, and 16
+slow makers' homes were born `lost`. These fixes have no stories of their own yet. A seed stops
+reproducing a fault as soon as the code changes, so the evidence for them is only the next run.
+
+**The last run, at b7c9d2d: 10,245,856 schedules, no wrong answer, lost data or leak, and one failure
+of progress, which is open.** In `farlist_sim_narrow --replay 738379641000001839` a machine freezes for
+good, a home goes on with one copy, and it has not got a mirror back a minute later, so an insert stays
+`unavailable`. We have not found out why.
+
 ## The checks can fail
 
 `safeguards.py` takes out one safeguard at a time in a scratch copy, and runs the narrow build from
