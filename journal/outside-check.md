@@ -35,12 +35,30 @@ On one machine, several clusters ran side by side on 10 cores that other work al
 | 54d82df | 4 clusters on tcp, 2 of them relaying | 1,618 | 916 | 70.5 M | 179 M | 0 |
 | 331f057 | 3 clusters: shm, tcp, namespaces | 858 | 573 | 68.4 M | 238 M | 0 |
 | 331f057 | 17 virtual machines, relaying | about 550 | 42 | 4.0 M | 22 M | 0 |
+| be8b5ba | 9 clusters: shm, tcp, namespaces; 11 minutes in all | 2,121 | 1,152 | 118.4 M | 306 M | 0 |
+| b7c9d2d | 4 clusters: shm, tcp, namespaces; 7 minutes in all | 1,254 | 725 | 74.1 M | 208 M | 0 |
+
+Seconds are summed over a row's clusters. The last two rows had 16 cores. Runs at e64f424 and da467a6
+were cut short by newer commits, after 1,183 and 662 faults; their records showed no violation.
+
+**Still to do.** b7c9d2d, the last change to the system, has had 7 minutes and not 30, and has not run
+on separate machines. The 30 minutes and the virtual machines were of older commits.
 
 Of the virtual machines, 16 took the faults: 11 losses of power, 3 freezes, 21 partitions, some one-way,
 and 7 jumps of the clock by 400 days. They came on a timetable, and a log of `status` shows every home
 mirrored again before the next. All traders ran on the 17th, since the judge needs one clock. Holding
 a trader until all slots had been reused took 316 s there, so that run was stopped by hand, then read
 and judged, and `--cluster` now leaves that fault out.
+
+## What it found
+
+One bug, in CI's short form at f1bf1bb (`--fill --lose --seed 3297205227`). Seconds after two machines
+were lost, a trader aborted on an assertion in the search, which had found its start marked while it
+read ahead. e64f424 mends it. The seed has passed at each later commit above, which proves little, since a
+seed fixes the faults but not the timing; 6548da0 adds a test that replays.
+
+The rare faults that the simulator found in the same hour were there during these runs, and this check
+saw none of them.
 
 ## False alarms
 
