@@ -124,7 +124,6 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
 
 // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
 Task<> Chains::bury(Slot victim, Era era, Urgency urgency) {
-  if (urgency != Urgency::kNow) co_await memory_.scheduler().lull();
   Op op = memory_.begin(urgency);
   op.era = era;
   Search search(memory_, hints_, op, victim.owner.list(), victim.key);

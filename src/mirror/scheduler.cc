@@ -51,9 +51,6 @@ void Scheduler::begin_turn() {
 
 bool Scheduler::run_ready() {
   for (; !timers_.empty() && timers_.top().due <= now_; timers_.pop()) wake(timers_.top().waiter);
-  while (!deferred_.empty() && (ready_.empty() || deferred_.front().due <= now_)) {
-    wake(deferred_.pop().waiter);
-  }
   if (ready_.empty()) return false;
   // NOLINTNEXTLINE(modernize-loop-convert): a task that runs may add to the queue.
   for (size_t i = 0; i < ready_.size(); ++i) ready_[i].resume();
@@ -62,7 +59,7 @@ bool Scheduler::run_ready() {
 }
 
 Nanos Scheduler::idle_for() {
-  if (!ready_.empty() || !deferred_.empty()) return 0;
+  if (!ready_.empty()) return 0;
   return timers_.empty() ? kLongestIdle : std::min(kLongestIdle, timers_.top().due - now_);
 }
 

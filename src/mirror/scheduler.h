@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/random.h"
-#include "base/ring.h"
 #include "fabric/transport.h"
 #include "farlist/task.h"
 #include "farlist/types.h"
@@ -40,15 +39,6 @@ class Scheduler {
   };
   Sleep sleep(Nanos duration) { return {{}, *this, now() + std::max<Nanos>(duration, 1)}; }
 
-  struct [[nodiscard]] Lull : std::suspend_always {
-    Scheduler& scheduler;
-    void await_suspend(std::coroutine_handle<> waiter) const {
-      scheduler.deferred_.push({scheduler.now() + kLongestDeferral, waiter});
-    }
-  };
-  // Waits for a turn with nothing else to do, so that a burst has the thread to itself for a while.
-  Lull lull() { return {{}, *this}; }
-
   // A poll is one turn. The clock is read once, as it begins.
   void begin_turn();
   bool run_ready();
@@ -68,8 +58,6 @@ class Scheduler {
   Stats& stats() { return stats_; }
 
  private:
-  static constexpr Nanos kLongestDeferral = 2 * kMillisecond;
-
   struct Root;
   struct Timer {
     Nanos due;
@@ -92,7 +80,6 @@ class Scheduler {
   bool in_turn_ = false;
   std::vector<std::coroutine_handle<>> ready_;
   std::priority_queue<Timer> timers_;
-  Ring<Timer> deferred_;
   Member tasks_;
   size_t chores_ = 0;
   Random random_;
