@@ -70,7 +70,7 @@ Flat out with 4 gateways on a shared Intel machine, alternating, in millions of 
 | link-time optimisation | 1.27, 1.32 | 1.27, 1.28 |
 | clang 16 in place of g++ 12 | 1.27, 1.32 | 1.24, 1.53 |
 
-Nor did putting unlinks off until the gateway has a turn with nothing to do. In 30 alternating pairs on ten
+Nor did putting unlinks off until the gateway has a turn with nothing to do (e43980d). In 30 alternating pairs on ten
 small machines, with one gateway at 150,000 updates a second, the median p99 was 43 µs without and 48 with.
 
 We had been sure that the leaf's kilobyte was the cost. It is cache misses, spread thinly: the largest
