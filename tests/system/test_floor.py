@@ -119,7 +119,7 @@ def test_bad_input_is_refused_before_anything_starts(workload):
     assert "cannot read" in farlist("floor", "/no/where.toml", exits=2)
 
 
-def test_a_second_floor_on_one_cluster_starts_afresh(workload, report_of, up):
+def test_a_second_floor_on_one_cluster_begins_afresh(workload, report_of, up):
     cluster = up(nodes=4)
     cluster.perform(["create mine", "insert mine 1 2 3 4"])
     for _ in range(2):
