@@ -143,7 +143,10 @@ Task<bool> Repair::repair(Route suspected) {
   }
   // A claim whose repairer has crashed comes free only when its home's epoch passes.
   for (const HomeId home : spares.claimants) attend(home);
-  if (!route->mirrored() && std::ranges::count(spares.claimants, route->home) == 0) co_return false;
+  // A home that is alone already needs a new epoch only to undo a failed try's seal or claim.
+  const bool tried = found.survivor().state == Finding::kSealed ||
+                     std::ranges::count(spares.claimants, route->home) != 0;
+  if (!route->mirrored() && !tried) co_return false;
   co_return co_await go_alone(found);
 }
 

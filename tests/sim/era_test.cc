@@ -28,16 +28,7 @@ void wrap_generation(Story& story, Pointer old) {
   while (Pointer::to_block(old.block(), claim.generation() + 1) != old) {
     claim = claim.taken_in(0).stamped(claim.era());
   }
-  for (const Site site : {story.placement(old).primary, story.placement(old).mirror}) {
-    story.world().words(site)[slot_word(old, Slot::kClaimWord).offset / kWordBytes] = claim.word();
-  }
-}
-
-// As if the write of its flag had been lost.
-void unflag(Story& story, Pointer pointer) {
-  const Slot slot = story.on_primary(pointer);
-  story.world().words(story.placement(pointer).primary)[slot_word(pointer, 0).offset / kWordBytes] =
-      Owner(slot.owner.list(), slot.owner.kind(), slot.claim).word();
+  story.forge(slot_word(old, Slot::kClaimWord), claim.word());
 }
 
 TEST(Eras, E1_StampIsTheEraAfterTheUnlinkAndNotTheCachedOne) {
@@ -173,7 +164,7 @@ TEST(Eras, UnlinkAfterALongPauseSparesTheSlotsNextUser) {
 
 TEST(Eras, InterruptedSearchFlagsNothingThatItSawInAnOlderEra) {
   Story story({10, 20, 30, 40, 50, 60, 70, 80}, {.slots_per_home = 2, .pages_per_home = 0});
-  unflag(story, story.slot_of(10));
+  story.unflag(slot_word(story.slot_of(10), Slot::kOwnerWord));
   Caller& sleeper = story.new_client();
   story.pause_before(sleeper, Story::read_of(story.slot_of(80)));
   const auto cancelled = story.start(sleeper, sleeper.cancel(story.list(), at(80)));
@@ -186,25 +177,6 @@ TEST(Eras, InterruptedSearchFlagsNothingThatItSawInAnOlderEra) {
   sleeper.process().resume();
   EXPECT_EQ(answer(story.finish(cancelled)), "ok");
   story.run(sleeper, sleeper.process().client().settle());
-}
-
-TEST(Eras, InterruptedSweepFlagsNoHeadThatItSawInAnOlderEra) {
-  Story story({});
-  const Pointer head = head_of(story.list());
-  unflag(story, head);
-  Caller& sweeper = story.new_client();
-  Engine& engine = sweeper.process().engine();
-  story.run(sweeper, engine.upkeep().tick());
-  story.run(sweeper, engine.sweep().pass(0));
-  story.pause_before(sweeper, Story::read_of(head_of(Name::parse("book")->catalogue())));
-  sweeper.process().spawn(engine.sweep().pass(0));
-  story.await_cues();
-
-  story.pass_eras(kLag + 1);  // The slot could now be another head of the same name.
-  sweeper.process().resume();
-  story.world().timeline().run_for(20 * kMillisecond);
-  EXPECT_GE(stats(sweeper).expired, 1U);
-  EXPECT_FALSE(story.on_primary(head).owner.flagged());
 }
 
 TEST(Full, ChangesNothingAndEndsWithACancel) {

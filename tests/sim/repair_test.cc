@@ -25,6 +25,25 @@ Task<> keep_walking(Caller& client, List list) {
   for (;;) co_await client.walk(list);
 }
 
+// One whose patience is the shortest there is.
+Caller& new_hasty_client(Story& story, int64_t clock_percent) {
+  Caller& client = story.new_client({.latency = Story::kLatency, .clock_percent = clock_percent});
+  for (int i = 0; i < 30; ++i) {
+    story.walk(client);
+    story.world().timeline().run_for(100 * kMillisecond);
+  }
+  return client;
+}
+
+// A copy of entry 10 dies. `hasty` notices first, and keeps trying a repair that it cannot finish.
+void expect_repair_in_spite_of(Story& story, Caller& hasty) {
+  Caller& slow = story.new_client({.latency = 10 * kMillisecond});
+  story.kill(story.placement(story.slot_of(10)).primary);
+  hasty.process().spawn(keep_walking(hasty, story.list()));
+  story.world().timeline().run_for(10 * kMillisecond);
+  for (int tries = 0; !story.run(slow, slow.walk(story.list())); ++tries) ASSERT_LT(tries, 5);
+}
+
 size_t regions_in_use(Story& story) {
   size_t count = 0;
   for (const Node& node : story.world().network().nodes()) {
@@ -112,11 +131,7 @@ TEST(Repair, R3_NoClaimIsSentTwice) {
     return claims.size() == 2;
   };
   const auto take_spares = [&] {
-    for (Node& node : story.world().network().nodes()) {
-      for (RegionId id = 0; id < node.info.regions; ++id) {
-        if (node.key(id).spare()) node.memory.region(id)[0] = RegionKey::free().word();
-      }
-    }
+    story.take_spares(RegionKey::free);
     return Fate::kDelivered;
   };
   start_repair(story, slot, [&](Caller& client) {
@@ -139,20 +154,20 @@ TEST(Repair, R4_PausedRepairerIsTakenOver) {
   EXPECT_EQ(story.world().tally()[Rare::kTakeover], 1U);
 }
 
-TEST(Repair, R4_RepairerThatKeepsFailingMakesWayForASlowerOne) {
+TEST(Repair, R4_RepairerThatSeesNoSpareMakesWayForASlowerOne) {
   Story story({10});
-  Caller& cut_off = story.new_client();
-  for (int i = 0; i < 30; ++i) {  // Until its patience is the shortest there is.
-    story.walk(cut_off);
-    story.world().timeline().run_for(100 * kMillisecond);
-  }
-  Caller& slow = story.new_client();
-  slow.process().latency = 10 * kMillisecond;
-  cut_off.process().cut_from_directory = true;
-  story.kill(story.placement(story.slot_of(10)).primary);
-  cut_off.process().spawn(keep_walking(cut_off, story.list()));
-  story.world().timeline().run_for(10 * kMillisecond);
-  for (int tries = 0; !story.run(slow, slow.walk(story.list())); ++tries) ASSERT_LT(tries, 5);
+  Caller& hasty = new_hasty_client(story, /*clock_percent=*/100);
+  const Site survivor = story.placement(story.slot_of(10)).mirror;
+  hasty.process().mute = ~story.world().nodes_of(story.machine(survivor));
+  expect_repair_in_spite_of(story, hasty);
+}
+
+// Its clock is so fast that no deference would outlast the other's patience.
+TEST(Repair, R4_RepairerWithoutADirectoryMakesWayForASlowerOne) {
+  Story story({10});
+  Caller& hasty = new_hasty_client(story, /*clock_percent=*/400);
+  hasty.process().cut_from_directory = true;
+  expect_repair_in_spite_of(story, hasty);
 }
 
 TEST(Repair, R4_MoveOfASealedHomeLeavesTheTurnToRepairers) {
@@ -218,6 +233,22 @@ TEST(Repair, R5_LoneSurvivorServesReadsAndTakesNoWrites) {
   EXPECT_EQ(story.insert(client, 30), "ok");
 }
 
+TEST(Repair, R5_LoneSurvivorThatWasSealedInVainServesReadsAgain) {
+  Story story({10}, kTwoMachines);
+  story.world().set_state(0, Node::kDead);
+  Caller& reader = story.new_client();
+  EXPECT_EQ(story.walk(reader), Prices{10});
+  reader.process().crash();
+
+  story.world().set_state(0, Node::kUp);
+  start_repair(story, story.slot_of(10), [&](Caller& client) {
+    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+  });
+  story.await_cues();
+  story.world().set_state(0, Node::kDead);
+  EXPECT_EQ(story.walk(), Prices{10});
+}
+
 TEST(Repair, R5_NetworkThatGrowsSlowStartsNoRepair) {
   Story story({10, 20});
   Caller& client = story.new_client();
@@ -225,21 +256,6 @@ TEST(Repair, R5_NetworkThatGrowsSlowStartsNoRepair) {
     for (int i = 0; i < 20; ++i) EXPECT_EQ(story.walk(client), (Prices{10, 20}));
   }
   EXPECT_EQ(stats(client).repairs, 0U);
-}
-
-TEST(Repair, RoomIsMadeEvenWhileTheErasHomeHasOneCopy) {
-  Story story({10});
-  World& world = story.world();
-  const Placement first = world.route(0).at;
-  const uint64_t taken = RegionKey::claimed(99, 1, 0).word();
-  world.words(first.primary)[0] = taken;
-  for (Node& node : world.network().nodes()) {
-    for (RegionId id = 0; id < node.info.regions; ++id) {
-      if (node.key(id).spare()) node.memory.region(id)[0] = taken;
-    }
-  }
-  world.add_node(story.machine(first.mirror));  // The only spares are beside the survivor.
-  story.await_tidiness();
 }
 
 TEST(Repair, HomesTooLargeForOneRoundTripAreCopiedWhole) {

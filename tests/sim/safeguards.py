@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Takes out one safeguard at a time, in a scratch copy, and demands that the simulator notices.
 
-A check that cannot fail proves nothing. The seeds are fixed, so a run repeats exactly.
+A check that cannot fail proves nothing. The seeds are fixed, so a run repeats exactly. What only
+one schedule in a million needs is left to the story that was written for it.
 """
 
 import argparse
@@ -81,11 +82,49 @@ SAFEGUARDS = {
     "nonce": [Edit("src/mirror/region_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
 }
 
+# By the story that must fail without them.
+STORIES = {
+    "Repair.R4_RepairerThatSeesNoSpareMakesWayForASlowerOne": [Edit("src/mirror/repair.cc", "+ deference_", "")],
+    "Repair.R4_RepairerWithoutADirectoryMakesWayForASlowerOne": [
+        Edit("src/mirror/repair.cc", "directory_failed_ = !route;", "")
+    ],
+    "Repair.R5_LoneSurvivorThatWasSealedInVainServesReadsAgain": [
+        Edit("src/mirror/repair.cc", "found.survivor().state == Finding::kSealed ||", "")
+    ],
+    "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
+    "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
+    "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
+        Edit("src/list/sweep.cc", "claim != slot.claim.word()", "!claim")
+    ],
+    "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
+        Edit(
+            "src/list/tree.cc",
+            "cas(Page::word(page.self, 0).offset, page.owner.word(),",
+            "write(Page::word(page.self, 0).offset,",
+        )
+    ],
+    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/list/sweep.cc", "search.stop_after(slot);", "")],
+    "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
+        Edit("src/client/upkeep.cc", "memory_.repair().thwarted()", "false")
+    ],
+    "Upkeep.ClientThatRemembersASlowNetworkStillTakesOverTheEra": [
+        Edit("src/client/upkeep.cc", "std::min(period(), kLongestExpectedPeriod)", "period()")
+    ],
+    "Upkeep.RegionsClaimedForHomesThatWereNeverMadeComeBack": [
+        Edit("src/mirror/estate.cc", "co_await free_unborn();", "")
+    ],
+    "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/mirror/estate.cc", "robbed_.push_back(copy.key);", "")],
+    "Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound": [
+        Edit("src/mirror/estate.cc", "homes_.count() < kMaxHomes", "false")
+    ],
+}
+REMOVALS = SAFEGUARDS | STORIES
+
 
 def without(safeguard):
     """The files that the safeguard's removal changes, and their new texts."""
     texts = {}
-    for edit in SAFEGUARDS[safeguard]:
+    for edit in REMOVALS[safeguard]:
         texts[edit.path] = edit.applied_to(texts.get(edit.path) or (ROOT / edit.path).read_text())
     return texts
 
@@ -117,29 +156,35 @@ class Scratch:
         found = re.search(r"^FAILED: (seed \d+: [^\n]*)", done.stdout, re.MULTILINE)
         return found and f"{found[1]} {done.stderr.strip()}"
 
+    def story_failure(self, stories):
+        """Says so if one of the stories fails."""
+        self.quietly("ninja", "-C", self.build, "-j", self.jobs, "story_test")
+        done = subprocess.run([self.build / "bin/story_test", f"--gtest_filter={stories}"], capture_output=True)
+        return "the story fails" if done.returncode != 0 else None
+
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("safeguards", nargs="*", help=f"default: all of {', '.join(SAFEGUARDS)}")
+    parser.add_argument("safeguards", nargs="*", help=f"default: all of {', '.join(REMOVALS)}")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--schedules", type=int, default=MOST_SCHEDULES, help="for each, at most")
     parser.add_argument("--dry-run", action="store_true", help="only see that every edit applies")
     arguments = parser.parse_args()
-    if unknown := set(arguments.safeguards) - set(SAFEGUARDS):
+    if unknown := set(arguments.safeguards) - set(REMOVALS):
         parser.error(f"no such safeguard: {', '.join(unknown)}")
-    removals = {name: without(name) for name in arguments.safeguards or SAFEGUARDS}
+    removals = {name: without(name) for name in arguments.safeguards or REMOVALS}
     if arguments.dry_run:
         return
 
     missed = []
     with tempfile.TemporaryDirectory() as folder:
         scratch = Scratch(folder, arguments.jobs)
-        if failure := scratch.first_failure(3000):
+        if failure := scratch.first_failure(3000) or scratch.story_failure("*"):
             sys.exit(f"With every safeguard in place: {failure}")
         for name, texts in removals.items():
             originals = {path: (scratch.source / path).read_text() for path in texts}
             scratch.write(texts)
-            failure = scratch.first_failure(arguments.schedules)
+            failure = scratch.story_failure(name) if name in STORIES else scratch.first_failure(arguments.schedules)
             print(f"{name:>26}  {failure or 'NOT NOTICED'}", flush=True)
             scratch.write(originals)
             if not failure:

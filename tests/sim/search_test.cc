@@ -1,9 +1,13 @@
 #include "list/search.h"
 
+#include <numeric>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
 namespace {
+
+constexpr Shape kIndexed{.slots_per_home = 32, .pages_per_home = 4};
 
 // Keys that all have one sketch, so that whoever reads one hint of a leaf reads them all.
 constexpr Key tied(uint64_t id) { return {int64_t{1} << 62, uint64_t{1} << 63, id}; }
@@ -12,6 +16,60 @@ void mark_and_crash(Story& story, const Handle& handle) {
   Caller& canceller = story.new_puppet();
   ASSERT_EQ(answer(story.run(canceller, canceller.cancel(handle))), "ok");
   canceller.process().crash();
+}
+
+// Enough for an index of two levels.
+Prices many_prices() {
+  Prices prices(2 * size_t{Page::capacity(0)});
+  std::iota(prices.begin(), prices.end(), 1);
+  return prices;
+}
+
+// Runs a call during which the era is lost at every look at the index, as in a tangled one.
+template <typename T>
+T run_with_a_slow_index(Story& story, Caller& client, Task<T> call) {
+  const auto reads_page = [&](const Access& access) {
+    return access.reads() &&
+           story.world().geometry().pages().has(access.offset() / Geometry::kPageBytes);
+  };
+  bool armed = true;
+  const auto meddler = std::exchange(
+      story.world().meddler, [&](Process& sender, NodeId, std::span<const std::byte> message) {
+        if (armed && &sender == &client.process() && any_access(message, reads_page))
+          sender.pause();
+        return Fate::kDelivered;
+      });
+  const auto outcome = story.start(client, std::move(call));
+  constexpr int kMostAttempts = 20;
+  for (int i = 0; i < kMostAttempts && !*outcome; ++i) {
+    story.run_until([&] { return *outcome || !client.process().running(); });
+    story.pass_eras(kLag + 1);
+    armed = false;  // For the message that it was about to send.
+    client.process().resume();
+    armed = true;
+  }
+  story.world().meddler = meddler;
+  EXPECT_TRUE(*outcome) << "the call makes no headway";
+  return story.finish(outcome);
+}
+
+TEST(Search, IndexThatOutlastsEveryEraIsPassedOver) {
+  Story story(many_prices(), kIndexed);
+  Caller& reader = story.new_puppet();
+  const int64_t last = many_prices().back();
+  EXPECT_EQ(run_with_a_slow_index(story, reader, reader.walk(story.list(), at(last)))->size(), 1U);
+}
+
+TEST(Search, BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing) {
+  Story story(many_prices(), kIndexed);
+  const Root broken = story.root();
+  ASSERT_EQ(broken.level(), 1);
+  for (uint32_t word = Page::kFirstCellWord; word < Page::kWords; ++word) {
+    story.forge(Page::word(broken.page(), word), 0);
+  }
+  Caller& client = story.new_client({.latency = Story::kLatency, .cache_bytes = 1});
+  EXPECT_EQ(story.run(client, client.find(story.list(), at(1))), 1U);
+  EXPECT_NE(story.root().page(), broken.page());
 }
 
 TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {

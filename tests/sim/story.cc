@@ -5,7 +5,6 @@
 namespace farlist::sim {
 namespace {
 
-constexpr Nanos kLatency = 20 * kMicrosecond;
 constexpr Nanos kLongestWait = 30 * kSecond;
 
 // GoogleTest's own seed, so that --gtest_random_seed tells a story with other timings.
@@ -45,18 +44,14 @@ Story::~Story() {
   EXPECT_TRUE(traps_.empty()) << "a fault never struck";
 }
 
-Caller& Story::add_caller() {
-  return callers_.emplace_back(world_, world_.add_process({.latency = kLatency}));
-}
-
-Caller& Story::new_client() {
-  Caller& client = add_caller();
+Caller& Story::new_client(Temperament temperament) {
+  Caller& client = callers_.emplace_back(world_, world_.add_process(temperament));
   run(client, join(client.process()));
   return client;
 }
 
 Caller& Story::new_puppet() {
-  Caller& puppet = add_caller();
+  Caller& puppet = callers_.emplace_back(world_, world_.add_process({.latency = kLatency}));
   run(puppet, puppet.process().engine().memory().homes().reload());
   return puppet;
 }
@@ -173,6 +168,34 @@ void Story::await_tidiness() {
     world_.timeline().run_for(kSecond / 10);
   }
   janitor.crash();
+}
+
+Root Story::root() {
+  const Pointer head = head_of(list_);
+  const uint32_t offset = slot_word(head, Slot::kRootWord).offset;
+  return Root(world_.words(placement(head).primary)[offset / kWordBytes]);
+}
+
+void Story::forge(Address address, uint64_t word) {
+  const Placement at = world_.route(address.home).at;
+  for (const Site site : {at.primary, at.mirror}) {
+    world_.words(site)[address.offset / kWordBytes] = word;
+  }
+}
+
+void Story::unflag(Address owner_word) {
+  const std::span<const uint64_t> block = world_.words(world_.route(owner_word.home).at.primary)
+                                              .subspan(owner_word.offset / kWordBytes);
+  const Owner owner(block[Slot::kOwnerWord]);
+  forge(owner_word, Owner(owner.list(), owner.kind(), Claim(block[Slot::kClaimWord])).word());
+}
+
+void Story::take_spares(const std::function<RegionKey()>& key) {
+  for (Node& node : world_.network().nodes()) {
+    for (RegionId id = 0; id < node.info.regions; ++id) {
+      if (node.key(id).spare()) node.memory.region(id)[0] = key().word();
+    }
+  }
 }
 
 void Story::lose_and_mend(Site site) {

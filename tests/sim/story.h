@@ -25,6 +25,8 @@ std::string_view answer(const Result<T>& result) {
 
 class Story {
  public:
+  static constexpr Nanos kLatency = 20 * kMicrosecond;
+
   template <typename T>
   using Outcome = std::shared_ptr<std::optional<T>>;
 
@@ -34,7 +36,7 @@ class Story {
 
   World& world() { return world_; }
   List list() const { return list_; }
-  Caller& new_client();
+  Caller& new_client(Temperament temperament = {.latency = kLatency});
   // One without the upkeep that every real client has, which does nothing unless told.
   Caller& new_puppet();
 
@@ -89,8 +91,16 @@ class Story {
 
   // Where the first entries are.
   Pointer slot_of(int64_t price) const { return slots_.at(price); }
+  Root root();
   Placement placement(Pointer slot) const { return world_.route(slot.home()).at; }
   Slot on_primary(Pointer slot) { return world_.slot(placement(slot).primary, slot); }
+  // Changes a word on both copies, to save a test the long way there.
+  void forge(Address address, uint64_t word);
+  // As if the write of its flag had been lost.
+  void unflag(Address owner_word);
+  // Gives every spare region the key that `key` returns.
+  void take_spares(const std::function<RegionKey()>& key);
+
   size_t machine(Site site) { return world_.node(site).machine; }
   void kill(Site site) { world_.set_state(machine(site), Node::kDead); }
   // Kills the site's machine, starts it again empty, and waits for every home to have two copies.
@@ -108,7 +118,6 @@ class Story {
     *outcome = co_await task;
   }
   static Task<bool> finishing(Task<> task);
-  Caller& add_caller();
   Fate meddle(Process& process, std::span<const std::byte> message);
 
   World world_;

@@ -1,0 +1,96 @@
+// What the sweep may conclude from words that change while it reads them.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+// Starts the pass that judges what is loose now, and pauses it at `cue`.
+Caller& start_judging(Story& story, Cue cue) {
+  Caller& sweeper = story.new_client();
+  Engine& engine = sweeper.process().engine();
+  story.run(sweeper, engine.upkeep().tick());
+  story.run(sweeper, engine.sweep().pass(0));
+  story.pause_before(sweeper, std::move(cue));
+  sweeper.process().spawn(engine.sweep().pass(0));
+  story.await_cues();
+  return sweeper;
+}
+
+void finish_judging(Story& story, Caller& sweeper) {
+  sweeper.process().resume();
+  story.world().timeline().run_for(20 * kMillisecond);
+}
+
+Cue read_of_the_catalogue() { return Story::read_of(head_of(Name::parse("book")->catalogue())); }
+
+// Gives a block a new use of the same kind. No era need pass for that if the block was retired long
+// ago on its mirror alone. Returns its new owner word.
+uint64_t reuse(Story& story, Address block, Owner owner, Claim claim) {
+  const Claim next = claim.taken_in(claim.era());
+  const uint64_t word = Owner(owner.list(), owner.kind(), next).with_flag().word();
+  story.forge(block.word(Slot::kClaimWord), next.word());
+  story.forge(block.word(Slot::kOwnerWord), word);
+  return word;
+}
+
+// Moves both copies to new machines, which then die.
+void lose_home(Story& story, HomeId home) {
+  Memory& memory = story.janitor().process().engine().memory();
+  const Placement before = story.world().route(home).at;
+  for (const Site from : {before.primary, before.mirror}) {
+    const Copy spare{{story.world().add_node(story.world().machines()).info.id, 0}};
+    story.run(story.janitor(), memory.homes().reload());
+    ASSERT_TRUE(story.run(story.janitor(), memory.repair().move(home, from, spare)));
+  }
+  story.kill(story.world().route(home).at.primary);
+  story.kill(story.world().route(home).at.mirror);
+}
+
+TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
+  Story story({});
+  const Pointer head = head_of(story.list());
+  story.unflag(slot_word(head, Slot::kOwnerWord));
+  Caller& sweeper = start_judging(story, read_of_the_catalogue());
+  story.pass_eras(kLag + 1);  // The slot could now be another head of the same name.
+  finish_judging(story, sweeper);
+  EXPECT_GE(stats(sweeper).expired, 1U);
+  EXPECT_FALSE(story.on_primary(head).owner.flagged());
+}
+
+TEST(Sweep, FlagsNoHeadWhoseSlotWasReusedWithinItsEra) {
+  Story story({});
+  const Slot head = story.on_primary(head_of(story.list()));
+  story.unflag(slot_word(head.self, Slot::kOwnerWord));
+  Caller& sweeper = start_judging(story, read_of_the_catalogue());
+  const uint64_t owner = reuse(story, slot_word(head.self, 0), head.owner, head.claim);
+  finish_judging(story, sweeper);
+  EXPECT_EQ(story.on_primary(head.self).owner.word(), owner);
+}
+
+TEST(Sweep, FlagsNoPageThatWasReusedWithinItsEra) {
+  Story story({10, 20, 30, 40, 50, 60, 70, 80}, {.pages_per_home = 2});
+  const Pointer leaf = story.root().page();
+  ASSERT_TRUE(leaf);
+  const Address block = Page::word(leaf, 0);
+  const auto page = [&] { return story.world().page(story.placement(leaf).primary, leaf); };
+  story.unflag(block);
+  Caller& sweeper = start_judging(story, [&](const Access& access) {
+    return !access.reads() && access.key.home() == block.home && access.offset() == block.offset;
+  });
+  const uint64_t owner = reuse(story, block, page().owner, page().claim);
+  finish_judging(story, sweeper);
+  EXPECT_EQ(page().owner.word(), owner);
+}
+
+TEST(Sweep, UnlinksAMarkedEntryJustBeforeALostOne) {
+  Story story({10, 20}, {.slots_per_home = 1, .pages_per_home = 0});
+  Caller& canceller = story.new_puppet();
+  ASSERT_EQ(story.cancel(canceller, 10), "ok");
+  canceller.process().crash();
+  lose_home(story, story.slot_of(20).home());
+  story.new_client().process().engine().become_janitor();
+  story.run_until([&] { return !story.on_primary(story.slot_of(10)).claim.held(); });
+}
+
+}  // namespace
+}  // namespace farlist::sim

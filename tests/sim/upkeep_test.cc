@@ -1,0 +1,105 @@
+// Somebody keeps the era, and with it sees to every home and every spare region.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+// A claim that nobody will ever use or free.
+RegionKey taken_for_good() { return RegionKey::claimed(0, 1000, 0); }
+
+Process& new_janitor(Story& story) {
+  Process& janitor = story.new_client().process();
+  janitor.engine().become_janitor();
+  story.run_until([&] { return janitor.stats().eras_advanced != 0; });
+  return janitor;
+}
+
+size_t machine_without_the_era(Story& story) {
+  const Placement at = story.world().route(0).at;
+  return 3 - story.machine(at.primary) - story.machine(at.mirror);
+}
+
+Site spare_on(const Node& node) {
+  RegionId region = 0;
+  while (!node.key(region).spare()) ++region;
+  return {node.info.id, region};
+}
+
+// As if the request of a maker that has crashed since had reached the directory only now.
+void register_next_home(Story& story, const Placement& at) {
+  const auto home = static_cast<HomeId>(story.world().homes());
+  story.world().registry().visit(
+      0, [&](Directory& directory) { ASSERT_TRUE(directory.advance(home, at)); });
+}
+
+TEST(Upkeep, KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair) {
+  Story story({10});
+  new_janitor(story).cut_from_directory = true;
+  story.new_client();
+  story.world().set_state(machine_without_the_era(story), Node::kDead);
+  story.run_until([&] { return !audit(story.world()).litter; });
+}
+
+TEST(Upkeep, ClientThatRemembersASlowNetworkStillTakesOverTheEra) {
+  Story story({10});
+  Process& janitor = new_janitor(story);
+  Caller& client = story.new_client();
+  for (; client.process().latency < 100 * kMillisecond; client.process().latency *= 2) {
+    for (int i = 0; i < 20; ++i) story.run(client, client.walk(story.list()));
+  }
+  client.process().latency = Story::kLatency;
+  janitor.crash();
+  const uint64_t before = stats(client).eras_advanced;
+  story.world().timeline().run_for(8 * kSecond);
+  EXPECT_GT(stats(client).eras_advanced, before);
+}
+
+TEST(Upkeep, RoomIsMadeEvenWhileTheErasHomeHasOneCopy) {
+  Story story({10});
+  World& world = story.world();
+  const Placement first = world.route(0).at;
+  world.words(first.primary)[0] = taken_for_good().word();
+  story.take_spares(taken_for_good);
+  world.add_node(story.machine(first.mirror));  // The only spares are beside the survivor.
+  story.await_tidiness();
+}
+
+TEST(Upkeep, RegionsClaimedForHomesThatWereNeverMadeComeBack) {
+  Story story({10});
+  uint32_t nonce = 0;
+  story.take_spares([&] { return RegionKey::claimed(story.world().homes(), 1, ++nonce); });
+  story.world().set_state(0, Node::kDead);
+  story.await_tidiness();
+}
+
+TEST(Upkeep, SlowMakersHomeIsNotBornLost) {
+  Story story({10});
+  World& world = story.world();
+  const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(world.network().nodes()[1])};
+  story.take_spares(taken_for_good);
+  for (const Site site : {at.primary, at.mirror}) {
+    world.words(site)[0] = RegionKey::claimed(world.homes(), at.epoch, at.nonce).word();
+  }
+  new_janitor(story);
+  world.timeline().run_for(5 * kSecond);
+  ASSERT_NE(world.tally()[Rare::kCollection], 0U);
+
+  register_next_home(story, at);
+  story.await_tidiness();
+  EXPECT_FALSE(world.anything_lost());
+}
+
+TEST(Upkeep, HomeThatOnlyTheDirectoryKnowsIsFound) {
+  Story story({10});
+  World& world = story.world();
+  new_janitor(story);
+  const Site primary = spare_on(world.add_node(world.machines()));
+  const Site mirror = spare_on(world.add_node(world.machines()));
+  story.kill(primary);
+  story.kill(mirror);
+  register_next_home(story, {1, primary, mirror});
+  story.run_until([&] { return world.anything_lost(); });
+}
+
+}  // namespace
+}  // namespace farlist::sim
