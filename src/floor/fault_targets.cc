@@ -76,18 +76,19 @@ class JanitorTarget final : public FaultTarget {
 
 class MachineTarget final : public FaultTarget {
  public:
-  MachineTarget(Venue& venue, std::string machine) : venue_(venue), machine_(std::move(machine)) {}
+  MachineTarget(const LocalCluster& cluster, std::string machine)
+      : cluster_(cluster), machine_(std::move(machine)) {}
 
   std::string name() const override { return "machine " + machine_; }
 
   Answer<void> strike(Kind kind) override {
-    Answer<std::vector<LocalNode>> nodes = venue_.local()->nodes();
+    Answer<std::vector<LocalNode>> nodes = cluster_.nodes();
     FARLIST_TRY(nodes);
     std::erase_if(*nodes, [&](const LocalNode& node) { return node.machine != machine_; });
     nodes_ = std::move(*nodes);
     for (const LocalNode& node : nodes_) {
       if (kind == Kind::kPartition) {
-        venue_.local()->set_node_cut_off(node.id, true);
+        cluster_.set_node_cut_off(node.id, true);
       } else {
         node.process.signal(signal_for(kind));
       }
@@ -96,7 +97,6 @@ class MachineTarget final : public FaultTarget {
   }
 
   Answer<void> relieve(Kind kind) override {
-    if (kind == Kind::kKill) venue_.load();  // Before a new life resets the counters.
     for (const LocalNode& node : nodes_) FARLIST_TRY(relieve(node, kind));
     return {};
   }
@@ -107,15 +107,15 @@ class MachineTarget final : public FaultTarget {
  private:
   Answer<void> relieve(const LocalNode& node, Kind kind) {
     if (kind != Kind::kKill) {
-      venue_.local()->set_node_cut_off(node.id, false);
+      cluster_.set_node_cut_off(node.id, false);
       node.process.signal(SIGCONT);
       return {};
     }
     FARLIST_TRY(kill_all({node.process}));
-    return venue_.restart_node(node.id);
+    return cluster_.restart_node(node.id);
   }
 
-  Venue& venue_;
+  const LocalCluster& cluster_;
   std::string machine_;
   std::vector<LocalNode> nodes_;
 };
@@ -130,8 +130,8 @@ std::unique_ptr<FaultTarget> janitor_target(const LocalCluster& cluster, size_t 
   return std::make_unique<JanitorTarget>(cluster, index);
 }
 
-std::unique_ptr<FaultTarget> machine_target(Venue& venue, std::string machine) {
-  return std::make_unique<MachineTarget>(venue, std::move(machine));
+std::unique_ptr<FaultTarget> machine_target(const LocalCluster& cluster, std::string machine) {
+  return std::make_unique<MachineTarget>(cluster, std::move(machine));
 }
 
 }  // namespace farlist::floor

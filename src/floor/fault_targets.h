@@ -4,7 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "floor/venue.h"
+#include "cluster/local_cluster.h"
+#include "floor/crew.h"
 
 namespace farlist::floor {
 
@@ -21,6 +22,6 @@ class FaultTarget {
 
 std::unique_ptr<FaultTarget> worker_target(Worker& worker);
 std::unique_ptr<FaultTarget> janitor_target(const LocalCluster& cluster, size_t index);
-std::unique_ptr<FaultTarget> machine_target(Venue& venue, std::string machine);
+std::unique_ptr<FaultTarget> machine_target(const LocalCluster& cluster, std::string machine);
 
 }  // namespace farlist::floor

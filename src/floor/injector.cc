@@ -44,7 +44,7 @@ Injector::Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gatewa
   for (const NodeLoad& node : venue.load()) machines.insert(node.machine);
   for (const std::string& machine : machines) {
     pools_[index_of(Target::kMachine)].push_back(
-        {ours ? machine_target(venue, machine) : nullptr, machine});
+        {ours ? machine_target(*venue.local(), machine) : nullptr, machine});
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "floor/fault_targets.h"
 #include "floor/findings.h"
+#include "floor/venue.h"
 
 namespace farlist::floor {
 

@@ -81,7 +81,7 @@ Answer<void> Venue::look_around() {
   FARLIST_TRY(nodes);
   for (const NodeInfo& node : *nodes) {
     load_.push_back({.id = node.id, .machine = node.machine});
-    last_seen_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
+    at_opening_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
   }
   return {};
 }
@@ -89,20 +89,10 @@ Answer<void> Venue::look_around() {
 const std::vector<NodeLoad>& Venue::load() {
   for (size_t i = 0; local_ && i < load_.size(); ++i) {
     const NodeCounters seen = local_->counters(load_[i].id);
-    // Counters that fell belong to a new life, which somebody else began.
-    if (seen.messages < last_seen_[i].messages) last_seen_[i] = {};
-    load_[i].messages += seen.messages - last_seen_[i].messages;
-    load_[i].verbs += seen.verbs - last_seen_[i].verbs;
-    last_seen_[i] = seen;
+    load_[i].messages = seen.messages - at_opening_[i].messages;
+    load_[i].verbs = seen.verbs - at_opening_[i].verbs;
   }
   return load_;
-}
-
-Answer<void> Venue::restart_node(NodeId node) {
-  const auto place = std::ranges::find(load_, node, &NodeLoad::id) - load_.begin();
-  FARLIST_TRY(local_->restart_node(node));
-  last_seen_.at(place) = {};
-  return {};
 }
 
 }  // namespace farlist::floor

@@ -27,7 +27,6 @@ class Venue {
 
   // Each node's work since the venue was opened, over all its lives. Zero unless it is local.
   const std::vector<NodeLoad>& load();
-  Answer<void> restart_node(NodeId node);
 
  private:
   Venue() = default;
@@ -40,7 +39,7 @@ class Venue {
   std::unique_ptr<ClusterDirectory> directory_;
   TransportKind transport_ = TransportKind::kShm;
   std::vector<NodeLoad> load_;
-  std::vector<NodeCounters> last_seen_;
+  std::vector<NodeCounters> at_opening_;
 };
 
 }  // namespace farlist::floor

@@ -112,6 +112,14 @@ def test_lanes_keep_the_promises_through_faults(workload, report_of):
     assert report["memory"]["leaked_slots"] == 0
 
 
+def test_a_restarted_node_is_not_credited_twice_with_its_work(workload, report_of, up):
+    cluster = up(nodes=4)
+    faults = fault(1, "kill", "machine", 100)
+    report = report_of("floor", workload(faults), "--cluster", cluster.address)
+    for measured, in_all in zip(report["load"]["nodes"], cluster.status()["nodes"], strict=True):
+        assert measured["verbs"] <= in_all["verbs"]
+
+
 def test_bad_input_is_refused_before_anything_starts(workload):
     assert "line 16: `checkers.dept`" in farlist("floor", workload("dept = 1"), exits=2)
     assert "tcp" in farlist("floor", workload(fault(1, "partition", "machine", 1)), exits=2)
