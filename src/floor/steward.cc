@@ -141,38 +141,36 @@ Worker Steward::memory_watcher(const Schedule& schedule) {
 
 Answer<void> Steward::audit() {
   return in_process("reading the lists", [this](AsyncClient& client) -> Answer<void> {
-    FARLIST_TRY(for_own_books(client, &Steward::read_finally));
-    client.run(client.settle());
+    FARLIST_TRY(read_books(client));
     return stage_.part().index == 0 ? count_leaks(client) : Answer<void>();
   });
 }
 
-Task<Result<void>> Steward::read_finally(AsyncClient& client, BookId book) {
+// May be repeated. The ledger then has every order that any of the readings showed, once.
+Answer<void> Steward::read_books(AsyncClient& client) {
+  for (const LedgerLine& line : seat_.ledger.items()) {
+    noted_before_.emplace(line.order, line.book, line.kind);
+  }
+  entries_read_ = 0;
+  FARLIST_TRY(for_own_books(client, &Steward::read_book));
+  client.run(client.settle());
+  return {};
+}
+
+Task<Result<void>> Steward::read_book(AsyncClient& client, BookId book) {
+  const auto note = [&](OrderId order, LedgerLine::Kind kind) {
+    if (!noted_before_.contains({order, book, kind})) seat_.ledger.append({order, book, kind});
+  };
   std::vector<Entry> buffer;
   Walker walker(stage_, seat_.seat, client, book, buffer);
   for (int failures = 0; !walker.at_end() && walker.is_sound();) {
     const Result<void> outcome = co_await walker.advance(kWholeList, nullptr);
-    for (const Entry& entry : walker.batch()) {
-      seat_.ledger.append({entry.key.id, book, LedgerLine::Kind::kPresent});
-    }
+    for (const Entry& entry : walker.batch()) note(entry.key.id, LedgerLine::Kind::kPresent);
     if (!outcome && (!is_passing(outcome.error()) || ++failures == kAttempts)) break;
   }
-  if (!walker.at_end()) seat_.ledger.append({.book = book, .kind = LedgerLine::Kind::kUnread});
+  if (!walker.at_end()) note(0, LedgerLine::Kind::kUnread);
+  entries_read_ += walker.delivered();
   co_return Result<void>();
-}
-
-// The entries that walks of this floor's lists reach now.
-uint64_t Steward::count_entries(AsyncClient& client) {
-  uint64_t count = 0;
-  for (BookId book = 0; book < stage_.market().books(); ++book) {
-    std::vector<Entry> entries;
-    for (MergedWalk walk(client, stage_.lanes(book)); !walk.at_end();) {
-      if (!client.run(walk.advance(kBatch, entries))) break;
-    }
-    count += entries.size();
-  }
-  client.run(client.settle());
-  return count;
 }
 
 // A slot is leaked if, after time to drain, it is neither free nor an entry of a list.
@@ -184,12 +182,13 @@ Answer<void> Steward::count_leaks(AsyncClient& client) {
     const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
     FARLIST_TRY(survey);
     // One part of several has read only its own lists, so it must take the survey's word for them.
-    uint64_t entries =
-        stage_.part().count == 1 ? seat_.strangers + seat_.ledger.size() : survey->slots.live;
-    // Since the last walk, the sweep may have completed a dead gateway's half-done insert.
-    if (entries < survey->slots.live) entries = seat_.strangers + count_entries(client);
-    const uint64_t taken = survey->slots.total - survey->slots.free;
-    seat_.memory.leaked_slots = taken - std::min({taken, entries, survey->slots.live});
+    uint64_t entries = survey->slots.live;
+    if (stage_.part().count == 1) {
+      // The sweep may since have completed a dead gateway's insert. The ledger judges if it may.
+      if (seat_.strangers + entries_read_ < entries) FARLIST_TRY(read_books(client));
+      entries = std::min(entries, seat_.strangers + entries_read_);
+    }
+    seat_.memory.leaked_slots = survey->slots.total - survey->slots.free - entries;
     if (seat_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};
     FARLIST_TRY(nap_until(monotonic_now() + kSurveyPeriod));
   }

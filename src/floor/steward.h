@@ -2,6 +2,10 @@
 // walk. Each call runs in a process of its own, and leaves what it finds in the steward's seat.
 #pragma once
 
+#include <tuple>
+
+#include <absl/container/flat_hash_set.h>
+
 #include "floor/crew.h"
 #include "floor/findings.h"
 
@@ -41,14 +45,17 @@ class Steward {
                              Task<Result<void>> (Steward::*job)(AsyncClient&, BookId));
   Task<Result<void>> prepare(AsyncClient& client, BookId book);
   Task<Result<void>> open(AsyncClient& client, BookId book);
-  Task<Result<void>> read_finally(AsyncClient& client, BookId book);
-  uint64_t count_entries(AsyncClient& client);
+  Answer<void> read_books(AsyncClient& client);
+  Task<Result<void>> read_book(AsyncClient& client, BookId book);
   Answer<void> count_leaks(AsyncClient& client);
 
   Stage& stage_;
   Address address_;
   StewardSeat& seat_;
   std::vector<Order> leftovers_;
+  absl::flat_hash_set<std::tuple<OrderId, BookId, LedgerLine::Kind>>
+      noted_before_;           // By earlier readings.
+  uint64_t entries_read_ = 0;  // By the latest.
 };
 
 }  // namespace farlist::floor

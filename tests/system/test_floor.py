@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,14 @@ def children_of(pid):
 
 def await_trading(floor):
     assert any(line.startswith("Trading") for line in floor.stderr)
+
+
+def start_idle_floor_and_hold_it(cluster, workload):
+    idle = ["--set=gateways.count=0", "--set=seconds=0.1", "--set=warmup_seconds=1"]
+    floor = cluster.start("floor", workload, *idle, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    await_trading(floor)
+    floor.send_signal(signal.SIGSTOP)  # So that the last walk comes after, however slow we are.
+    return floor
 
 
 @pytest.mark.sanitized
@@ -139,14 +148,28 @@ def test_a_second_floor_on_one_cluster_begins_afresh(workload, report_of, up):
 @pytest.mark.parametrize("meddling", ["insert floor.5.ask 1 2 3 4", "cancel floor.5.ask {key}"])
 def test_an_outsider_who_changes_a_list_is_a_wrong_answer(workload, up, meddling):
     cluster = up(nodes=4)
-    idle = ["--set=gateways.count=0", "--set=seconds=0.1", "--set=warmup_seconds=1"]
-    floor = cluster.start("floor", workload(), *idle, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-    await_trading(floor)
-    floor.send_signal(signal.SIGSTOP)  # So that the last walk comes after, however slow we are.
+    floor = start_idle_floor_and_hold_it(cluster, workload())
     key = " ".join(cluster.script(["walk floor.5.ask 1"])[0].split()[1:4])
     cluster.perform([meddling.format(key=key)])
     floor.send_signal(signal.SIGCONT)
     assert "WRONG ANSWERS" in floor.communicate()[0]
+    assert floor.returncode == 1
+
+
+def test_an_order_that_turns_up_after_the_last_walk_is_a_wrong_answer(workload, report_of, up):
+    cluster = up(nodes=4)
+    report_of("floor", workload(), "--set=seconds=0.1", "--cluster", cluster.address)
+    meddler = cluster.shell()
+    # Its checksum is right, but the next floor has no second gateway to have entered it.
+    order = max(meddler.walk("floor.1.ask")[0], key=lambda entry: entry[2])
+    floor = start_idle_floor_and_hold_it(cluster, workload())
+    cluster.perform(["create mine", "insert mine 0 0 0 0"])  # Looks like a leak, so the floor waits.
+    floor.send_signal(signal.SIGCONT)
+    assert any(line.startswith("Reading") for line in floor.stderr)
+    time.sleep(1)  # If the last walk is slower still, it is the one to see the order.
+    assert meddler.ask("insert floor.1.ask {} {} {} {}".format(*order)) == "ok"
+    assert meddler.ask("cancel mine 0 0 0") == "ok"
+    assert "cancelled or never inserted, but is there" in floor.communicate()[0]
     assert floor.returncode == 1
 
 
