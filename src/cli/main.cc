@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <exception>
 
 #include "cli/commands.h"
@@ -5,6 +8,14 @@
 
 namespace farlist::cli {
 namespace {
+
+// A stream that the caller closed would lend its number to the next file opened, and the shell
+// would print its answers into the cluster's shared memory.
+void fill_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDWR);  // Takes the lowest free number.
+  }
+}
 
 // In the order in which --help lists them.
 void add_commands(CLI::App& program) {
@@ -32,6 +43,7 @@ int run(int argc, char** argv) {
   program.footer("`farlist COMMAND --help` explains a command, with an example.");
   program.require_subcommand(0, 1);
   add_commands(program);
+  fill_closed_streams();
   allow_many_open_files();
   try {
     program.parse(argc, argv);

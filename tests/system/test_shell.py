@@ -2,11 +2,12 @@
 
 import random
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import send
+from harness import PATIENCE_S, command_line, send
 from traffic import Traffic
 
 MOST = 2**64 - 1
@@ -116,3 +117,12 @@ def test_a_default_cluster_holds_a_hundred_thousand_lists(up):
     cluster.perform(f"insert list{n} 1 2 3 {n}" for n in numbers)
     assert cluster.script(f"find list{n} 1 2 3" for n in numbers) == [f"ok {n}" for n in numbers]
     cluster.await_tidy(live=len(numbers))
+
+
+@pytest.mark.parametrize("closing", ["<&-", ">&-", "<&- >&- 2>&-"])
+def test_a_shell_whose_streams_are_closed_takes_no_file_of_the_cluster_for_them(up, closing):
+    cluster = up()
+    line = ["sh", "-c", f'"$@" {closing}', "sh", *command_line("shell", "--cluster", cluster.address)]
+    done = subprocess.run(line, input=b"create a\n", capture_output=True, timeout=PATIENCE_S)
+    assert (done.returncode, done.stdout) == (0, b"")
+    cluster.perform(["create b"])
