@@ -44,7 +44,7 @@ int run(int argc, char** argv) {
   program.require_subcommand(0, 1);
   add_commands(program);
   fill_closed_streams();
-  allow_many_open_files();
+  raise_limits();
   try {
     program.parse(argc, argv);
   } catch (const CLI::RuntimeError& finished) {

@@ -16,12 +16,16 @@ constexpr uint64_t kNoLimit = UINT64_MAX;
 
 // What is needed besides the obvious, rounded up.
 constexpr uint64_t kSpareFiles = 64;
-constexpr uint64_t kSpareThreads = 256;  // Mostly etcd's.
+constexpr uint64_t kSpareThreads = 32;
+constexpr uint64_t kEtcdThreads = 224;
 constexpr uint64_t kThreadsPerProcess = 2;
 constexpr uint64_t kOverheadPerProcess = 2 * kMib;
 constexpr uint64_t kShmForCluster = 8 * kMib;
 constexpr uint64_t kShmPerClient = 3 * kMib;
 constexpr uint64_t kShmPerNode = 8 << 10;
+// The files in /dev/shm are mostly holes, which take no memory but count against these limits.
+constexpr uint64_t kLargestFile = kMib * 1024 * 64;
+constexpr uint64_t kSpareAddresses = kMib * 1024 * 2;
 
 // The number that follows `label` in one of the kernel's files.
 uint64_t number_in(const char* file, std::string_view label, uint64_t otherwise) {
@@ -32,34 +36,32 @@ uint64_t number_in(const char* file, std::string_view label, uint64_t otherwise)
   return std::istringstream(text.substr(at + label.size())) >> number ? number : otherwise;
 }
 
-// Lifts the soft limit to the hard one, and returns it.
-uint64_t raise_limit(int resource) {
+// `flag` is the one by which the shell's ulimit knows the resource.
+Answer<void> check_limit(int resource, char flag, uint64_t needed, std::string_view what) {
   rlimit limit{};
   getrlimit(resource, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(resource, &limit);
-  getrlimit(resource, &limit);
-  return limit.rlim_cur;
-}
-
-Answer<void> check_open_files(uint64_t needed) {
-  const uint64_t allowed = raise_limit(RLIMIT_NOFILE);
-  if (needed <= allowed) return {};
+  if (needed <= limit.rlim_cur) return {};
   return failure(
-      "each process needs {} open files and may have {}; raise `ulimit -Hn` (nofile in "
-      "/etc/security/limits.conf)",
-      needed, allowed);
+      "this needs {} {} and may have {}; raise `ulimit -H{}`, in /etc/security/limits.conf", needed,
+      what, limit.rlim_cur, flag);
 }
 
 Answer<void> check_threads(uint64_t needed) {
-  const uint64_t allowed =
-      std::min({raise_limit(RLIMIT_NPROC), number_in("/sys/fs/cgroup/pids.max", "", kNoLimit),
-                number_in("/proc/sys/kernel/pid_max", "", kNoLimit)});
-  if (needed <= allowed) return {};
+  FARLIST_TRY(check_limit(RLIMIT_NPROC, 'u', needed, "threads"));
+  const uint64_t most = std::min(number_in("/sys/fs/cgroup/pids.max", "", kNoLimit),
+                                 number_in("/proc/sys/kernel/pid_max", "", kNoLimit));
+  const uint64_t left = most - std::min(most, number_in("/sys/fs/cgroup/pids.current", "", 0));
+  if (needed <= left) return {};
   return failure(
-      "this needs {} threads and may have {}; raise `ulimit -Hu`, kernel.pid_max or the "
-      "container's limit on processes",
-      needed, allowed);
+      "this needs {} threads and {} are left; raise kernel.pid_max or the container's limit on "
+      "processes",
+      needed, left);
+}
+
+// On TCP a node has a connection from each client, and a client one to each node.
+Answer<void> check_open_files(TransportKind transport, uint64_t peers) {
+  const uint64_t connections = transport == TransportKind::kTcp ? peers : 0;
+  return check_limit(RLIMIT_NOFILE, 'n', kSpareFiles + connections, "open files in each process");
 }
 
 Answer<void> check_memory(uint64_t needed) {
@@ -85,21 +87,36 @@ Answer<void> check_shared_memory(uint64_t needed) {
 
 }  // namespace
 
-Answer<void> prepare_host(const ClusterSpec& spec) {
-  const bool on_tcp = spec.transport == TransportKind::kTcp;
-  const uint64_t clients = uint64_t{spec.clients} + spec.janitors;
-  const uint64_t processes = spec.nodes + clients;
-  const uint64_t shared =
-      kShmForCluster + (on_tcp ? 0 : clients * kShmPerClient + spec.nodes * kShmPerNode);
-
-  FARLIST_TRY(
-      check_open_files(kSpareFiles + (on_tcp ? std::max<uint64_t>(spec.nodes, clients) : 0)));
-  FARLIST_TRY(check_threads(kSpareThreads + processes * kThreadsPerProcess));
-  FARLIST_TRY(check_shared_memory(shared));
-  return check_memory(spec.nodes * kMib * spec.node_memory_mib() + processes * kOverheadPerProcess +
-                      shared);
+void raise_limits() {
+  for (const int resource : {RLIMIT_NOFILE, RLIMIT_NPROC, RLIMIT_FSIZE, RLIMIT_AS}) {
+    rlimit limit{};
+    getrlimit(resource, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(resource, &limit);
+  }
 }
 
-void allow_many_open_files() { raise_limit(RLIMIT_NOFILE); }
+Answer<void> check_host(const ClusterSpec& spec) {
+  const uint64_t clients = uint64_t{spec.clients} + spec.janitors;
+  const uint64_t processes = spec.nodes + clients;
+  const uint64_t etcd_threads = spec.directory == DirectoryKind::kEtcd ? kEtcdThreads : 0;
+  const uint64_t node_bytes = spec.node_memory_mib() * kMib;
+  uint64_t shared = kShmForCluster;
+  if (spec.transport == TransportKind::kShm) {
+    shared += clients * kShmPerClient + spec.nodes * kShmPerNode;
+  }
+  FARLIST_TRY(check_open_files(spec.transport, std::max<uint64_t>(spec.nodes, clients)));
+  FARLIST_TRY(check_threads(kSpareThreads + etcd_threads + processes * kThreadsPerProcess));
+  FARLIST_TRY(check_limit(RLIMIT_FSIZE, 'f', kLargestFile, "bytes in a sparse file"));
+  FARLIST_TRY(check_limit(RLIMIT_AS, 'v', kSpareAddresses + node_bytes, "bytes of addresses"));
+  FARLIST_TRY(check_shared_memory(shared));
+  return check_memory(spec.nodes * node_bytes + processes * kOverheadPerProcess + shared);
+}
+
+// Shared memory is left out, since a client may get what an earlier one had.
+Answer<void> check_host_for_clients(uint64_t clients, TransportKind transport, uint64_t nodes) {
+  FARLIST_TRY(check_open_files(transport, nodes));
+  return check_threads(kSpareThreads + clients * kThreadsPerProcess);
+}
 
 }  // namespace farlist

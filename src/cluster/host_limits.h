@@ -4,11 +4,12 @@
 
 namespace farlist {
 
-// Raises the limits of this process and its future children as far as is allowed, and refuses, with
-// the remedy, a cluster that this host still could not carry.
-Answer<void> prepare_host(const ClusterSpec& spec);
+// Lifts the soft limits of this process, and so of its future children, to the hard ones.
+void raise_limits();
 
-// For a process that has a connection to every peer.
-void allow_many_open_files();
+// Refuses, with the remedy, a cluster that this host could not carry.
+Answer<void> check_host(const ClusterSpec& spec);
+// The same for client processes that are to join a running cluster of so many `nodes`.
+Answer<void> check_host_for_clients(uint64_t clients, TransportKind transport, uint64_t nodes);
 
 }  // namespace farlist

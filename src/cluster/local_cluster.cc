@@ -121,7 +121,7 @@ std::vector<Process> in_order(const std::map<size_t, Process>& by_index) {
 Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
                                          const ClusterSpec& spec) {
   FARLIST_TRY(validate(spec));
-  FARLIST_TRY(prepare_host(spec));
+  FARLIST_TRY(check_host(spec));
   FARLIST_TRY(make_private_folder(path));
   const Folder folder(path);
   FARLIST_TRY(folder.exclusively([&]() -> Answer<void> {

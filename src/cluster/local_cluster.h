@@ -29,7 +29,7 @@ struct NodeCounters {
 // when this object goes.
 class LocalCluster {
  public:
-  // Returns once the cluster serves. Validates the spec and prepares the host first, and leaves no
+  // Returns once the cluster serves. Checks the spec and the host's limits first, and leaves no
   // process or shared memory behind if it fails. This process must be the farlist program.
   static Answer<LocalCluster> start(const std::filesystem::path& path, const ClusterSpec& spec);
   static Answer<LocalCluster> open(const std::filesystem::path& path,

@@ -189,7 +189,8 @@ class Floor {
 
 Answer<std::unique_ptr<Venue>> find_venue(const Stage& stage, const FloorOptions& options,
                                           Setting& setting) {
-  if (!options.address.cluster.empty()) return Venue::visit(options.address);
+  const auto clients = static_cast<uint32_t>(stage.gateways().size() + stage.checkers().size());
+  if (!options.address.cluster.empty()) return Venue::visit(options.address, clients);
   const Workload& workload = stage.workload();
   const uint32_t given_mib = workload.cluster.memory_mib;
   setting.memory_mib = given_mib != 0 ? given_mib : enough_memory_mib(stage.market());
@@ -197,7 +198,7 @@ Answer<std::unique_ptr<Venue>> find_venue(const Stage& stage, const FloorOptions
                             .machines = workload.cluster.machines,
                             .transport = options.transport.value_or(TransportKind::kShm),
                             .memory_mib = setting.memory_mib,
-                            .clients = stage.market().dealers() + workload.checkers.count,
+                            .clients = clients,
                             .lifetime = Lifetime::kTied};
   FARLIST_TRY(check_transport(workload, spec.transport));
   fmt::print(stderr, "Starting {} nodes of {} MiB on {}.\n", spec.nodes, spec.memory_mib,

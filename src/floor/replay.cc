@@ -142,7 +142,7 @@ Answer<Findings> run_replay(const Trace& trace, const ReplayOptions& options) {
   if (replay.expected_seconds() > kLongestSeconds) {
     return failure("at this speed the trace would take years; raise --speed, or set it to 0");
   }
-  const Answer<std::unique_ptr<Venue>> venue = Venue::visit(options.address);
+  const Answer<std::unique_ptr<Venue>> venue = Venue::visit(options.address, options.gateways);
   FARLIST_TRY(venue);
   Findings findings;
   findings.setting = {.workload = trace.name,

@@ -3,7 +3,9 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdint>
+#include <system_error>
 #include <utility>
 
 namespace farlist::floor {
@@ -32,7 +34,11 @@ void* Arena::take(size_t bytes) {
     const size_t size = std::max(bytes, kLeastMappingBytes);
     void* const mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                               MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (mapped == MAP_FAILED) throw std::bad_alloc();
+    if (mapped == MAP_FAILED) {
+      throw std::system_error(
+          errno, std::generic_category(),
+          "no room for the run's records; raise `ulimit -Hv`, or let the kernel overcommit");
+    }
     left_ = mappings_.emplace_back(static_cast<std::byte*>(mapped), size);
   }
   return std::exchange(left_, left_.subspan(bytes)).data();

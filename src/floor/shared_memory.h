@@ -53,7 +53,7 @@ class Log {
   size_t size_ = 0;
 };
 
-// Hands out zeroed shared memory, which costs nothing until it is touched. Throws std::bad_alloc.
+// Hands out zeroed shared memory, which costs nothing until it is touched. Throws if there is none.
 class Arena {
  public:
   Arena() = default;

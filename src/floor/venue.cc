@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "cluster/host_limits.h"
 #include "directory/location.h"
 
 namespace farlist::floor {
@@ -52,13 +53,14 @@ Answer<std::unique_ptr<Venue>> Venue::start(const ClusterSpec& spec) {
   return venue;
 }
 
-Answer<std::unique_ptr<Venue>> Venue::visit(const Address& address) {
+Answer<std::unique_ptr<Venue>> Venue::visit(const Address& address, uint32_t clients) {
   std::unique_ptr<Venue> venue(new Venue);
   venue->address_ = address;
   if (Answer<LocalCluster> cluster = LocalCluster::open(address.cluster)) {
     venue->local_ = std::move(*cluster);
   }
   FARLIST_TRY(venue->look_around());
+  FARLIST_TRY(check_host_for_clients(clients, venue->transport(), venue->nodes()));
   return venue;
 }
 

@@ -14,7 +14,7 @@ namespace farlist::floor {
 class Venue {
  public:
   static Answer<std::unique_ptr<Venue>> start(const ClusterSpec& spec);
-  static Answer<std::unique_ptr<Venue>> visit(const Address& address);
+  static Answer<std::unique_ptr<Venue>> visit(const Address& address, uint32_t clients);
   ~Venue();
 
   const Address& address() const { return address_; }

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import harness
 from harness import command_line, eventually, farlist, is_running, process_fields
 
 SMALL = """
@@ -134,6 +135,14 @@ def test_bad_input_is_refused_before_anything_starts(workload):
     assert "tcp" in farlist("floor", workload(fault(1, "partition", "machine", 1)), exits=2)
     assert "cannot write" in farlist("floor", workload(), "--report", "/no/where", exits=2)
     assert "cannot read" in farlist("floor", "/no/where.toml", exits=2)
+
+
+def test_too_many_processes_for_the_host_are_refused_before_any_list_is_made(workload, up, monkeypatch):
+    cluster = up(nodes=4)
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", "--nproc=100"])
+    assert "ulimit -Hu" in cluster.run("floor", workload(), "--set=gateways.count=200", exits=2)
+    monkeypatch.undo()
+    assert "no_such_list" in cluster.script(["walk floor.1.bid"])[0]
 
 
 def test_a_second_floor_on_one_cluster_begins_afresh(workload, report_of, up):

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+import harness
 from harness import Cluster, command_line, eventually, farlist, inserts, is_running, process_fields, send
 
 
@@ -113,6 +114,18 @@ def test_a_running_cluster_keeps_its_folder_and_a_dead_one_does_not(up):
     send(signal.SIGKILL, processes_of(cluster.status()))
     cluster.run("up", "--nodes", 2, "--memory-mib", 4)
     cluster.perform(["create a"])
+
+
+@pytest.mark.parametrize(
+    "limit, remedy",
+    [("nofile=20", "-Hn"), ("nproc=20", "-Hu"), ("fsize=1000000", "-Hf"), ("as=1000000000", "-Hv")],
+)
+def test_a_soft_limit_is_raised_and_a_hard_one_reported(up, tmp_path, monkeypatch, limit, remedy):
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", f"--{limit}"])
+    assert f"ulimit {remedy}" in Cluster(tmp_path).run("up", "--nodes=3", exits=2)
+    assert not any(tmp_path.iterdir())
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", f"--{limit}:"])
+    up(nodes=24, transport="tcp").perform(["create a"])
 
 
 def test_a_start_that_fails_says_why_and_leaves_nothing(tmp_path, monkeypatch):
