@@ -4,6 +4,7 @@ import glob
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -43,7 +44,16 @@ def test_every_machine_is_cut_off_and_healed_in_turn(nft, up, dropped, directory
             cluster.await_share(node["id"])
 
 
-def test_the_wall_clock_jumps_a_year_each_way(up, transport, tmp_path, monkeypatch):
+def remove_faketime_files(cluster):
+    """libfaketime leaves two behind each process that is killed. A running one does not miss them."""
+    status = cluster.status()
+    servers = [process["pid"] for process in status["nodes"] + status["janitors"]]
+    for pid in servers + [child.pid for child in cluster.children]:
+        for name in "faketime_shm", "sem.faketime_sem":
+            Path(f"/dev/shm/{name}_{pid}").unlink(missing_ok=True)
+
+
+def test_the_wall_clock_jumps_a_year_each_way(up, transport, tmp_path, monkeypatch, request):
     offset, draft = tmp_path / "offset", tmp_path / "draft"
 
     def jump(days):
@@ -56,7 +66,9 @@ def test_the_wall_clock_jumps_a_year_each_way(up, transport, tmp_path, monkeypat
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     monkeypatch.setattr(harness, "WRAPPER", ["env", f"LD_PRELOAD={library}", *settings])
     jump(0)
-    with Traffic(up(transport=transport)) as traffic:
+    cluster = up(transport=transport)
+    request.addfinalizer(lambda: remove_faketime_files(cluster))
+    with Traffic(cluster) as traffic:
         for days in 365, -365, 0:
             jump(days)
             traffic.await_progress(calls=1000)
