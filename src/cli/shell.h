@@ -26,8 +26,8 @@ class Shell {
 
   AsyncClient& client_;
   std::FILE* out_;
-  std::unordered_map<std::string, List>
-      opened_;  // Never stale: a list lives as long as its cluster.
+  // Never stale: a list lives as long as its cluster.
+  std::unordered_map<std::string, List> opened_;
 };
 
 }  // namespace farlist::cli

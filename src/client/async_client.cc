@@ -19,8 +19,8 @@ class Call {
 
   // Whether `list` could have come from this cluster's catalogue.
   bool admits(List list) const {
-    return list.id == head_of(list).block() && list.id >> 30 == 0 &&
-           engine_.memory().geometry().slots().has(head_of(list).index());
+    const bool fits_a_pointer = list.id == head_of(list).block();
+    return fits_a_pointer && engine_.memory().geometry().slots().has(head_of(list).index());
   }
 
   template <typename T>

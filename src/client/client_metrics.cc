@@ -5,6 +5,7 @@
 #include <bit>
 #include <limits>
 
+#include "base/errors.h"
 #include "base/stat_fields.h"
 #include "client/exporter.h"
 
@@ -15,7 +16,6 @@ using prometheus::MetricType;
 
 // In the order of CallKind.
 constexpr std::array kCallNames = {"create", "open", "insert", "cancel", "replace", "find", "scan"};
-constexpr size_t kErrorKinds = static_cast<size_t>(Error::kLost) + 1;
 // Bucket i holds the waits below 2^i microseconds, and the last one all the rest.
 constexpr size_t kBuckets = 24;
 

@@ -1,6 +1,6 @@
 #include <array>
 
-#include "farlist/types.h"
+#include "base/errors.h"
 
 namespace farlist {
 namespace {
@@ -21,7 +21,7 @@ constexpr std::array<Wording, 8> kWordings{{
     {"unknown", "the update may or may not take effect, wholly either way"},
     {"lost", "every copy of something needed is gone"},
 }};
-static_assert(kWordings.size() == static_cast<size_t>(Error::kLost) + 1);
+static_assert(kWordings.size() == kErrorKinds);
 
 }  // namespace
 

@@ -12,17 +12,17 @@ namespace detail {
 struct Jobs {
   size_t count = 0;
   size_t next = 0;
-  size_t lanes = 0;
+  size_t takers = 0;
   Result<void> outcome;
 };
 
 template <typename Job>
-Task<> run_lane(Jobs& jobs, Job& job) {
+Task<> take_jobs(Jobs& jobs, Job& job) {
   while (jobs.outcome && jobs.next < jobs.count) {
     const Result<void> outcome = co_await job(jobs.next++);
     if (!outcome) jobs.outcome = outcome;
   }
-  --jobs.lanes;
+  --jobs.takers;
 }
 
 }  // namespace detail
@@ -36,9 +36,9 @@ inline Answer<void> explained(const Result<void>& outcome) {
 // Runs the tasks `job(0)` to `job(count - 1)`, `width` at a time, and starts none after an error.
 template <typename Job>
 Result<void> side_by_side(AsyncClient& client, size_t count, size_t width, Job job) {
-  detail::Jobs jobs = {.count = count, .lanes = width};
-  for (size_t lane = 0; lane < width; ++lane) client.spawn(detail::run_lane(jobs, job));
-  while (jobs.lanes > 0) {
+  detail::Jobs jobs = {.count = count, .takers = width};
+  for (size_t i = 0; i < width; ++i) client.spawn(detail::take_jobs(jobs, job));
+  while (jobs.takers > 0) {
     if (!client.poll()) client.wait(std::chrono::seconds(1));
   }
   return jobs.outcome;

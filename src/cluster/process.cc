@@ -64,8 +64,8 @@ Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
     dup2(output, STDOUT_FILENO);
     dup2(output, STDERR_FILENO);
     dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-    closefrom(STDERR_FILENO +
-              1);  // Else whoever reads a pipe of our starter's would wait for ever.
+    // Else whoever reads a pipe of our starter's would wait for ever.
+    closefrom(STDERR_FILENO + 1);
     execvp(argv.front(), argv.data());
     std::ignore = write(STDERR_FILENO, complaint.data(), complaint.size());
     return kCouldNotRun;

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <random>
 
+#include "client/open_or_create.h"
 #include "client/side_by_side.h"
 #include "dump/dump.h"
 
@@ -57,9 +58,7 @@ class Restorer {
   }
 
   Task<Result<void>> provide(size_t index) {
-    const std::string& name = dump_.lists[index].name;
-    Result<List> list = co_await client_.create(name);
-    if (!list && list.error() == Error::kExists) list = co_await client_.open(name);
+    const Result<List> list = co_await open_or_create(client_, dump_.lists[index].name);
     co_return list.map([&](List provided) { lists_[index] = provided; });
   }
 
@@ -80,8 +79,7 @@ class Restorer {
       if (inserted) break;
       const Error error = inserted.error();
       if (error == Error::kExists) co_return co_await compare(list, entry);
-      const bool passing = error == Error::kUnavailable || error == Error::kUnknown;
-      if (!passing || attempt == kAttempts) co_return tl::unexpected(error);
+      if (!is_passing(error) || attempt == kAttempts) co_return tl::unexpected(error);
     }
     ++restored_.inserted;
     co_return Result<void>();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/open_or_create.h"
 #include "client/side_by_side.h"
 #include "floor/player.h"
 #include "floor/steward.h"

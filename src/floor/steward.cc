@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "client/open_or_create.h"
 #include "client/side_by_side.h"
 #include "cluster/survey.h"
 #include "floor/walker.h"
@@ -35,14 +36,6 @@ Nanos measure_round_trip(AsyncClient& client) {
   }
   std::ranges::sort(times);
   return times.empty() ? 0 : times[times.size() / 2];
-}
-
-Task<Result<List>> open_or_create(AsyncClient& client, std::string name) {
-  for (int attempt = 1;; ++attempt) {
-    Result<List> list = co_await client.create(name);
-    if (!list && list.error() == Error::kExists) list = co_await client.open(name);
-    if (list || !is_passing(list.error()) || attempt == kAttempts) co_return list;
-  }
 }
 
 Steward::Steward(Stage& stage, Address address)

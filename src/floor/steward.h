@@ -13,7 +13,6 @@ namespace farlist::floor {
 
 // The median of a lone 8-byte read, or zero if none was answered.
 Nanos measure_round_trip(AsyncClient& client);
-Task<Result<List>> open_or_create(AsyncClient& client, std::string name);
 
 class Steward {
  public:

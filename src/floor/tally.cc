@@ -7,6 +7,11 @@ void add(Stats& total, const Stats& more) {
   for (const StatField& field : kStatFields) total.*field.member += more.*field.member;
 }
 
+template <typename T, size_t N>
+void add(std::array<T, N>& totals, const std::array<T, N>& more) {
+  for (size_t i = 0; i < N; ++i) totals[i] += more[i];
+}
+
 }  // namespace
 
 Schedule Schedule::of(Nanos start, Nanos warmup, Nanos measured) {
@@ -49,23 +54,29 @@ void UpdateTally::count(const Ending& ending, const Schedule& schedule, const Ho
   }
 }
 
+UpdateTally::OfKind& UpdateTally::OfKind::operator+=(const OfKind& other) {
+  waits.merge(other.waits);
+  round_trips.merge(other.round_trips);
+  failed_cas += other.failed_cas;
+  return *this;
+}
+
+UpdateTally::Moment& UpdateTally::Moment::operator+=(const Moment& other) {
+  acked += other.acked;
+  errors += other.errors;
+  waits.merge(other.waits);
+  return *this;
+}
+
 void UpdateTally::merge(const UpdateTally& other) {
-  for (size_t i = 0; i < kinds.size(); ++i) {
-    kinds[i].waits.merge(other.kinds[i].waits);
-    kinds[i].round_trips.merge(other.kinds[i].round_trips);
-    kinds[i].failed_cas += other.kinds[i].failed_cas;
-  }
-  for (size_t i = 0; i < timeline.size(); ++i) {
-    timeline[i].acked += other.timeline[i].acked;
-    timeline[i].errors += other.timeline[i].errors;
-    timeline[i].waits.merge(other.timeline[i].waits);
-  }
-  for (size_t i = 0; i < answers.size(); ++i) answers[i] += other.answers[i];
+  add(kinds, other.kinds);
+  add(timeline, other.timeline);
+  add(answers, other.answers);
+  add(stats, other.stats);
   acked += other.acked;
   acked_while_held += other.acked_while_held;
   errors += other.errors;
   never_sent += other.never_sent;
-  add(stats, other.stats);
 }
 
 Histogram UpdateTally::waits() const {
@@ -75,12 +86,12 @@ Histogram UpdateTally::waits() const {
 }
 
 void WalkTally::merge(const WalkTally& other) {
-  for (size_t i = 0; i < timeline.size(); ++i) timeline[i] += other.timeline[i];
+  add(timeline, other.timeline);
+  add(stats, other.stats);
   entries += other.entries;
   round_trips += other.round_trips;
   errors += other.errors;
   checked += other.checked;
-  add(stats, other.stats);
 }
 
 }  // namespace farlist::floor

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/errors.h"
 #include "base/stat_fields.h"
 #include "farlist/types.h"
 #include "floor/histogram.h"
@@ -16,11 +17,6 @@ namespace farlist::floor {
 
 constexpr Nanos kDeadline = 2 * kSecond;
 constexpr size_t kMostMoments = 240;
-
-// Whether the same call may yet succeed.
-constexpr bool is_passing(Error error) {
-  return error == Error::kUnavailable || error == Error::kUnknown;
-}
 
 // When a run's phases begin, on this machine's monotonic clock.
 struct Schedule {
@@ -77,7 +73,6 @@ class StatsMeter {
 
 enum class Update : uint8_t { kInsert, kCancel, kReplace };
 constexpr std::array<std::string_view, 3> kUpdateNames = {"inserts", "cancels", "replaces"};
-constexpr size_t kErrorKinds = static_cast<size_t>(Error::kLost) + 1;
 
 // An update's wait is counted if it fell due in the measured seconds, whenever it ended. Its
 // acknowledgement is counted if it came in them, so that a backlog cannot pass for throughput.
@@ -86,11 +81,15 @@ struct UpdateTally {
     Histogram waits;
     Histogram round_trips;
     uint64_t failed_cas = 0;
+
+    OfKind& operator+=(const OfKind& other);
   };
   struct Moment {
     uint64_t acked = 0;  // A held gateway's too.
     uint64_t errors = 0;
     RoughHistogram waits;
+
+    Moment& operator+=(const Moment& other);
   };
   struct Ending {
     Update kind;

@@ -7,7 +7,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/ascii.h>
+
+#include "list/catalogue.h"
 
 namespace farlist::floor {
 namespace {
@@ -16,7 +17,6 @@ constexpr std::string_view kHeader = "at_ns,gateway,list,op,price,time,id,value"
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::array<std::string_view, 3> kOps = {"insert", "cancel", "replace"};
 constexpr size_t kColumns = 8;
-constexpr size_t kLongestName = 32;
 
 using Cells = absl::InlinedVector<std::string_view, kColumns>;
 
@@ -36,12 +36,6 @@ Answer<void> read_number(std::string_view column, std::string_view cell, T& into
   if (error == std::errc() && end == cell.end()) return {};
   return failure("`{}` must be {} 64-bit decimal, not `{}`", column,
                  std::is_signed_v<T> ? "a signed" : "an unsigned", cell);
-}
-
-bool is_list_name(std::string_view name) {
-  return !name.empty() && name.size() <= kLongestName && std::ranges::all_of(name, [](char c) {
-    return absl::ascii_isalnum(c) || c == '.' || c == '_' || c == '-';
-  });
 }
 
 class Parser {
@@ -83,7 +77,7 @@ class Parser {
   }
 
   Answer<void> read_list(std::string_view name, Row& row) {
-    if (!is_list_name(name)) {
+    if (!Name::parse(name)) {
       return failure("`list` must be 1 to 32 of A-Za-z0-9._-, not `{}`", name);
     }
     const auto [known, is_new] = lists_.try_emplace(std::string(name), lists_.size());
