@@ -124,10 +124,10 @@ def test_lanes_keep_the_promises_through_faults(workload, report_of):
 
 def test_a_restarted_node_is_not_credited_twice_with_its_work(workload, report_of, up):
     cluster = up(nodes=4)
-    faults = fault(1, "kill", "machine", 100)
-    report = report_of("floor", workload(faults), "--cluster", cluster.address)
+    late_restart = workload(fault(1.2, "kill", "machine", 100))
+    report = report_of("floor", late_restart, "--set=gateways.rate=10000", "--cluster", cluster.address)
     for measured, in_all in zip(report["load"]["nodes"], cluster.status()["nodes"], strict=True):
-        assert measured["verbs"] <= in_all["verbs"]
+        assert measured["messages"] <= in_all["messages"]
 
 
 def test_bad_input_is_refused_before_anything_starts(workload):
