@@ -1,9 +1,12 @@
 // A libFuzzer target for all that the fabric reads from others. The first byte chooses the reader.
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "base/check.h"
 #include "fabric/memory.h"
+#include "fabric/relay/relay.h"
 #include "fabric/tcp/session.h"
 
 namespace farlist::fabric {
@@ -111,10 +114,70 @@ void fuzz_stream(Bytes input, bool to_server, size_t handshake_steps, size_t pie
   FARLIST_CHECK(client_was_open || connection.reader.last.empty());
 }
 
+// The far end of a link to a relay.
+class Peer {
+ public:
+  Peer(relay::Relay& relay, tcp::Poller& poller) {
+    std::array<int, 2> ends{};
+    FARLIST_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
+    socket_ = Descriptor(ends[0]);
+    relay::Line line{Descriptor(ends[1])};
+    FARLIST_CHECK(poller.watch(line.socket, EPOLLIN, 0).has_value());
+    relay.adopt(std::move(line));
+  }
+
+  void send(Bytes bytes, bool as_frame) {
+    as_frame ? pipes_.out.push(bytes) : append(pipes_.out, bytes);
+    std::ignore = tcp::transmit(socket_, pipes_.out);  // The relay may have hung up.
+  }
+
+  // Whatever it was sent itself, a relay sends only parcels that a relay would take.
+  void check_arrivals() {
+    while (tcp::receive(socket_, pipes_.in, kMaxReplyBytes).value_or(0) != 0) continue;
+    for (; pipes_.in.front(); pipes_.in.pop()) {
+      const Bytes parcel = *pipes_.in.front();
+      const std::optional<relay::Label> label = relay::label_of(parcel);
+      FARLIST_CHECK(label.has_value());
+      FARLIST_CHECK(parcel.size() <=
+                    (label->outbound() ? relay::kMaxRequestBytes : relay::kMaxParcelBytes));
+    }
+  }
+
+ private:
+  Descriptor socket_;
+  tcp::Pipes pipes_;
+};
+
+// Four peers, which their parcels make clients or neighbours, send to one relay in turns. Each turn
+// is a header and so many bytes.  High to low: | bytes 12 | framed 1 | tick 1 | peer 2 |
+void fuzz_relay(Bytes input) {
+  constexpr Nanos kTick = 100 * kMillisecond;
+  ServerCounters counters;
+  tcp::Poller poller = tcp::Poller::create().value();
+  // Node 0 dials nobody.
+  relay::Relay relay({.columns = 2, .node = 0}, secret, poller, node.wiped(), counters);
+  std::array<Peer, 4> peers{{{relay, poller}, {relay, poller}, {relay, poller}, {relay, poller}}};
+  Nanos now = 0;
+  for (uint16_t header = 0; input.size() >= sizeof header;) {
+    std::memcpy(&header, input.data(), sizeof header);
+    input = input.subspan(sizeof header);
+    const Bytes piece = input.first(std::min<size_t>(header >> 4, input.size()));
+    input = input.subspan(piece.size());
+    peers[header & 3].send(piece, (header & 8) != 0);
+    for (const epoll_event& event : poller.ready()) relay.attend(event.data.u64);
+    if ((header & 4) != 0) relay.tick(now += kTick);
+  }
+  relay.tick(now + kTick);
+  for (Peer& peer : peers) peer.check_arrivals();
+}
+
 // High to low: | log of the bytes in a piece 4 | handshake steps 2 | to the server 1 | stream 1 |
+// What is not a stream is parcels for a relay if the second bit is set, and otherwise a message.
 void fuzz(uint8_t choice, Bytes input) {
-  if ((choice & 1) == 0) {
+  if ((choice & 3) == 0) {
     fuzz_message(input);
+  } else if ((choice & 3) == 2) {
+    fuzz_relay(input);
   } else {
     fuzz_stream(input, (choice & 2) != 0, choice >> 2 & 3, size_t{1} << (choice >> 4));
   }
