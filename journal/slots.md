@@ -16,7 +16,10 @@ a slot, of the 185 verbs of an update. A batch doubles until it lasts 64 round t
 of need, so `lone.toml` shows 4.02 round trips an insert.
 
 `full` is said at once only when a complete scan found every slot live. If some await reuse, the
-insert waits, and its client shortens the era from 50 ms to 5 ms itself.
+insert waits, and its client shortens the era from 50 ms to 5 ms itself. The scan reads eight homes
+at a time. On eight full nodes of 32 MiB, over shared memory on a busy machine, that brought the median
+`full` from 23.0–24.5 ms to 13.5–15.7 ms in three alternating runs of 20. What is left is the reading of
+three words of each slot, which no answer that is sure can do without.
 
 ## Where the slots are: not with their neighbours
 

@@ -10,6 +10,7 @@ constexpr Era kStockLife = kLag / 2;
 constexpr size_t kLargestBatch = 256;
 constexpr int kGlances = 6;
 constexpr uint32_t kWidestGlance = 1024;
+constexpr size_t kSurveyors = 8;  // Homes read at once, in a search of all memory.
 constexpr size_t kStampBatch = 128;
 constexpr Nanos kStampDelay = 40 * kMillisecond;
 constexpr Nanos kHungerLasts = 100 * kMillisecond;
@@ -104,33 +105,40 @@ Task<bool> Pool::glance() {
 // Memory is full only if every block everywhere was seen to be live.
 Task<> Pool::search_everywhere() {
   const uint64_t search = ++searches_;
-  bool all_seen = true;
-  bool all_live = true;
-  const size_t start = memory_.random().below(homes_.count());
-  for (size_t i = 0; i < homes_.count(); ++i) {
-    const auto home = static_cast<HomeId>((start + i) % homes_.count());
-    if (homes_.lost(home)) continue;
-    Op op = memory_.begin();
-    op.era = kTimeless;
-    const auto census = co_await Census::take(memory_, op, home, shelf_, Census::kStates);
-    if (!census || !homes_.route(home).mirrored()) {
-      all_seen = false;
-      continue;
-    }
-    if (co_await claim_from(*census)) co_return;
-    for (size_t block = 0; block < census->size(); ++block) {
-      all_live &= census->state(block) == Census::kLive;
-    }
-  }
+  Survey survey{.homes = homes_.count(), .start = memory_.random().below(homes_.count())};
+  Group group(scheduler_);
+  for (size_t i = 0; i < kSurveyors; ++i) group.spawn(survey_homes(survey));
+  co_await group.join();
+  if (survey.claimed) co_return;
+  bool all_seen = survey.all_seen && survey.homes == homes_.count();
   if (all_seen) all_seen = co_await knows_every_home();
   shortage_ = all_seen ? Error::kFull : Error::kUnavailable;
-  if (all_seen && all_live) {
+  if (all_seen && survey.all_live) {
     found_full_ = search;
     co_return;
   }
   if (all_seen) hungry_until_ = scheduler_.now() + kHungerLasts;
   co_await stamp();
   co_await scheduler_.sleep(std::max(kMillisecond, memory_.pace().round_trip()));
+}
+
+Task<> Pool::survey_homes(Survey& survey) {
+  while (!survey.claimed && survey.begun < survey.homes) {
+    const auto home = static_cast<HomeId>((survey.start + survey.begun++) % survey.homes);
+    if (homes_.lost(home)) continue;
+    Op op = memory_.begin();
+    op.era = kTimeless;
+    const auto census = co_await Census::take(memory_, op, home, shelf_, Census::kStates);
+    if (!census || !homes_.route(home).mirrored()) {
+      survey.all_seen = false;
+      continue;
+    }
+    for (size_t block = 0; block < census->size(); ++block) {
+      survey.all_live &= census->state(block) == Census::kLive;
+    }
+    if (survey.claimed) co_return;
+    if (co_await claim_from(*census)) survey.claimed = true;
+  }
 }
 
 // The cluster may have grown since this client last asked. If so, it catches up.

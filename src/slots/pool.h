@@ -47,12 +47,22 @@ class Pool {
   const Shelf& shelf() const { return shelf_; }
 
  private:
+  struct Survey {
+    size_t homes = 0;
+    size_t start = 0;
+    size_t begun = 0;
+    bool all_seen = true;
+    bool all_live = true;
+    bool claimed = false;
+  };
+
   bool usable(const Held& block) const;
   std::optional<Held> pop();
   void start_refill(bool thorough);
   Task<> refill(bool thorough);
   Task<bool> glance();
   Task<> search_everywhere();
+  Task<> survey_homes(Survey& survey);
   Task<bool> knows_every_home();
   Task<bool> claim_from(const Census& census);
   Task<> stamp_later();
