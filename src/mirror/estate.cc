@@ -12,11 +12,19 @@ constexpr int kAnswersToTrust = 3;
 constexpr int kMovesAtOnce = 8;
 constexpr Nanos kPauseBetweenMoves = 10 * kMillisecond;
 
+// Stands in an inventory for a region that this round of tending has put to use.
+constexpr RegionKey kTaken = RegionKey::claimed(0, 0, 0);
+constexpr double kFull = 1;
+constexpr double kDraining = 2;  // Fuller than full.
+
 // The share of its regions that a node would use with `extra` more.
 double load(const Inventory& node, int extra = 0) {
   const auto regions = static_cast<double>(node.keys.size());
   return (regions - static_cast<double>(node.spare()) + extra) / regions;
 }
+
+// Far less than any one region adds to a load.
+double tie_breaker(Random& random) { return 1e-9 * static_cast<double>(random.below(1000)); }
 
 void record(std::vector<Inventory>& nodes, Site site, RegionKey key) {
   const auto id_of = [](const Inventory& inventory) { return inventory.node.id; };
@@ -56,6 +64,7 @@ Task<bool> Estate::grow(bool needs_every_node) {
 // round later. The maker may be only slow, so it is left its other region to be repaired from.
 Task<> Estate::free_unborn() {
   const std::vector<RegionKey> before = std::exchange(unborn_, {});
+  std::erase_if(robbed_, [&](RegionKey claim) { return claim.home() < homes_.count(); });
   for (Inventory& node : nodes_) {
     for (size_t region = 0; region < node.keys.size() && node.spare() == 0; ++region) {
       const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
@@ -96,9 +105,9 @@ size_t Estate::room_for_homes() const {
 std::optional<Estate::Plan> Estate::plan_home(std::vector<size_t>& primaries) {
   const auto emptiest = [&](const Inventory* partner) {
     Inventory* best = nullptr;
-    double least = 1;
+    double least = kFull;
     for (Inventory& node : nodes_) {
-      const double used = load(node) + 1e-9 * static_cast<double>(memory_.random().below(1000));
+      const double used = load(node) + tie_breaker(memory_.random());
       if (used >= least || node.node.draining) continue;
       if (partner != nullptr && partner->node.machine == node.node.machine) continue;
       best = &node;
@@ -112,9 +121,7 @@ std::optional<Estate::Plan> Estate::plan_home(std::vector<size_t>& primaries) {
   if (primaries[first->node.id] > primaries[second->node.id]) std::swap(first, second);
   ++primaries[first->node.id];
   const Plan plan{first->draw_spare(memory_.random()), second->draw_spare(memory_.random())};
-  for (const Copy& copy : {plan.primary, plan.mirror}) {
-    record(nodes_, copy.site, RegionKey::claimed(0, 1, 0));
-  }
+  for (const Copy& copy : {plan.primary, plan.mirror}) record(nodes_, copy.site, kTaken);
   return plan;
 }
 
@@ -172,16 +179,16 @@ std::optional<Estate::Move> Estate::choose_copy(const Inventory& from, const Inv
 
 std::optional<Estate::Move> Estate::choose_move() {
   struct Rank {
-    double load;  // Draining counts as fuller than full.
+    double load;
     const Inventory* node;
   };
   std::vector<Rank> ranks;
   for (const Inventory& node : nodes_) {
-    ranks.push_back({node.node.draining ? 2 : load(node), &node});
+    ranks.push_back({node.node.draining ? kDraining : load(node), &node});
   }
   std::ranges::stable_sort(ranks, {}, &Rank::load);
   for (auto from = ranks.rbegin(); from != ranks.rend(); ++from) {
-    const double after = from->node->node.draining ? 1 : load(*from->node, -1);
+    const double after = from->node->node.draining ? kFull : load(*from->node, -1);
     for (const Rank& to : ranks) {
       if (to.node->node.draining || load(*to.node, 1) > after) break;
       if (answered_[to.node->node.id] < kAnswersToTrust) continue;
@@ -198,7 +205,7 @@ Task<bool> Estate::rebalance() {
     const std::optional<Move> move = choose_move();
     if (!move) break;
     if (!co_await memory_.repair().move(move->home, move->from, move->to)) break;
-    record(nodes_, move->to.site, RegionKey::claimed(move->home, 0, 0));
+    record(nodes_, move->to.site, kTaken);
     record(nodes_, move->from, RegionKey::free());  // As it will be once collected.
     co_await memory_.scheduler().sleep(kPauseBetweenMoves);
   }

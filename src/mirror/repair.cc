@@ -78,8 +78,8 @@ Task<bool> Repair::take_intent(Route route, Finding survivor) {
   Batch batch(messenger_);
   batch.add(survivor.copy, kTimeless, &before)
       .cas(header::kIntent, survivor.intent, Intent(route.at.epoch, scheduler_.random()).word());
-  const bool served = co_await batch.run();
-  co_return served&& before == survivor.intent;
+  if (!co_await batch.run()) co_return false;
+  co_return before == survivor.intent;
 }
 
 Task<Repair::Examination> Repair::examine(Route route) {
@@ -185,7 +185,7 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
 
 // With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
 Task<bool> Repair::go_alone(const Examination& found) {
-  if (!alone_is_silent(found.other().copy.site.node)) {
+  if (!is_the_only_silence(found.other().copy.site.node)) {
     if (!co_await is_gone(found.other())) co_return false;
   }
   if (!co_await seal(found.route, found.survivor().copy)) co_return false;
@@ -195,7 +195,7 @@ Task<bool> Repair::go_alone(const Examination& found) {
 
 // Whether `node` has long been silent, while every other machine answers. A client that misses
 // several is more likely cut off itself, and must not leave a home to the one machine that it sees.
-bool Repair::alone_is_silent(NodeId node) {
+bool Repair::is_the_only_silence(NodeId node) {
   if (messenger_.silent_for(node) < kSilenceBeforeAlone) return false;
   const std::string& machine = homes_.node(node)->machine;
   return std::ranges::none_of(homes_.nodes(), [&](const NodeInfo& other) {

@@ -28,7 +28,8 @@ class Repair {
   // Whether a home needs repair, and this client cannot reach the directory to do it.
   bool thwarted() const { return directory_failed_ && !attending_.empty(); }
 
-  // Moves the copy at `from` of a sound home to the spare region `to`. True if it did.
+  // Moves the copy at `from` of a sound home to the spare region `to`. True if the home has left
+  // its epoch, by this move or by a rival's repair.
   Task<bool> move(HomeId home, Site from, Copy to);
 
  private:
@@ -61,7 +62,7 @@ class Repair {
   Task<bool> renew(const Examination& found);
   Task<bool> remirror(Route route, Copy survivor, std::vector<Copy> spares);
   Task<bool> go_alone(const Examination& found);
-  bool alone_is_silent(NodeId node);
+  bool is_the_only_silence(NodeId node);
   Task<bool> declare_lost(const Examination& found);
   Task<bool> is_gone(const Finding& finding);
   Task<bool> seal(Route route, Copy copy);

@@ -35,10 +35,11 @@ Caller& new_hasty_client(Story& story, int64_t clock_percent) {
   return client;
 }
 
-// A copy of entry 10 dies. `hasty` notices first, and keeps trying a repair that it cannot finish.
+// A copy of the head freezes. `hasty` notices first, and keeps trying a repair it cannot finish.
 void expect_repair_in_spite_of(Story& story, Caller& hasty) {
   Caller& slow = story.new_client({.latency = 10 * kMillisecond});
-  story.kill(story.placement(story.slot_of(10)).primary);
+  const Site primary = story.placement(head_of(story.list())).primary;
+  story.world().set_state(story.machine(primary), Node::kFrozen);
   hasty.process().spawn(keep_walking(hasty, story.list()));
   story.world().timeline().run_for(10 * kMillisecond);
   for (int tries = 0; !story.run(slow, slow.walk(story.list())); ++tries) ASSERT_LT(tries, 5);
@@ -157,7 +158,7 @@ TEST(Repair, R4_PausedRepairerIsTakenOver) {
 TEST(Repair, R4_RepairerThatSeesNoSpareMakesWayForASlowerOne) {
   Story story({10});
   Caller& hasty = new_hasty_client(story, /*clock_percent=*/100);
-  const Site survivor = story.placement(story.slot_of(10)).mirror;
+  const Site survivor = story.placement(head_of(story.list())).mirror;
   hasty.process().mute = ~story.world().nodes_of(story.machine(survivor));
   expect_repair_in_spite_of(story, hasty);
 }

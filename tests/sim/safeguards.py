@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
 MOST_SCHEDULES = 1_000_000
+STORY_SEEDS = 16
 
 
 class Edit(NamedTuple):
@@ -157,10 +158,13 @@ class Scratch:
         return found and f"{found[1]} {done.stderr.strip()}"
 
     def story_failure(self, stories):
-        """Says so if one of the stories fails."""
+        """Says so if one of the stories fails, with any of a few timings."""
         self.quietly("ninja", "-C", self.build, "-j", self.jobs, "story_test")
-        done = subprocess.run([self.build / "bin/story_test", f"--gtest_filter={stories}"], capture_output=True)
-        return "the story fails" if done.returncode != 0 else None
+        for seed in range(STORY_SEEDS):
+            command = [self.build / "bin/story_test", f"--gtest_filter={stories}", f"--gtest_random_seed={seed}"]
+            if subprocess.run(command, capture_output=True).returncode != 0:
+                return f"fails with --gtest_random_seed={seed}"
+        return None
 
 
 def main():
