@@ -1,5 +1,6 @@
 """The installed library, as an outside project meets it."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 
 from harness import BUILD
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
+ROOT = Path(__file__).parents[2]
 
 
 def run(*arguments):
@@ -15,13 +16,26 @@ def run(*arguments):
 
 
 @pytest.fixture(scope="module")
-def examples(tmp_path_factory):
-    prefix, built = tmp_path_factory.mktemp("prefix"), tmp_path_factory.mktemp("examples")
+def prefix(tmp_path_factory):
+    prefix = tmp_path_factory.mktemp("prefix")
     run("cmake", "--install", BUILD, "--prefix", prefix)
     assert run(prefix / "bin/farlist", "--version").startswith("farlist ")
-    run("cmake", "-G", "Ninja", "-S", EXAMPLES, "-B", built, f"-DCMAKE_PREFIX_PATH={prefix}")
+    return prefix
+
+
+def build(project, built, prefix):
+    run("cmake", "-G", "Ninja", "-S", project, "-B", built, f"-DCMAKE_PREFIX_PATH={prefix}")
     run("cmake", "--build", built)
     return built
+
+
+@pytest.fixture(scope="module")
+def examples(prefix, tmp_path_factory):
+    return build(ROOT / "examples", tmp_path_factory.mktemp("examples"), prefix)
+
+
+def code_in(document, language):
+    return re.search(f"```{language}\n(.*?)```", (ROOT / document).read_text(), re.DOTALL)[1]
 
 
 def test_the_risk_checker_sees_what_the_gateway_left(examples, up, transport):
@@ -30,3 +44,15 @@ def test_the_risk_checker_sees_what_the_gateway_left(examples, up, transport):
     worth = sum(100 * (995 + order % 10) for order in range(0, 1000, 2))
     report = run(examples / "risk_checker", cluster.address)
     assert report == f"ACME.asks: 500 orders worth {worth}\n"
+
+
+@pytest.mark.parametrize("document", ["README.md", "docs/library.md"])
+def test_the_code_in_the_documents_compiles_and_runs(prefix, up, tmp_path, document):
+    code = code_in(document, "cpp").replace("/tmp/book", up().address)
+    if "main()" not in code:
+        includes, _, body = code.partition("\n\n")
+        code = f"{includes}\n#include <iostream>\nint main() {{\n{body}}}\n"
+    (tmp_path / "main.cc").write_text(code)
+    project = "cmake_minimum_required(VERSION 3.25)\nproject(mine CXX)\nadd_executable(my_gateway main.cc)\n"
+    (tmp_path / "CMakeLists.txt").write_text(project + code_in("docs/library.md", "cmake"))
+    assert run(build(tmp_path, tmp_path / "built", prefix) / "my_gateway").startswith("-995 x 100\n")
