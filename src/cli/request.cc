@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <concepts>
 #include <vector>
+
+#include "base/decimal.h"
 
 namespace farlist::cli {
 namespace {
@@ -35,8 +36,7 @@ Words split(std::string_view text) {
 
 template <std::integral Number>
 Answer<void> parse_number(std::string_view role, std::string_view word, Number& number) {
-  const auto [end, error] = std::from_chars(word.begin(), word.end(), number);
-  if (error == std::errc() && end == word.end()) return {};
+  if (parse_decimal(word, number)) return {};
   return failure("{} must be a decimal number from {} to {}", role,
                  std::numeric_limits<Number>::min(), std::numeric_limits<Number>::max());
 }

@@ -5,30 +5,26 @@
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
+#include "base/host_port.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
+#include "fabric/tcp/address.h"
 
 namespace farlist {
 namespace {
 
 Answer<fabric::TcpServerSettings> tcp_settings(const NodeOptions& options,
                                                const Location& location) {
-  const size_t colon = options.listen.rfind(':');
-  uint32_t port = 0;
-  if (colon == 0 || colon == std::string::npos ||
-      !absl::SimpleAtoi(options.listen.substr(colon + 1), &port) || port > UINT16_MAX) {
-    return failure("the address to listen on, {}, is not HOST:PORT", options.listen);
-  }
-  std::string host = options.listen.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::optional<HostPort> listen = HostPort::parse(options.listen);
+  if (!listen) return failure("the address to listen on, {}, is not HOST:PORT", options.listen);
+  const std::string& host = listen->host;
   if ((host == "0.0.0.0" || host == "::") && options.advertised_host.empty()) {
     return failure("nobody can connect to {}; say with --advertise how this machine is reached",
                    host);
   }
   return location.read_secret(options.secret_file).map([&](std::string secret) {
-    return fabric::TcpServerSettings{host, static_cast<uint16_t>(port), options.advertised_host,
+    return fabric::TcpServerSettings{host, listen->port, options.advertised_host,
                                      std::move(secret)};
   });
 }
@@ -37,8 +33,7 @@ Answer<fabric::TcpServerSettings> tcp_settings(const NodeOptions& options,
 std::string fixed_endpoint(const fabric::TcpServerSettings& tcp) {
   if (tcp.port == 0) return "";
   const std::string& host = tcp.advertised_host.empty() ? tcp.host : tcp.advertised_host;
-  const bool is_ipv6 = host.find(':') != std::string::npos;
-  return fmt::format("{}:{}", is_ipv6 ? '[' + host + ']' : host, tcp.port);
+  return fabric::tcp::make_endpoint(host, tcp.port);
 }
 
 // A server needs its id before it starts, so a new one is reserved by a record without regions.

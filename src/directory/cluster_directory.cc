@@ -137,21 +137,21 @@ Answer<NodeId> ClusterDirectory::add_node(const Registration& newcomer) {
 
 Answer<void> ClusterDirectory::put_node(Registration successor) {
   NodeInfo& node = successor.node;
-  return update(*store_, records::node_key(node.id),
-                [&](const Record& record) -> Answer<std::string> {
-                  if (record.version == 0) return records::encode(successor);
-                  const Answer<Registration> last = records::decode_registration(record);
-                  FARLIST_TRY(last);
-                  if (last->node.machine != node.machine) {
-                    return failure("node {} belongs to machine {}, not {}", node.id,
-                                   last->node.machine, node.machine);
-                  }
-                  if (last->node.regions > node.regions) {
-                    return failure("node {} had more memory before, and cannot shrink", node.id);
-                  }
-                  node.draining = last->node.draining;
-                  return records::encode(successor);
-                });
+  const auto succeed = [&](const Record& record) -> Answer<std::string> {
+    if (record.version == 0) return records::encode(successor);
+    const Answer<Registration> last = records::decode_registration(record);
+    FARLIST_TRY(last);
+    if (last->node.machine != node.machine) {
+      return failure("node {} belongs to machine {}, not {}", node.id, last->node.machine,
+                     node.machine);
+    }
+    if (last->node.regions > node.regions) {
+      return failure("node {} had more memory before, and cannot shrink", node.id);
+    }
+    node.draining = last->node.draining;
+    return records::encode(successor);
+  };
+  return update(*store_, records::node_key(node.id), succeed);
 }
 
 Answer<void> ClusterDirectory::set_draining(NodeId node, bool draining) {

@@ -8,6 +8,8 @@
 #include <absl/strings/str_split.h>
 #include <nlohmann/json.hpp>
 
+#include "base/host_port.h"
+
 namespace farlist {
 namespace {
 
@@ -87,10 +89,8 @@ class EtcdStore final : public Store {
 };
 
 bool is_member(const std::string& member) {
-  const size_t colon = member.rfind(':');
-  uint32_t port = 0;
-  return colon != std::string::npos && colon != 0 &&
-         absl::SimpleAtoi(member.substr(colon + 1), &port) && port != 0 && port <= UINT16_MAX;
+  const std::optional<HostPort> address = HostPort::parse(member);
+  return address && address->port != 0;
 }
 
 bool is_name(const std::string& name) {

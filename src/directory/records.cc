@@ -1,14 +1,14 @@
 #include "directory/records.h"
 
-#include <charconv>
 #include <concepts>
+
+#include "base/decimal.h"
 
 namespace farlist::records {
 namespace {
 
 bool parse(std::string_view field, std::integral auto& number) {
-  const auto [end, error] = std::from_chars(field.begin(), field.end(), number);
-  return error == std::errc() && end == field.end();
+  return parse_decimal(field, number);
 }
 
 bool parse(std::string_view field, bool& flag) {

@@ -1,13 +1,13 @@
 #include "floor/trace.h"
 
 #include <algorithm>
-#include <charconv>
 #include <filesystem>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "base/decimal.h"
 #include "list/catalogue.h"
 
 namespace farlist::floor {
@@ -32,8 +32,7 @@ Cells split(std::string_view line) {
 
 template <typename T>
 Answer<void> read_number(std::string_view column, std::string_view cell, T& into) {
-  const auto [end, error] = std::from_chars(cell.begin(), cell.end(), into);
-  if (error == std::errc() && end == cell.end()) return {};
+  if (parse_decimal(cell, into)) return {};
   return failure("`{}` must be {} 64-bit decimal, not `{}`", column,
                  std::is_signed_v<T> ? "a signed" : "an unsigned", cell);
 }
