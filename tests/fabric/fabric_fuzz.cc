@@ -148,7 +148,7 @@ class Peer {
   tcp::Pipes pipes_;
 };
 
-// Four peers, which their parcels make clients or neighbours, send to one relay in turns. Each turn
+// Two neighbours and two clients, which may claim to be others, send to a relay in turns. Each turn
 // is a header and so many bytes.  High to low: | bytes 12 | framed 1 | tick 1 | peer 2 |
 void fuzz_relay(Bytes input) {
   constexpr Nanos kTick = 100 * kMillisecond;
@@ -157,6 +157,10 @@ void fuzz_relay(Bytes input) {
   // Node 0 dials nobody.
   relay::Relay relay({.columns = 2, .node = 0}, secret, poller, node.wiped(), counters);
   std::array<Peer, 4> peers{{{relay, poller}, {relay, poller}, {relay, poller}, {relay, poller}}};
+  for (const NodeId neighbour : {1, 2}) {
+    const relay::Label greeting{.origin = neighbour, .kind = relay::Label::kGreeting};
+    peers[neighbour].send(std::as_bytes(std::span(&greeting, 1)), /*as_frame=*/true);
+  }
   Nanos now = 0;
   for (uint16_t header = 0; input.size() >= sizeof header;) {
     std::memcpy(&header, input.data(), sizeof header);
