@@ -134,34 +134,49 @@ Task<> Sweep::judge(Held block) {
   }
 }
 
-// Nothing, if interrupted.
 Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
-  if (slot.owner.kind() == Owner::kHead) {
-    const Name name = Name::of_head(slot);
-    Op lookup = op;  // It may go on in a later era, in which `slot` says nothing.
-    const Result<uint64_t> head = co_await chains_.find(lookup, name.catalogue(), name.key);
-    if (!head && head.error() != Error::kAbsent) co_return std::nullopt;
-    if (!head || head.value() != slot.self.block()) co_return false;
-    // The catalogue names no generation, and a slot that nothing leads to is not protected by the
-    // era: it may have been retired on the mirror already, and now be a new head of the same name.
-    const auto claim = co_await memory_.read(lookup, slot_word(slot.self, Slot::kClaimWord));
-    if (claim != slot.claim.word()) co_return std::nullopt;
-    co_return true;
+  if (slot.owner.kind() == Owner::kHead) co_return co_await is_named(op, slot);
+  // A long list without an index takes more than one era to search.
+  for (Search search(memory_, hints_, op, slot.owner.list(), slot.key);; search.reset()) {
+    const std::optional<bool> linked = co_await leads_to(search, slot);
+    if (linked || !op.troubled.empty()) co_return linked;
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return std::nullopt;
+    if (!co_await keeps_its_claim(op, slot)) co_return std::nullopt;
   }
-  Search search(memory_, hints_, op, slot.owner.list(), slot.key);
-  if (slot.link.marked()) {
-    search.stop_after(slot);  // What comes after it may be lost.
+}
+
+// Takes a copy of the operation, which may go on in a later era than the one in which to flag.
+Task<std::optional<bool>> Sweep::is_named(Op op, const Slot& head) {
+  const Name name = Name::of_head(head);
+  const Result<uint64_t> named = co_await chains_.find(op, name.catalogue(), name.key);
+  if (!named && named.error() != Error::kAbsent) co_return std::nullopt;
+  if (!named || named.value() != head.self.block()) co_return false;
+  // The catalogue names no generation, and a slot that nothing leads to is not protected by the
+  // era: it may have been retired on the mirror already, and now be a new head of the same name.
+  if (!co_await keeps_its_claim(op, head)) co_return std::nullopt;
+  co_return true;
+}
+
+Task<std::optional<bool>> Sweep::leads_to(Search& search, const Slot& entry) {
+  if (entry.link.marked()) {
+    search.stop_after(entry);  // What comes after it may be lost.
     if (!co_await chains_.unlink(search)) co_return std::nullopt;
     co_return false;
   }
   for (bool clear = false; !clear;) {
     bool searched = co_await chains_.unlink(search);
     if (searched) searched = co_await chains_.settle(search);
-    if (!searched && op.hopeless == Error::kNoSuchList) co_return false;
+    if (!searched && search.op().hopeless == Error::kNoSuchList) co_return false;
     if (!searched) co_return std::nullopt;
     clear = !search.passed_marked();
   }
-  co_return search.next() == slot.self;
+  co_return search.next() == entry.self;
+}
+
+Task<bool> Sweep::keeps_its_claim(Op& op, const Slot& slot) {
+  const auto claim = co_await memory_.read(op, slot_word(slot.self, Slot::kClaimWord));
+  co_return claim == slot.claim.word();
 }
 
 }  // namespace farlist

@@ -30,7 +30,11 @@ class Sweep {
   Task<bool> inspect(HomeId home, Shelf run, std::vector<Held>& loose);
   Task<bool> inspect_pages(HomeId home, std::vector<Held>& loose);
   Task<> judge(Held block);
+  // Nothing, from these three, means that they were interrupted.
   Task<std::optional<bool>> is_linked(Op& op, const Slot& slot);
+  Task<std::optional<bool>> is_named(Op op, const Slot& head);
+  Task<std::optional<bool>> leads_to(Search& search, const Slot& entry);
+  Task<bool> keeps_its_claim(Op& op, const Slot& slot);
 
   Memory& memory_;
   Eras& eras_;

@@ -26,6 +26,28 @@ double load(const Inventory& node, int extra = 0) {
 // Far less than any one region adds to a load.
 double tie_breaker(Random& random) { return 1e-9 * static_cast<double>(random.below(1000)); }
 
+// How many homes would still have two copies after the loss of any machine.
+size_t room_on(const std::vector<NodeInfo>& nodes) {
+  std::map<std::string, size_t> machines;
+  size_t regions = 0;
+  for (const NodeInfo& node : nodes) {
+    if (node.draining) continue;
+    machines[node.machine] += node.regions;
+    regions += node.regions;
+  }
+  std::vector<size_t> sizes;
+  for (const auto& [name, size] : machines) sizes.push_back(size);
+  if (sizes.size() < 2) return 0;
+  std::ranges::sort(sizes, std::greater{});
+  // Two machines have no third to rebuild on, so they need keep no room for it.
+  if (sizes.size() > 2) {
+    regions -= sizes.front();
+    sizes.erase(sizes.begin());
+  }
+  const size_t pairs = std::min(regions / 2, regions - sizes.front());
+  return std::min(kMaxHomes, pairs - pairs / 8);  // The margin is for racing repairers.
+}
+
 void record(std::vector<Inventory>& nodes, Site site, RegionKey key) {
   const auto id_of = [](const Inventory& inventory) { return inventory.node.id; };
   std::ranges::find(nodes, site.node, id_of)->keys[site.region] = key;
@@ -79,25 +101,12 @@ Task<> Estate::free_unborn() {
   }
 }
 
+// A machine that is away counts too. Otherwise the other two of three would be filled as if they
+// were all, and once it was back, it might be too small to stand in for either.
 size_t Estate::room_for_homes() const {
-  std::map<std::string, size_t> machines;
-  size_t regions = 0;
-  for (const Inventory& node : nodes_) {
-    if (node.node.draining) continue;
-    machines[node.node.machine] += node.keys.size();
-    regions += node.keys.size();
-  }
-  std::vector<size_t> sizes;
-  for (const auto& [name, size] : machines) sizes.push_back(size);
-  if (sizes.size() < 2) return 0;
-  std::ranges::sort(sizes, std::greater{});
-  // Two machines have no third to rebuild on, so they need keep no room for it.
-  if (sizes.size() > 2) {
-    regions -= sizes.front();
-    sizes.erase(sizes.begin());
-  }
-  const size_t pairs = std::min(regions / 2, regions - sizes.front());
-  return std::min(kMaxHomes, pairs - pairs / 8);  // The margin is for racing repairers.
+  std::vector<NodeInfo> answering(nodes_.size());
+  std::ranges::transform(nodes_, answering.begin(), &Inventory::node);
+  return std::min(room_on(answering), room_on(homes_.nodes()));
 }
 
 // The two emptiest nodes on different machines, with ties broken by chance so that every node has
@@ -177,7 +186,45 @@ std::optional<Estate::Move> Estate::choose_copy(const Inventory& from, const Inv
   return std::nullopt;
 }
 
+bool Estate::can_take_a_copy(const Inventory& node) const {
+  return !node.node.draining && node.spare() != 0 && answered_[node.node.id] >= kAnswersToTrust;
+}
+
+// The machine of some home's only copy.
+std::optional<std::string> Estate::lone_machine() const {
+  for (size_t home = 0; home < homes_.count(); ++home) {
+    const Route route = homes_.route(home);
+    if (route.mirrored() || memory_.messenger().silent(route.at.primary.node)) continue;
+    if (const NodeInfo* node = homes_.node(route.at.primary.node)) return node->machine;
+  }
+  return std::nullopt;
+}
+
+// If all spare regions are on `machine`, a home that is alone there can use none of them. Another
+// home can, and leaves a region elsewhere.
+std::optional<Estate::Move> Estate::make_room_beside(const std::string& machine) {
+  const auto elsewhere = [&](const Inventory& node) {
+    return node.node.machine != machine && !node.node.draining;
+  };
+  for (const Inventory& node : nodes_) {
+    if (elsewhere(node) && node.spare() != 0) return std::nullopt;
+  }
+  for (const Inventory& to : nodes_) {
+    for (const Inventory& from : nodes_) {
+      if (!can_take_a_copy(to) || !elsewhere(from)) continue;
+      if (const std::optional<Move> move = choose_copy(from, to)) return move;
+    }
+  }
+  return std::nullopt;
+}
+
+// Mending comes before balancing, which could use up the room that was made for it.
 std::optional<Estate::Move> Estate::choose_move() {
+  const std::optional<std::string> lone = lone_machine();
+  return lone ? make_room_beside(*lone) : even_out();
+}
+
+std::optional<Estate::Move> Estate::even_out() {
   struct Rank {
     double load;
     const Inventory* node;
@@ -191,7 +238,7 @@ std::optional<Estate::Move> Estate::choose_move() {
     const double after = from->node->node.draining ? kFull : load(*from->node, -1);
     for (const Rank& to : ranks) {
       if (to.node->node.draining || load(*to.node, 1) > after) break;
-      if (answered_[to.node->node.id] < kAnswersToTrust) continue;
+      if (!can_take_a_copy(*to.node)) continue;
       if (const std::optional<Move> move = choose_copy(*from->node, *to.node)) return move;
     }
   }

@@ -36,6 +36,10 @@ class Estate {
   Task<bool> make_homes();
   Task<bool> rebalance();
   std::optional<Move> choose_move();
+  std::optional<Move> make_room_beside(const std::string& machine);
+  std::optional<Move> even_out();
+  std::optional<std::string> lone_machine() const;
+  bool can_take_a_copy(const Inventory& node) const;
   std::optional<Move> choose_copy(const Inventory& from, const Inventory& to);
   size_t room_for_homes() const;
 

@@ -95,7 +95,7 @@ STORIES = {
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
-        Edit("src/list/sweep.cc", "claim != slot.claim.word()", "!claim")
+        Edit("src/list/sweep.cc", "!co_await keeps_its_claim(op, head)", "false")
     ],
     "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
         Edit(
@@ -104,7 +104,10 @@ STORIES = {
             "write(Page::word(page.self, 0).offset,",
         )
     ],
-    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/list/sweep.cc", "search.stop_after(slot);", "")],
+    "Sweep.JudgesASlotThatTakesSeveralErasToReach": [
+        Edit("src/list/sweep.cc", "linked || !op.troubled.empty()", "true")
+    ],
+    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/list/sweep.cc", "search.stop_after(entry);", "")],
     "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
         Edit("src/client/upkeep.cc", "memory_.repair().thwarted()", "false")
     ],
@@ -113,6 +116,12 @@ STORIES = {
     ],
     "Upkeep.RegionsClaimedForHomesThatWereNeverMadeComeBack": [
         Edit("src/mirror/estate.cc", "co_await free_unborn();", "")
+    ],
+    "Upkeep.RoomIsMadeEvenIfThatFillsANodeUnevenly": [
+        Edit("src/mirror/estate.cc", "make_room_beside(*lone)", "even_out()")
+    ],
+    "Upkeep.TwoMachinesAreNotFilledWhileASmallerThirdIsAway": [
+        Edit("src/mirror/estate.cc", "room_on(homes_.nodes())", "kMaxHomes")
     ],
     "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/mirror/estate.cc", "robbed_.push_back(copy.key);", "")],
     "Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound": [

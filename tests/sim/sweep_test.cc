@@ -1,4 +1,6 @@
 // What the sweep may conclude from words that change while it reads them.
+#include <numeric>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -80,6 +82,17 @@ TEST(Sweep, FlagsNoPageThatWasReusedWithinItsEra) {
   const uint64_t owner = reuse(story, block, page().owner, page().claim);
   finish_judging(story, sweeper);
   EXPECT_EQ(page().owner.word(), owner);
+}
+
+TEST(Sweep, JudgesASlotThatTakesSeveralErasToReach) {
+  Prices prices(200);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  Story story(prices, {.slots_per_home = 40, .pages_per_home = 0});
+  const Pointer last = story.slot_of(200);
+  story.unflag(slot_word(last, Slot::kOwnerWord));
+  Caller& janitor = story.new_client({.latency = 2 * kMillisecond, .deadline = 10 * kSecond});
+  janitor.process().engine().become_janitor();
+  story.run_until([&] { return story.on_primary(last).owner.flagged(); });
 }
 
 TEST(Sweep, UnlinksAMarkedEntryJustBeforeALostOne) {

@@ -64,6 +64,30 @@ TEST(Upkeep, RoomIsMadeEvenWhileTheErasHomeHasOneCopy) {
   story.await_tidiness();
 }
 
+TEST(Upkeep, RoomIsMadeEvenIfThatFillsANodeUnevenly) {
+  Story story({10});
+  World& world = story.world();
+  const Placement first = world.route(0).at;
+  const Site only_spare = spare_on(world.node(first.mirror));
+  story.take_spares(taken_for_good);
+  world.words(first.primary)[0] = taken_for_good().word();
+  world.words(only_spare)[0] = RegionKey::free().word();
+  story.await_tidiness();
+}
+
+TEST(Upkeep, TwoMachinesAreNotFilledWhileASmallerThirdIsAway) {
+  Story story({10});
+  World& world = story.world();
+  const size_t homes = world.homes();
+  world.set_state(2, Node::kFrozen);
+  world.add_node(0);
+  world.add_node(1);
+  new_janitor(story);
+  world.timeline().run_for(5 * kSecond);
+  ASSERT_FALSE(audit(world).litter);
+  EXPECT_EQ(world.homes(), homes);
+}
+
 TEST(Upkeep, RegionsClaimedForHomesThatWereNeverMadeComeBack) {
   Story story({10});
   uint32_t nonce = 0;
