@@ -189,17 +189,19 @@ void Messenger::conclude(const Expected& expected, Receipt::Fate fate, uint64_t 
 // Only the oldest open message needs watching, so a turn costs the same with a thousand nodes.
 void Messenger::watch_departures() {
   const Nanos now = scheduler_.now();
+  bool timely = true;  // The age of those that stood behind an unanswered one says nothing.
   for (; !departures_.empty(); departures_.pop()) {
     const Departure& oldest = departures_.front();
     const Peer& peer = peers_[oldest.node];
     if (peer.awaits(oldest.id)) {
       if (now - std::max(oldest.at, peer.heard_at) < pace_.patience()) return;
+      timely = false;
       if (transport_.try_another_way(oldest.node)) {
         on_lost(oldest.node);
       } else {
         suspect(oldest.node);
       }
-    } else if (!peer.silent && peer.heard_at == now) {
+    } else if (timely && !peer.silent && peer.heard_at == now) {
       pace_.replied(now - oldest.at);
       pace_.age(now);
     }

@@ -259,6 +259,40 @@ TEST(Repair, R5_NetworkThatGrowsSlowStartsNoRepair) {
   EXPECT_EQ(stats(client).repairs, 0U);
 }
 
+TEST(Repair, R5_WaitingForASilentNodeIsNotTakenForASlowNetwork) {
+  Story story({10, 20});
+  Caller& client = story.new_client({.latency = kMillisecond});
+  client.process().engine().become_janitor();
+  client.process().spawn(keep_walking(client, story.list()));
+  story.world().timeline().run_for(3 * kSecond);
+  const Pace& pace = client.process().engine().memory().pace();
+
+  story.world().set_state(0, Node::kFrozen);
+  Nanos longest = 0;
+  for (int i = 0; i < 1000; ++i) {
+    story.world().timeline().run_for(10 * kMillisecond);
+    longest = std::max(longest, pace.round_trip());
+  }
+  EXPECT_LT(longest, 10 * client.process().latency);
+}
+
+TEST(Repair, R5_NodeBesideTheSurvivorIsAskedAgainBeforeGoingOnAlone) {
+  Story story({10}, {.machines = 2, .nodes_per_machine = 2, .pages_per_home = 0});
+  const Pointer slot = story.slot_of(10);
+  const Placement at = story.placement(slot);
+  Caller& client = story.new_puppet();
+  Memory& memory = client.process().engine().memory();
+  client.process().mute = story.world().nodes_of(story.machine(at.mirror)).reset(at.mirror.node);
+  story.run(client, memory.regions().inventory(memory.homes().nodes()));
+  client.process().mute.reset();
+
+  story.world().set_state(story.machine(at.primary), Node::kFrozen);
+  story.run_until([&] {
+    memory.repair().attend(slot.home());
+    return !story.placement(slot).mirror.exists();
+  });
+}
+
 TEST(Repair, HomesTooLargeForOneRoundTripAreCopiedWhole) {
   Prices prices(200);
   std::iota(prices.begin(), prices.end(), 1);

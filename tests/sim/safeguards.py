@@ -92,6 +92,12 @@ STORIES = {
     "Repair.R5_LoneSurvivorThatWasSealedInVainServesReadsAgain": [
         Edit("src/mirror/repair.cc", "found.survivor().state == Finding::kSealed ||", "")
     ],
+    "Repair.R5_NodeBesideTheSurvivorIsAskedAgainBeforeGoingOnAlone": [
+        Edit("src/mirror/regions.cc", "if (node.draining)", "if (node.draining || node.machine == beside->machine)")
+    ],
+    "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
+        Edit("src/mirror/messenger.cc", "timely = false;", "")
+    ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
