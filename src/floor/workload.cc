@@ -54,8 +54,9 @@ class Section {
     if (node == nullptr) return;
     const std::optional<T> value = node->is_number() ? node->value<T>() : std::nullopt;
     if (!value || !(*value >= range.least && *value <= range.most)) {
-      refuse(key, fmt::format("must be a {}number from {:.19g} to {:.19g}",
-                              std::is_integral_v<T> ? "whole " : "", range.least, range.most));
+      refuse(key,
+             fmt::format("must be a {}number from {} to {}", std::is_integral_v<T> ? "whole " : "",
+                         static_cast<T>(range.least), static_cast<T>(range.most)));
     }
     into = *value;
   }
