@@ -15,8 +15,15 @@ namespace farlist::floor {
 namespace {
 
 // An update that is due at the last moment may wait one deadline for its turn and run for another.
-// The rest is for a worker's tidying, on a machine that may be very busy.
-constexpr Nanos kTimeToFinish = 2 * kDeadline + 30 * kSecond;
+// A gateway must also count each one that never gets its turn, however absurd the rate.
+Nanos time_to_finish(const Market& market) {
+  constexpr Nanos kTimeToTidy = 30 * kSecond;  // On a machine that may be very busy.
+  constexpr double kSecondsToCountOne = 100e-9;
+  const Workload& workload = market.workload();
+  const double offered_to_each =
+      workload.gateways.rate * workload.total_seconds() / market.dealers();
+  return 2 * kDeadline + kTimeToTidy + from_seconds(offered_to_each * kSecondsToCountOne);
+}
 
 class Floor {
  public:
@@ -160,7 +167,7 @@ class Floor {
 
   Answer<void> finish() {
     for (std::vector<Worker>* const workers : {&gateways_, &checkers_}) {
-      FARLIST_TRY(await_end(*workers, schedule_.until + kTimeToFinish));
+      FARLIST_TRY(await_end(*workers, schedule_.until + time_to_finish(stage_.market())));
       dismiss(*workers, findings_.verdict);
     }
     FARLIST_TRY(rendezvous_.agree_on_end(host_));
