@@ -81,6 +81,9 @@ To try the recording too, three faults were put into a scratch copy of the clien
 
 - That a checker which fell behind should catch up. In storm.toml its arrears from the warm-up made
   294,000 entries/s out of the 200,000 asked for. They are now forgiven when measuring starts.
+- That an entry which the last walk missed is a leak. The sweep may complete a dead gateway's insert
+  later still. Merely counting the lists again then excused any late entry, even a cancelled one; now
+  the second reading goes into the ledger like the first.
 - That remembering a gateway's latest fault is enough. A 30 ms kill just after a 2.3 s partition
   replaced that one's hold, and thousands of the gateway's own late updates were counted as others'
   errors.

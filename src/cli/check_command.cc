@@ -14,21 +14,21 @@ struct Arguments {
 
 Answer<Exit> check(const Arguments& arguments) {
   constexpr size_t kFlawsShown = 50;
-  const Answer<Findings> findings =
+  const Answer<Diagnosis> diagnosis =
       audit(arguments.cluster, arguments.secret_file, arguments.patience_s * kSecond);
-  FARLIST_TRY(findings);
-  if (findings->flaws.empty()) {
+  FARLIST_TRY(diagnosis);
+  if (diagnosis->flaws.empty()) {
     fmt::print(
         "Sound: {} lists with {} entries are in order and on two machines, and nothing is "
         "leaked.\n",
-        findings->lists, findings->entries);
+        diagnosis->lists, diagnosis->entries);
     return Exit::kOk;
   }
   size_t shown = 0;
-  for (const std::string& flaw : findings->flaws) {
+  for (const std::string& flaw : diagnosis->flaws) {
     if (shown++ < kFlawsShown) fmt::print("{}\n", flaw);
   }
-  fmt::print("Not sound: {} flaws.\n", findings->flaws.size());
+  fmt::print("Not sound: {} flaws.\n", diagnosis->flaws.size());
   return Exit::kFoundFault;
 }
 

@@ -15,7 +15,7 @@ struct Arguments {
 };
 
 Answer<void> serve(const Arguments& arguments) {
-  FARLIST_TRY(await_stage(arguments.cluster, Stage::kFounded));
+  FARLIST_TRY(await_founding(arguments.cluster, Founding::kFounded));
   return serve_as_janitor(arguments.cluster, arguments.options, arguments.index);
 }
 

@@ -19,7 +19,7 @@ std::string host_name() {
 }
 
 Answer<void> serve(const NodeOptions& options) {
-  FARLIST_TRY(await_stage(options.cluster, Stage::kProposed));
+  FARLIST_TRY(await_founding(options.cluster, Founding::kProposed));
   const StopSignals stop;
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
   FARLIST_TRY(node);

@@ -4,18 +4,19 @@
 
 namespace farlist {
 
-Answer<Findings> audit(const std::string& cluster, const std::string& secret_file, Nanos patience) {
+Answer<Diagnosis> audit(const std::string& cluster, const std::string& secret_file,
+                        Nanos patience) {
   constexpr Nanos kPause = 500 * kMillisecond;
   Answer<Observer> observer = Observer::connect(cluster, secret_file);
   FARLIST_TRY(observer);
-  std::optional<Answer<Findings>> latest;
+  std::optional<Answer<Diagnosis>> latest;
   const auto nothing_stays = [&] {
-    Answer<Findings> findings = Picture::take_and_study(*observer);
-    if (findings && latest) {
-      std::erase_if(findings->flaws,
+    Answer<Diagnosis> diagnosis = Picture::take_and_study(*observer);
+    if (diagnosis && latest) {
+      std::erase_if(diagnosis->flaws,
                     [&](const std::string& flaw) { return !(*latest)->flaws.contains(flaw); });
     }
-    latest = std::move(findings);
+    latest = std::move(diagnosis);
     return !*latest || (*latest)->flaws.empty();
   };
   // The patience begins after the first picture, however long that takes.

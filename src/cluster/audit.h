@@ -9,6 +9,6 @@
 namespace farlist {
 
 // Reports only the flaws that stay just as they are for `patience`. The others were passing states.
-Answer<Findings> audit(const std::string& cluster, const std::string& secret_file, Nanos patience);
+Answer<Diagnosis> audit(const std::string& cluster, const std::string& secret_file, Nanos patience);
 
 }  // namespace farlist

@@ -32,7 +32,7 @@ Answer<void> found_cluster(const std::string& cluster, const std::string& secret
       [](const auto& directory) { return directory->declare_founded(); });
 }
 
-Answer<void> await_stage(const std::string& cluster, Stage stage) {
+Answer<void> await_founding(const std::string& cluster, Founding stage) {
   constexpr Nanos kForEver = INT64_MAX;
   constexpr Nanos kPause = 500 * kMillisecond;
   const auto directory = open_directory(cluster);
@@ -40,7 +40,7 @@ Answer<void> await_stage(const std::string& cluster, Stage stage) {
   std::string told;
   const auto reached = [&] {
     const Answer<ClusterSettings> settings = (*directory)->required_settings();
-    if (settings && (settings->founded || stage == Stage::kProposed)) return true;
+    if (settings && (settings->founded || stage == Founding::kProposed)) return true;
     const std::string why = settings ? "`farlist init` has not finished" : settings.error();
     if (std::exchange(told, why) != why) fmt::print(stderr, "Waiting: {}.\n", why);
     return false;

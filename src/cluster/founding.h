@@ -15,10 +15,10 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
 // Makes the first homes on the nodes that have joined, and lets clients in. May be repeated.
 Answer<void> found_cluster(const std::string& cluster, const std::string& secret_file);
 
-enum class Stage : uint8_t { kProposed, kFounded };
+enum class Founding : uint8_t { kProposed, kFounded };
 
 // Waits for `farlist init` to get this far, and for etcd, however long they take: a machine's
 // services start in any order. Says on standard error what it is waiting for.
-Answer<void> await_stage(const std::string& cluster, Stage stage);
+Answer<void> await_founding(const std::string& cluster, Founding stage);
 
 }  // namespace farlist

@@ -23,15 +23,15 @@ bool in_order(const Slot& entry, const Slot& next) {
 
 }  // namespace
 
-Answer<Findings> Picture::take_and_study(Observer& observer) {
+Answer<Diagnosis> Picture::take_and_study(Observer& observer) {
   Picture picture(observer);
   const Answer<size_t> unreadable = observer.tour([&](HomeId home) { return picture.take(home); });
   FARLIST_TRY(unreadable);
-  if (*unreadable != 0) picture.findings_.flaws.insert("some homes could not be read");
+  if (*unreadable != 0) picture.diagnosis_.flaws.insert("some homes could not be read");
   for (size_t home = 0; home < observer.homes().count(); ++home) picture.check_placement(home);
   for (uint32_t part = 0; part < Name::kParts; ++part) picture.trace_catalogue(part);
   for (const auto& [block, slot] : picture.slots_) picture.account_for(slot);
-  return std::move(picture.findings_);
+  return std::move(picture.diagnosis_);
 }
 
 Task<bool> Picture::take(HomeId home) {
@@ -55,7 +55,7 @@ void Picture::compare(std::span<const Slot> on_primary, std::span<const Slot> on
     const auto twin = std::ranges::lower_bound(on_mirror, slot.self.bits(), {},
                                                [](const Slot& one) { return one.self.bits(); });
     if (twin == on_mirror.end() || twin->self != slot.self || !alike(slot, *twin)) {
-      findings_.flaws.insert(describe(slot) + " differs between its two copies");
+      diagnosis_.flaws.insert(describe(slot) + " differs between its two copies");
     }
   }
 }
@@ -64,12 +64,12 @@ void Picture::check_placement(HomeId home) {
   const Homes& homes = observer_.homes();
   const Copies copies = observer_.copies(home);
   if (homes.lost(home)) {
-    findings_.flaws.insert(fmt::format("home {} is lost", home));
+    diagnosis_.flaws.insert(fmt::format("home {} is lost", home));
   } else if (!copies.primary || !copies.mirror) {
-    findings_.flaws.insert(fmt::format("home {} lacks a copy", home));
+    diagnosis_.flaws.insert(fmt::format("home {} lacks a copy", home));
   } else if (homes.node(copies.primary->site.node)->machine ==
              homes.node(copies.mirror->site.node)->machine) {
-    findings_.flaws.insert(fmt::format("home {} has both copies on one machine", home));
+    diagnosis_.flaws.insert(fmt::format("home {} has both copies on one machine", home));
   }
 }
 
@@ -78,7 +78,7 @@ void Picture::trace_catalogue(uint32_t part) {
   const List catalogue = Name{.part = part}.catalogue();
   if (trace(catalogue, entries) == Ending::kLost) {
     // Hints may still lead a client to the names beyond the break.
-    findings_.names_lost = true;
+    diagnosis_.names_lost = true;
     for (const auto& [block, slot] : slots_) {
       if (slot.vouches_for(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
     }
@@ -90,16 +90,16 @@ void Picture::trace_catalogue(uint32_t part) {
 
 void Picture::trace_list(const Name& name, List list) {
   std::vector<const Slot*> entries;
-  if (trace(list, entries) == Ending::kLost) findings_.lists_affected.insert(name.text());
-  ++findings_.lists;
-  findings_.entries += entries.size();
+  if (trace(list, entries) == Ending::kLost) diagnosis_.lists_affected.insert(name.text());
+  ++diagnosis_.lists;
+  diagnosis_.entries += entries.size();
 }
 
 Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
   Ending& ending = endings_[list.id];
   const Slot* previous = nullptr;
   const auto flawed = [&](std::string_view how) {
-    findings_.flaws.insert(fmt::format(
+    diagnosis_.flaws.insert(fmt::format(
         "{} leads {}",
         previous != nullptr ? describe(*previous) : fmt::format("the name of list {}", list.id),
         how));
@@ -136,14 +136,14 @@ void Picture::account_for(const Slot& slot) {
     const bool is_head = slot.owner.kind() == Owner::kHead;
     const List list = is_head ? Name::of_head(slot).catalogue() : slot.owner.list();
     const auto traced = endings_.find(list.id);
-    const Ending if_untraced = findings_.names_lost ? Ending::kLost : Ending::kWhole;
+    const Ending if_untraced = diagnosis_.names_lost ? Ending::kLost : Ending::kWhole;
     const Ending ending = traced == endings_.end() ? if_untraced : traced->second;
     if (is_head && ending == Ending::kLost) {
-      findings_.lists_affected.insert(Name::of_head(slot).text());
+      diagnosis_.lists_affected.insert(Name::of_head(slot).text());
     }
     if (ending != Ending::kWhole) return;
   }
-  findings_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");
+  diagnosis_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");
 }
 
 }  // namespace farlist

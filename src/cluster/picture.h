@@ -13,7 +13,7 @@
 
 namespace farlist {
 
-struct Findings {
+struct Diagnosis {
   uint64_t lists = 0;
   uint64_t entries = 0;
   // Each names the words concerned, so one that has been put right does not recur.
@@ -25,7 +25,7 @@ struct Findings {
 
 class Picture {
  public:
-  static Answer<Findings> take_and_study(Observer& observer);
+  static Answer<Diagnosis> take_and_study(Observer& observer);
 
  private:
   enum class Ending : uint8_t { kWhole, kLost, kFlawed };
@@ -46,7 +46,7 @@ class Picture {
   absl::flat_hash_map<uint32_t, Slot> slots_;  // By block.
   absl::flat_hash_set<uint32_t> reached_;
   absl::flat_hash_map<uint32_t, Ending> endings_;  // By list.
-  Findings findings_;
+  Diagnosis diagnosis_;
 };
 
 }  // namespace farlist

@@ -92,10 +92,10 @@ Answer<Survey> Surveyor::survey(SurveyDepth depth) {
   Survey survey = tally.conclude();
   if (survey.homes_lost == 0 || depth == SurveyDepth::kSampled) return survey;
 
-  const Answer<Findings> findings = Picture::take_and_study(*observer_);
-  FARLIST_TRY(findings);
-  survey.lists_affected.assign(findings->lists_affected.begin(), findings->lists_affected.end());
-  survey.list_names_lost = findings->names_lost;
+  const Answer<Diagnosis> diagnosis = Picture::take_and_study(*observer_);
+  FARLIST_TRY(diagnosis);
+  survey.lists_affected.assign(diagnosis->lists_affected.begin(), diagnosis->lists_affected.end());
+  survey.list_names_lost = diagnosis->names_lost;
   return survey;
 }
 
