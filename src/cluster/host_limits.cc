@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "directory/files.h"
+#include "fabric/shm/layout.h"
 
 namespace farlist {
 namespace {
@@ -23,9 +24,8 @@ constexpr uint64_t kOverheadPerProcess = 2 * kMib;
 constexpr uint64_t kShmForCluster = 8 * kMib;
 constexpr uint64_t kShmPerClient = 3 * kMib;
 constexpr uint64_t kShmPerNode = 8 << 10;
-// The files in /dev/shm are mostly holes, which take no memory but count against these limits.
-constexpr uint64_t kLargestFile = kMib * 1024 * 64;
-constexpr uint64_t kSpareAddresses = kMib * 1024 * 2;
+// Files in /dev/shm are mostly holes, which take no memory but count as file size and as addresses.
+constexpr uint64_t kSparseForCluster = kMib * 8192;  // A process may map the directory often.
 
 // The number that follows `label` in one of the kernel's files.
 uint64_t number_in(const char* file, std::string_view label, uint64_t otherwise) {
@@ -102,13 +102,15 @@ Answer<void> check_host(const ClusterSpec& spec) {
   const uint64_t etcd_threads = spec.directory == DirectoryKind::kEtcd ? kEtcdThreads : 0;
   const uint64_t node_bytes = spec.node_memory_mib() * kMib;
   uint64_t shared = kShmForCluster;
+  uint64_t sparse = kSparseForCluster;
   if (spec.transport == TransportKind::kShm) {
+    sparse += fabric::shm::kSegmentBytes;
     shared += clients * kShmPerClient + spec.nodes * kShmPerNode;
   }
   FARLIST_TRY(check_open_files(spec.transport, std::max<uint64_t>(spec.nodes, clients)));
   FARLIST_TRY(check_threads(kSpareThreads + etcd_threads + processes * kThreadsPerProcess));
-  FARLIST_TRY(check_limit(RLIMIT_FSIZE, 'f', kLargestFile, "bytes in a sparse file"));
-  FARLIST_TRY(check_limit(RLIMIT_AS, 'v', kSpareAddresses + node_bytes, "bytes of addresses"));
+  FARLIST_TRY(check_limit(RLIMIT_FSIZE, 'f', sparse, "bytes in a sparse file"));
+  FARLIST_TRY(check_limit(RLIMIT_AS, 'v', sparse + node_bytes, "bytes of addresses"));
   FARLIST_TRY(check_shared_memory(shared));
   return check_memory(spec.nodes * node_bytes + processes * kOverheadPerProcess + shared);
 }

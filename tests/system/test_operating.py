@@ -128,6 +128,16 @@ def test_a_soft_limit_is_raised_and_a_hard_one_reported(up, tmp_path, monkeypatc
     up(nodes=24, transport="tcp").perform(["create a"])
 
 
+@pytest.mark.parametrize("limit", ["nofile", "fsize", "as"])  # nproc counts the user's other work too.
+def test_what_a_refusal_asks_for_is_enough(up, tmp_path, monkeypatch, transport, limit):
+    too_little = 20 if limit == "nofile" else 10**9
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", f"--{limit}={too_little}"])
+    options = ["--nodes=3", "--memory-mib=4", f"--transport={transport}"]
+    needed = re.search(r"needs (\d+)", Cluster(tmp_path).run("up", *options, exits=2))[1]
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", f"--{limit}={needed}"])
+    up(transport=transport).perform(["create a"])
+
+
 def test_a_start_that_fails_says_why_and_leaves_nothing(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
     assert "cannot run etcd" in Cluster(tmp_path).run("up", "--nodes=3", "--directory=etcd", exits=2)
