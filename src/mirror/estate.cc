@@ -82,11 +82,13 @@ Task<bool> Estate::grow(bool needs_every_node) {
   co_return co_await make_homes();
 }
 
-// A node that has no spare region takes back one that was claimed for a new home, and still is a
-// round later. The maker may be only slow, so it is left its other region to be repaired from.
+// While a copy waits for a place, a node that has no spare region takes back one that was claimed
+// for a new home, and still is a round later. The maker may be only slow, so it is left its other
+// region to be repaired from.
 Task<> Estate::free_unborn() {
   const std::vector<RegionKey> before = std::exchange(unborn_, {});
   std::erase_if(robbed_, [&](RegionKey claim) { return claim.home() < homes_.count(); });
+  if (!lone_machine() && std::ranges::none_of(homes_.nodes(), &NodeInfo::draining)) co_return;
   for (Inventory& node : nodes_) {
     for (size_t region = 0; region < node.keys.size() && node.spare() == 0; ++region) {
       const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};

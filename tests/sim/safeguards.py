@@ -129,6 +129,9 @@ STORIES = {
     "Upkeep.TwoMachinesAreNotFilledWhileASmallerThirdIsAway": [
         Edit("src/mirror/estate.cc", "room_on(homes_.nodes())", "kMaxHomes")
     ],
+    "Upkeep.SlowMakerKeepsBothRegionsWhileNobodyNeedsOne": [
+        Edit("src/mirror/estate.cc", "!lone_machine() &&", "false &&")
+    ],
     "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/mirror/estate.cc", "robbed_.push_back(copy.key);", "")],
     "Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound": [
         Edit("src/mirror/estate.cc", "homes_.count() < kMaxHomes", "false")

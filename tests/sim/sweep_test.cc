@@ -90,7 +90,7 @@ TEST(Sweep, JudgesASlotThatTakesSeveralErasToReach) {
   Story story(prices, {.slots_per_home = 40, .pages_per_home = 0});
   const Pointer last = story.slot_of(200);
   story.unflag(slot_word(last, Slot::kOwnerWord));
-  Caller& janitor = story.new_client({.latency = 2 * kMillisecond, .deadline = 10 * kSecond});
+  Caller& janitor = story.new_client({.latency = 10 * kMillisecond, .deadline = 10 * kSecond});
   janitor.process().engine().become_janitor();
   story.run_until([&] { return story.on_primary(last).owner.flagged(); });
 }

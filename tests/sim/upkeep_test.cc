@@ -5,7 +5,7 @@ namespace farlist::sim {
 namespace {
 
 // A claim that nobody will ever use or free.
-RegionKey taken_for_good() { return RegionKey::claimed(0, 1000, 0); }
+RegionKey taken_for_good() { return RegionKey::claimed(99, 2, 0); }
 
 Process& new_janitor(Story& story) {
   Process& janitor = story.new_client().process();
@@ -23,6 +23,17 @@ Site spare_on(const Node& node) {
   RegionId region = 0;
   while (!node.key(region).spare()) ++region;
   return {node.info.id, region};
+}
+
+// As a maker of the next home does.
+Placement claim_the_last_spares(Story& story) {
+  World& world = story.world();
+  const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(world.network().nodes()[1])};
+  story.take_spares(taken_for_good);
+  for (const Site site : {at.primary, at.mirror}) {
+    world.words(site)[0] = RegionKey::claimed(world.homes(), at.epoch, at.nonce).word();
+  }
+  return at;
 }
 
 // As if the request of a maker that has crashed since had reached the directory only now.
@@ -96,19 +107,25 @@ TEST(Upkeep, RegionsClaimedForHomesThatWereNeverMadeComeBack) {
   story.await_tidiness();
 }
 
+TEST(Upkeep, SlowMakerKeepsBothRegionsWhileNobodyNeedsOne) {
+  Story story({10});
+  const Placement at = claim_the_last_spares(story);
+  new_janitor(story);
+  story.world().timeline().run_for(5 * kSecond);
+  register_next_home(story, at);
+  story.await_tidiness();
+  EXPECT_EQ(story.world().route(story.world().homes() - 1).at, at);
+}
+
 TEST(Upkeep, SlowMakersHomeIsNotBornLost) {
   Story story({10});
   World& world = story.world();
-  const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(world.network().nodes()[1])};
-  story.take_spares(taken_for_good);
-  for (const Site site : {at.primary, at.mirror}) {
-    world.words(site)[0] = RegionKey::claimed(world.homes(), at.epoch, at.nonce).word();
-  }
-  new_janitor(story);
-  world.timeline().run_for(5 * kSecond);
-  ASSERT_NE(world.tally()[Rare::kCollection], 0U);
+  const Placement at = claim_the_last_spares(story);
+  world.words(world.route(0).at.primary)[0] = taken_for_good().word();
+  story.await_tidiness();
 
   register_next_home(story, at);
+  world.add_node(world.machines());
   story.await_tidiness();
   EXPECT_FALSE(world.anything_lost());
 }
