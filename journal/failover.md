@@ -52,9 +52,31 @@ The simulator found these; `simulator.md` has the seeds' stories.
   for a finished copy.
 - A janitor trying to move a copy of a broken home renewed the intent at each try, and so kept the real
   repairers waiting for ever.
+- A repairer that sealed a lone copy and then found no spare left it sealed, so it did not even serve
+  reads.
+- A client timed each reply when it reached the front of one queue. Behind a message to a silent node,
+  that was a whole patience later, and patience grows with the round trip. In the simulator a client
+  with a round trip of 4 ms came to believe in 47.
+
+Two things keep a repairer that cannot finish from holding the turn: it defers longer after each
+failure, and it asks the directory first if that was what failed. We tried to do with one. Without the
+first, a client that sees no machine but the survivor's starves a slower one. Without the second, so
+does a client that has no directory and a fast clock. Each has its story in `tests/sim/repair_test.cc`.
 
 ## Room to repair
 
 Homes are made only while they would fit twice without the largest machine, less an eighth for racing
 repairers. So three machines hold 29% of their raw memory and eight hold 38%. Janitors make homes
 whenever there is room, which is all that adding a node takes.
+
+That sum must hold both for the machines that answer and for all that are registered. We first used
+only those that answer, and two machines need keep no room, so a short absence of a third let the other
+two fill up. The price is that a dead machine limits growth until it is drained.
+
+That the copies would fit does not mean that a repairer finds a place: all the spares may be on the
+survivor's machine. The home then goes on alone, and a janitor moves a copy of some other home there,
+however uneven that leaves the nodes. It evens nothing out while any home is alone.
+
+One gap is known. A janitor that is short of a spare takes back one of the two regions that were
+claimed for a home not yet made. If its maker was only slow, and the other region's machine stays away,
+that home never opens. It holds nothing, but the sweep waits for its floor until the machine returns.

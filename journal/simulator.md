@@ -104,13 +104,33 @@ The first two found faults that a few hundred thousand never had:
 | A pause inflated an idle client's round trip, and it did not take over the era for a minute. | Bound the wait. |
 
 The third run found our own mistake: the first fix for unborn homes freed every stale claim, and 16
-slow makers' homes were born `lost`. These fixes have no stories of their own yet. A seed stops
-reproducing a fault as soon as the code changes, so the evidence for them is only the next run.
+slow makers' homes were born `lost`. A seed stops reproducing a fault as soon as the code changes, so
+each of these fixes has a story, and `safeguards.py` sees that the story fails without it.
 
-**The last run, at b7c9d2d: 10,245,856 schedules, no wrong answer, lost data or leak, and one failure
-of progress, which is open.** In `farlist_sim_narrow --replay 738379641000001839` a machine freezes for
-good, a home goes on with one copy, and it has not got a mirror back a minute later, so an insert stays
-`unavailable`. We have not found out why.
+The fourth run, at b7c9d2d, had 10,245,856 schedules and one failure, of progress. A repairer sealed a
+home's only copy, lost the last spare region to another home, and left it sealed. That home held the
+era, so nobody came on duty to make room. Now a lone copy that is found sealed gets a new epoch.
+
+## Aiming the storm
+
+One failure in ten million is too rare to mend by. So for a while we bent the plan, in six ways,
+towards what the rare failures had in common: freezes and partitions in every schedule, nodes that
+join, tiny homes, long lists, and a machine that freezes for good just as the storm ends. That last
+one failed 14 times in 240,000 schedules, and the others once in 1,000,000. None gave a wrong answer.
+
+| what happened | fix |
+| --- | --- |
+| With one of three machines silent, the other two were filled as if they were all. When it was back and a larger one failed, homes stayed on one copy. | Count the absent machine too. |
+| All spares were beside a lone copy, and the move that would free one elsewhere was refused as uneven. | Mending comes before balancing. |
+| Replies that stood behind a message to a silent node were timed when that one was given up. A round trip of 8 ms passed for 300, an era took seconds, and pages came back too late. | Do not time those. |
+| The sweep began its search anew in each era, so it never reached a slot far down a list without an index. | Go on from where it was. |
+| A slow maker lost one region that nobody needed, and the other was on a machine that stayed away. The home never opened. | Take one back only while a copy waits for a place. |
+| † A node beside the survivor that had once been silent was not asked again, so its client never dared go on alone. | Ask it. |
+
+Each has a story. The bent plans were not kept: most of what they reach takes two faults at once, which
+the checks do not always know to excuse. After the fixes they failed once in 2,820,000 schedules, in
+just that way: a home went on alone because a machine was silent, and its survivor's machine froze for
+good before the directory had the news. The ordinary plan can draw this too, though it never has.
 
 ## The checks can fail
 
@@ -136,7 +156,8 @@ seed 0.
 | the probe (R1) | 94 | the core's own check |
 | the nonce (R3) | 6,312 | a list leads to a retired slot |
 
-The seeds shift with every change to the core.
+The seeds shift with every change to the core. Safeguards that a million schedules might not miss are
+taken out in the same way, and there the story that was written for each must fail.
 
 Two were missed at first, in 20,000 schedules. A stale stamp does harm only if a reader sleeps for
 exactly one era, so the monitor now compares each stamp with the era of the unlink. A repeated nonce
