@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/answer.h"
+#include "base/prefetch.h"
 
 namespace farlist::fabric {
 
-constexpr size_t kLineBytes = 64;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 // Owns a range of addresses, aligned so that huge pages can back it.

@@ -17,6 +17,7 @@ constexpr int kBusyMilliseconds = 16;
 constexpr Nanos kBusyPatience = 20 * kMillisecond;
 
 constexpr Nanos kQuickYield = 1'500;
+constexpr Nanos kLongYield = 100 * kMicrosecond;
 constexpr Nanos kSpinBetweenYields = 20 * kMicrosecond;
 
 // On a crowded core one yield can outlast any patience. Sleeping then would only add the cost of
@@ -26,6 +27,10 @@ constexpr uint32_t kYieldsBeforeSleep = 4;
 // The scheduler charges a whole time slice for a yield, 3 ms by default, and a neighbour that never
 // yields then keeps the core for as long. Longer than a usual turn, so that turns stay equal.
 constexpr Nanos kTimeSlice = 300 * kMicrosecond;
+
+constexpr Nanos kWorthKeeping = 400 * kMicrosecond;  // A few round trips on a crowded machine.
+constexpr Nanos kLongestKeeping = 3 * kMillisecond;
+constexpr Nanos kShareOfAbsence = 64;  // Fewer threads than this cannot keep each other spinning.
 
 // A sleep ends late by the timer's slack and the time to wake a core.
 constexpr Nanos kOversleep = 80 * kMicrosecond;
@@ -77,17 +82,35 @@ Nanos Pacer::safe_sleep(Nanos now, Nanos idle) const {
   return idle > 2 * kWorstOversleep ? idle - kWorstOversleep : 0;
 }
 
-Nanos Pacer::relax(Nanos now) {
-  if (now < spin_until_) {
+// A thread that has filled the caches with its own data spends up to as long again on keeping them.
+// So does one whose next turn is so far off that its era would end first.
+bool Pacer::keeps_core(Nanos now) const {
+  const Nanos turn = now - turn_began_;
+  const Nanos worth = std::max(turn - spun_, away_ / kShareOfAbsence);
+  return crowded() && worth > kWorthKeeping && spun_ < worth && turn < kLongestKeeping;
+}
+
+void Pacer::begin_turn(Nanos now) {
+  turn_began_ = now;
+  spun_ = 0;
+}
+
+Nanos Pacer::relax(Nanos now, bool awaits_reply) {
+  if (now < spin_until_ || (awaits_reply && keeps_core(now))) {
     pause_core();
-    return monotonic_now();
+    const Nanos after = monotonic_now();
+    spun_ += after - now;
+    return after;
   }
   if (!std::exchange(has_yielded_, true)) shorten_time_slice();
   sched_yield();
   const Nanos after = monotonic_now();
+  begin_turn(after);
+  away_ = after - now;
   yields_since_work_ = std::min(yields_since_work_ + 1, kYieldsBeforeSleep);
   quick_yields_ =
       after - now < kQuickYield ? std::min(quick_yields_ + 1, kQuickYieldsWhenAlone) : 0;
+  long_yields_ = 2 * long_yields_ + (after - now > kLongYield ? 1 : 0);
   if (!shares_core()) spin_until_ = after + kSpinBetweenYields;
   return after;
 }

@@ -2,6 +2,7 @@
 // while it shares one, and sleeping once it is really idle. journal/waiting.md has the reasons.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <ctime>
 
@@ -25,12 +26,24 @@ class Pacer {
 
   // Passes a moment between two polls, and returns the time. The first call shortens the thread's
   // time slice.
-  Nanos relax(Nanos now);
+  Nanos relax(Nanos now, bool awaits_reply = false);
+
+  // Whether to relax even though there may be work. Among many, a thread that went on would hold
+  // the core until the kernel's next tick, and then wait for a tick of each of the others.
+  bool owes_yield(Nanos now) const { return crowded() || now - turn_began_ > kLongestTurn; }
+
+  // Whether `relax` would spin for a reply, crowded though the core is.
+  bool keeps_core(Nanos now) const;
+  // The thread has its core back, after a yield or a sleep.
+  void begin_turn(Nanos now);
 
   bool shares_core() const { return quick_yields_ < kQuickYieldsWhenAlone; }
+  // Whether most recent yields lasted long enough for others to empty the caches.
+  bool crowded() const { return std::popcount(long_yields_) > 4; }
 
  private:
   static constexpr uint32_t kQuickYieldsWhenAlone = 4;
+  static constexpr Nanos kLongestTurn = 100 * kMicrosecond;
 
   bool busy() const;
 
@@ -39,7 +52,11 @@ class Pacer {
   uint32_t yields_since_work_ = 0;
 
   uint32_t quick_yields_ = 0;  // In a row, and so quick that nobody else can have run.
+  uint8_t long_yields_ = 0;    // A bit for each of the last eight.
   Nanos spin_until_ = 0;
+  Nanos turn_began_ = 0;
+  Nanos spun_ = 0;  // In this turn.
+  Nanos away_ = 0;  // The length of the last yield.
   bool has_yielded_ = false;
 };
 

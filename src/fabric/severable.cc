@@ -47,6 +47,7 @@ class Severable final : public Transport {
     }
   }
 
+  bool crowded() const override { return inner_->crowded(); }
   bool try_another_way(NodeId node) override { return inner_->try_another_way(node); }
 
  private:

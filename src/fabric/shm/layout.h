@@ -162,13 +162,4 @@ struct alignas(kHugePageBytes) Lobby {
 constexpr size_t place_offset(size_t place) { return sizeof(Lobby) + place * kPlaceBytes; }
 constexpr size_t kSegmentBytes = place_offset(kMaxPlaces);
 
-// Asks for a line that another core has and that this one is about to write, in one transfer.
-inline void prefetch_to_write(const void* address) {
-#if defined(__x86_64__)
-  asm("prefetchw %0" : : "m"(*static_cast<const char*>(address)));  // The builtin needs -mprfchw.
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
-
 }  // namespace farlist::fabric::shm

@@ -32,10 +32,7 @@ constexpr Nanos kBellRingsFor = 100 * kMicrosecond;
 constexpr Nanos kMaxLatency = kSecond;
 
 void prefetch_block(const Block& block, size_t payload_bytes) {
-  const size_t bytes = std::min(sizeof(Block) + payload_bytes, kPrefetchBytes);
-  for (size_t at = 0; at < bytes; at += kLineBytes) {
-    prefetch_to_write(reinterpret_cast<const std::byte*>(&block) + at);
-  }
+  prefetch_to_write(&block, std::min(sizeof(Block) + payload_bytes, kPrefetchBytes));
 }
 
 class ShmServer final : public Server {

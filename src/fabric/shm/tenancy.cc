@@ -81,26 +81,34 @@ Tenancy::Tenancy(SegmentFile file, PlaceId id, Mapping mapping)
     : file_(std::move(file)), id_(id), mapping_(std::move(mapping)) {
   static_assert(kSparePool + 1 == kPools);
   size_t start = Place::kRingsBytes;
-  for (size_t index = 0; index < kSparePool; ++index) {
+  BlockId block = 0;
+  for (uint16_t index = 0; index < kSparePool; ++index) {
     const auto [block_bytes, blocks] = kResidentPools[index];
     // Each place starts with another block, for the same reason that rings are staggered.
     for (size_t i = 0; i < blocks; ++i) {
-      free_[index].push_back(start + (i + id * kRingTickets) % blocks * block_bytes);
+      const size_t offset = start + (i + id * kRingTickets) % blocks * block_bytes;
+      free_[index].push_back({static_cast<uint32_t>(offset), block++, index});
     }
     start += blocks * block_bytes;
   }
 }
 
-std::optional<Tenancy::Loan> Tenancy::borrow(size_t bytes, size_t held) {
+size_t Tenancy::blocks() {
+  size_t blocks = kSpareBlocks;
+  for (const Pool& pool : kResidentPools) blocks += pool.blocks;
+  return blocks;
+}
+
+Tenancy::Loan Tenancy::borrow(size_t bytes, size_t held) {
   uint32_t pool = 0;
   while (pool < kSparePool &&
          (kResidentPools[pool].block_bytes < sizeof(Block) + bytes || free_[pool].empty())) {
     ++pool;
   }
   if (pool == kSparePool) {
-    if (held >= kSparesPerNode || (free_[pool].empty() && !open_spare_block())) return std::nullopt;
+    if (held >= kSparesPerNode || (free_[pool].empty() && !open_spare_block())) return {};
   }
-  const Loan loan{free_[pool].back(), pool};
+  const Loan loan = free_[pool].back();
   free_[pool].pop_back();
   return loan;
 }
@@ -111,8 +119,8 @@ bool Tenancy::open_spare_block() {
       !file_.allocate(place_offset(id_) + offset, kLargestBlockBytes)) {
     return false;
   }
-  ++spares_opened_;
-  free_[kSparePool].push_back(offset);
+  const auto block = static_cast<BlockId>(blocks() - ++spares_opened_);
+  free_[kSparePool].push_back({static_cast<uint32_t>(offset), block, kSparePool});
   return true;
 }
 

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,12 +10,17 @@
 
 namespace farlist::fabric::shm {
 
+using BlockId = uint16_t;
+
 // A client's hold on one place of a segment, and its private record of which blocks are free.
 class Tenancy {
  public:
-  struct Loan {
-    uint32_t offset;  // Of the block in the place.
-    uint32_t pool;
+  struct alignas(8) Loan {
+    uint32_t offset = 0;  // Of the block in the place.
+    BlockId id = 0;
+    uint16_t pool = 0;
+
+    explicit operator bool() const { return offset != 0; }
   };
 
   // Takes over a place that an earlier client has left, or else opens a new one.
@@ -25,9 +29,11 @@ class Tenancy {
   Lobby& lobby() const { return file_.lobby(); }
   Place place() const { return {id_, mapping_.data()}; }
 
-  // A block with room for `bytes`, for a node that has `held` already. Nothing if it must wait.
-  std::optional<Loan> borrow(size_t bytes, size_t held);
-  void give_back(Loan loan) { free_[loan.pool].push_back(loan.offset); }
+  // A block with room for `bytes`, for a node that has `held` already. Null if it must wait.
+  Loan borrow(size_t bytes, size_t held);
+  void give_back(Loan loan) { free_[loan.pool].push_back(loan); }
+  // Every block's id is below this.
+  static size_t blocks();
 
  private:
   static constexpr size_t kPools = 5;
@@ -40,7 +46,7 @@ class Tenancy {
   PlaceId id_;
   Mapping mapping_;
   // Stacks, so that the few blocks in use stay in the caches however many nodes there are.
-  std::array<std::vector<uint32_t>, kPools> free_;
+  std::array<std::vector<Loan>, kPools> free_;
   size_t spares_opened_ = 0;
 };
 

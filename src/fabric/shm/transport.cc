@@ -2,7 +2,7 @@
 //
 // Nodes never wake clients. A client polls the oldest block that it has with each node, and naps
 // only when the reply is already so late that the nap adds little.
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <cstring>
@@ -24,6 +24,7 @@ constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
 constexpr Nanos kReplyPatience = kMillisecond;  // Covers the waking of a node that slept.
 constexpr Nanos kLatenessPerNap = 8;
 constexpr Nanos kLongestNap = 5 * kMillisecond;
+constexpr Nanos kCrowdedTurn = 300 * kMicrosecond;
 constexpr size_t kPrefetchBytes = 32 * kLineBytes;
 
 // The block must hold the message, and later the reply.
@@ -33,30 +34,43 @@ size_t room_for(std::span<const std::byte> message) {
   return std::max(message.size(), std::min<size_t>(header.reply_bytes, kMaxReplyBytes));
 }
 
-void prefetch_reply(Block& block, size_t words) {
-  const size_t bytes = std::min(sizeof(Block) + words * sizeof(uint64_t), kPrefetchBytes);
-  for (size_t at = kLineBytes; at < bytes; at += kLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(&block) + at);
+// The header has just been written. A wider read across it would wait for every store before it,
+// and so for the last message's block to come from its node.
+void copy_fresh(std::span<const std::byte> message, std::byte* to) {
+  constexpr size_t kHeader = sizeof(MessageHeader);
+  if (message.size() >= kHeader) {
+    std::memcpy(to, message.data(), kHeader);
+    message = message.subspan(kHeader);
+    to += kHeader;
   }
+  std::ranges::copy(message, to);
 }
 
-// What a client has going with one node.
-struct Link {
-  struct Posted {
-    Tenancy::Loan loan;
-    Nanos due;  // No reply can be due before. Looking earlier would take the line from the node.
-  };
+// A message that a node has, or whose reply is still in its block. One for each block.
+struct Posted {
+  Nanos due = 0;  // No reply can be due before. Looking earlier would take the line from the node.
+  Tenancy::Loan loan;
+  uint16_t prefetch_bytes = 0;
+  BlockId newer = 0;  // The next message to the same node.
+};
 
-  bool idle() const { return posted.empty() && backlog.empty(); }
+// What a client has going with one node. Small, so that hundreds of them stay in the cache.
+struct Link {
+  bool idle() const { return posted == 0 && !backlogged; }
 
   Life life;
   uint32_t latency_ns = 0;
+  uint16_t posted = 0;
+  uint16_t disowned = 0;  // So many of the oldest were reported broken, though the node has them.
+  BlockId oldest = 0;
+  BlockId newest = 0;
+  BlockId oldest_ticket = 0;  // Of the last `tickets` messages, which may not have run yet.
+  uint8_t tickets = 0;
   Sequence next = 0;
-  bool listed = false;                    // In `waiting_`.
-  absl::InlinedVector<Posted, 2> posted;  // Oldest first. Seldom more than a few.
-  size_t disowned = 0;  // So many of the oldest were reported broken, though the node has them yet.
-  FrameQueue backlog;   // Messages for which there was no ticket or no block.
+  bool listed = false;  // In `waiting_`.
+  bool backlogged = false;
 };
+static_assert(sizeof(Link) == kLineBytes / 2);
 
 class ShmTransport final : public Transport {
  public:
@@ -75,8 +89,10 @@ class ShmTransport final : public Transport {
       link.listed = true;
       waiting_.push_back(node);
     }
-    if (link.backlog.empty() && try_post(node, link, message)) return;
-    if (link.backlog.bytes().size() < kMaxBacklogBytes) link.backlog.push(message);
+    if (!link.backlogged && try_post(node, link, message)) return;
+    link.backlogged = true;
+    FrameQueue& backlog = backlogs_[node];
+    if (backlog.bytes().size() < kMaxBacklogBytes) backlog.push(message);
   }
 
   void flush() override {
@@ -88,14 +104,13 @@ class ShmTransport final : public Transport {
   }
 
   void poll(Receiver& receiver) override {
-    if (waiting_.empty()) return;
-    now();
+    if (waiting_.empty() || too_soon(now())) return;
     for (const NodeId node : waiting_) look(links_[node]);  // Starts all the cache misses at once.
     std::erase_if(waiting_, [&](NodeId node) {
       Link& link = links_[node];
       deliver(node, link, receiver);
       if (has_ended(node, link)) {
-        abandon(link);
+        abandon(node, link);
         receiver.on_broken(node);
       }
       post_backlog(node, link);
@@ -106,8 +121,11 @@ class ShmTransport final : public Transport {
   }
 
   void wait(Nanos limit) override {
+    flush();
     const Nanos began = now();
-    if (std::exchange(worked_, false)) pacer_.note_work(began);
+    const bool worked = std::exchange(worked_, false);
+    if (worked) pacer_.note_work(began);
+    if (worked && pacer_.owes_yield(began)) relax();
     while (now_ - began < limit) {
       const Outlook outlook = look_ahead();
       flush();
@@ -117,12 +135,14 @@ class ShmTransport final : public Transport {
       if (nap > 0) {
         const timespec span = to_timespec(nap);
         nanosleep(&span, nullptr);
+        pacer_.begin_turn(now());
         return;
       }
-      now_ = pacer_.relax(now_);
+      relax();
     }
   }
 
+  bool crowded() const override { return pacer_.crowded(); }
   Nanos now() override { return now_ = monotonic_now(); }
 
  private:
@@ -131,6 +151,20 @@ class ShmTransport final : public Transport {
     Nanos next_due = kNever;    // The soonest reply that is not due yet.
     Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free ticket.
   };
+
+  // On a crowded machine no reply comes within a turn, and looking only slows the nodes.
+  bool too_soon(Nanos now) const { return now < posted_at_ + kCrowdedTurn && crowded(); }
+
+  void relax() {
+    now_ = pacer_.relax(now_, !waiting_.empty());
+    posted_at_ = 0;
+    if (!crowded() || pacer_.keeps_core(now_)) return;
+    prefetch_table(links_, waiting_.size());
+    for (const NodeId node : waiting_) {
+      const Posted& oldest = posted_[links_[node].oldest];
+      prefetch_to_write(&block_of(oldest), oldest.prefetch_bytes);
+    }
+  }
 
   // The node's count of tickets trails its replies, so it is read only for a new life.
   void connect(NodeId node, Link& link) {
@@ -145,69 +179,100 @@ class ShmTransport final : public Transport {
     return link.life.ended() || lobby_.signs[node].life.load() != link.life;
   }
 
+  Block& block_of(const Posted& posted) const { return place_.block(posted.loan.offset); }
+
+  void free_ticket(Link& link) const {
+    link.oldest_ticket = posted_[link.oldest_ticket].newer;
+    --link.tickets;
+  }
+
   // A ticket is free again once its message has run, though the reply may not be due for long.
-  bool has_ticket(const Link& link) const {
-    if (link.posted.size() < kRingTickets) return true;
-    const Tenancy::Loan holder = link.posted[link.posted.size() - kRingTickets].loan;
-    return place_.block(holder.offset).outcome.load(std::memory_order_acquire) != Block::kPending;
+  bool has_ticket(Link& link) const {
+    if (link.tickets < kRingTickets) return true;
+    const Block& holder = block_of(posted_[link.oldest_ticket]);
+    if (holder.outcome.load(std::memory_order_acquire) == Block::kPending) return false;
+    free_ticket(link);
+    return true;
   }
 
   bool try_post(NodeId node, Link& link, std::span<const std::byte> message) {
     if (!has_ticket(link) || link.life.ended()) return false;
-    const std::optional<Tenancy::Loan> loan =
-        tenancy_.borrow(room_for(message), link.posted.size());
+    const size_t room = room_for(message);
+    const Tenancy::Loan loan = tenancy_.borrow(room, link.posted);
     if (!loan) return false;
     std::atomic<Ticket>& ticket = place_.ring(node)[link.next];
     prefetch_to_write(&ticket);
     if (pacer_.shares_core()) prefetch_to_write(&lobby_.bell_of(node, place_.id()));
-    Block& block = place_.block(loan->offset);
+    Block& block = place_.block(loan.offset);
+    prefetch_to_write(&block, std::min(sizeof(Block) + message.size(), kPrefetchBytes));
     block.outcome.store(Block::kPending, std::memory_order_relaxed);
-    std::ranges::copy(message, block.message());
-    ticket.store({link.life, link.next++, loan->offset, message.size()}, std::memory_order_release);
-    link.posted.push_back({*loan, now_ + link.latency_ns});
-    if (to_ring_.empty() || to_ring_.back() != node) to_ring_.push_back(node);
+    copy_fresh(message, block.message());
+    ticket.store({link.life, link.next++, loan.offset, message.size()}, std::memory_order_release);
+    to_ring_.push_back(node);
+
+    Posted& posted = posted_[loan.id];
+    posted.due = now_ + link.latency_ns;
+    posted.loan = loan;
+    posted.prefetch_bytes = std::min(sizeof(Block) + room, kPrefetchBytes);
+    (link.posted++ == 0 ? link.oldest : posted_[link.newest].newer) = loan.id;
+    link.newest = loan.id;
+    if (link.tickets++ == 0) link.oldest_ticket = loan.id;
+    if (posted_at_ == 0) posted_at_ = now_;
     return true;
   }
 
   void post_backlog(NodeId node, Link& link) {
-    while (const auto message = link.backlog.front()) {
+    if (!link.backlogged) return;
+    FrameQueue& backlog = backlogs_[node];
+    while (const auto message = backlog.front()) {
       if (!try_post(node, link, *message)) return;
-      link.backlog.pop();
+      backlog.pop();
     }
+    link.backlogged = false;
   }
 
   // The outcome of the link's oldest message, which stays pending until the reply is due.
-  uint64_t look(Link& link) {
-    if (link.posted.empty() || now_ < link.posted.front().due) return Block::kPending;
-    Block& block = place_.block(link.posted.front().loan.offset);
+  uint64_t look(const Link& link) {
+    Posted& oldest = posted_[link.oldest];
+    if (link.posted == 0 || now_ < oldest.due) return Block::kPending;
+    const Block& block = block_of(oldest);
     const uint64_t outcome = block.outcome.load(std::memory_order_acquire);
     if (outcome == Block::kPending) return outcome;
-    link.posted.front().due = block.due;
-    prefetch_reply(block, outcome);
+    oldest.due = block.due;
+    if (!crowded()) prefetch(&block, oldest.prefetch_bytes);
     return now_ < block.due ? Block::kPending : outcome;
+  }
+
+  // Only the next post can write over the block.
+  const Posted& take_oldest(Link& link) {
+    const Posted& oldest = posted_[link.oldest];
+    if (link.tickets == link.posted) free_ticket(link);
+    link.oldest = oldest.newer;
+    --link.posted;
+    tenancy_.give_back(oldest.loan);
+    return oldest;
   }
 
   void deliver(NodeId node, Link& link, Receiver& receiver) {
     for (uint64_t outcome = look(link); outcome != Block::kPending; outcome = look(link)) {
-      const Tenancy::Loan loan = link.posted.front().loan;
-      link.posted.erase(link.posted.begin());
+      Block& block = block_of(take_oldest(link));
       worked_ = true;
       if (link.disowned > 0) {
         --link.disowned;
       } else if (outcome == Block::kMalformed) {
-        link.disowned = link.posted.size();
-        link.backlog = {};
+        link.disowned = link.posted;
+        backlogs_.erase(node);
         receiver.on_broken(node);
       } else {
-        receiver.on_reply(node, {place_.block(loan.offset).reply(), outcome});
+        receiver.on_reply(node, {block.reply(), outcome});
       }
-      tenancy_.give_back(loan);
     }
   }
 
   // S2: the blocks of a life that has ended are ours again.
-  void abandon(Link& link) {
-    for (const Link::Posted& posted : link.posted) tenancy_.give_back(posted.loan);
+  void abandon(NodeId node, Link& link) {
+    while (link.posted != 0) take_oldest(link);
+    backlogs_.erase(node);
     link = {};
   }
 
@@ -217,9 +282,9 @@ class ShmTransport final : public Transport {
       Link& link = links_[node];
       if (look(link) != Block::kPending || has_ended(node, link)) return {.ready = true};
       post_backlog(node, link);
-      if (link.posted.empty()) continue;
-      const Nanos due = link.posted.front().due;
-      if (now_ < due && link.backlog.empty()) {
+      if (link.posted == 0) continue;
+      const Nanos due = posted_[link.oldest].due;
+      if (now_ < due && !link.backlogged) {
         outlook.next_due = std::min(outlook.next_due, due);
       } else {
         outlook.least_late = std::min(outlook.least_late, std::max<Nanos>(now_ - due, 0));
@@ -239,12 +304,16 @@ class ShmTransport final : public Transport {
   Tenancy tenancy_;
   Lobby& lobby_;
   const Place place_;
-  std::vector<Link> links_;      // By node.
+  std::vector<Link> links_;                                              // By node.
+  std::vector<Posted> posted_ = std::vector<Posted>(Tenancy::blocks());  // By block.
   std::vector<NodeId> waiting_;  // Nodes whose links are not idle.
   std::vector<NodeId> to_ring_;
+  // Messages for which there was no ticket or no block.
+  absl::flat_hash_map<NodeId, FrameQueue> backlogs_;
   Pacer pacer_;
   bool worked_ = false;  // Since the last `wait`.
   Nanos now_ = 0;        // As last read, so never ahead.
+  Nanos posted_at_ = 0;  // The first post of this turn on a crowded core.
 };
 
 }  // namespace

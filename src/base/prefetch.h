@@ -1,0 +1,39 @@
+// A cache miss that is met costs fifteen times as much as one of many that are asked for together.
+// journal/crowded-cores.md has the figures.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace farlist {
+
+constexpr size_t kLineBytes = 64;
+
+inline void prefetch(const void* start, size_t bytes) {
+  const auto* const first = static_cast<const char*>(start);
+  bytes += reinterpret_cast<uintptr_t>(start) % kLineBytes;
+  for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(first + at, 0, 2);
+}
+
+// Asks for lines that another core has and that this one is about to write, in one transfer each.
+inline void prefetch_to_write(const void* start, size_t bytes = 1) {
+  for (size_t at = 0; at < bytes; at += kLineBytes) {
+    const char* const line = static_cast<const char*>(start) + at;
+#if defined(__x86_64__)
+    asm("prefetchw %0" : : "m"(*line));  // The builtin needs -mprfchw.
+#else
+    __builtin_prefetch(line, 1);
+#endif
+  }
+}
+
+// A whole table, if so many `lookups` in it are enough to pay for that.
+template <typename Row>
+void prefetch_table(const std::vector<Row>& rows, size_t lookups) {
+  constexpr size_t kLinesForAMiss = 15;
+  const size_t bytes = rows.size() * sizeof(Row);
+  if (bytes <= lookups * kLinesForAMiss * kLineBytes) prefetch(rows.data(), bytes);
+}
+
+}  // namespace farlist
