@@ -9,6 +9,7 @@
 #include <exception>
 #include <new>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 namespace farlist {
@@ -35,7 +36,11 @@ class FramePool {
     }
   }
 
-  void* take(size_t bytes) { return newest_ = find(bytes); }
+  void* take(size_t bytes) {
+    newest_bytes_ = bytes;
+    return newest_ = find(bytes);
+  }
+  size_t newest_bytes() const { return newest_bytes_; }
 
   // g++ 12 lays out wrongly the frame of a coroutine that has no variable and awaits in a
   // condition (its bug 106188). Such a task would silently never run.
@@ -71,11 +76,14 @@ class FramePool {
     const size_t rounded = shelf * kStep;
     if (shelf >= kShelves) return ::operator new(bytes);
     if (shelves_[shelf] == nullptr) return ::operator new(rounded);
-    return std::exchange(shelves_[shelf], shelves_[shelf]->next);
+    Spare* const frame = std::exchange(shelves_[shelf], shelves_[shelf]->next);
+    __builtin_prefetch(shelves_[shelf]);
+    return frame;
   }
 
   std::array<Spare*, kShelves> shelves_{};
   void* newest_ = nullptr;
+  size_t newest_bytes_ = 0;
 };
 
 struct PromiseBase {
@@ -95,6 +103,9 @@ struct PromiseBase {
   [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
 
   std::coroutine_handle<> waiter = std::noop_coroutine();
+  // So that a whole stack of waiting frames can be prefetched.
+  const PromiseBase* caller = nullptr;
+  size_t frame_bytes = FramePool::of_this_thread().newest_bytes();
 };
 
 template <typename T>
@@ -145,7 +156,13 @@ class [[nodiscard]] Task {
     start();
     return done();
   }
-  void await_suspend(std::coroutine_handle<> waiter) { frame_.promise().waiter = waiter; }
+  template <typename Promise>
+  void await_suspend(std::coroutine_handle<Promise> waiter) {
+    frame_.promise().waiter = waiter;
+    if constexpr (std::is_base_of_v<detail::PromiseBase, Promise>) {
+      frame_.promise().caller = &waiter.promise();
+    }
+  }
   T await_resume() { return take(); }
 
  private:

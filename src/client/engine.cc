@@ -64,6 +64,11 @@ Task<> Engine::settle() {
 }
 
 bool Engine::poll() {
+  if (std::exchange(cold_, false)) {
+    prefetch(this, sizeof *this);
+    memory_.homes().rewarm();
+    messenger_.rewarm();
+  }
   scheduler_.begin_turn();
   bool busy = messenger_.receive();
   if (memory_.homes().visits_open() != 0) directory_->poll();
@@ -77,7 +82,9 @@ bool Engine::poll() {
 void Engine::wait(Nanos limit) {
   if (memory_.homes().visits_open() != 0) limit = std::min(limit, kDirectoryPollPeriod);
   limit = std::min({limit, messenger_.idle_for(), scheduler_.idle_for()});
-  if (limit > 0) transport_->wait(limit);
+  if (limit <= 0) return;
+  transport_->wait(limit);
+  cold_ = transport_->crowded();
 }
 
 }  // namespace farlist

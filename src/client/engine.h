@@ -74,6 +74,7 @@ class Engine {
   Catalogue catalogue_;
   Sweep sweep_;
   Upkeep upkeep_;
+  bool cold_ = false;  // Others have had the core since the last turn.
 };
 
 }  // namespace farlist

@@ -2,32 +2,16 @@
 #include "list/chains.h"
 
 namespace farlist {
-namespace {
-
-Address link_of(const Slot& slot) { return slot_word(slot.self, Slot::kLinkWord); }
-
-}  // namespace
 
 // Points the predecessor's link at `target`, which also unlinks the marked entries that the search
 // passed. After a loss the search goes on from the winner, never from the head.
 Task<Swap> Chains::swing(Search& search, Pointer target) {
   const Slot& pred = search.pred();
   const Link desired = pred.link.pointing_to(target);
-  Link rival = desired;
-  Slot winner;
-  const auto read_winner = [&](Round* round, uint64_t on_mirror) {
-    rival = Link(on_mirror);
-    if (rival == desired || rival.marked() || search.known(rival.target()) != nullptr) return;
-    winner.self = rival.target();
-    read_hinted(memory_, *round, winner);
-  };
-  const Swap swap = co_await memory_.swap(search.op(), link_of(pred), pred.link.word(),
-                                          desired.word(), Memory::Rider(read_winner));
-  if (swap.outcome == Swap::kLost) {
-    ++search.op().cost.failed_cas;
-    const bool linked = Link(swap.found) == rival || winner.owner.flagged();  // M1
-    if (linked && winner.intact() && winner.owner.list() == search.list()) search.know(winner);
-  }
+  Rival rival(search, desired);
+  const Swap swap = co_await memory_.swap(search.op(), link_of(pred.self), pred.link.word(),
+                                          desired.word(), Memory::Rider(rival));
+  if (swap.outcome == Swap::kLost) rival.won_with(Link(swap.found));
   if (swap.decided()) {
     search.saw(pred.self, swap.outcome == Swap::kWon ? desired : Link(swap.found));
   }
@@ -53,7 +37,7 @@ Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
 }
 
 // Marks `victim`. Its link keeps its target, or leads to the replacement. kRefused: another did.
-Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement) {
+Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement, OnLoss on_loss) {
   while (!victim.link.marked()) {
     Pointer target = victim.link.target();
     if (replacement != nullptr) {
@@ -61,21 +45,17 @@ Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement) {
       target = replacement->slot.self;
     }
     const Link marked = Link::mark(target, memory_.random().next());
-    const Swap swap = co_await memory_.swap(op, link_of(victim), victim.link.word(), marked.word());
+    const Swap swap = co_await memory_.swap(op, link_of(victim.self), victim.link.word(),
+                                            marked.word(), std::nullopt, on_loss);
     switch (swap.outcome) {
       case Swap::kWon:
         // The linearization point was in the swap. A crash here leaves a marked entry, which every
         // search passes over, and which an insert beside it or the sweep unlinks.
         victim.link = marked;
-        if (hints_.in_run(victim.owner.list())) {
-          // Marking is quicker than unlinking, so a mass cancel has to pay as it goes.
-          co_await bury(victim, op.era, Urgency::kNow);
-        } else {
-          memory_.scheduler().chore(bury(victim, op.era, Urgency::kSoon));
-        }
         co_return Try::kDone;
       case Swap::kLost:
-        ++op.cost.failed_cas;
+        // A link that was only remembered has lost no race.
+        if (std::exchange(on_loss, OnLoss::kHelp) == OnLoss::kHelp) ++op.cost.failed_cas;
         victim.link = Link(swap.found);
         break;
       case Swap::kInterrupted:
@@ -103,7 +83,7 @@ Task<bool> Chains::settle(Search& search) {
   if (!co_await search.run()) co_return false;
   const Slot& decider = search.decider();
   const std::optional<uint64_t> now =
-      co_await memory_.confirm(search.op(), link_of(decider), decider.link.word());
+      co_await memory_.confirm(search.op(), link_of(decider.self), decider.link.word());
   if (!now) co_return false;
   search.saw(decider.self, Link(*now));
   co_return co_await search.run();
@@ -112,6 +92,7 @@ Task<bool> Chains::settle(Search& search) {
 // Marks the entry with the key, if it has the expected value. After kRefused the search says why.
 Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
                                Draft* replacement) {
+  search.stop_at_key();
   const auto matches = [&] {
     return search.found() != nullptr && (!expected || search.found()->value == *expected);
   };
@@ -123,6 +104,7 @@ Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
     }
     Slot victim = *search.found();
     const Try marked = co_await mark_at(search.op(), victim, replacement);
+    if (marked == Try::kDone) memory_.scheduler().chore(bury(victim, search.op().era));
     if (marked != Try::kRefused) co_return marked;
     search.saw(victim.self, victim.link);
   }

@@ -7,6 +7,7 @@
 // I4: An entry is retired only by one who has seen that the list no longer leads to it.
 #pragma once
 
+#include "list/recent.h"
 #include "list/search.h"
 #include "slots/pool.h"
 
@@ -30,22 +31,41 @@ class Chains {
   Task<bool> unlink(Search& search);
 
  private:
-  // What one attempt at an update came to. Only kDone and kInDoubt can have changed the list.
-  enum class Try : uint8_t { kDone, kRefused, kInterrupted, kOvertaken, kInDoubt };
+  // What one attempt at an update came to.
+  enum class Try : uint8_t {
+    kDone,
+    kRefused,      // Nothing changed, and the list says why.
+    kInterrupted,  // Nothing changed, and another attempt may do.
+    kOvertaken,    // It may have been done. The link has moved on, so looking can tell.
+    kInDoubt,      // It may have been done, or may yet be.
+  };
 
-  Task<Result<Draft>> draft(Op& op, List list, Entry entry);
+  // chains.cc: the algorithm.
   Task<bool> write(Op& op, Draft& draft, Pointer next);
   Task<Swap> swing(Search& search, Pointer target);
   Task<Try> link(Search& search, Draft& draft);
-  Task<Try> was_linked(Search& search, const Draft& draft);
   Task<Try> mark(Search& search, std::optional<uint64_t> expected, Draft* replacement);
-  Task<Try> mark_at(Op& op, Slot& victim, Draft* replacement);
-  Task<Try> mark_by_handle(Op& op, Handle handle);
-  Task<> bury(Slot victim, Era era, Urgency urgency);
+  Task<Try> mark_at(Op& op, Slot& victim, Draft* replacement, OnLoss on_loss = OnLoss::kHelp);
+
+  // chains_calls.cc: seeing a call through faults.
+  Scheduler::Pass warm_up(List list, const Key& key);
+  Task<Result<Draft>> draft(Op& op, List list, Entry entry);
+  Task<Result<uint64_t>> find_when_full(Op& op, List list, Key key);
+  Task<Try> was_linked(Search& search, const Draft& draft);
+  Task<Try> mark_by_key(Op& op, List list, Key key);
+  Task<> bury(Slot victim, Era era);
+  Task<> brake(List list);
+
+  // chains_shortcuts.cc: cancels that need no search.
+  void remember(const Search& search, const Slot& entry);
+  Task<Try> mark_without_search(Op& op, Handle& handle);
+  Task<> bury_as_placed(Placing placing);
 
   Memory& memory_;
   Pool& slots_;
   Hints& hints_;
+  Recent recent_;
+  size_t burying_ = 0;
 };
 
 }  // namespace farlist

@@ -4,23 +4,11 @@
 namespace farlist {
 namespace {
 
-// Finding memory full can use up the deadline, and the call may have an answer that needs no slot.
 constexpr Nanos kGraceWhenFull = kSecond;
+constexpr size_t kBurialsAtOnce = 64;
+constexpr size_t kLongestBrake = 16;
 
 }  // namespace
-
-// kRefused: the handle is no help, and the key must be searched for.
-Task<Chains::Try> Chains::mark_by_handle(Op& op, Handle handle) {
-  Slot victim{.self = Pointer::to_block(handle.slot, Claim(handle.claim).generation())};
-  Round round(memory_, op);
-  read_hinted(memory_, round, victim);
-  if (!co_await round.run()) co_return Try::kInterrupted;
-  // A handle exists only once its entry is linked, so it stands in for the flag.
-  const bool same = victim.claim.held() && victim.claim == Claim(handle.claim) &&
-                    victim.key == handle.key && victim.owner.list() == handle.list;
-  if (!same) co_return Try::kRefused;
-  co_return co_await mark_at(op, victim, nullptr);
-}
 
 // The link has moved on, so the swap is over, and looking does settle it: the draft was linked if
 // it is in the list, or else if it is marked. kInterrupted: it was not.
@@ -44,11 +32,11 @@ Task<Chains::Try> Chains::was_linked(Search& search, const Draft& draft) {
 }
 
 Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) {
+  co_await warm_up(list, entry.key);
   for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
-      op.deadline += kGraceWhenFull;
-      const Result<uint64_t> present = co_await find(op, list, entry.key);
+      const Result<uint64_t> present = co_await find_when_full(op, list, entry.key);
       if (present) co_return tl::unexpected(Error::kExists);
     }
     if (!drafted) co_return tl::unexpected(drafted.error());
@@ -56,12 +44,13 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
 
     const Era era = op.era;
     Try linked = co_await link(search, *drafted);
+    if (linked == Try::kDone) remember(search, drafted->slot);
     if (linked == Try::kOvertaken) linked = co_await was_linked(search, *drafted);
     if (linked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
     if (linked == Try::kDone) {
       op.era = era;
-      hints_.publish(op, drafted->slot, search.leaf(), search.at_busy_end());
-      co_return Handle{list, drafted->slot.self.block(), entry.key, drafted->slot.claim.word()};
+      hints_.publish(op, drafted->slot, search.leaf(), search.bustle());
+      co_return drafted->slot.handle();
     }
     // Never used again, since a write to it may still be on its way (M4).
     slots_.retire(drafted->slot.held());
@@ -73,14 +62,28 @@ Task<Result<Handle>> Chains::insert(Op& op, List list, Entry entry, Era latest) 
 }
 
 Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
-  for (Search search(memory_, hints_, op, hint.list, hint.key);; search.reset()) {
-    Try marked = co_await mark_by_handle(op, hint);
-    if (marked == Try::kRefused) marked = co_await mark(search, std::nullopt, nullptr);
-    if (marked == Try::kDone) co_return Result<void>();
-    if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
-    if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
+  co_await warm_up(hint.list, hint.key);
+  Try marked = co_await mark_without_search(op, hint);
+  while (marked == Try::kInterrupted) {
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return ready;
+    marked = co_await mark_without_search(op, hint);
+  }
+  if (marked == Try::kRefused) marked = co_await mark_by_key(op, hint.list, hint.key);
+  if (marked == Try::kDone && burying_ >= kBurialsAtOnce) co_await brake(hint.list);
+  if (marked == Try::kDone) co_return Result<void>();
+  if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
+  if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
+  co_return tl::unexpected(op.hopeless.value_or(Error::kUnavailable));
+}
+
+// kInterrupted: and there is no time or hope for another attempt.
+Task<Chains::Try> Chains::mark_by_key(Op& op, List list, Key key) {
+  for (Search search(memory_, hints_, op, list, key);; search.reset()) {
+    const Try marked = co_await mark(search, std::nullopt, nullptr);
+    if (marked != Try::kInterrupted) co_return marked;
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return marked;
   }
 }
 
@@ -88,8 +91,7 @@ Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t 
   for (Search search(memory_, hints_, op, list, entry.key);; search.reset()) {
     Result<Draft> drafted = co_await draft(op, list, entry);
     if (!drafted && drafted.error() == Error::kFull) {
-      op.deadline += kGraceWhenFull;
-      const Result<uint64_t> value = co_await find(op, list, entry.key);
+      const Result<uint64_t> value = co_await find_when_full(op, list, entry.key);
       if (!value) co_return tl::unexpected(value.error());
       if (*value != expected) co_return Replaced{false, *value};
     }
@@ -113,6 +115,7 @@ Task<Result<Replaced>> Chains::replace(Op& op, List list, Entry entry, uint64_t 
 
 Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
   Search search(memory_, hints_, op, list, key);
+  search.stop_at_key();
   while (!co_await settle(search)) {
     search.reset();
     const Result<void> ready = co_await memory_.recover(op);
@@ -122,18 +125,41 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
   co_return search.found()->value;
 }
 
+// Finding memory full can use up the deadline, and the call may have an answer that needs no slot.
+Task<Result<uint64_t>> Chains::find_when_full(Op& op, List list, Key key) {
+  op.deadline += kGraceWhenFull;
+  return find(op, list, key);
+}
+
+// Marking is quicker than unlinking, so a mass cancel is held back until its unlinks catch up.
+Task<> Chains::brake(List list) {
+  const size_t excess = std::min(burying_ / kBurialsAtOnce, kLongestBrake);
+  if (!hints_.in_run(list)) co_return;
+  co_await memory_.scheduler().sleep(static_cast<Nanos>(4 * excess) * memory_.pace().round_trip());
+}
+
 // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
-Task<> Chains::bury(Slot victim, Era era, Urgency urgency) {
-  Op op = memory_.begin(urgency);
+Task<> Chains::bury(Slot victim, Era era) {
+  Op op = memory_.begin(Urgency::kSoon);
   op.era = era;
   Search search(memory_, hints_, op, victim.owner.list(), victim.key);
   search.stop_after(victim);
-  while (!co_await unlink(search)) {
+  ++burying_;
+  Result<void> ready;
+  while (ready) {
+    if (co_await unlink(search)) break;
     search.reset();
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return;
+    ready = co_await memory_.recover(op);
   }
-  slots_.retire(victim.held());  // I4
+  --burying_;
+  if (ready) slots_.retire(victim.held());  // I4
+}
+
+// What the client knows of one list among thousands is seldom in the processor's cache.
+Scheduler::Pass Chains::warm_up(List list, const Key& key) {
+  hints_.prefetch(list);
+  recent_.prefetch(list, key);
+  return memory_.scheduler().pass();
 }
 
 Task<Result<Draft>> Chains::draft(Op& op, List list, Entry entry) {

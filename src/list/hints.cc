@@ -94,6 +94,13 @@ const Slot* last_before(std::span<const Slot> slots, const Key& key) {
   return best;
 }
 
+const Slot* entry_with(std::span<const Slot> slots, List list, const Key& key) {
+  for (const Slot& slot : slots) {
+    if (slot.key == key && slot.vouches_for(list) && !slot.link.marked()) return &slot;
+  }
+  return nullptr;
+}
+
 Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf) {
   Page page;
   Lookup lookup = co_await tree_.fetch(op, list, 0, key, page);
@@ -119,6 +126,7 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   const uint64_t cells = nearest.below | nearest.tied;
   if (!co_await try_hints(op, page, cells, leaf.occupied, draft, next, window)) co_return false;
   if (last_before(window, key) != nullptr) co_return true;
+  if (wish.key_alone && entry_with(window, list, key) != nullptr) co_return true;
   co_return co_await back_up(op, key, page, cells_below(page, sketch) & ~cells, window);
 }
 
@@ -221,11 +229,16 @@ void Hints::note_next(const Op& op, const Leaf& leaf, const Slot& next) {
       .write(word.offset, next.self.bits());
 }
 
-void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pressing) {
+void Hints::publish(const Op& op, const Slot& entry, const Leaf& leaf, Bustle bustle) {
+  const bool pressing = bustle == Bustle::kPressing;
   Op later = memory_.begin(pressing ? Urgency::kNow : Urgency::kSoon);
   later.era = op.era;
   flag(memory_, later, slot_word(entry.self, Slot::kOwnerWord), entry.owner);
   const List list = entry.owner.list();
+  if (leaf.vacant && bustle == Bustle::kQuiet &&
+      tree_.post_at(later, *leaf.vacant, Cell::of(entry), leaf.occupied)) {
+    return;
+  }
   // After a struggle, what the search saw of the leaf is too old to be worth a try.
   if (leaf.vacant && (pressing || op.cost.failed_cas == 0)) {
     memory_.scheduler().chore(tree_.put_at(later, list, entry.key, Cell::of(entry), pressing,

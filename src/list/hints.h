@@ -26,11 +26,19 @@ struct Leaf {
   std::optional<Edge> edge;
 };
 
+// How busy an insert found its place to be.
+enum class Bustle : uint8_t {
+  kQuiet,  // The entry before it is old, and it met no rival.
+  kBusy,
+  kPressing,  // The next insert is likely to come right behind it.
+};
+
 class Hints {
  public:
-  // What the entry after the key is wanted for.
+  // What a search wants besides the entry before the key.
   struct Wish {
     bool next = false;
+    bool key_alone = false;  // An entry with the key will do, without any before it.
     Draft* draft = nullptr;  // Is written in the same round trip, to lead to the likely next entry.
   };
 
@@ -40,6 +48,8 @@ class Hints {
   // before it, or the hints run out. Usually two round trips. False if interrupted.
   Task<bool> approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf);
 
+  void prefetch(List list) const { tree_.prefetch(list); }
+
   // Adds the hinted entries from `key` to the end of its leaf. Two round trips.
   Task<bool> read_ahead(Op& op, List list, Key key, Window& window);
 
@@ -47,10 +57,14 @@ class Hints {
   bool in_run(List list) { return list == run_list_ && memory_.scheduler().now() < run_until_; }
 
   // Flags an entry that was just linked, and enters it in the index.
-  // It is `pressing` if the next insert is likely to come right behind it.
-  void publish(const Op& op, const Slot& entry, const Leaf& leaf, bool pressing = false);
+  void publish(const Op& op, const Slot& entry, const Leaf& leaf, Bustle bustle = Bustle::kBusy);
+  // Adds to a round the erasing of a hint. It was there if `found[0]` is the cell's first word.
+  void withdraw(Round& round, const Spot& spot, std::span<uint64_t, 2> found) {
+    tree_.erase(round, spot, found);
+  }
   // Tells the leaf which entry a search found next, if that lies beyond it.
   void note_next(const Op& op, const Leaf& leaf, const Slot& next);
+  bool young(const Slot& entry) { return entry.claim.era() + 1 >= memory_.homes().era(); }
   // Whether an entry that was found without a hint has had time enough to get one.
   bool overdue(const Slot& entry) { return entry.claim.era() + kLag <= memory_.homes().era(); }
   // Publishes entries that were reached by their links in `era`, if the client has time for it.
@@ -75,5 +89,7 @@ class Hints {
 void put_in(Window& window, const Slot& slot);
 // The last unmarked entry before `key`, or null.
 const Slot* last_before(std::span<const Slot> slots, const Key& key);
+// The entry with `key` that is in `list` by its own word, or null.
+const Slot* entry_with(std::span<const Slot> slots, List list, const Key& key);
 
 }  // namespace farlist

@@ -7,24 +7,31 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kLargestWindow = 512;
-constexpr uint32_t kMostHopsInARow = 12;
-constexpr size_t kMostToRestore = 1024;
-constexpr size_t kHopsWorthAnIndex = 6;
+constexpr size_t kLargestWindow = 512;    // It is searched at every hop.
+constexpr uint32_t kMostHopsInARow = 12;  // Asking the hints again costs as much as two.
+constexpr uint32_t kHopsFromAFreshHint = 2;
+constexpr size_t kMostToRestore = 1024;  // The next search restores the next so many.
+constexpr size_t kHopsWorthAnIndex = 6;  // A shorter list is searched as fast without one.
 
 }  // namespace
 
 Task<bool> Search::run() {
-  if (!choose_start()) {
+  if (!knows_key() && !choose_start()) {
     if (!co_await approach()) co_return false;
-    FARLIST_CHECK(choose_start());
   }
-  for (Pointer at = pred_.link.target(); at;) {
+  if (knows_key()) co_return true;
+  FARLIST_CHECK(choose_start());
+  for (Pointer at = pred_.link.target();;) {
+    if (!at) {
+      next_ = {};
+      break;
+    }
     if (const Slot* slot = known(at)) {
       next_ = *slot;
     } else if (hops_ == hops_allowed_) {
       const Slot before = pred_;
       if (!co_await ask_again()) co_return false;
+      if (knows_key()) break;
       FARLIST_CHECK(choose_start());
       if (pred_.self != before.self || pred_.link != before.link) at = pred_.link.target();
       continue;
@@ -33,25 +40,38 @@ Task<bool> Search::run() {
     }
     if (at == stop_after_) {
       next_ = {.self = next_.link.target()};
-      co_return arrive();
+      break;
     }
     at = next_.link.target();
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
     if (next_.key >= key_) {
       hints_.note_next(op_, leaf_, next_);
-      co_return arrive();
+      break;
     }
     pred_ = next_;
   }
-  next_ = {};
-  co_return arrive();
+  restore_hints();
+  co_return true;
 }
 
-bool Search::arrive() {
+// The way to an entry may lead through the growing end of a price level, and need not be gone.
+bool Search::knows_key() {
+  const Slot* found = wish_.key_alone ? entry_with(window_, list_, key_) : nullptr;
+  if (found != nullptr) next_ = *found;
+  return found != nullptr;
+}
+
+Bustle Search::bustle() const {
+  if (hops_ != 0 || op_.cost.failed_cas != 0) {
+    return next() && next_.key.price == key_.price ? Bustle::kBusy : Bustle::kPressing;
+  }
+  return hints_.young(pred_) ? Bustle::kBusy : Bustle::kQuiet;
+}
+
+void Search::restore_hints() {
   if (unhinted_.size() >= (leaf_.indexed ? 1 : kHopsWorthAnIndex)) {
     hints_.restore(unhinted_in_, std::exchange(unhinted_, {}));
   }
-  return true;
 }
 
 const Slot* Search::known(Pointer slot) const {
@@ -66,8 +86,12 @@ bool Search::choose_start() {
   return best != nullptr;
 }
 
+bool Search::may_use_hints() const {
+  return !op_.shuns_hints() && !memory_.homes().lost(head_of(list_).home());
+}
+
 Task<bool> Search::approach() {
-  if (key_ != Key::min() && !op_.shuns_hints() && !memory_.homes().lost(head_of(list_).home())) {
+  if (key_ != Key::min() && may_use_hints()) {
     if (!co_await hints_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
   }
   if (resume_) {
@@ -77,19 +101,32 @@ Task<bool> Search::approach() {
     if (!co_await round.run()) co_return false;
     if (slot.vouches_for(list_)) know(slot);
   }
-  if (choose_start()) co_return true;
+  if (knows_key() || choose_start()) co_return true;
   co_return co_await read_head();
 }
 
 // A busy list can grow ahead of a search faster than it hops, and so can a run of marked entries.
 Task<bool> Search::ask_again() {
   hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
-  if (!next_.link.marked() || op_.shuns_hints()) co_return co_await approach();
+  if (!may_use_hints()) co_return true;
+  if (!next_.link.marked()) co_return co_await overtake();
   const size_t known_before = window_.size();
   if (!co_await hints_.read_ahead(op_, list_, next_.key, window_)) co_return false;
   if (window_.size() > known_before) hops_allowed_ = hops_ + 1;
   if (choose_start()) co_return true;
   co_return co_await approach();  // The new copies show that the only start has been marked.
+}
+
+// With an empty window, or the hints would stop at the entries that are known, however far behind.
+Task<bool> Search::overtake() {
+  Window ahead;
+  if (!co_await hints_.approach(op_, list_, key_, wish_, ahead, leaf_)) co_return false;
+  for (const Slot& slot : ahead) know(slot);
+  // Behind the very end entries go on arriving, so hops from a fresh hint arrive soon or never.
+  const Slot* fresh = last_before(ahead, key_);
+  if (fresh != nullptr && fresh->key > pred_.key) hops_allowed_ = hops_ + kHopsFromAFreshHint;
+  if (knows_key() || choose_start()) co_return true;
+  co_return co_await approach();
 }
 
 Task<bool> Search::read_head() {
@@ -145,7 +182,7 @@ void Search::stop_after(const Slot& marked) {
 // Only a search that has come a long way by links needs to remember it.
 void Search::reset() {
   if (unhinted_.size() >= kHopsWorthAnIndex) resume_ = pred_.self;
-  arrive();
+  restore_hints();
   unhinted_.clear();
   pred_ = next_ = {};
   stop_after_ = {};
@@ -154,6 +191,19 @@ void Search::reset() {
   hops_allowed_ = kFirstHops;
   leaf_ = {};
   window_.clear();
+}
+
+void Rival::operator()(Round* round, uint64_t on_mirror) const {
+  if (std::exchange(link_, Link(on_mirror)) == Link(on_mirror) || link_.marked()) return;
+  if (search_.known(link_.target()) != nullptr) return;
+  entry_.self = link_.target();
+  read_hinted(search_.memory_, *round, entry_);
+}
+
+void Rival::won_with(Link found) const {
+  ++search_.op().cost.failed_cas;
+  const bool linked = found == link_ || entry_.owner.flagged();  // M1
+  if (linked && entry_.intact() && entry_.owner.list() == search_.list()) search_.know(entry_);
 }
 
 }  // namespace farlist

@@ -29,9 +29,14 @@ class Search {
   // A hint, of an entry that may be just before the key.
   void resume_from(Pointer slot) { resume_ = slot; }
   // The search is for the place of `draft`, which it may write on the way.
-  void carry(Draft& draft) { wish_ = {true, &draft}; }
+  void carry(Draft& draft) {
+    wish_.next = true;
+    wish_.draft = &draft;
+  }
   // The search is only to get past this marked entry. `next` is then its target, which is not read.
   void stop_after(const Slot& marked);
+  // The search is only for an entry with the key. If it finds one, there may be no `pred`.
+  void stop_at_key() { wish_.key_alone = true; }
 
   const Slot& pred() const { return pred_; }
   // The first unmarked entry at or after the key, or null.
@@ -40,10 +45,7 @@ class Search {
   // That entry, if it has the key.
   const Slot* found() const { return next() && next_.key == key_ ? &next_ : nullptr; }
   bool passed_marked() const { return pred_.link.target() != next(); }
-  // Whether others are at work at this very place, and the key is the last of its price so far.
-  bool at_busy_end() const {
-    return (hops_ != 0 || op_.cost.failed_cas != 0) && (!next() || next_.key.price != key_.price);
-  }
+  Bustle bustle() const;
   // The entry whose link says whether the key is present.
   const Slot& decider() const { return found() != nullptr ? next_ : pred_; }
 
@@ -52,14 +54,19 @@ class Search {
   Op& op() const { return op_; }
 
  private:
+  friend class Rival;
+
   static constexpr uint32_t kFirstHops = 4;
 
   bool choose_start();
+  bool knows_key();
+  bool may_use_hints() const;
   Task<bool> approach();
   Task<bool> ask_again();
+  Task<bool> overtake();
   Task<bool> read_head();
   Task<bool> hop(Pointer to);
-  bool arrive();
+  void restore_hints();
 
   Memory& memory_;
   Hints& hints_;
@@ -77,6 +84,21 @@ class Search {
   Window window_;
   std::vector<Slot> unhinted_;
   Era unhinted_in_ = 0;  // By the time of a `reset`, the operation has a newer era.
+};
+
+// Rides on a swap of the predecessor's link. If that loses, the round trip that helps the winner
+// also reads the winner's entry, from which the search goes on.
+class Rival {
+ public:
+  Rival(Search& search, Link own) : search_(search), link_(own) {}
+
+  void operator()(Round* round, uint64_t on_mirror) const;
+  void won_with(Link found) const;
+
+ private:
+  Search& search_;
+  mutable Link link_;
+  mutable Slot entry_;
 };
 
 }  // namespace farlist

@@ -89,7 +89,7 @@ Task<bool> Sweep::inspect(HomeId home, Shelf run, std::vector<Held>& loose) {
     if (state == Census::kLoose) loose.push_back(census->block(i));
     // A change that its author left on the mirror would otherwise surface at some later failover.
     if (state == Census::kLive && census->copies_differ(i)) {
-      const Address link = slot_word(census->block(i).pointer, Slot::kLinkWord);
+      const Address link = link_of(census->block(i).pointer);
       const auto confirmed = co_await memory_.confirm(op, link, census->link(i).word());
       if (!confirmed) co_return false;
       if (Link(*confirmed).marked()) loose.push_back(census->block(i));

@@ -27,6 +27,7 @@ class Tree {
   // Reads the lowest branch that covers `key`, and in the same round trip as many of those after it
   // as the cache knows, up to `most`. Leaves `branches` empty if the list has none.
   Task<bool> fetch_branches(Op& op, List list, Key key, size_t most, std::vector<Page>& branches);
+  void prefetch(List list) const { cache_.prefetch(list); }
   // Whether the list's index was a single page when this client last looked.
   bool is_one_leaf(List list) const {
     const Root root = cache_.root(list);
@@ -41,10 +42,14 @@ class Tree {
   // The same, in one round trip if `vacant`, one of `occupied` cells in the key's leaf, still is.
   Task<> put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot vacant,
                 uint32_t occupied);
+  // The same without waiting, or looking whether it worked. False if the leaf is too full for that.
+  bool post_at(const Op& op, const Spot& vacant, const Cell& cell, uint32_t occupied);
   // Stores hints for entries of one list, given by rising key, a leaf at a time.
   Task<> put_all(std::vector<Slot> entries);
   // Vacates a cell, without waiting.
   void erase(const Op& op, const Spot& spot);
+  // The same as part of a round, which tells what the cell held.
+  void erase(Round& round, const Spot& spot, std::span<uint64_t> found);
   // Says how many cells `page` has left, so that it can be merged if they are few.
   void thinned(const Page& page, uint32_t occupied);
 
@@ -70,6 +75,7 @@ class Tree {
   Task<bool> mend(Op& op, Page& page);
   Task<Swap> relink(Op& op, const Page& before, Page& after);
 
+  void post(const Op& op, const Spot& spot, const Cell& cell);
   Task<Stored> store(Op& op, Spot spot, Cell cell, uint32_t occupied);
   Task<bool> store_all(Op& op, const Page& before, const Page& after);
   Task<> forward_strays(Op& op, const Page& upper, const Page& lower);

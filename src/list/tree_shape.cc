@@ -42,14 +42,32 @@ void change_cells(Chain& chain, const Page& before, const Page& after) {
 
 }  // namespace
 
-void Tree::erase(const Op& op, const Spot& spot) {
+void Tree::erase(const Op& op, const Spot& spot) { post(op, spot, Cell()); }
+
+void Tree::erase(Round& round, const Spot& spot, std::span<uint64_t> found) {
   const Route route = memory_.homes().route(spot.page.home());
-  const auto post = [&](const Copy& copy, Urgency urgency) {
-    Chain chain = memory_.messenger().post(copy, op.era, urgency);
+  {
+    Chain chain = round.primary(route, found.data());
     change_cell(chain, spot, Cell());
+  }
+  Chain chain = memory_.messenger().post(route.mirror(), round.era(), Urgency::kLater);
+  change_cell(chain, spot, Cell());
+}
+
+bool Tree::post_at(const Op& op, const Spot& vacant, const Cell& cell, uint32_t occupied) {
+  if (occupied + 1 >= crowded(0)) return false;
+  post(op, vacant, cell);
+  return true;
+}
+
+void Tree::post(const Op& op, const Spot& spot, const Cell& cell) {
+  const Route route = memory_.homes().route(spot.page.home());
+  const auto post_to = [&](const Copy& copy, Urgency urgency) {
+    Chain chain = memory_.messenger().post(copy, op.era, urgency);
+    change_cell(chain, spot, cell);
   };
-  post(route.primary(), Urgency::kSoon);
-  post(route.mirror(), Urgency::kLater);
+  post_to(route.primary(), Urgency::kSoon);
+  post_to(route.mirror(), Urgency::kLater);
 }
 
 // Of those who crowd a page, the same chain elects one to split it.

@@ -16,6 +16,7 @@ constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
 constexpr int kGapRoundsBeforeHints = 5;
 constexpr size_t kMostToCatchUp = 400;
+constexpr size_t kBatchWhenSlow = 64;  // For a client that did not finish within its era.
 constexpr size_t kMostSpareStretches = 4;
 
 const Slot* first_from(std::span<const Slot> slots, const Key& key) {
@@ -47,6 +48,7 @@ Task<Result<std::optional<Key>>> Walker::scan(Op& op, List list, Key from, size_
     const Result<void> ready = co_await memory_.recover(op);
     if (!ready) co_return tl::unexpected(ready.error());
     search.reset();
+    if (op.expiries != 0) stretch->limit = std::min(limit, kBatchWhenSlow);
     end = co_await attempt(search, *stretch, out);
   }
   if (spare_.size() < kMostSpareStretches) spare_.push_back(std::move(stretch));
@@ -60,7 +62,7 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   stretch.leaves.clear();
   stretch.slots.clear();
   stretch.trusted.erase(stretch.trusted.begin(), stretch.trusted.end());  // Keeps its table.
-  stretch.explored = 0;
+  stretch.targets.clear();
   stretch.unhinted.clear();
   if (stretch.limit >= kLeastWorthHints && !op.shuns_hints()) {
     const std::optional<Key> horizon = co_await prefetch(op, stretch, stretch.from, stretch.limit);
@@ -170,19 +172,28 @@ const Slot* Walker::Stretch::find(Pointer slot) const {
   return found == trusted.end() ? nullptr : &slots[found->second];
 }
 
+const Slot* Walker::Stretch::after(const Slot& slot) const {
+  constexpr size_t kSlotsAhead = 64;  // A leaf's entries are together, in no order.
+  const size_t index = &slot - slots.data();
+  if (index + kSlotsAhead < slots.size()) __builtin_prefetch(&slots[index + kSlotsAhead]);
+  const bool known = index < targets.size() && targets[index] != kUnknown;
+  return known ? &slots[targets[index]] : find(slot.link.target());
+}
+
 // `at` is the first entry to deliver.
 Task<Walker::End> Walker::follow(Op& op, Stretch& stretch, Pointer at, std::vector<Entry>& out) {
   size_t delivered = 0;
   for (int gap_rounds = 0; at;) {
-    if (delivered == stretch.limit) co_return End::kOfBatch;
-    if (const Slot* slot = stretch.find(at)) {
+    for (const Slot* slot = stretch.find(at); slot != nullptr && delivered != stretch.limit;
+         slot = stretch.after(*slot)) {
       at = slot->link.target();
       if (slot->link.marked()) continue;
       out.push_back({slot->key, slot->value});
       stretch.last = slot->self;
       ++delivered;
-      continue;
     }
+    if (!at) break;
+    if (delivered == stretch.limit) co_return End::kOfBatch;
     const Key reached = out.back().key;
     if (reached >= stretch.horizon || ++gap_rounds > kMostGapRounds) co_return End::kOfBatch;
     if (gap_rounds % kGapRoundsBeforeHints == 0 && !stretch.leaves.empty()) {
@@ -203,14 +214,18 @@ Task<bool> Walker::fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key
   std::vector<Slot>& slots = stretch.slots;
   const size_t first = slots.size();
   const auto want = [&](Pointer slot) {
-    if (stretch.trusted.emplace(slot.bits(), slots.size()).second) slots.push_back({.self = slot});
+    const auto [entry, is_new] = stretch.trusted.emplace(slot.bits(), slots.size());
+    if (is_new) slots.push_back({.self = slot});
+    return entry->second;
   };
   want(needed);
-  for (size_t i = std::exchange(stretch.explored, first); i < first; ++i) {
+  for (size_t i = stretch.targets.size(); i < first; ++i) {
+    stretch.targets.push_back(Stretch::kUnknown);
     const Link link = slots[i].link;
     if (link.marked()) continue;  // If only a hint led to it, it may have left long ago (I2).
     if (slots[i].key <= reached || slots[i].key >= stretch.horizon) continue;
-    if (link.target() && !memory_.homes().lost(link.target().home())) want(link.target());
+    if (!link.target() || memory_.homes().lost(link.target().home())) continue;
+    stretch.targets.back() = want(link.target());
   }
 
   Round round(memory_, op);

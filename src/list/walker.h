@@ -33,6 +33,8 @@ class Walker {
       uint8_t cell;
     };
 
+    static constexpr uint32_t kUnknown = ~uint32_t{0};
+
     List list;
     Key from;
     size_t limit = 0;
@@ -42,11 +44,14 @@ class Walker {
     std::vector<Source> sources;
     std::vector<Slot> slots;
     absl::flat_hash_map<uint64_t, uint32_t> trusted;  // By pointer.
-    size_t explored = 0;  // The slots before this have had their links' targets read.
+    // For each slot whose link's target has been asked for: where that is among the slots, or
+    // kUnknown. Found while the table is in the cache, which it is not a round trip later.
+    std::vector<uint32_t> targets;
     std::vector<Slot> unhinted;
     Pointer last;  // Of the entries delivered.
 
     const Slot* find(Pointer slot) const;
+    const Slot* after(const Slot& slot) const;
   };
   // Where a batch ended: a hint for the next, which without an index would start from the head.
   struct Bookmark {

@@ -19,6 +19,8 @@ using Era = uint64_t;
 constexpr Era kTimeless = ~Era{0};
 // A floor is this many eras behind the era from which it was raised.
 constexpr Era kLag = 6;
+// Whether an attempt that takes up the era `older` has most of the lag left to work in.
+constexpr bool leaves_time(Era older, Era now) { return older + kLag / 2 >= now; }
 
 constexpr uint32_t kWordBytes = 8;
 

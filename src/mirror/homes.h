@@ -17,7 +17,9 @@ class Homes {
       : messenger_(messenger), scheduler_(messenger.scheduler()), directory_(directory) {}
 
   size_t count() const { return homes_.size(); }
-  Route route(HomeId home) const { return {home, home < count() ? homes_[home].at : Placement{}}; }
+  Route route(HomeId home) const {
+    return {home, *(home < count() ? &homes_[home].at : &kNowhere)};
+  }
   bool lost(HomeId home) const { return home < count() && homes_[home].at.lost(); }
   bool all_lost() const;
   // Whether both copies exist and their nodes have been answering.
@@ -58,15 +60,19 @@ class Homes {
   size_t visits_open() const { return visits_open_; }
   const std::string& last_error() const { return last_error_; }
 
+  void rewarm() const { prefetch_table(homes_, messenger_.in_flight()); }
+
   // Lets a round probe a home only once. True the first time.
-  bool first_probe(HomeId home, uint32_t round) {
+  bool first_probe(HomeId home, uint64_t round) {
     return home >= count() || std::exchange(homes_[home].probed_in, round) != round;
   }
 
  private:
+  static constexpr Placement kNowhere{};
+
   struct Home {
     Placement at;
-    uint32_t probed_in = 0;
+    uint64_t probed_in = 0;
     uint32_t news = 0;
   };
 

@@ -63,39 +63,44 @@ Task<std::optional<uint64_t>> Memory::read(Op& op, Address address) {
 }
 
 Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                        std::optional<Rider> rider) {
+                        std::optional<Rider> rider, OnLoss on_loss) {
   for (bool in_doubt = false;;) {
     const Route route = homes_.route(address.home);
     uint64_t on_mirror = 0;
-    Round first(*this, op);
+    uint64_t on_primary = expected;
+    Round round(*this, op);
     {
-      Chain chain = first.mirror(route, &on_mirror);
+      Chain chain = round.mirror(route, &on_mirror);
       touch(chain, op);
       chain.cas(address.offset, expected, desired);
     }
-    if (co_await first.run()) {
+    if (on_loss == OnLoss::kLook) round.primary(route, &on_primary).read(address.offset);
+    co_await round.run();
+    const Receipt::Fate first = round.receipts()[0].fate;
+    if (first == Receipt::kServed) {
       const bool won = on_mirror == expected || (in_doubt && on_mirror == desired);
       if (in_doubt && !won) co_return Swap{Swap::kOvertaken};
+      if (!won && on_loss == OnLoss::kLeave) co_return Swap{Swap::kInterrupted};
+      if (!won && on_primary == on_mirror) co_return Swap{Swap::kLost, on_primary};
       if (won) on_mirror = desired;
 
       // A crash here leaves the mirror ahead, and the next to want this word takes this step (I2).
-      uint64_t on_primary = 0;
-      Round second(*this, op);
-      second.primary(route, &on_primary).cas(address.offset, expected, on_mirror);
-      if (rider) (*rider)(&second, on_mirror);
-      const bool served = co_await second.run();
+      round.begin_next();
+      round.primary(route, &on_primary).cas(address.offset, expected, on_mirror);
+      if (rider) (*rider)(&round, on_mirror);
+      const bool served = co_await round.run();
       // Linearization point: that CAS, or if it found another value, the helper's before it.
-      if (won && second.receipts()[0].served()) co_return Swap{Swap::kWon};
+      if (won && round.receipts()[0].served()) co_return Swap{Swap::kWon};
       if (!won && !served) co_return Swap{Swap::kInterrupted};
       if (!won) co_return Swap{Swap::kLost, after_help(expected, on_mirror, on_primary)};
-    } else if (!in_doubt && first.receipts()[0].fate != Receipt::kUnanswered) {
+    } else if (!in_doubt && first != Receipt::kUnanswered) {
       co_return Swap{Swap::kInterrupted};
     }
 
     // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
     // and under the original era (M3).
     if (!std::exchange(in_doubt, true)) ++stats().doubts;
-    if (first.receipts()[0].fate == Receipt::kExpired) co_return Swap{Swap::kUnknown};
+    if (first == Receipt::kExpired) co_return Swap{Swap::kUnknown};
     const Result<void> ready = co_await await_repairs(op);
     if (!ready) co_return Swap{Swap::kUnknown};
   }

@@ -49,6 +49,14 @@ struct Swap {
   bool decided() const { return outcome == kWon || outcome == kLost; }
 };
 
+// A loser helps the winner, which takes a second round trip. A swap that expects a value from
+// memory loses mostly to changes that were finished long ago, and can do without.
+enum class OnLoss : uint8_t {
+  kHelp,
+  kLook,   // The first round trip reads the primary too. Helps only if that is behind.
+  kLeave,  // Says kInterrupted. The caller has another way, and needs nothing of this word.
+};
+
 // One of many swaps that share two round trips.
 struct Change {
   Address address;
@@ -84,7 +92,7 @@ class Memory {
   // Two round trips, won or lost. `desired` must be a value that no other operation would write,
   // unless it does not matter which of them did.
   Task<Swap> swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                  std::optional<Rider> rider = std::nullopt);
+                  std::optional<Rider> rider = std::nullopt, OnLoss on_loss = OnLoss::kHelp);
   // Two round trips. Changes to one home should be adjacent. Settles no doubts.
   Task<bool> swap_all(Op& op, std::span<Change> changes);
   // Returns `seen` if the word still holds it and no change is under way (M6), in one round trip.
@@ -118,7 +126,7 @@ class Memory {
   Homes homes_;
   Regions regions_;
   Repair repair_;
-  uint32_t rounds_ = 0;
+  uint64_t rounds_ = 0;
 };
 
 // One round trip of one operation, to any number of homes.
@@ -150,6 +158,14 @@ class [[nodiscard]] Round {
     primary(route).write(address.offset, words);
   }
 
+  // Makes this the operation's next round trip. Cheaper than another, which would be cold memory.
+  void begin_next() {
+    batch_.clear();
+    serial_ = ++memory_.rounds_;
+    news_ = memory_.homes_.news();
+  }
+
+  Era era() const { return op_.era; }
   std::span<const Receipt> receipts() const { return batch_.receipts(); }
 
   struct Wait : Batch::Wait {
@@ -165,7 +181,7 @@ class [[nodiscard]] Round {
   Memory& memory_;
   Op& op_;
   Batch batch_;
-  uint32_t serial_;
+  uint64_t serial_;
   uint32_t news_ = memory_.homes_.news();
 };
 

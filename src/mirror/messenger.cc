@@ -18,13 +18,33 @@ Nanos ride_wait(Urgency urgency, const Pace& pace) {
 
 }  // namespace
 
-void Messenger::Message::grow(size_t size) {
+void Messenger::Message::grow_chains() {
+  if (many.size() <= chain_count) many.resize(4 * chain_count);
+  if (chains == few.data()) std::ranges::copy(few, many.begin());
+  chains = many.data();
+  chain_capacity = many.size();
+}
+
+void Messenger::grow(Message& message, size_t size) {
   FARLIST_CHECK(size <= fabric::kMaxMessageBytes);
-  capacity = std::bit_ceil(size);
-  auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity);
-  std::copy_n(bytes, used, larger.get());
-  large = std::move(larger);
-  bytes = large.get();
+  Buffer larger;
+  if (message.large.capacity == 0 && !spare_buffers_.empty()) {
+    larger = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  if (larger.capacity < size) {
+    larger.capacity = std::bit_ceil(size);
+    larger.bytes = std::make_unique_for_overwrite<std::byte[]>(larger.capacity);
+  }
+  if (message.bytes != nullptr) std::copy_n(message.bytes, message.used, larger.bytes.get());
+  message.bytes = larger.bytes.get();
+  message.capacity = larger.capacity;
+  message.large = std::move(larger);
+}
+
+Chain Messenger::open_nowhere(Copy copy, Era era) {
+  nowhere_.used = 0;
+  return {*this, nowhere_, copy, era, nullptr};
 }
 
 void Messenger::introduce(const NodeInfo& node) {
@@ -44,9 +64,15 @@ bool Messenger::admits(NodeId node) {
 
 void Messenger::start_message(NodeId node) {
   send(node);
-  if (spare_ == nullptr) spare_ = messages_.emplace_back(std::make_unique<Message>()).get();
-  Message* message = std::exchange(spare_, spare_->next);
+  if (spare_.empty()) spare_.push_back(messages_.emplace_back(std::make_unique<Message>()).get());
+  Message* message = spare_.back();
+  spare_.pop_back();
+  if (!spare_.empty()) prefetch_to_write(spare_.back(), sizeof(Message));
   message->next = nullptr;
+  message->chains = message->few.data();
+  message->chain_capacity = Message::kFewChains;
+  message->bytes = message->small.data();
+  message->capacity = Message::kFewBytes;
   message->used = sizeof(fabric::MessageHeader);
   message->reply_words = 0;
   peers_[node].open = message;
@@ -69,15 +95,16 @@ void Messenger::send(NodeId node) {
   Message* message = std::exchange(peer.open, nullptr);
   if (message == nullptr) return;
   // The id, and for each chain a verdict and either its results or a key.
-  const size_t reply_words = 1 + 2 * message->chains.size() + message->reply_words;
+  const size_t reply_words = 1 + 2 * message->chain_count + message->reply_words;
   const fabric::MessageHeader header{peer.next_id++,
                                      static_cast<uint32_t>(reply_words * kWordBytes)};
   std::memcpy(message->bytes, &header, sizeof header);
   transport_.send(node, {message->bytes, message->used});
+  if (message->large.capacity != 0) spare_buffers_.push_back(std::exchange(message->large, {}));
   (peer.oldest == nullptr ? peer.oldest : peer.newest->next) = message;
   peer.newest = message;
   peer.due = kNever;
-  departures_.push({node, header.id, 0});
+  departures_.push({node, header.id, 0, message});
   ++undated_;
   ++scheduler_.stats().messages;
 }
@@ -104,13 +131,17 @@ void Messenger::send_all() {
   for (const NodeId node : lazy_) send(node);
 }
 
+// Dated after the flush, a message is never taken for overdue because this process was paused
+// before it left.
+void Messenger::date_departures() {
+  if (undated_ == 0) return;
+  transport_.flush();
+  const Nanos now = scheduler_.now();
+  for (; undated_ != 0; --undated_) departures_[departures_.size() - undated_].at = now;
+}
+
 bool Messenger::receive() {
-  // Dated after the flush, a message is never taken for overdue because this process was paused
-  // before it left.
-  if (undated_ != 0) transport_.flush();
-  for (; undated_ != 0; --undated_) {
-    departures_[departures_.size() - undated_].at = scheduler_.now();
-  }
+  date_departures();
   heard_ = false;
   transport_.poll(*this);
   for (const NodeId node : broken_) suspect(node);
@@ -145,7 +176,7 @@ Messenger::Message* Messenger::take_oldest(Peer& peer) {
 
 void Messenger::deliver(Message* message, std::span<const uint64_t> answers) {
   size_t done = 0;
-  for (; done < message->chains.size() && !answers.empty(); ++done) {
+  for (; done < message->chain_count && !answers.empty(); ++done) {
     const Expected& expected = message->chains[done];
     const Verdict verdict(answers[0]);
     const bool served = verdict.status() == Verdict::kServed;
@@ -170,10 +201,9 @@ void Messenger::deliver(Message* message, std::span<const uint64_t> answers) {
 
 // Gives the chains from `from` on their fate, and frees the message.
 void Messenger::close(Message* message, Receipt::Fate fate, size_t from) {
-  auto& chains = message->chains;
-  for (; from < chains.size(); ++from) conclude(chains[from], fate, 0);
-  chains.erase(chains.begin(), chains.end());  // Unlike clear, keeps its room.
-  message->next = std::exchange(spare_, message);
+  for (const Expected& chain : message->expected().subspan(from)) conclude(chain, fate, 0);
+  message->chain_count = 0;
+  spare_.push_back(message);
 }
 
 void Messenger::conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail) {
@@ -227,7 +257,7 @@ void Messenger::inquire(NodeId node) {
   const Nanos now = scheduler_.now();
   if (now - silences_[node].asked_at < pace_.patience() / 2) return;
   silences_[node].asked_at = now;
-  open_anyway({{node, 0}, RegionKey()}, 0, Urgency::kNow, {});
+  open_anyway({{node, 0}, RegionKey()}, 0, Urgency::kNow, nullptr, nullptr);
 }
 
 Nanos Messenger::silent_for(NodeId node) {
@@ -235,8 +265,39 @@ Nanos Messenger::silent_for(NodeId node) {
   return scheduler_.now() - silences_[node].since;
 }
 
+// Each pass reads only what the one before it has asked for.
+void Messenger::rewarm() {
+  static constexpr uint32_t kMostMessages = 512;  // More would push each other out again.
+  constexpr size_t kMostOfAFrame = 320;  // The rest is mostly buffers, which are written in order.
+  const auto each_message = [this](auto&& visit) {
+    for (uint32_t i = 0; i < std::min(departures_.size(), kMostMessages); ++i) {
+      visit(*departures_[i].message);
+    }
+  };
+  prefetch_table(peers_, departures_.size());
+  each_message([](const Message& message) { prefetch(&message, 2 * kLineBytes); });
+  each_message([](const Message& message) {
+    for (const Expected& chain : message.expected()) {
+      if (chain.batch != nullptr && chain.receipt == 0) prefetch(chain.batch, kLineBytes);
+    }
+  });
+  each_message([this](const Message& message) {
+    for (const Expected& chain : message.expected()) {
+      if (chain.batch == nullptr || chain.receipt != 0 || chain.batch->stack_ == nullptr) continue;
+      __builtin_prefetch(to_rewarm_.emplace_back(chain.batch->stack_));
+    }
+  });
+  for (size_t i = 0; i < to_rewarm_.size(); ++i) {
+    const detail::PromiseBase& task = *to_rewarm_[i];
+    if (task.caller != nullptr) __builtin_prefetch(to_rewarm_.emplace_back(task.caller));
+    prefetch(&task, std::min(kMostOfAFrame, task.frame_bytes));
+  }
+  to_rewarm_.clear();
+}
+
 Nanos Messenger::idle_for() {
-  if (!urgent_.empty() || undated_ != 0) return 0;
+  if (!urgent_.empty()) return 0;
+  date_departures();
   const Nanos lazy = lazy_due_ == kNever ? kNever : lazy_due_ - scheduler_.now();
   return departures_.empty() ? lazy : std::min(lazy, pace_.patience() / 8);
 }

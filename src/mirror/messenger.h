@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/ring.h"
 #include "mirror/geometry.h"
 #include "mirror/pace.h"
@@ -57,7 +58,7 @@ class Messenger final : private fabric::Receiver {
   void introduce(const NodeInfo& node);
 
   // A chain whose answer nobody wants.
-  Chain post(const Copy& copy, Era era, Urgency urgency);
+  Chain post(Copy copy, Era era, Urgency urgency);
 
   // Whether `node` has failed to answer, and not been heard from since.
   bool silent(NodeId node) const { return node >= peers_.size() || peers_[node].silent; }
@@ -70,6 +71,10 @@ class Messenger final : private fabric::Receiver {
   bool send_due();
   void send_all();
   Nanos idle_for();
+  // For a thread whose caches others have emptied: fetches the messages in flight, and the tasks
+  // that wait for them.
+  void rewarm();
+  size_t in_flight() const { return departures_.size(); }
 
   const Pace& pace() const { return pace_; }
   Scheduler& scheduler() { return scheduler_; }
@@ -88,27 +93,32 @@ class Messenger final : private fabric::Receiver {
     uint32_t receipt;
     uint32_t words;
   };
-  // With hundreds of nodes, whatever is kept for each is never in the cache. So all that a message
-  // needs is in an object of its own, and the one freed last is used next.
-  struct Message {
-    static constexpr uint32_t kInlineBytes = 160;
+  struct Buffer {
+    std::unique_ptr<std::byte[]> bytes;
+    uint32_t capacity = 0;
+  };
+  // With hundreds of nodes, whatever is kept for each is never in the cache. So all that a small
+  // message needs is in an object of its own, and the one freed last is used next.
+  struct alignas(kLineBytes) Message {
+    static constexpr uint32_t kFewChains = 4;
+    static constexpr uint32_t kFewBytes = 128;
 
     Message* next = nullptr;
-    std::byte* bytes;  // Those of `small`, or of `large` once they have outgrown it.
+    Expected* chains = nullptr;  // Those of `few`, or of `many` once they have outgrown it.
+    uint32_t chain_count = 0;
+    uint32_t chain_capacity = 0;
     uint32_t used = 0;
-    uint32_t capacity = kInlineBytes;
+    uint32_t capacity = 0;
+    std::array<Expected, kFewChains> few{};
+    // The rest is needed only until the message has left.
+    std::byte* bytes = nullptr;  // Those of `small`, or of `large` likewise.
     uint32_t reply_words = 0;
-    absl::InlinedVector<Expected, 3> chains;
-    std::array<std::byte, kInlineBytes> small{};
-    std::unique_ptr<std::byte[]> large;
+    Buffer large;
+    std::vector<Expected> many;
+    std::array<std::byte, kFewBytes> small{};
 
-    Message() { bytes = small.data(); }
-
-    std::byte* extend(size_t size) {
-      if (used + size > capacity) grow(used + size);
-      return bytes + std::exchange(used, used + size);
-    }
-    void grow(size_t size);
+    std::span<const Expected> expected() const { return {chains, chain_count}; }
+    void grow_chains();
   };
   struct alignas(64) Peer {
     Message* open = nullptr;    // Still taking chains.
@@ -134,10 +144,17 @@ class Messenger final : private fabric::Receiver {
     NodeId node;
     uint32_t id;
     Nanos at;
+    const Message* message;  // Good for prefetching only: it may have been used again.
   };
 
-  Chain open(const Copy& copy, Era era, Urgency urgency, const Expected& expected);
-  Chain open_anyway(const Copy& copy, Era era, Urgency urgency, const Expected& expected);
+  Chain open(Copy copy, Era era, Urgency urgency, Batch* batch, void* results);
+  Chain open_anyway(Copy copy, Era era, Urgency urgency, Batch* batch, void* results);
+  Chain open_nowhere(Copy copy, Era era);
+  std::byte* extend(Message& message, size_t size) {
+    if (message.used + size > message.capacity) grow(message, message.used + size);
+    return message.bytes + std::exchange(message.used, message.used + size);
+  }
+  void grow(Message& message, size_t size);
   bool admits(NodeId node);
   void start_message(NodeId node);
   void hasten(NodeId node, Urgency urgency);
@@ -150,6 +167,7 @@ class Messenger final : private fabric::Receiver {
   void close(Message* message, Receipt::Fate fate, size_t from = 0);
   void conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail);
   void suspect(NodeId node);
+  void date_departures();
   void watch_departures();
 
   fabric::Transport& transport_;
@@ -158,13 +176,15 @@ class Messenger final : private fabric::Receiver {
   std::vector<Peer> peers_;
   std::vector<Silence> silences_;  // By node, like the peers.
   std::vector<std::unique_ptr<Message>> messages_;
-  Message* spare_ = nullptr;
+  std::vector<Message*> spare_;
+  std::vector<Buffer> spare_buffers_;
   std::vector<NodeId> urgent_;
   std::vector<NodeId> lazy_;
   Nanos lazy_due_ = kNever;
   std::vector<NodeId> broken_;
   Ring<Departure> departures_;
   uint32_t undated_ = 0;  // The newest departures, which get their time at the next turn.
+  std::vector<const detail::PromiseBase*> to_rewarm_;
   bool heard_ = false;
   Message nowhere_;  // Takes the verbs of chains that will not be sent.
 };
@@ -179,13 +199,13 @@ class Chain {
     std::memcpy(message_.bytes + header_at_ + offsetof(fabric::ChainHeader, verbs), &verbs, 2);
     message_.reply_words += words_;
     if (expected_ != nullptr) expected_->words = words_;
-    stats_.verbs += verbs_;
+    messenger_.scheduler_.stats().verbs += verbs_;
   }
 
   // One read for each of `words` consecutive words.
   Chain& read(uint32_t offset, uint32_t words = 1) { return read_each(offset, words, kWordBytes); }
   Chain& read_each(uint32_t offset, uint32_t count, uint32_t stride) {
-    std::byte* at = message_.extend(count * sizeof(fabric::Verb));
+    std::byte* at = messenger_.extend(message_, count * sizeof(fabric::Verb));
     for (uint32_t i = 0; i < count; ++i) {
       at = put(at, fabric::Verb(fabric::Verb::kRead, offset + i * stride));
     }
@@ -194,7 +214,8 @@ class Chain {
 
   Chain& write(uint32_t offset, uint64_t value) { return write(offset, std::span(&value, 1)); }
   Chain& write(uint32_t offset, std::span<const uint64_t> values) {
-    std::byte* at = message_.extend(values.size() * (sizeof(fabric::Verb) + kWordBytes));
+    std::byte* at =
+        messenger_.extend(message_, values.size() * (sizeof(fabric::Verb) + kWordBytes));
     for (const uint64_t value : values) {
       at = put(put(at, fabric::Verb(fabric::Verb::kWrite, offset)), value);
       offset += kWordBytes;
@@ -203,7 +224,8 @@ class Chain {
   }
 
   Chain& cas(uint32_t offset, uint64_t expected, uint64_t desired) {
-    std::byte* at = message_.extend(sizeof(fabric::Verb) + sizeof expected + sizeof desired);
+    std::byte* at =
+        messenger_.extend(message_, sizeof(fabric::Verb) + sizeof expected + sizeof desired);
     put(put(put(at, fabric::Verb(fabric::Verb::kCas, offset)), expected), desired);
     return counted(1, 1);
   }
@@ -211,10 +233,11 @@ class Chain {
  private:
   friend class Messenger;
 
-  Chain(Messenger::Message& message, const Copy& copy, Era era, Messenger::Expected* expected,
-        Stats& stats)
-      : message_(message), expected_(expected), stats_(stats), header_at_(message.used) {
-    put(put(put(message.extend(sizeof(fabric::ChainHeader)), copy.key), era), copy.site.region);
+  Chain(Messenger& messenger, Messenger::Message& message, Copy copy, Era era,
+        Messenger::Expected* expected)
+      : messenger_(messenger), message_(message), expected_(expected), header_at_(message.used) {
+    std::byte* const header = messenger.extend(message, sizeof(fabric::ChainHeader));
+    put(put(put(header, copy.key), era), copy.site.region);
   }
 
   template <typename T>
@@ -228,9 +251,9 @@ class Chain {
     return *this;
   }
 
+  Messenger& messenger_;
   Messenger::Message& message_;
   Messenger::Expected* expected_;
-  Stats& stats_;
   uint32_t header_at_;
   uint32_t verbs_ = 0;
   uint32_t words_ = 0;
@@ -246,12 +269,17 @@ class [[nodiscard]] Batch {
   Batch& operator=(const Batch&) = delete;
 
   // If the chain is served, what its reads and CASes found is stored from `results` on.
-  Chain add(const Copy& copy, Era era, void* results = nullptr) {
-    const auto index = static_cast<uint32_t>(receipts_.size());
+  Chain add(Copy copy, Era era, void* results = nullptr) {
     Receipt& receipt = receipts_.emplace_back();
     receipt.home = copy.key.home();
     receipt.site = copy.site;
-    return messenger_.open(copy, era, urgency_, {this, results, index, 0});
+    return messenger_.open(copy, era, urgency_, this, results);
+  }
+
+  // Requires that it has been awaited.
+  void clear() {
+    served_ = 0;
+    receipts_.clear();
   }
 
   // In the order of the chains.
@@ -261,7 +289,11 @@ class [[nodiscard]] Batch {
   struct Wait {
     Batch& batch;
     bool await_ready() const { return batch.open_ == 0; }
-    void await_suspend(std::coroutine_handle<> waiter) const { batch.waiter_ = waiter; }
+    template <typename Promise>
+    void await_suspend(std::coroutine_handle<Promise> waiter) const {
+      batch.waiter_ = waiter;
+      batch.stack_ = &waiter.promise();
+    }
     // Whether every chain was served.
     bool await_resume() const {
       ++batch.messenger_.scheduler_.stats().round_trips;
@@ -278,34 +310,42 @@ class [[nodiscard]] Batch {
   uint32_t open_ = 0;
   uint32_t served_ = 0;
   std::coroutine_handle<> waiter_;
+  const detail::PromiseBase* stack_ = nullptr;
   absl::InlinedVector<Receipt, 8> receipts_;
 };
 
 // A dozen chains make an update, so these are inline.
 
-inline Chain Messenger::post(const Copy& copy, Era era, Urgency urgency) {
-  return open(copy, era, urgency, {});
+inline Chain Messenger::post(Copy copy, Era era, Urgency urgency) {
+  return open(copy, era, urgency, nullptr, nullptr);
 }
 
-[[gnu::always_inline]] inline Chain Messenger::open(const Copy& copy, Era era, Urgency urgency,
-                                                    const Expected& expected) {
+[[gnu::always_inline]] inline Chain Messenger::open(Copy copy, Era era, Urgency urgency,
+                                                    Batch* batch, void* results) {
   const NodeId node = copy.site.node;
   if ((silent(node) || !peers_[node].known) && !admits(node)) [[unlikely]] {
-    nowhere_.used = 0;
-    return {nowhere_, copy, era, nullptr, scheduler_.stats()};
+    return open_nowhere(copy, era);
   }
-  return open_anyway(copy, era, urgency, expected);
+  return open_anyway(copy, era, urgency, batch, results);
 }
 
-[[gnu::always_inline]] inline Chain Messenger::open_anyway(const Copy& copy, Era era,
-                                                           Urgency urgency,
-                                                           const Expected& expected) {
+[[gnu::always_inline]] inline Chain Messenger::open_anyway(Copy copy, Era era, Urgency urgency,
+                                                           Batch* batch, void* results) {
   Peer& peer = peers_[copy.site.node];
   if (peer.open == nullptr || peer.open->used >= kFullMessageBytes) start_message(copy.site.node);
   if (peer.due != 0) hasten(copy.site.node, urgency);
-  Expected& entered = peer.open->chains.emplace_back(expected);
-  if (expected.batch != nullptr) ++expected.batch->open_;
-  return {*peer.open, copy, era, &entered, scheduler_.stats()};
+  Message& message = *peer.open;
+  if (message.chain_count == message.chain_capacity) message.grow_chains();
+  // A field at a time. To copy a struct that was just built, the processor waits for every store
+  // before it, and those may be cache misses.
+  Expected& expected = message.chains[message.chain_count++];
+  expected.batch = batch;
+  expected.results = results;
+  if (batch != nullptr) {
+    expected.receipt = batch->receipts_.size() - 1;
+    ++batch->open_;
+  }
+  return {*this, message, copy, era, &expected};
 }
 
 }  // namespace farlist

@@ -39,6 +39,13 @@ class Scheduler {
   };
   Sleep sleep(Nanos duration) { return {{}, *this, now() + std::max<Nanos>(duration, 1)}; }
 
+  struct [[nodiscard]] Pass : std::suspend_always {
+    Scheduler& scheduler;
+    void await_suspend(std::coroutine_handle<> waiter) const { scheduler.wake(waiter); }
+  };
+  // Lets the tasks that are ready run first.
+  Pass pass() { return {{}, *this}; }
+
   // A poll is one turn. The clock is read once, as it begins.
   void begin_turn();
   bool run_ready();

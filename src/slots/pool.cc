@@ -5,8 +5,6 @@
 namespace farlist {
 namespace {
 
-// An operation inherits its block's era, and should have most of the lag left to work in.
-constexpr Era kStockLife = kLag / 2;
 constexpr size_t kLargestBatch = 256;
 constexpr int kGlances = 6;
 constexpr uint32_t kWidestGlance = 1024;
@@ -17,8 +15,9 @@ constexpr Nanos kHungerLasts = 100 * kMillisecond;
 
 }  // namespace
 
+// An operation inherits its block's era.
 bool Pool::usable(const Held& block) const {
-  return block.claim.era() + kStockLife >= homes_.era() && homes_.writable(block.pointer.home());
+  return leaves_time(block.claim.era(), homes_.era()) && homes_.writable(block.pointer.home());
 }
 
 void Pool::shed() {

@@ -111,6 +111,7 @@ struct Slot {
     return intact() && owner.flagged() && owner.kind() == Owner::kEntry && owner.list() == list;
   }
   constexpr Held held() const { return {self, claim}; }
+  constexpr Handle handle() const { return {owner.list(), self.block(), key, claim.word()}; }
 };
 static_assert(offsetof(Slot, link) == Slot::kLinkWord * kWordBytes);
 static_assert(offsetof(Slot, claim) == Slot::kClaimWord * kWordBytes);
@@ -119,5 +120,6 @@ static_assert(offsetof(Slot, claim) == Slot::kClaimWord * kWordBytes);
 constexpr Address slot_word(Pointer slot, uint32_t word) {
   return Address{slot.home(), slot.index() * Geometry::kSlotBytes}.word(word);
 }
+constexpr Address link_of(Pointer slot) { return slot_word(slot, Slot::kLinkWord); }
 
 }  // namespace farlist

@@ -100,6 +100,9 @@ STORIES = {
     ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
+    "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [
+        Edit("src/list/chains_shortcuts.cc", "std::exchange(op.era, placing->era)", "op.era")
+    ],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
         Edit("src/list/sweep.cc", "!co_await keeps_its_claim(op, head)", "false")
     ],
