@@ -32,6 +32,7 @@ add_library(farlist_floor STATIC
   findings.cc
   floor.cc
   gateway.cc
+  heap.cc
   injector.cc
   ${CMAKE_CURRENT_BINARY_DIR}/page.cc
   part_file.cc

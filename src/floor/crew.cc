@@ -75,13 +75,16 @@ Answer<void> Worker::outcome() {
 }
 
 Answer<void> await_ready(std::vector<Worker>& workers) {
-  for (Worker& worker : workers) {
-    while (!worker.seat().ready) {
+  for (;;) {
+    bool all_ready = true;
+    for (Worker& worker : workers) {
+      if (worker.seat().ready) continue;
       if (!worker.running()) return worker.outcome();
-      FARLIST_TRY(nap_until(monotonic_now() + kGlance));
+      all_ready = false;
     }
+    if (all_ready) return {};
+    FARLIST_TRY(nap_until(monotonic_now() + kGlance));
   }
-  return {};
 }
 
 Answer<void> await_end(std::span<const Worker> workers, Nanos limit) {

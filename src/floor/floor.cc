@@ -98,12 +98,13 @@ class Floor {
     // Somebody else's nodes are not ours to move.
     std::vector<LocalNode> nodes;
     if (venue_.is_own()) nodes = venue_.local()->nodes().value_or(nodes);
-    const Seating seating({nodes.size(), gateways_.size(), checkers_.size()});
+    stage_.adopt(Seating({nodes.size(), gateways_.size(), checkers_.size()}));
+    const Seating& seating = stage_.seating();
     for (const LocalNode& node : nodes) seating.seat(Seating::kNode, node.id, node.process.pid());
     const auto start = [&](std::vector<Worker>& workers, Seating::Role role) -> Answer<void> {
       for (Worker& worker : workers) {
         FARLIST_TRY(worker.start());
-        if (venue_.is_own()) seating.seat(role, worker.seat().number, worker.pid());
+        seating.seat(role, worker.seat().number, worker.pid());
       }
       return await_ready(workers);
     };

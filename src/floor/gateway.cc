@@ -1,9 +1,5 @@
 #include "floor/gateway.h"
 
-#include <malloc.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <queue>
 
@@ -11,6 +7,7 @@
 
 #include "client/side_by_side.h"
 #include "floor/desk.h"
+#include "floor/heap.h"
 
 namespace farlist::floor {
 namespace {
@@ -18,22 +15,11 @@ namespace {
 // A gateway that is never idle still offers its core, which it may share, this often.
 constexpr Nanos kLongestTurn = 100 * kMicrosecond;
 
+// A backlog of this much says that the core has too much to do.
+constexpr Nanos kBehind = 20 * kMillisecond;
+
 // Huge pages cost each some megabytes, which hundreds of gateways cannot spare.
 constexpr uint32_t kMostWithHugePages = 64;
-
-// What GLIBC_TUNABLES=glibc.malloc.hugetlb=1 does for a program that starts by exec. A client's
-// time goes to cache misses, and under a hypervisor each may add a long walk of the page tables.
-void prefer_huge_pages_for_heap() {
-  constexpr int kReservedBytes = 256 << 20;  // Addresses only, until they are used.
-  constexpr uintptr_t kPageBytes = 4096;
-  const auto heap_end = [] { return static_cast<char*>(sbrk(0)); };
-  char* const start = heap_end() - reinterpret_cast<uintptr_t>(heap_end()) % kPageBytes;
-  mallopt(M_TOP_PAD, kReservedBytes);
-  mallopt(M_MMAP_THRESHOLD, kReservedBytes / 8);
-  void* volatile grown = std::malloc(kReservedBytes / 16);
-  std::free(grown);
-  madvise(start, heap_end() - start, MADV_HUGEPAGE);
-}
 
 // The cancel that is to follow an insert.
 struct OwedCancel {
@@ -66,7 +52,20 @@ class Gateway {
                                              [&](size_t i) { return enter_resting(orders[i]); });
     if (filled) return {};
     return tl::unexpected(fmt::format("cannot fill the lists: {}{}", explain(filled.error()),
-                                      filled.error() == Error::kFull ? " Raise memory_mib." : ""));
+                                      filled.error() == Error::kFull ? ". Raise memory_mib" : ""));
+  }
+
+  // As a real gateway would before the opening. Otherwise its first order in each of thousands of
+  // books pays for finding the book's index, and all gateways do that in the same few seconds.
+  void look_at_books() {
+    constexpr size_t kWidth = 64;
+    seat_.filled = true;
+    client_.run(await_all_filled());
+    const Market& market = stage_.market();
+    const double inserts =
+        expected_rate(stage_.workload()) / 2 / market.dealers() * stage_.workload().total_seconds();
+    const auto books = static_cast<size_t>(std::min<double>(market.books(), inserts));
+    std::ignore = side_by_side(client_, books, kWidth, [&](size_t book) { return look_at(book); });
   }
 
   void trade(const Schedule& schedule) {
@@ -80,6 +79,7 @@ class Gateway {
          now = monotonic_now()) {
       meter.update(schedule, now);
       admit(now);
+      if (now - next_due(now) > kBehind) consider_moving(now);
       const bool busy = client_.poll();
       if (busy && now - waited_at < kLongestTurn) continue;
       const Nanos next = open_ < in_flight_ ? next_due(now) : kNever;
@@ -97,6 +97,22 @@ class Gateway {
     return room;
   }
 
+  Task<> await_all_filled() {
+    constexpr std::chrono::milliseconds kGlance(20);
+    for (const GatewaySeat* other : stage_.gateways()) {
+      while (!other->filled) co_await client_.sleep(kGlance);
+    }
+  }
+
+  Task<Result<void>> look_at(BookId book) {
+    const Key key = flow_.end_of_best_level(book);
+    for (const List lane : stage_.lanes(book)) {
+      const Result<uint64_t> found = co_await client_.find(lane, key);
+      if (!found && found.error() != Error::kAbsent) co_return tl::unexpected(found.error());
+    }
+    co_return Result<void>();
+  }
+
   Task<Result<void>> enter_resting(Order order) {
     constexpr int kAttempts = 3;
     for (int attempt = 1;; ++attempt) {
@@ -108,6 +124,14 @@ class Gateway {
         co_return tl::unexpected(ticket.error());
       }
     }
+  }
+
+  // Few of a core's gateways leave at a time, so that it sheds no more than it must.
+  void consider_moving(Nanos now) {
+    constexpr uint64_t kOdds = 16;
+    if (now < stays_until_) return;
+    stays_until_ = now + kBehind;
+    if (random_.one_in(kOdds)) stage_.seating().move_self(Seating::kGateway, random_);
   }
 
   void advance_arrival(Nanos previous) {
@@ -194,6 +218,8 @@ class Gateway {
   Schedule schedule_;
   Nanos next_insert_ = kNever;
   uint32_t open_ = 0;
+  Random random_{seat_.seat.number};
+  Nanos stays_until_ = 0;
 };
 
 }  // namespace
@@ -203,6 +229,7 @@ Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, Books& books) {
   Gateway gateway(stage, seat, books);
   if (seat.seat.life == 0) {
     if (Answer<void> filled = gateway.fill_books(); !filled) return filled;
+    gateway.look_at_books();
   }
   const Schedule schedule = stage.await_opening(books.client(), seat.seat);
   if (stage.workload().gateways.count > 0) gateway.trade(schedule);

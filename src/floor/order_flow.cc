@@ -84,9 +84,15 @@ Victim OrderFlow::next_victim() {
   return chance(random_, settings_.cancel_young) ? Victim::kYoung : Victim::kAny;
 }
 
-int64_t OrderFlow::next_price(BookId book, Nanos when) {
+Key OrderFlow::end_of_best_level(BookId book) { return {best_price(book, 0), kOpeningTime, 0}; }
+
+int64_t OrderFlow::best_price(BookId book, Nanos when) {
   const int64_t best = best_bid(market_.instrument_of(book), when);
-  return (market_.is_bid(book) ? -best : best + 1) + next_ticks_behind();
+  return market_.is_bid(book) ? -best : best + 1;
+}
+
+int64_t OrderFlow::next_price(BookId book, Nanos when) {
+  return best_price(book, when) + next_ticks_behind();
 }
 
 uint32_t OrderFlow::next_ticks_behind() {
@@ -103,7 +109,8 @@ uint32_t OrderFlow::next_ticks_behind() {
 int64_t OrderFlow::best_bid(uint32_t instrument, Nanos when) {
   const auto steps = static_cast<int64_t>(to_seconds(when) * books_.drift_ticks_per_s);
   const uint64_t walk = mix(market_.workload().seed ^ (uint64_t{instrument} << 32));
-  Drift& drift = drifts_[instrument];
+  Drift unrecorded;  // Cheaper than a cache miss, for the first few blocks.
+  Drift& drift = steps < 8 * kStepsPerBlock ? unrecorded : drifts_[instrument];
   for (; drift.blocks < steps / kStepsPerBlock; ++drift.blocks) {
     drift.ticks += 2 * std::popcount(mix(walk + drift.blocks)) - kStepsPerBlock;
   }

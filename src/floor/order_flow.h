@@ -43,6 +43,9 @@ class OrderFlow {
   Nanos next_arrival(Nanos previous);
   Order next_order(Nanos due, uint64_t serial);
 
+  // Where most orders will go when trading begins.
+  Key end_of_best_level(BookId book);
+
   // From an insert's acknowledgement to its cancel.
   Nanos next_lifetime() { return static_cast<Nanos>(exponential(random_, mean_lifetime_)); }
   Victim next_victim();
@@ -56,6 +59,7 @@ class OrderFlow {
     int32_t ticks = 0;
   };
 
+  int64_t best_price(BookId book, Nanos when);
   int64_t next_price(BookId book, Nanos when);
   uint32_t next_ticks_behind();
   int64_t best_bid(uint32_t instrument, Nanos when);

@@ -22,6 +22,13 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
+void bind(pid_t thread, int core) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  CPU_SET(core, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
 }  // namespace
 
 // Every update waits for several nodes, so they share no core with a client, whose turns are long.
@@ -34,21 +41,22 @@ Seating::Seating(const std::array<size_t, kRoles>& processes) {
     cores.resize(cores.size() - count);
   };
   const size_t total = cores.size();
-  give(kNode, total * 11 / 32);
-  give(kChecker, total / 8);
+  give(kNode, total / 4);
+  give(kChecker, total * 5 / 32);
   give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
 }
 
 void Seating::seat(Role role, size_t index, pid_t process) const {
   if (cores_[role].empty()) return;
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  CPU_SET(cores_[role][index % cores_[role].size()], &set);
   std::error_code gone;
   for (const auto& thread :
        std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone)) {
-    sched_setaffinity(std::stoi(thread.path().filename()), sizeof set, &set);
+    bind(std::stoi(thread.path().filename()), cores_[role][index % cores_[role].size()]);
   }
+}
+
+void Seating::move_self(Role role, Random& random) const {
+  if (!cores_[role].empty()) bind(0, cores_[role][random.below(cores_[role].size())]);
 }
 
 }  // namespace farlist::floor

@@ -9,17 +9,22 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/random.h"
+
 namespace farlist::floor {
 
 class Seating {
  public:
   enum Role : uint8_t { kNode, kGateway, kChecker, kRoles };
 
+  Seating() = default;  // Assigns no seats.
   // Divides the cores that this process may use among so many processes of each role.
   explicit Seating(const std::array<size_t, kRoles>& processes);
 
   // Binds all threads of a process to its core, if seats are assigned at all. Failure is harmless.
   void seat(Role role, size_t index, pid_t process) const;
+  // Binds the calling thread to any of its role's cores. Some cores are slower than others.
+  void move_self(Role role, Random& random) const;
 
  private:
   std::array<std::vector<int>, kRoles> cores_;

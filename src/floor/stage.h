@@ -10,6 +10,7 @@
 #include "farlist/lanes.h"
 #include "floor/blotter.h"
 #include "floor/history.h"
+#include "floor/seating.h"
 #include "floor/shared_memory.h"
 #include "floor/tally.h"
 #include "floor/verdict.h"
@@ -62,6 +63,7 @@ struct GatewaySeat {
   Log<LedgerLine> ledger;
   Log<Operation> operations;
   Seat seat;
+  std::atomic<bool> filled = false;
   uint64_t next_serial = 0;
   Nanos operations_full_at = kNever;
   UpdateTally tally;
@@ -103,6 +105,9 @@ class Stage {
   const std::vector<GatewaySeat*>& gateways() const { return gateways_; }
   const std::vector<CheckerSeat*>& checkers() const { return checkers_; }
 
+  const Seating& seating() const { return seating_; }
+  void adopt(Seating seating) { seating_ = std::move(seating); }
+
   void open_at(Nanos start) { start_ = start; }
   // Requires: it has been opened.
   Schedule schedule() const;
@@ -119,6 +124,7 @@ class Stage {
   std::atomic<Nanos>& start_;
   std::span<List> lists_;
   std::vector<bool> sampled_;
+  Seating seating_;
   Forecast forecast_;
   size_t most_orders_ = 0;
   std::vector<GatewaySeat*> gateways_;
