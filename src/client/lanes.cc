@@ -10,6 +10,9 @@
 namespace farlist {
 namespace {
 
+constexpr size_t kReadAheadDivisor = 32;
+constexpr size_t kMostReadAhead = 128;
+
 auto first_from(std::vector<Entry>& entries, const std::optional<Key>& key) {
   return key ? std::ranges::lower_bound(entries, *key, {}, &Entry::key) : entries.end();
 }
@@ -84,10 +87,13 @@ Task<> MergedWalk::read(Lane& lane, size_t limit, std::vector<Entry>& into) {
   }
 }
 
-// Lanes are uneven, and the emptiest holds up the rest, so each is asked for twice its share.
+// Lanes are uneven, and the emptiest holds up the rest, so each is asked for twice its share. Among
+// many lanes that is less than the leaf of hints that has to be read anyway, so a walk that asks
+// for much reads ahead.
 Task<> MergedWalk::refill(size_t limit) {
   const size_t share = limit / lanes_.size();
-  const size_t asked = share + std::min(share + 1, limit - share);
+  const size_t ahead = std::min(limit / kReadAheadDivisor, kMostReadAhead);
+  const size_t asked = std::max(share + std::min(share + 1, limit - share), ahead);
   Group group(client_.engine().scheduler());
   for (Lane& lane : lanes_) {
     if (lane.from && lane.unsent.size() <= share) group.spawn(read(lane, asked, lane.unsent));

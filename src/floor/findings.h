@@ -37,6 +37,7 @@ struct Setting {
   uint32_t gateways = 0;
   uint32_t checkers = 0;
   uint32_t lists = 0;
+  uint32_t lanes = 1;  // Of the busiest book.
   uint32_t parts = 1;
   uint64_t run = 0;  // Tells one floor's parts from another's.
   Nanos warmup = 0;

@@ -27,23 +27,25 @@ Nanos time_to_finish(const Market& market) {
 
 class Floor {
  public:
-  Floor(Stage& stage, Venue& venue, Findings& findings, const BooksMaker& books)
+  Floor(Stage& stage, Venue& venue, Rendezvous& rendezvous, Findings& findings,
+        const BooksMaker& books)
       : stage_(stage),
         venue_(venue),
         findings_(findings),
         host_(findings.hosts.emplace_back(
             Host{.part = stage.part().index, .cores = std::thread::hardware_concurrency()})),
-        rendezvous_(venue.directory().store(), stage.part()),
+        rendezvous_(rendezvous),
         steward_(stage, venue.address()),
         gateways_(hire_gateways(books)),
         checkers_(hire_checkers()),
         injector_(stage, venue, gateways_, checkers_) {}
 
   Answer<void> run() {
-    if (Answer<void> outcome = take_steps(); !outcome) {
-      rendezvous_.give_up(outcome.error());
-      return outcome;
-    }
+    FARLIST_TRY(injector_.check());
+    FARLIST_TRY(prepare());
+    FARLIST_TRY(fill());
+    FARLIST_TRY(trade());
+    FARLIST_TRY(finish());
     collect(stage_, schedule_.start, findings_);
     steward_.report(findings_);
     findings_.memory.busiest_list_nodes = nodes_of_deepest_list(
@@ -53,14 +55,6 @@ class Floor {
   }
 
  private:
-  Answer<void> take_steps() {
-    FARLIST_TRY(injector_.check());
-    FARLIST_TRY(prepare());
-    FARLIST_TRY(fill());
-    FARLIST_TRY(trade());
-    return finish();
-  }
-
   std::vector<Worker> hire_gateways(const BooksMaker& books) {
     std::vector<Worker> workers;
     for (GatewaySeat* const seat : stage_.gateways()) {
@@ -82,9 +76,6 @@ class Floor {
   }
 
   Answer<void> prepare() {
-    const Answer<uint64_t> run = rendezvous_.join(stage_.workload().terms);
-    FARLIST_TRY(run);
-    findings_.setting.run = *run;
     fmt::print(stderr, "Creating {} lists.\n", stage_.market().lists());
     FARLIST_TRY(steward_.prepare_lists());
     FARLIST_TRY(rendezvous_.meet("prepared"));
@@ -186,7 +177,7 @@ class Floor {
   Venue& venue_;
   Findings& findings_;
   Host& host_;
-  Rendezvous rendezvous_;
+  Rendezvous& rendezvous_;
   Steward steward_;
   std::vector<Worker> gateways_;
   std::vector<Worker> checkers_;
@@ -195,13 +186,14 @@ class Floor {
   Totals shown_;
 };
 
-Answer<std::unique_ptr<Venue>> find_venue(const Stage& stage, const FloorOptions& options,
+Answer<std::unique_ptr<Venue>> find_venue(const Market& market, const FloorOptions& options,
                                           Setting& setting) {
-  const auto clients = static_cast<uint32_t>(stage.gateways().size() + stage.checkers().size());
+  const Workload& workload = market.workload();
+  const uint32_t clients =
+      options.part.share_of(market.dealers()) + options.part.share_of(workload.checkers.count);
   if (!options.address.cluster.empty()) return Venue::visit(options.address, clients);
-  const Workload& workload = stage.workload();
   const uint32_t given_mib = workload.cluster.memory_mib;
-  setting.memory_mib = given_mib != 0 ? given_mib : enough_memory_mib(stage.market());
+  setting.memory_mib = given_mib != 0 ? given_mib : enough_memory_mib(market);
   const ClusterSpec spec = {.nodes = workload.cluster.nodes,
                             .machines = workload.cluster.machines,
                             .transport = options.transport.value_or(TransportKind::kShm),
@@ -214,21 +206,44 @@ Answer<std::unique_ptr<Venue>> find_venue(const Stage& stage, const FloorOptions
   return Venue::start(spec);
 }
 
+// Part 0 measures for all, since the parts must agree on the lists.
+Answer<uint32_t> choose_lanes(const Market& market, const Venue& venue, Part part,
+                              Rendezvous& rendezvous) {
+  const uint32_t given = market.workload().books.lanes;
+  if (given != 0 || venue.is_own()) return std::max(given, 1U);
+  const Answer<Nanos> measured = part.index == 0 ? measure_round_trip(venue.address()) : 0;
+  return measured.and_then([&](Nanos own) { return rendezvous.follow_first("round trip", own); })
+      .map([&](Nanos round_trip) { return enough_lanes(market, round_trip); });
+}
+
+Answer<void> run_part(const Market& market, const FloorOptions& options, Venue& venue,
+                      Rendezvous& rendezvous, Findings& findings) {
+  Workload workload = market.workload();
+  const Answer<uint64_t> run = rendezvous.join(workload.terms);
+  FARLIST_TRY(run);
+  findings.setting.run = *run;
+  const Answer<uint32_t> lanes = choose_lanes(market, venue, options.part, rendezvous);
+  FARLIST_TRY(lanes);
+  findings.setting.lanes = workload.books.lanes = *lanes;
+  Stage stage(workload, options.part);
+  return Floor(stage, venue, rendezvous, findings, options.books).run();
+}
+
 }  // namespace
 
 Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options) {
   catch_interrupts();
-  Stage stage(workload, options.part);
+  const Market market(workload);
   Findings findings;
   findings.setting = {.workload = workload.name,
                       .seed = workload.seed,
                       .gateways = workload.gateways.count,
                       .checkers = workload.checkers.count,
-                      .lists = stage.market().books(),
+                      .lists = market.books(),
                       .parts = options.part.count,
                       .warmup = from_seconds(workload.warmup_seconds),
                       .measured = from_seconds(workload.seconds)};
-  const Answer<std::unique_ptr<Venue>> found = find_venue(stage, options, findings.setting);
+  const Answer<std::unique_ptr<Venue>> found = find_venue(market, options, findings.setting);
   FARLIST_TRY(found);
   Venue& venue = **found;
   if (options.transport && options.transport != venue.transport()) {
@@ -237,7 +252,10 @@ Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options
   }
   findings.setting.transport = name_of(venue.transport());
   findings.setting.nodes = venue.nodes();
-  FARLIST_TRY(Floor(stage, venue, findings, options.books).run());
+  Rendezvous rendezvous(venue.directory().store(), options.part);
+  const Answer<void> outcome = run_part(market, options, venue, rendezvous, findings);
+  if (!outcome) rendezvous.give_up(outcome.error());
+  FARLIST_TRY(outcome);
   return findings;
 }
 

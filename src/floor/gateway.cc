@@ -44,12 +44,21 @@ class Gateway {
 
   Answer<void> fill_books() {
     // All gateways fill at once, and too many inserts in flight only fight over the short lists.
+    // Once those have grown there is room for more, which a slow network needs.
     constexpr uint32_t kInFlightInAll = 2048;
-    const uint32_t width = std::clamp(kInFlightInAll / stage_.market().dealers(), 2U, 128U);
+    constexpr uint32_t kWidening = 8;
+    constexpr uint32_t kMostInFlight = 128;
+    const uint32_t width = std::max(kInFlightInAll / stage_.market().dealers(), 2U);
     const std::vector<Order> orders = flow_.resting_orders();
     seat_.next_serial = orders.size();
-    const Result<void> filled = side_by_side(client_, orders.size(), width,
-                                             [&](size_t i) { return enter_resting(orders[i]); });
+    const auto enter = [&](std::span<const Order> some, uint32_t at_once) {
+      return side_by_side(client_, some.size(), std::min(at_once, kMostInFlight),
+                          [&](size_t i) { return enter_resting(some[i]); });
+    };
+    const size_t first = orders.size() / kWidening;
+    const Result<void> filled = enter(std::span(orders).first(first), width).and_then([&] {
+      return enter(std::span(orders).subspan(first), kWidening * width);
+    });
     if (filled) return {};
     return tl::unexpected(fmt::format("cannot fill the lists: {}{}", explain(filled.error()),
                                       filled.error() == Error::kFull ? ". Raise memory_mib" : ""));

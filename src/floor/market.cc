@@ -1,6 +1,7 @@
 #include "floor/market.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -55,6 +56,10 @@ void Market::build_alias_table() {
 
 std::string Market::name(BookId book) const {
   return fmt::format("floor.{}.{}", instrument_of(book) + 1, is_bid(book) ? "bid" : "ask");
+}
+
+BookId Market::book_of_list(uint32_t list) const {
+  return std::ranges::upper_bound(first_lists_, list) - first_lists_.begin() - 1;
 }
 
 uint32_t Market::dealt_to(uint32_t gateway, BookId book) const {
@@ -115,6 +120,24 @@ uint32_t enough_memory_mib(const Market& market) {
   const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
   const auto mib = static_cast<uint32_t>(std::ceil(surviving_mib / (nodes - largest_machine)));
   return std::max(mib, kLeastMib);
+}
+
+// Orders at the best price all want one link, so each lane should seldom get two in a round trip.
+uint32_t enough_lanes(const Market& market, Nanos round_trip) {
+  constexpr double kLanesPerArrival = 8;
+  constexpr double kRoundTripsPerUpdate = 4;
+  // On a faster network a lost CAS costs less than reading every lane does.
+  constexpr Nanos kLeastSlowRoundTrip = 500 * kMicrosecond;
+  if (round_trip < kLeastSlowRoundTrip) return 1;
+
+  const Workload& workload = market.workload();
+  const double open = static_cast<double>(workload.gateways.count) * workload.gateways.in_flight;
+  const double updates =
+      std::min(expected_rate(workload) * to_seconds(round_trip), open / kRoundTripsPerUpdate);
+  const double arrivals = updates / 2 * market.share_of_rank(0) * workload.books.at_best;
+  const double lanes = std::min<double>(kLanesPerArrival * arrivals, kMaxLanes);
+  // A power of two, so that the next floor on this cluster most likely finds the same lists.
+  return std::bit_ceil(static_cast<uint32_t>(lanes));
 }
 
 }  // namespace farlist::floor

@@ -43,6 +43,7 @@ class Market {
   // A book is kept in one list for each of its lanes. All books' lists are numbered in turn.
   uint32_t lanes(BookId book) const { return first_lists_[book + 1] - first_lists_[book]; }
   uint32_t first_list(BookId book) const { return first_lists_[book]; }
+  BookId book_of_list(uint32_t list) const;
   uint32_t lists() const { return first_lists_.back(); }
   uint64_t resting_orders() const { return resting_orders_; }
   // Somebody must fill the lists, even if the workload has no gateways.
@@ -80,5 +81,7 @@ class Market {
 double expected_rate(const Workload& workload);
 // What `memory_mib = 0` stands for.
 uint32_t enough_memory_mib(const Market& market);
+// What `lanes = 0` stands for, on a cluster whose idle round trip is this long.
+uint32_t enough_lanes(const Market& market, Nanos round_trip);
 
 }  // namespace farlist::floor

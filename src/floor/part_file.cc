@@ -87,8 +87,8 @@ void describe_findings(Archive& archive, Findings& findings) {
   archive.text(setting.workload);
   archive.text(setting.transport);
   archive.plain(setting.seed, setting.nodes, setting.memory_mib, setting.gateways, setting.checkers,
-                setting.lists, setting.parts, setting.run, setting.warmup, setting.measured,
-                setting.moment);
+                setting.lists, setting.lanes, setting.parts, setting.run, setting.warmup,
+                setting.measured, setting.moment);
   archive.plain(findings.hosts.front(), findings.updates, findings.walks, findings.memory,
                 findings.verdict.breaches);
   archive.size(findings.verdict.examples);

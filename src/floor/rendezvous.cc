@@ -6,6 +6,8 @@
 #include <numeric>
 #include <sstream>
 
+#include <absl/strings/numbers.h>
+
 #include "floor/crew.h"
 
 namespace farlist::floor {
@@ -108,6 +110,15 @@ Answer<void> Rendezvous::meet(std::string_view step) {
   }
   FARLIST_TRY(set(key(fmt::format("{}/{}", step, part_.index)), "here"));
   return poll(step, [&] { return store_.get(key(step)).value_or(Record()).version != 0; });
+}
+
+Answer<int64_t> Rendezvous::follow_first(std::string_view step, int64_t number) {
+  if (part_.count == 1) return number;
+  if (part_.index == 0) FARLIST_TRY(set(key(step), std::to_string(number)));
+  FARLIST_TRY(poll(step, [&] {
+    return absl::SimpleAtoi(store_.get(key(step)).value_or(Record()).value, &number);
+  }));
+  return number;
 }
 
 void Rendezvous::give_up(std::string_view why) {

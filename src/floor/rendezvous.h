@@ -23,6 +23,8 @@ class Rendezvous {
   // Returns the run's number once every part is there. They must all bring the same `terms`.
   Answer<uint64_t> join(const std::string& terms);
   Answer<void> meet(std::string_view step);
+  // Returns the number that part 0 brought.
+  Answer<int64_t> follow_first(std::string_view step, int64_t number);
   // Meets, and returns when trading starts, on this machine's clock.
   Answer<Nanos> agree_on_start(Host& host);
   // Meets, and widens the clock's error by however far it has drifted since the start.

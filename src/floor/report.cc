@@ -104,6 +104,7 @@ Report load_of(const Findings& findings) {
   }
   Report load = {{"busiest_node_verb_share", ratio(most, all)},
                  {"busiest_list_nodes", findings.memory.busiest_list_nodes},
+                 {"busiest_list_lanes", findings.setting.lanes},
                  {"nodes", Report::array()}};
   for (const NodeLoad& node : findings.nodes) {
     load["nodes"].push_back({{"id", node.id},

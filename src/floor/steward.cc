@@ -12,10 +12,23 @@ namespace farlist::floor {
 namespace {
 
 constexpr size_t kBatch = 4096;
+// On a slow network, setting up takes as long as its round trips do, divided by these. Changes to
+// lists that are still short get in each other's way, so all parts together make only so many.
+constexpr size_t kReadsInFlight = 256;
+constexpr size_t kChangesInFlightInAll = 1024;
 constexpr int kAttempts = 3;
 constexpr size_t kWholeList = std::numeric_limits<size_t>::max();
 constexpr Nanos kSurveyPeriod = 250 * kMillisecond;
+// Eras and sweeps slow down with the network, and a slot that was left behind takes two sweeps.
 constexpr Nanos kTimeToDrain = 10 * kSecond;
+constexpr Nanos kRoundTripsToDrain = 5000;
+
+// Runs `job` for each number below `count` that falls to this part.
+template <typename Job>
+Answer<void> for_share(AsyncClient& client, Part part, uint32_t count, size_t width, Job job) {
+  return explained(side_by_side(client, part.share_of(count), width,
+                                [&](size_t i) { return job(part.index + i * part.count); }));
+}
 
 Task<Result<void>> remove(AsyncClient& client, List list, Key key) {
   for (int attempt = 1;; ++attempt) {
@@ -38,6 +51,17 @@ Nanos measure_round_trip(AsyncClient& client) {
   return times.empty() ? 0 : times[times.size() / 2];
 }
 
+Answer<Nanos> measure_round_trip(const Address& address) {
+  Arena arena;
+  auto& median = arena.make<Nanos>();
+  const auto measure = [&](AsyncClient& client) {
+    median = measure_round_trip(client);
+    return Answer<void>();
+  };
+  FARLIST_TRY(run_to_end(Worker("timing a round trip", arena.make<Seat>(), address, measure)));
+  return median;
+}
+
 Steward::Steward(Stage& stage, Address address)
     : stage_(stage),
       address_(std::move(address)),
@@ -48,48 +72,45 @@ Answer<void> Steward::in_process(std::string name, Worker::Body body) {
   return run_to_end(Worker(std::move(name), seat_.seat, address_, std::move(body)));
 }
 
-Answer<void> Steward::for_own_books(AsyncClient& client,
-                                    Task<Result<void>> (Steward::*job)(AsyncClient&, BookId)) {
-  const Part part = stage_.part();
-  return explained(
-      side_by_side(client, part.share_of(stage_.market().books()), kSideBySide,
-                   [&](size_t i) { return (this->*job)(client, part.index + i * part.count); }));
+std::string Steward::name_of_list(uint32_t number) const {
+  const Market& market = stage_.market();
+  const BookId book = market.book_of_list(number);
+  return lane_name(market.name(book), number - market.first_list(book), market.lanes(book));
 }
 
 Answer<void> Steward::prepare_lists() {
   return in_process("preparing the lists", [this](AsyncClient& client) -> Answer<void> {
-    FARLIST_TRY(for_own_books(client, &Steward::prepare));
+    const Part part = stage_.part();
+    const size_t width = std::clamp<size_t>(kChangesInFlightInAll / part.count, 1, kReadsInFlight);
+    FARLIST_TRY(for_share(client, part, stage_.market().lists(), width,
+                          [&](uint32_t number) { return prepare(client, number); }));
     if (leftovers_.empty()) return {};
     fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
     Random random(stage_.workload().seed);
     shuffle(leftovers_, random);
     return explained(side_by_side(client, leftovers_.size(), kSideBySide, [&](size_t i) {
-      return remove(client, stage_.list_of(leftovers_[i]), leftovers_[i].key);
+      return remove(client, leftovers_[i].list, leftovers_[i].key);
     }));
   });
 }
 
-Task<Result<void>> Steward::prepare(AsyncClient& client, BookId book) {
-  const std::span<List> lanes = stage_.lanes(book);
-  for (size_t i = 0; i < lanes.size(); ++i) {
-    const std::string name = lane_name(stage_.market().name(book), i, lanes.size());
-    const Result<List> list = co_await open_or_create(client, name);
-    if (!list) co_return tl::unexpected(list.error());
-    lanes[i] = *list;
-  }
+Task<Result<void>> Steward::prepare(AsyncClient& client, uint32_t number) {
+  const Result<List> list = co_await open_or_create(client, name_of_list(number));
+  if (!list) co_return tl::unexpected(list.error());
+  stage_.list(number) = *list;
   std::vector<Entry> entries;
-  for (MergedWalk walk(client, lanes); !walk.at_end();) {
+  for (MergedWalk walk(client, {&*list, 1}); !walk.at_end();) {
     const Result<void> outcome = co_await walk.advance(kBatch, entries);
     if (!outcome) co_return outcome;
   }
-  for (const Entry& entry : entries) leftovers_.push_back({book, entry.key});
+  for (const Entry& entry : entries) leftovers_.push_back({.list = *list, .key = entry.key});
   co_return Result<void>();
 }
 
 Answer<void> Steward::open_lists() {
   return in_process("opening the lists", [this](AsyncClient& client) -> Answer<void> {
-    FARLIST_TRY(explained(side_by_side(client, stage_.market().books(), kSideBySide,
-                                       [&](size_t book) { return open(client, book); })));
+    FARLIST_TRY(explained(side_by_side(client, stage_.market().lists(), kReadsInFlight,
+                                       [&](size_t number) { return open(client, number); })));
     client.run(client.settle());
     seat_.round_trip = measure_round_trip(client);
     if (stage_.part().index != 0) return {};
@@ -102,16 +123,14 @@ Answer<void> Steward::open_lists() {
   });
 }
 
-Task<Result<void>> Steward::open(AsyncClient& client, BookId book) {
-  if (stage_.part().has(book)) co_return Result<void>();
-  const std::span<List> lanes = stage_.lanes(book);
-  for (size_t i = 0; i < lanes.size(); ++i) {
-    const std::string name = lane_name(stage_.market().name(book), i, lanes.size());
-    const Result<List> list = co_await client.open(name);
-    if (!list) co_return tl::unexpected(list.error());
-    lanes[i] = *list;
+Task<Result<void>> Steward::open(AsyncClient& client, uint32_t number) {
+  if (stage_.part().has(number)) co_return Result<void>();
+  for (int attempt = 1;; ++attempt) {
+    const Result<List> list = co_await client.open(name_of_list(number));
+    if (list) stage_.list(number) = *list;
+    if (list) co_return Result<void>();
+    if (!is_passing(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
   }
-  co_return Result<void>();
 }
 
 Worker Steward::memory_watcher(const Schedule& schedule) {
@@ -145,7 +164,8 @@ Answer<void> Steward::read_books(AsyncClient& client) {
     noted_before_.emplace(line.order, line.book, line.kind);
   }
   entries_read_ = 0;
-  FARLIST_TRY(for_own_books(client, &Steward::read_book));
+  FARLIST_TRY(for_share(client, stage_.part(), stage_.market().books(), kSideBySide,
+                        [&](BookId book) { return read_book(client, book); }));
   client.run(client.settle());
   return {};
 }
@@ -170,7 +190,8 @@ Task<Result<void>> Steward::read_book(AsyncClient& client, BookId book) {
 Answer<void> Steward::count_leaks(AsyncClient& client) {
   Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
   FARLIST_TRY(surveyor);
-  const Nanos until = monotonic_now() + kTimeToDrain;
+  const Nanos until =
+      monotonic_now() + std::max(kTimeToDrain, kRoundTripsToDrain * seat_.round_trip);
   for (;;) {
     const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
     FARLIST_TRY(survey);

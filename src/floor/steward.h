@@ -13,6 +13,8 @@ namespace farlist::floor {
 
 // The median of a lone 8-byte read, or zero if none was answered.
 Nanos measure_round_trip(AsyncClient& client);
+// The same, in a process of its own.
+Answer<Nanos> measure_round_trip(const Address& address);
 
 class Steward {
  public:
@@ -40,10 +42,9 @@ class Steward {
   };
 
   Answer<void> in_process(std::string name, Worker::Body body);
-  Answer<void> for_own_books(AsyncClient& client,
-                             Task<Result<void>> (Steward::*job)(AsyncClient&, BookId));
-  Task<Result<void>> prepare(AsyncClient& client, BookId book);
-  Task<Result<void>> open(AsyncClient& client, BookId book);
+  std::string name_of_list(uint32_t number) const;
+  Task<Result<void>> prepare(AsyncClient& client, uint32_t number);
+  Task<Result<void>> open(AsyncClient& client, uint32_t number);
   Answer<void> read_books(AsyncClient& client);
   Task<Result<void>> read_book(AsyncClient& client, BookId book);
   Answer<void> count_leaks(AsyncClient& client);
@@ -51,7 +52,7 @@ class Steward {
   Stage& stage_;
   Address address_;
   StewardSeat& seat_;
-  std::vector<Order> leftovers_;
+  std::vector<Handle> leftovers_;
   absl::flat_hash_set<std::tuple<OrderId, BookId, LedgerLine::Kind>>
       noted_before_;           // By earlier readings.
   uint64_t entries_read_ = 0;  // By the latest.

@@ -24,7 +24,6 @@ constexpr double kLeastPeriodSeconds = 0.001;
 constexpr double kMaxRate = 1e10;
 constexpr double kMaxProcesses = 10'000;
 constexpr double kMaxEntries = 100'000'000;
-constexpr double kMaxLanes = 1024;
 constexpr double kLeastMemoryMib = 4;
 
 struct Refusal {
@@ -163,7 +162,7 @@ void read_books(Section in, Workload::Books& books) {
   in.read("scatter", books.scatter, kShare);
   in.read("near_best_ticks", books.near_best_ticks, {0, 4e9});
   in.read("drift_ticks_per_s", books.drift_ticks_per_s, {0, 1e6});
-  in.read("lanes", books.lanes, {1, kMaxLanes});
+  in.read("lanes", books.lanes, {0, kMaxLanes});
   in.finish();
 }
 
