@@ -64,7 +64,8 @@ void Pool::start_refill(bool thorough) {
 Task<> Pool::refill(bool thorough) {
   // A batch should outlast by far the round trips that fetch the next.
   const Nanos lasted = scheduler_.now() - std::exchange(refilled_at_, scheduler_.now());
-  if (lasted < std::min(64 * memory_.pace().round_trip(), 30 * kMillisecond)) {
+  const Nanos round_trip = memory_.pace().round_trip();
+  if (lasted < std::clamp(30 * kMillisecond, 12 * round_trip, 64 * round_trip)) {
     batch_ = std::min(kLargestBatch, 2 * batch_);
   }
   co_await scheduler_.sleep(0);  // Whoever asked is waiting before there is an answer.
