@@ -2,9 +2,13 @@
 // among 200 nodes hardly ever has two messages for the same one. So nodes can relay. They form a
 // grid by their ids, and each keeps a link to the others of its row and of its column:
 //
-//    0   1   2   3      A client on the machine of node 1 reaches node 11 by way of 3, or else
-//    of 9. 4   5   6   7      Whatever crosses a link within one tick shares a packet, whichever
-//    client 8   9  10  11      it belongs to and whether it is a request or a reply.
+//    0   1   2   3
+//    4   5   6   7
+//    8   9  10  11
+//
+// A client on the machine of node 1 reaches node 11 by way of 3, or else of 9. Whatever crosses a
+// link within one tick shares a packet, whichever client it belongs to and whether it is a request
+// or a reply.
 //
 // A *parcel* is a message or a reply with its route in front. Relays remember nothing about it, and
 // never look inside. One may be lost, but is never repeated, and those of one route stay in order.

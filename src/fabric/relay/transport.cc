@@ -23,6 +23,7 @@ constexpr Nanos kProbePeriod = 100 * kMillisecond;
 // The inner transport knows the entry twice: as a node, and under this number for parcels.
 constexpr NodeId kParcelLink = 0;
 constexpr NodeId direct_link(NodeId node) { return node + 1; }
+constexpr NodeId node_of(NodeId link) { return link - 1; }
 
 class RelayedTransport final : public Transport, private Receiver {
  public:
@@ -137,7 +138,7 @@ class RelayedTransport final : public Transport, private Receiver {
   }
 
   void on_reply(NodeId link, std::span<const uint64_t> reply) override {
-    if (link != kParcelLink) return receiver_->on_reply(link - 1, reply);
+    if (link != kParcelLink) return receiver_->on_reply(node_of(link), reply);
     const std::optional<Label> label = label_of(std::as_bytes(reply));
     if (!label || label->target >= ways_.size()) return;
     const NodeId node = label->target;
@@ -159,9 +160,8 @@ class RelayedTransport final : public Transport, private Receiver {
 
   void on_broken(NodeId link) override {
     if (link != kParcelLink) {
-      Way& way = ways_[link - 1];
-      way.held = {};
-      return receiver_->on_broken(link - 1);
+      ways_[node_of(link)].held = {};
+      return receiver_->on_broken(node_of(link));
     }
     for (size_t node = 0; node < ways_.size(); ++node) {
       if (ways_[node].state == Way::kRelayed && go_direct(node)) lost_.push_back(node);

@@ -2,32 +2,20 @@
 
 #include <netdb.h>
 
-#include <charconv>
 #include <cstring>
 #include <memory>
 #include <thread>
 
+#include "base/host_port.h"
 #include "fabric/descriptor.h"
 
 namespace farlist::fabric::tcp {
-namespace {
-
-bool is_port(std::string_view text) {
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
-  return error == std::errc() && end == text.end();
-}
-
-}  // namespace
 
 Answer<Address> Address::look_up(const std::string& endpoint, int flags) {
-  const size_t colon = endpoint.rfind(':');
-  const std::string port = endpoint.substr(colon + 1);
-  if (colon == std::string::npos || !is_port(port)) {
-    return failure("'{}' is not HOST:PORT", endpoint);
-  }
-  std::string host = endpoint.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::optional<HostPort> parsed = HostPort::parse(endpoint);
+  if (!parsed) return failure("'{}' is not HOST:PORT", endpoint);
+  const std::string& host = parsed->host;
+  const std::string port = std::to_string(parsed->port);
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
