@@ -115,6 +115,12 @@ def test_each_fault_befalls_each_target(workload, report_of, kind, transport):
     assert report["memory"]["leaked_slots"] == 0
 
 
+def test_a_slow_cluster_gets_lanes_unless_told_otherwise(workload, report_of, up):
+    floor = ["floor", workload(), "--set=gateways.rate=6000", "--cluster", up(nodes=4, latency_us=3000).folder]
+    assert report_of(*floor)["load"]["busiest_list_lanes"] > 1
+    assert report_of(*floor, "--set=books.lanes=1")["load"]["busiest_list_lanes"] == 1
+
+
 def test_lanes_keep_the_promises_through_faults(workload, report_of):
     faults = [fault(0.2, "pause", "checker", 600), fault(0.5, "kill", "busiest_machine", 500)]
     report = report_of("floor", workload(*faults), "--set=books.lanes=4")
