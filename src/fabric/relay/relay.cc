@@ -12,8 +12,10 @@ constexpr Nanos kTickPerNeighbour = 60 * kMicrosecond;
 constexpr size_t kReadBytes = 4 * kMaxReplyBytes;
 
 // Silence is counted in checks, so that a node does not take its own pause for its neighbours'.
-constexpr Nanos kCheckPeriod = 250 * kMillisecond;
-constexpr uint32_t kSilentChecksAllowed = 6;
+constexpr Nanos kCheckPeriod = 25 * kMillisecond;
+constexpr uint32_t kSilentChecksUntilAvoided = 4;
+constexpr uint32_t kSilentChecksUntilClosed = 60;
+constexpr Nanos kDialPeriod = 250 * kMillisecond;
 constexpr Nanos kDialStepPeriod = 2 * kMillisecond;
 
 // Leaves room to count upwards for ever.
@@ -112,7 +114,8 @@ bool Relay::accept(Link& from, Label label, std::span<const std::byte> contents)
 
 void Relay::pass_on(Label label, std::span<const std::byte> contents) {
   if (label.target == self_) return serve(label, contents);
-  if (Link* next = link_to(label.via == self_ ? label.target : label.via)) {
+  Link* next = link_to(label.via == self_ ? label.target : label.via);
+  if (next != nullptr && next->silent_checks <= kSilentChecksUntilAvoided) {  // Y1
     return put(*next, label, contents);
   }
   label.kind = Label::kReturned;
@@ -154,7 +157,7 @@ Nanos Relay::tick(Nanos now) {
     next_check_ = now + kCheckPeriod;
     check_neighbours();
   }
-  if (now >= next_dial_) next_dial_ = now + (dial(now) ? kDialStepPeriod : kCheckPeriod);
+  if (now >= next_dial_) next_dial_ = now + (dial(now) ? kDialStepPeriod : kDialPeriod);
   if (now >= next_send_ && !unsent_.empty()) {
     next_send_ = now + kTickPerNeighbour * std::max<Nanos>(1, std::ssize(neighbours_));
     send_gathered();
@@ -181,7 +184,7 @@ void Relay::check_neighbours() {
   for (const auto& [neighbour, tag] : neighbours_) {
     Link& link = *find(tag);
     put(link, {.origin = self_, .target = neighbour, .kind = Label::kGreeting});
-    if (++link.silent_checks > kSilentChecksAllowed) silent.push_back(&link);
+    if (++link.silent_checks > kSilentChecksUntilClosed) silent.push_back(&link);
   }
   for (const Link* link : silent) close(*link);  // Y1
 }

@@ -1,7 +1,8 @@
 // A node's part in relaying (parcel.h). It runs on the server's thread, between messages.
 //
-// Y1: Nothing waits for a link. A parcel that has none is returned at once, and a link that falls
-//     silent or far behind is closed, with whatever it held.
+// Y1: Nothing waits for a link. A parcel is returned at once if its link is missing or has fallen
+//     silent, which a relay can tell sooner than a client, as neighbours greet each other all the
+//     time. A link that stays silent or falls far behind is closed, with whatever it held.
 // Y2: Two neighbours have one link at a time, made by the one with the greater id.
 // Y3: A client's number is never given again, even after a restart, so no reply reaches a stranger.
 #pragma once
