@@ -67,6 +67,22 @@ TEST_F(RelayTest, FrozenRelaysBlockNobody) {
   EXPECT_EQ(caller_->breaks(kTarget), 0);
 }
 
+TEST_F(RelayTest, TheEntryTellsOfASilentRelayUnasked) {
+  await_relaying();
+  rig_.process(kOtherVia).freeze();
+  // Once the probes have brought the client back to the relays, the one that is left freezes too.
+  caller_->poll_for(150 * kMillisecond);
+  ASSERT_FALSE(caller_->call(kTarget, Message().chain(0)).empty());
+  caller_->poll_for(150 * kMillisecond);
+  rig_.process(kUsualVia).freeze();
+  const size_t replies = caller_->replies(kTarget).size();
+  EXPECT_TRUE(caller_->poll_until([&] {
+    caller_->send(kTarget, Message().chain(0));
+    return caller_->replies(kTarget).size() > replies;
+  }));
+  EXPECT_EQ(caller_->breaks(kTarget), 0);
+}
+
 TEST_F(RelayTest, TheOtherCornerTakesOverFromADeadOne) {
   await_relaying();
   rig_.kill(kUsualVia);

@@ -116,7 +116,8 @@ def test_each_fault_befalls_each_target(workload, report_of, kind, transport):
 
 
 def test_a_slow_cluster_gets_lanes_unless_told_otherwise(workload, report_of, up):
-    floor = ["floor", workload(), "--set=gateways.rate=6000", "--cluster", up(nodes=4, latency_us=3000).folder]
+    cluster = up(nodes=4, latency_us=3000)
+    floor = ["floor", workload(), "--set=gateways.rate=6000", "--cluster", cluster.address]
     assert report_of(*floor)["load"]["busiest_list_lanes"] > 1
     assert report_of(*floor, "--set=books.lanes=1")["load"]["busiest_list_lanes"] == 1
 
