@@ -122,9 +122,10 @@ uint32_t enough_memory_mib(const Market& market) {
   return std::max(mib, kLeastMib);
 }
 
-// Orders at the best price all want one link, so each lane should seldom get two in a round trip.
+// Orders at the best price all want one link. Each changes it up to three times, as it is linked,
+// marked and unlinked, and any change within two round trips defeats a rival.
 uint32_t enough_lanes(const Market& market, Nanos round_trip) {
-  constexpr double kLanesPerArrival = 8;
+  constexpr double kLanesPerArrival = 16;
   constexpr double kRoundTripsPerUpdate = 4;
   // On a faster network a lost CAS costs less than reading every lane does.
   constexpr Nanos kLeastSlowRoundTrip = 500 * kMicrosecond;

@@ -17,9 +17,9 @@ Market harlow_with(const std::vector<std::string>& overrides) {
 TEST(Market, LanesFollowTheRateAndTheRoundTrip) {
   const Market whole = harlow_with({"gateways.in_flight=512"});
   EXPECT_EQ(enough_lanes(whole, 20 * kMicrosecond), 1);
-  EXPECT_EQ(enough_lanes(whole, kMillisecond), 256);
+  EXPECT_EQ(enough_lanes(whole, kMillisecond), 512);
   EXPECT_EQ(enough_lanes(whole, kSecond), kMaxLanes);
-  EXPECT_EQ(enough_lanes(harlow_with({"gateways.rate=80000"}), 2 * kMillisecond), 16);
+  EXPECT_EQ(enough_lanes(harlow_with({"gateways.rate=80000"}), 2 * kMillisecond), 32);
   EXPECT_EQ(enough_lanes(harlow_with({"gateways.rate=1000"}), 2 * kMillisecond), 1);
   // A lone order in flight has no rival, however fast its gateway is.
   const Market lone = harlow_with({"gateways.rate=0", "gateways.count=1", "gateways.in_flight=1"});
