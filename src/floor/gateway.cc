@@ -67,14 +67,18 @@ class Gateway {
   // As a real gateway would before the opening. Otherwise its first order in each of thousands of
   // books pays for finding the book's index, and all gateways do that in the same few seconds.
   void look_at_books() {
-    constexpr size_t kWidth = 64;
+    constexpr uint32_t kLeastWidth = 64;
+    constexpr uint32_t kMostWidth = 256;
     seat_.filled = true;
     client_.run(await_all_filled());
     const Market& market = stage_.market();
     const double inserts =
         expected_rate(stage_.workload()) / 2 / market.dealers() * stage_.workload().total_seconds();
-    const auto books = static_cast<size_t>(std::min<double>(market.books(), inserts));
-    std::ignore = side_by_side(client_, books, kWidth, [&](size_t book) { return look_at(book); });
+    const auto books = static_cast<BookId>(std::min<double>(market.books(), inserts));
+    // Many lanes mean a slow network, which needs more in flight.
+    const uint32_t width = std::clamp(market.lanes(0), kLeastWidth, kMostWidth);
+    std::ignore = side_by_side(client_, market.first_list(books), width,
+                               [&](size_t number) { return look_at(number); });
   }
 
   void trade(const Schedule& schedule) {
@@ -113,12 +117,10 @@ class Gateway {
     }
   }
 
-  Task<Result<void>> look_at(BookId book) {
-    const Key key = flow_.end_of_best_level(book);
-    for (const List lane : stage_.lanes(book)) {
-      const Result<uint64_t> found = co_await client_.find(lane, key);
-      if (!found && found.error() != Error::kAbsent) co_return tl::unexpected(found.error());
-    }
+  Task<Result<void>> look_at(uint32_t number) {
+    const Key key = flow_.end_of_best_level(stage_.market().book_of_list(number));
+    const Result<uint64_t> found = co_await client_.find(stage_.list(number), key);
+    if (!found && found.error() != Error::kAbsent) co_return tl::unexpected(found.error());
     co_return Result<void>();
   }
 

@@ -95,7 +95,7 @@ class Stage {
   std::span<List> lanes(BookId book) const {
     return lists_.subspan(market_.first_list(book), market_.lanes(book));
   }
-  List& list(uint32_t number) { return lists_[number]; }
+  List& list(uint32_t number) const { return lists_[number]; }
   List list_of(const Order& order) const { return lane_for(lanes(order.book), order.key); }
   // Whether this book's full history is kept.
   bool is_sampled(BookId book) const { return sampled_[book]; }
