@@ -50,7 +50,10 @@ class TreeCache {
   // The page of `level` that covered `key` when last seen, or null. Can also tell its `high`.
   Pointer guess(List list, uint8_t level, Key key, Key* high = nullptr);
   // Starts to fetch what `guess` will read first.
-  void prefetch(List list) const { __builtin_prefetch(&tops_[home_row(list)]); }
+  void prefetch(List list) const {
+    for (const size_t probe : {0, 1})
+      __builtin_prefetch(&tops_[(home_row(list) + probe) & (tops_.size() - 1)]);
+  }
 
  private:
   // A child of a branch.   High to low: | prefix of its `high` 64 | its copy's row 24 | page 40 |
