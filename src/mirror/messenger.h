@@ -85,7 +85,7 @@ class Messenger final : private fabric::Receiver {
 
   static constexpr Nanos kNever = INT64_MAX;
   // A message of this size leaves at once: a node serves one at a time, and others are waiting.
-  static constexpr size_t kFullMessageBytes = 8000;
+  static constexpr size_t kFullMessageBytes = 2000;
 
   struct Expected {
     Batch* batch;  // Null: nobody is waiting.
