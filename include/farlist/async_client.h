@@ -18,9 +18,9 @@ class Engine;
 // Thread safety: one thread at a time, for the client and all its tasks. Clients share nothing, so
 // give each thread its own. A client must not be used across fork().
 //
-// Every call is linearizable, except `scan` and `first`, and ends within about Options::deadline.
-// Any of them may fail with kUnavailable or kLost, and an update also with kUnknown; see Error.
-// Where a call takes a `cost`, it must outlive the task.
+// Every call is linearizable, except the walks `scan`, `first` and `names`, and ends within about
+// Options::deadline. Any of them may fail with kUnavailable or kLost, and an update also with
+// kUnknown; see Error. Where a call takes a `cost`, it must outlive the task.
 class AsyncClient {
  public:
   // `cluster` is a cluster's folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME. The error is for
@@ -38,7 +38,8 @@ class AsyncClient {
   Task<Result<List>> create(std::string name);
   // Fails with kNoSuchList or kInvalid.
   Task<Result<List>> open(std::string name);
-  // The name of every list, sorted.
+  // The name of every list, sorted. It is a walk, and no snapshot: of the lists that are created
+  // meanwhile it may show any.
   Task<Result<std::vector<std::string>>> names();
 
   // On success the entry is on two machines. Fails with kExists or kFull. About 4 round trips.
