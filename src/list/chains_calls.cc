@@ -133,9 +133,10 @@ Task<Result<uint64_t>> Chains::find_when_full(Op& op, List list, Key key) {
 
 // Marking is quicker than unlinking, so a mass cancel is held back until its unlinks catch up.
 Task<> Chains::brake(List list) {
-  const size_t excess = std::min(burying_ / kBurialsAtOnce, kLongestBrake);
+  constexpr Nanos kRoundTripsOfABurial = 4;
+  const auto excess = static_cast<Nanos>(std::min(burying_ / kBurialsAtOnce, kLongestBrake));
   if (!hints_.in_run(list)) co_return;
-  co_await memory_.scheduler().sleep(static_cast<Nanos>(4 * excess) * memory_.pace().round_trip());
+  co_await memory_.scheduler().sleep(excess * kRoundTripsOfABurial * memory_.pace().round_trip());
 }
 
 // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.

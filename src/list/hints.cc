@@ -20,6 +20,8 @@ struct Nearest {
   uint64_t above = 0;  // One, with the least sketch above it.
 
   Nearest(const Page& page, Sketch sketch) {
+    // The distances to the nearest prefix on each side, less one. They wrap round, which makes an
+    // equal prefix the farthest of all.
     const uint64_t prefix = prefix_of(sketch);
     uint64_t down = ~uint64_t{0};
     uint64_t up = ~uint64_t{0};

@@ -17,7 +17,7 @@ struct Leaf {
   std::optional<Spot> vacant;
   uint32_t occupied = 0;
 
-  // If no hint in the leaf is above the key.
+  // Set if no hint in the leaf is above the key, so that the next entry is the one `beyond` it.
   struct Edge {
     Pointer page;
     Key high;

@@ -45,6 +45,7 @@ class Search {
   // That entry, if it has the key.
   const Slot* found() const { return next() && next_.key == key_ ? &next_ : nullptr; }
   bool passed_marked() const { return pred_.link.target() != next(); }
+  // After an insert here: how busy the place is.
   Bustle bustle() const;
   // The entry whose link says whether the key is present.
   const Slot& decider() const { return found() != nullptr ? next_ : pred_; }

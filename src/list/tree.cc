@@ -1,9 +1,14 @@
-// Finding a page. tree_shape.cc changes them.
+// Finding a page. tree_put.cc, tree_split.cc and tree_merge.cc change them.
 #include "list/tree.h"
 
 #include "list/slot_access.h"
 
 namespace farlist {
+namespace {
+
+constexpr uint64_t kCrawlsForAnAdoption = 8;
+
+}  // namespace
 
 void Tree::read_page(Round& round, Page& page) {
   page.claim = Claim();
@@ -125,7 +130,7 @@ Task<std::optional<Lookup>> Tree::crawl(Op& op, Key key, Page& page) {
     }
   }
   // Usually whoever split it is about to tell the parent.
-  if (page.self != start && memory_.random().one_in(8)) adopt(page);
+  if (page.self != start && memory_.random().one_in(kCrawlsForAnAdoption)) adopt(page);
   co_return Lookup::kFound;
 }
 

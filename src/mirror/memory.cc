@@ -23,7 +23,8 @@ bool Round::conclude(bool served) {
       homes.learn_era(receipt.floor() + kLag);
     } else if (!receipt.served()) {
       homes.learn(receipt);
-      // A home that is lost only by now may have been asked for a mere hint.
+      // Hints into homes known to be lost are not followed, so a chain that had no site to go to
+      // was for something needed. If the loss is only now known, the next attempt will tell.
       if (homes.lost(receipt.home) && !receipt.site.exists()) op_.hopeless = Error::kLost;
       if (homes.lost(receipt.home) || homes.moved_since(receipt.home, news_)) continue;
       memory_.repair_.attend(receipt.home);

@@ -10,10 +10,13 @@ namespace {
 
 using fabric::Verdict;
 
+constexpr Nanos kRoundTripsSoon = 3;
+constexpr Nanos kRoundTripsLater = 64;
 constexpr Nanos kLongestRideWait = 20 * kMillisecond;
 
 Nanos ride_wait(Urgency urgency, const Pace& pace) {
-  return std::min(kLongestRideWait, pace.round_trip() * (urgency == Urgency::kSoon ? 3 : 64));
+  const Nanos round_trips = urgency == Urgency::kSoon ? kRoundTripsSoon : kRoundTripsLater;
+  return std::min(kLongestRideWait, round_trips * pace.round_trip());
 }
 
 }  // namespace

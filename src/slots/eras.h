@@ -18,7 +18,8 @@ namespace farlist {
 // High to low: | ticks 32 | unused 16 | homes that have floors 15 | advanced by a stand-in 1 |
 //
 // The word lives in the first home that is not lost. Eras start at that home's number times 2^32,
-// so if the word is lost, the next one takes over ahead of every era that was ever handed out.
+// so if the word is lost, the next one takes over ahead of every era that was ever handed out. At
+// 50 ms the ticks last for 6.8 years of unbroken work.
 struct EraWord {
   using Ticks = Field<32, 32>;
   using HomeCount = Field<1, 15>;

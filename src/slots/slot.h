@@ -2,6 +2,8 @@
 //
 //   free --claim--> written --link--> flagged --mark--> marked --unlink, retire--> stamped
 //   stamped --its home's floor passes the stamp--> free
+//
+// A slot that was claimed and never linked is retired straight away.
 #pragma once
 
 #include <cstddef>
