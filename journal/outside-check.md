@@ -7,7 +7,7 @@ spots. [tests/outside](../tests/outside) was written from the documents and the 
 ## Choices
 
 **Shared keys, not owned ones.** If each client owns its keys, checking is a table lookup, but two
-inserts of one key never race. Here all traders fight over 21,856 keys in six lists, mostly within a
+inserts of one key never race. Here all traders fight over 22,368 keys in seven books, one of them in lanes, mostly within a
 window of eight that moves every 2 ms. The window moves so that the updates which dead traders leave
 open for ever, and which the judge must keep in mind, do not pile up on a few keys.
 
@@ -17,7 +17,17 @@ a later one must see it too.
 
 **Nothing is sampled.** The judge sweeps through time and keeps, for each key, only the ways in which
 the open calls can still be ordered. It agrees with brute force on 500 random histories, and convicts
-20 doctored stories and three doctored real records.
+28 doctored stories and five doctored real records.
+
+**Regrets.** A client cancels an entry that it has just inserted from remembered links, without reading
+it. So half of all inserts are followed by their own trader's cancel, by handle or by key, after 10 µs
+to 2 s, and one fault stops half the traders for 0.2 to 1.5 s: the handles show that a slot gets its
+next entry after 279 ms at the soonest. In one run of 17 s, 95,079 first cancels came within 150 ms of
+their insert, of which 22% found the key gone, and 2,744 came after the slot had been used again.
+
+**Names are one more list.** Twice a second all traders race to create the same two lists, while they
+also call `open` and `names`. Besides each name's history, the judge demands that names and lists pair
+off.
 
 **No timed assertions.** While a fault lasts, every other trader must complete five updates and five
 batches on each list, and gets two minutes for it. Half of the machine faults end without that demand,
@@ -56,6 +66,12 @@ One bug, in CI's short form at f1bf1bb (`--fill --lose --seed 3297205227`). Seco
 were lost, a trader aborted on an assertion in the search, which had found its start marked while it
 read ahead. e64f424 mends it. The seed has passed at each later commit above, which proves little, since a
 seed fixes the faults but not the timing; 6548da0 adds a test that replays.
+
+One false claim. The header called `names` linearizable. When the check first held it to that, it failed
+within 12 s and without any fault: `names` showed a list, but not another that had been created before
+that one was begun. While one client created 4,096 lists in a row, 155 of another's 316 answers were
+like that. Reading until two readings agree could go on for ever while lists are being created, so
+390a4fb withdraws the claim and leaves the code. The check now holds `names` to the rules of a walk.
 
 The rare faults that the simulator found in the same hour were there during these runs, and this check
 saw none of them.

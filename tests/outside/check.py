@@ -47,7 +47,7 @@ def parse_options():
 
 def trade_through_faults(cluster, faults, options):
     cluster.start()
-    cluster.create_lists(*(f"outside.{number}" for number in range(record.LISTS)))
+    cluster.create_lists(*record.list_names())
     cluster.start_traders()
     faults.await_progress()
     end = time.monotonic() + options.seconds

@@ -18,7 +18,7 @@ class Faults:
         self.loss_ns = 0
 
     def deck(self):
-        deck = [self.kill_trader, self.pause_trader, self.stutter_trader]
+        deck = [self.kill_trader, self.pause_trader, self.stutter_trader, self.doze_traders]
         if self.cluster.machines:
             deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
                      self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
@@ -130,6 +130,14 @@ class Faults:
     def stutter_trader(self):
         self.stutter(self.any("trader"))
 
+    def doze_traders(self):
+        """They wake to cancel their latest inserts just as others begin to reuse that memory."""
+        for _ in range(3):
+            traders = self.cluster.with_role("trader")
+            with self.paused(self.random.sample(traders, len(traders) // 2)):
+                time.sleep(self.random.uniform(0.2, 1.5))
+            time.sleep(0.2)
+
     def outlast_trader(self):
         """Holds a trader until the others have inserted more entries than there are slots."""
         slots = self.total_slots()
@@ -192,9 +200,9 @@ class Faults:
 
     def fill_memory(self):
         """Takes every free slot for a list of its own, and gives them back."""
-        self.cluster.create_lists("ballast")
+        self.cluster.create_lists("outside.ballast")
         with self.cluster.shell() as ask:
-            name, inserts = f"ballast {self.counts.total()} 0", []
+            name, inserts = f"outside.ballast {self.counts.total()} 0", []
             while inserts[-1:] != ["full"]:
                 inserts.append(ask(f"insert {name} {len(inserts)} 1"))
             time.sleep(2)  # For the traders to run into it.

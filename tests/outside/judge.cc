@@ -24,6 +24,7 @@ constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace", "f
 constexpr std::array kAnswers = {"unanswered", "ok",          "exists",  "absent", "differs",
                                  "full",       "unavailable", "unknown", "lost",   "refused"};
 constexpr size_t kViolationsShownPerList = 10;
+constexpr uint64_t kYoungNs = 150'000'000;  // About how long a client remembers its inserts.
 
 struct Witness {
   std::string name;
@@ -98,9 +99,12 @@ class ListJudge {
   }
 
   void add_counts(std::map<std::string, uint64_t>& counts) const {
-    for (size_t i = 1; i < kVerbs.size(); ++i) counts[kVerbs[i]] += verbs_[i];
-    for (size_t i = 0; i < kAnswers.size(); ++i) counts[kAnswers[i]] += answers_[i];
-    counts["entries_walked"] += entries_walked_;
+    const std::string group = list_ == kCatalogue ? "catalogue." : "";
+    for (size_t i = 1; i < kVerbs.size(); ++i) counts[group + kVerbs[i]] += verbs_[i];
+    for (size_t i = 0; i < kAnswers.size(); ++i) counts[group + kAnswers[i]] += answers_[i];
+    counts[group + "entries_walked"] += entries_walked_;
+    counts["young_cancels_by_key"] += young_cancels_[0];
+    counts["young_cancels_by_handle"] += young_cancels_[1];
     counts["violations"] += violations_;
   }
 
@@ -135,8 +139,21 @@ class ListJudge {
     }
     if (call.verb == Verb::kOpen) return;
     if (call.verb == Verb::kWalk) return begin_walk(event);
+    if (call.verb == Verb::kCancel && call.expected != 0 && call.expected < kYoungNs) {
+      ++young_cancels_[call.end_key];
+    }
+    if (list_ == kCatalogue && call.answer == Answer::kOk) pair_off(event);
     if (event.key == traced_key_) fmt::print("{}\n", describe(event));
     if (const std::optional<Claim> claim = claim_of(call)) begin_claim(event, *claim);
+  }
+
+  // `create` and `open` give each name one list, and each list one name.
+  void pair_off(const Event& event) {
+    const uint64_t list = event.call->expected;
+    if (list_of_name_.emplace(event.key, list).first->second != list ||
+        name_of_list_.emplace(list, event.key).first->second != event.key) {
+      report(event, "names and lists do not pair off");
+    }
   }
 
   // A walk is a separate look at every key that it passed, whether it returned that key or not.
@@ -185,6 +202,9 @@ class ListJudge {
   std::optional<uint32_t> traced_key_;
   std::vector<KeyHistory> keys_;
   std::priority_queue<Event> events_;
+  std::map<uint32_t, uint64_t> list_of_name_;
+  std::map<uint64_t, uint32_t> name_of_list_;
+  std::array<uint64_t, 2> young_cancels_{};
   std::array<uint64_t, kVerbs.size()> verbs_{};
   std::array<uint64_t, kAnswers.size()> answers_{};
   uint64_t entries_walked_ = 0;
@@ -213,7 +233,7 @@ int main(int argc, char** argv) {
   }
   const std::vector<Witness> witnesses = witnesses_in(argv[1]);
   std::vector<ListJudge> judges;
-  for (uint16_t list = 0; list < kLists; ++list) {
+  for (uint16_t list = 0; list < kKeysOfList.size(); ++list) {
     std::optional<uint32_t> traced_key;
     if (argc == 5 && std::stoul(argv[3]) == list) traced_key = std::stoul(argv[4]);
     judges.emplace_back(list, std::stoull(argv[2]), traced_key);
@@ -224,7 +244,9 @@ int main(int argc, char** argv) {
   }
   std::map<std::string, uint64_t> counts;
   for (const ListJudge& judge : judges) judge.add_counts(counts);
-  for (const auto& [name, count] : counts) fmt::print("{}={} ", name, count);
+  for (const auto& [name, count] : counts) {
+    if (count != 0 || name == "violations") fmt::print("{}={} ", name, count);
+  }
   fmt::print("\n");
   return counts["violations"] == 0 ? 0 : 1;
 }

@@ -16,9 +16,12 @@
 
 namespace outside {
 
-// List N is named "outside.N", and its keys are numbered from 0 in ascending order.
-inline constexpr std::array<uint32_t, 6> kKeysOfList = {16384, 4096, 1024, 256, 64, 32};
-inline constexpr size_t kLists = kKeysOfList.size();
+// Book N is named "outside.N", and its keys are numbered from 0 in ascending order. To the judge a
+// book is one list, however many lanes it has, and the names of new lists are the keys of one more.
+inline constexpr std::array<uint32_t, 8> kKeysOfList = {16384, 4096, 1024, 256, 64, 32, 512, 4096};
+inline constexpr std::array<size_t, 7> kLanesOfBook = {1, 1, 1, 1, 1, 1, 4};
+inline constexpr size_t kBooks = kLanesOfBook.size();
+inline constexpr uint16_t kCatalogue = kBooks;
 inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
 inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".
 
@@ -41,10 +44,12 @@ struct Call {
   uint64_t began_ns;  // On the monotonic clock, which all traders must share.
   // For kUnknown, when a repetition got a definite answer, or 0 if none did.
   uint64_t ended_ns;
-  uint64_t value;     // Sent or got. A walk: the position of its first Sighting.
-  uint64_t expected;  // By a replace. A walk: how many Sightings it has.
-  uint16_t key;       // A walk vouches for the keys from `key` up to, but without, `end_key`.
-  uint16_t end_key;
+  uint64_t value;  // Sent or got. A walk: the position of its first Sighting.
+  // By a replace. A walk: how many Sightings it has. A cancel: the nanoseconds since this trader
+  // last inserted the key, if ever. An insert: the slot that it got. `create` and `open`: the list.
+  uint64_t expected;
+  uint16_t key;      // A walk vouches for the keys from `key` up to, but without, `end_key`.
+  uint16_t end_key;  // A cancel: 1 if it went by a handle.
   uint16_t list;
   Verb verb;      // Written last when the call begins,
   Answer answer;  // and this when it ends.
@@ -58,8 +63,8 @@ struct [[gnu::packed]] Sighting {
 
 // Lets the faults' author see, while a fault lasts, that this trader is not held up.
 struct Progress {
-  std::array<uint64_t, kLists> updates;  // Acknowledged.
-  std::array<uint64_t, kLists> walks;    // Batches without an error.
+  std::array<uint64_t, kBooks> updates;  // Acknowledged.
+  std::array<uint64_t, kBooks> walks;    // Batches without an error.
   uint64_t inserts;
 };
 

@@ -3,10 +3,15 @@
 import struct
 from collections import namedtuple
 
-LISTS = 6
-PROGRESS = struct.Struct(f"{2 * LISTS + 1}Q")
+LANES_OF_BOOK = [1, 1, 1, 1, 1, 1, 4]
+PROGRESS = struct.Struct(f"{2 * len(LANES_OF_BOOK) + 1}Q")
 
 Progress = namedtuple("Progress", ["steps", "inserts"])
+
+
+def list_names():
+    return [f"outside.{book}" + (f".{lane + 1}of{lanes}" if lanes > 1 else "")
+            for book, lanes in enumerate(LANES_OF_BOOK) for lane in range(lanes)]
 
 
 def read_progress(path):

@@ -22,6 +22,7 @@ CALL = np.dtype([(name, "u8") for name in ("began_ns", "ended_ns", "value", "exp
 
 PROGRAMS = Path(os.environ.get("FARLIST", "build/release/bin/farlist")).resolve().parent
 KEY = 3
+LANED_BOOK, CATALOGUE, NAMES = 6, 7, 4096
 
 
 def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
@@ -30,6 +31,18 @@ def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
 
 def walk(began, ended, *seen, answer=OK, end_key=8):
     return (began, ended, 0, len(seen), 0, end_key, 0, WALK, answer), list(seen)
+
+
+def create(began, ended, answer, key=KEY, list_id=0, verb=INSERT):
+    return (began, ended, 1, list_id, key, 0, CATALOGUE, verb, answer), []
+
+
+def open_list(*how, **details):
+    return create(*how, **details, verb=FIND)
+
+
+def names(began, ended, *keys):
+    return (began, ended, 0, len(keys), 0, NAMES, CATALOGUE, WALK, OK), [(key, 1) for key in keys]
 
 
 def write(stem, calls, seen):
@@ -57,6 +70,7 @@ INSERTED = call(1, 2, INSERT, OK, 7)
 CRASHED = call(1, 0, INSERT, UNANSWERED, 7)
 ENTRY = (KEY, 7)
 PAIR = [INSERTED, call(1, 2, INSERT, OK, 9, key=5)]
+CREATED = create(2, 3, OK)
 
 # What came before, then an honest ending, then a doctored one.
 STORIES = {
@@ -88,6 +102,18 @@ STORIES = {
     "full_changed_something": ([call(1, 2, INSERT, FULL, 7)], walk(3, 4), walk(3, 4, ENTRY)),
     "list_is_called_unknown": ([], call(1, 2, OPEN, UNAVAILABLE), call(1, 2, OPEN, REFUSED)),
     "lost_without_a_double_failure": ([], call(1, 2, FIND, UNAVAILABLE), call(1, 2, FIND, LOST)),
+    "young_cancel_misses_a_new_insert": (
+        [INSERTED, call(3, 4, CANCEL, OK), call(5, 6, INSERT, OK, 9), call(7, 8, CANCEL, OK, 0, 5)],
+        walk(9, 10), walk(9, 10, (KEY, 9))),
+    "young_cancel_hits_the_next_user_of_its_slot": (
+        [INSERTED, call(3, 4, CANCEL, OK), call(5, 6, INSERT, OK, 9, key=5),
+         call(7, 8, CANCEL, ABSENT, 0, 5)], walk(9, 10, (5, 9)), walk(9, 10)),
+    "two_creates_win": ([CREATED], create(2, 3, EXISTS), create(2, 3, OK)),
+    "new_list_is_not_opened": ([CREATED], open_list(4, 5, OK), open_list(4, 5, ABSENT)),
+    "new_list_is_not_named": ([CREATED], names(4, 5, KEY), names(4, 5)),
+    "name_has_two_lists": ([CREATED], open_list(4, 5, OK), open_list(4, 5, OK, list_id=1)),
+    "list_has_two_names": ([CREATED], create(4, 5, OK, key=5, list_id=1), create(4, 5, OK, key=5)),
+    "name_was_never_created": ([CREATED], names(4, 5, KEY), names(4, 5, KEY, 5)),
 }
 
 
@@ -176,11 +202,20 @@ def flip_one_bit(_, seen):
     seen["value"][len(seen) // 2] ^= np.uint64(1 << 40)
 
 
+def hide_the_lanes(calls, _):
+    calls["expected"][calls["list"] == LANED_BOOK] = 0
+
+
+def drop_last_name(calls, _):
+    calls["expected"][calls["list"] == CATALOGUE] -= 1
+
+
 def move_into_the_past(calls, _):
     calls["began_ns"], calls["ended_ns"] = 1, 2
 
 
-@pytest.mark.parametrize("doctor", [None, drop_last_entry, flip_one_bit, move_into_the_past])
+@pytest.mark.parametrize("doctor", [None, drop_last_entry, flip_one_bit, hide_the_lanes,
+                                    drop_last_name, move_into_the_past])
 def test_real_record(tmp_path, real_records, doctor):
     """Doctors the last reading of the lists, and leaves the traders' records as they are."""
     for path in real_records.glob("trader*"):

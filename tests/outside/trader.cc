@@ -4,16 +4,18 @@
 //
 // It trades until SIGTERM. With a rate of 0 it reads every list once instead.
 #include <algorithm>
-#include <atomic>
 #include <chrono>
+#include <cmath>
 #include <csignal>
 #include <iostream>
+#include <queue>
 #include <random>
 #include <thread>
 #include <vector>
 
 #include "farlist/farlist.h"
-#include "record.h"
+#include "registrar.h"
+#include "scribe.h"
 
 namespace outside {
 namespace {
@@ -31,10 +33,10 @@ constexpr uint32_t kHotKeys = 8;
 constexpr uint64_t kHotStepNs = 2'000'000;
 constexpr uint64_t kTideNs = 4'000'000'000;
 constexpr uint64_t kBurstNs = 50'000'000;
+constexpr double kSoonestRegretNs = 1e4;
+constexpr double kLatestRegretNs = 2e9;
 
 volatile std::sig_atomic_t stopping = 0;
-
-uint64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
 // Neighbours tie on price and on time. The low bits are noise, so that no mixture of two keys is a
 // third.
@@ -53,46 +55,39 @@ std::vector<Key> make_keys(uint16_t list) {
   return keys;
 }
 
-template <typename T>
-Answer answer_of(const Result<T>& result) {
-  if (result) return Answer::kOk;
-  switch (result.error()) {
-    case Error::kExists:
-      return Answer::kExists;
-    case Error::kAbsent:
-      return Answer::kAbsent;
-    case Error::kFull:
-      return Answer::kFull;
-    case Error::kUnavailable:
-      return Answer::kUnavailable;
-    case Error::kUnknown:
-      return Answer::kUnknown;
-    case Error::kLost:
-      return Answer::kLost;
-    default:
-      return Answer::kRefused;
-  }
-}
-
-bool is_definite(Answer answer) { return answer >= Answer::kOk && answer <= Answer::kDiffers; }
+// This trader's latest insert of a key. It is kept long after it has gone stale.
+struct Receipt {
+  farlist::Handle handle;
+  uint64_t at_ns = 0;
+};
 
 struct Book {
   uint16_t position_of(Key key) const { return std::ranges::lower_bound(keys, key) - keys.begin(); }
+  farlist::List list_of(const Call& call) const { return lane_for(lanes, keys[call.key]); }
 
   uint16_t number = 0;
-  farlist::List list;
+  std::vector<farlist::List> lanes;
   std::vector<Key> keys;
-  std::vector<std::optional<farlist::Handle>> handles;  // Kept long after they have gone stale.
+  std::vector<std::optional<Receipt>> receipts;
   std::vector<bool> busy;  // One update a key from each trader keeps the judge's search small.
+};
+
+// A cancel of the trader's own young entry, which a client may send without looking first.
+struct Regret {
+  bool operator<(const Regret& other) const { return due_ns > other.due_ns; }
+
+  uint64_t due_ns = 0;
+  Book* book = nullptr;
+  uint16_t key = 0;
 };
 
 class Trader {
  public:
   Trader(farlist::AsyncClient client, Record record, uint64_t seed)
-      : client_(std::move(client)), record_(record), random_(seed) {}
+      : client_(std::move(client)), scribe_(record), random_(seed) {}
 
   void open_books() {
-    for (uint16_t number = 0; number < kLists; ++number) client_.run(open_book(number));
+    for (uint16_t number = 0; number < kBooks; ++number) client_.run(open_book(number));
   }
 
   void read_everything() {
@@ -100,14 +95,16 @@ class Trader {
       std::optional<Key> from = Key::min();
       while (from && !stopping) from = client_.run(walk_batch(book, *from, book.keys.size()));
     }
+    client_.run(registrar_.names());
   }
 
   void trade(uint64_t calls_per_s) {
     if (books_.empty()) return;
     call_gap_ns_ = 1'000'000'000 / calls_per_s;
-    running_ = kUpdaters + kWalkers;
     for (int i = 0; i < kUpdaters; ++i) client_.spawn(keep_updating());
     for (int i = 0; i < kWalkers; ++i) client_.spawn(keep_walking());
+    client_.spawn(keep_registering(&Registrar::create_at_next_tick));
+    client_.spawn(keep_registering(&Registrar::look_at_next_tick));
     while (running_ > 0) {
       if (!client_.poll()) client_.wait(1ms);
     }
@@ -116,34 +113,26 @@ class Trader {
  private:
   uint64_t below(uint64_t bound) { return random_() % bound; }
 
-  Call& begin(Call call) {
-    const Verb verb = std::exchange(call.verb, Verb::kNone);
-    call.began_ns = now_ns();
-    Call& written = *record_.calls++ = call;
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    written.verb = verb;
-    return written;
-  }
-
-  static void end(Call& call, Answer answer) {
-    if (answer != Answer::kUnknown) call.ended_ns = now_ns();
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    call.answer = answer;
-  }
-
   Task<> open_book(uint16_t number) {
     const std::string name = "outside." + std::to_string(number);
-    while (!stopping) {
-      Call& call = begin({.list = number, .verb = Verb::kOpen});
-      const Result<farlist::List> list = co_await client_.open(name);
-      end(call, answer_of(list));
-      if (list) {
-        Book& book = books_.emplace_back(Book{number, *list, make_keys(number)});
-        book.handles.resize(book.keys.size());
-        book.busy.resize(book.keys.size());
-      }
-      if (call.answer != Answer::kUnavailable) break;
+    Book book{.number = number, .keys = make_keys(number)};
+    while (book.lanes.size() < kLanesOfBook[number]) {
+      Call& call = scribe_.begin({.list = number, .verb = Verb::kOpen});
+      const Result<farlist::List> list =
+          co_await client_.open(farlist::lane_name(name, book.lanes.size(), kLanesOfBook[number]));
+      Scribe::end(call, answer_of(list));
+      if (stopping || (!list && call.answer != Answer::kUnavailable)) co_return;
+      if (list) book.lanes.push_back(*list);
     }
+    book.receipts.resize(book.keys.size());
+    book.busy.resize(book.keys.size());
+    books_.push_back(std::move(book));
+  }
+
+  Task<> keep_registering(Task<> (Registrar::*job)()) {
+    ++running_;
+    while (!stopping) co_await (registrar_.*job)();
+    --running_;
   }
 
   Task<> pace(uint64_t& due_ns, uint64_t cost_ns) {
@@ -165,12 +154,33 @@ class Trader {
     return below(10) < inserts_in_ten ? Verb::kInsert : Verb::kCancel;
   }
 
+  std::pair<Book&, Call> pick_request() {
+    if (!regrets_.empty() && regrets_.top().due_ns <= now_ns()) {
+      const Regret regret = regrets_.top();
+      regrets_.pop();
+      return {*regret.book,
+              {.key = regret.key, .list = regret.book->number, .verb = Verb::kCancel}};
+    }
+    Book& book = books_[below(books_.size())];
+    return {
+        book,
+        {.value = random_() | 1, .key = pick_key(book), .list = book.number, .verb = pick_verb()}};
+  }
+
+  // Every order of magnitude is as likely, so that some come before any rival, and some after the
+  // entry's memory has been reused.
+  void plan_regret(Book& book, uint16_t key) {
+    std::uniform_real_distribution exponent(std::log(kSoonestRegretNs), std::log(kLatestRegretNs));
+    regrets_.push({now_ns() + static_cast<uint64_t>(std::exp(exponent(random_))), &book, key});
+  }
+
   Task<> keep_updating() {
+    ++running_;
     while (!stopping) {
       co_await pace(updates_due_ns_, call_gap_ns_);
-      Book& book = books_[below(books_.size())];
-      Call request{.value = random_() | 1, .key = pick_key(book), .list = book.number};
-      request.verb = pick_verb();
+      std::pair<Book&, Call> picked = pick_request();
+      Book& book = picked.first;
+      Call& request = picked.second;
       if (book.busy[request.key]) continue;
       book.busy[request.key] = true;
       const Call* call = co_await send_until_settled(book, request);
@@ -185,21 +195,15 @@ class Trader {
     --running_;
   }
 
-  // "Repeat it to settle it": once a repetition is answered, the doubtful ones must be over.
   Task<const Call*> send_until_settled(Book& book, Call request) {
-    std::vector<Call*> doubtful;
+    Doubts doubts;
     while (true) {
-      Call& call = begin(request);
+      Call& call = scribe_.begin(request);
       const Answer answer = co_await send(book, call);
-      end(call, answer);
-      if (answer == Answer::kUnknown) doubtful.push_back(&call);
-      if (is_definite(answer)) {
-        for (Call* earlier : doubtful) earlier->ended_ns = call.ended_ns;
-      }
-      if (answer == Answer::kOk && call.verb != Verb::kFind) ++record_.progress->updates[call.list];
-      if (doubtful.empty() || is_definite(answer) || answer == Answer::kLost || stopping) {
-        co_return &call;
-      }
+      Scribe::end(call, answer);
+      if (answer == Answer::kOk && call.verb != Verb::kFind)
+        ++scribe_.progress().updates[call.list];
+      if (!doubts.remain_after(call) || stopping) co_return &call;
       co_await client_.sleep(1ms);
     }
   }
@@ -217,39 +221,46 @@ class Trader {
     }
   }
 
-  Task<Answer> insert(Book& book, const Call& call) {
-    const auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value);
+  Task<Answer> insert(Book& book, Call& call) {
+    const auto handle =
+        co_await client_.insert(book.list_of(call), book.keys[call.key], call.value);
     if (handle) {
-      book.handles[call.key] = *handle;
-      ++record_.progress->inserts;
+      call.expected = handle->slot;
+      book.receipts[call.key] = Receipt{*handle, now_ns()};
+      ++scribe_.progress().inserts;
+      if (below(2) == 0) plan_regret(book, call.key);
     }
     co_return answer_of(handle);
   }
 
-  Task<Answer> cancel(const Book& book, const Call& call) {
-    const std::optional<farlist::Handle>& handle = book.handles[call.key];
-    auto task = handle && below(2) == 0 ? client_.cancel(*handle)
-                                        : client_.cancel(book.list, book.keys[call.key]);
+  Task<Answer> cancel(const Book& book, Call& call) {
+    const std::optional<Receipt>& receipt = book.receipts[call.key];
+    const bool by_handle = receipt && below(2) == 0;
+    if (receipt) call.expected = call.began_ns - receipt->at_ns;
+    call.end_key = by_handle ? 1 : 0;
+    auto task = by_handle ? client_.cancel(receipt->handle)
+                          : client_.cancel(book.list_of(call), book.keys[call.key]);
     const Result<void> result = co_await task;
     co_return answer_of(result);
   }
 
   Task<Answer> replace(const Book& book, Call& call) {
-    const auto replaced =
-        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value);
+    const auto replaced = co_await client_.replace(book.list_of(call), book.keys[call.key],
+                                                   call.expected, call.value);
     if (!replaced) co_return answer_of(replaced);
     call.value = replaced->value;
     co_return replaced->done ? Answer::kOk : Answer::kDiffers;
   }
 
   Task<Answer> find(const Book& book, Call& call) {
-    const Result<uint64_t> value = co_await client_.find(book.list, book.keys[call.key]);
+    const Result<uint64_t> value = co_await client_.find(book.list_of(call), book.keys[call.key]);
     call.value = value.value_or(kNoValue);
     co_return answer_of(value);
   }
 
   // Whole walks, peeks at the first entry, and short walks through the window of the updates.
   Task<> keep_walking() {
+    ++running_;
     while (!stopping) {
       Book& book = books_[below(books_.size())];
       const uint64_t kind = below(64);
@@ -266,11 +277,26 @@ class Trader {
     --running_;
   }
 
+  // Reads in several steps, and sometimes goes on after an error.
+  Task<Result<std::optional<Key>>> scan_lanes(const Book& book, Key from, size_t limit,
+                                              std::vector<farlist::Entry>& entries) {
+    farlist::MergedWalk walk(client_, book.lanes, from);
+    while (!walk.at_end() && entries.size() < limit) {
+      const Result<void> step = co_await walk.advance(1 + below(limit - entries.size()), entries);
+      if (!step && below(2) == 0) co_return tl::unexpected(step.error());
+    }
+    if (walk.at_end()) co_return std::optional<Key>();
+    co_return entries.back().key.successor();
+  }
+
   // Returns where to go on, which is nowhere after `lost`.
   Task<std::optional<Key>> walk_batch(const Book& book, Key from, size_t limit) {
     std::vector<farlist::Entry> entries;
-    Call& call = begin({.key = book.position_of(from), .list = book.number, .verb = Verb::kWalk});
-    const auto next = co_await client_.scan(book.list, from, limit, entries);
+    Call& call =
+        scribe_.begin({.key = book.position_of(from), .list = book.number, .verb = Verb::kWalk});
+    auto task = book.lanes.size() == 1 ? client_.scan(book.lanes[0], from, limit, entries)
+                                       : scan_lanes(book, from, limit, entries);
+    const auto next = co_await task;
     std::optional<Key> rest = from;
     if (!entries.empty()) rest = entries.back().key.successor();
     if (next) rest = *next;
@@ -283,8 +309,10 @@ class Trader {
   }
 
   Task<> peek(const Book& book) {
-    Call& call = begin({.list = book.number, .verb = Verb::kWalk});
-    const Result<farlist::Entry> first = co_await client_.first(book.list);
+    Call& call = scribe_.begin({.list = book.number, .verb = Verb::kWalk});
+    auto task =
+        book.lanes.size() == 1 ? client_.first(book.lanes[0]) : first_of(client_, book.lanes);
+    const Result<farlist::Entry> first = co_await task;
     if (first) {
       end_walk(book, call, {*first}, first->key.successor(), Answer::kOk);
     } else if (first.error() == Error::kAbsent) {
@@ -296,22 +324,21 @@ class Trader {
 
   void end_walk(const Book& book, Call& call, const std::vector<farlist::Entry>& entries,
                 std::optional<Key> rest, Answer answer) {
-    call.value = sightings_;
-    call.expected = entries.size();
-    call.end_key = rest ? book.position_of(*rest) : book.keys.size();
+    std::vector<Sighting> seen;
     for (const farlist::Entry& entry : entries) {
       const uint32_t key = book.position_of(entry.key);  // In range: the last key is Key::max().
-      record_.seen[sightings_++] = {book.keys[key] == entry.key ? key : kGarbageKey, entry.value};
+      seen.push_back({book.keys[key] == entry.key ? key : kGarbageKey, entry.value});
     }
-    end(call, answer);
-    if (answer == Answer::kOk) ++record_.progress->walks[call.list];
+    scribe_.end_walk(call, seen, rest ? book.position_of(*rest) : book.keys.size(), answer);
+    if (answer == Answer::kOk) ++scribe_.progress().walks[call.list];
   }
 
   farlist::AsyncClient client_;
-  Record record_;
+  Scribe scribe_;
+  Registrar registrar_{client_, scribe_};
   std::mt19937_64 random_;
   std::vector<Book> books_;
-  uint64_t sightings_ = 0;
+  std::priority_queue<Regret> regrets_;
   uint64_t call_gap_ns_ = 0;
   uint64_t updates_due_ns_ = 0;
   uint64_t walks_due_ns_ = 0;
