@@ -14,6 +14,7 @@ constexpr Nanos kJanitorPatience = 300 * kMillisecond;
 constexpr Nanos kClientPatience = 500 * kMillisecond;
 constexpr Nanos kThwartedPatience = 2 * kClientPatience;
 constexpr Nanos kSweepDuration = 700 * kMillisecond;
+constexpr Nanos kLongestSweep = 4 * kSecond;
 constexpr Nanos kSweepRoundTrips = 200;
 constexpr Nanos kTendingPeriod = 400 * kMillisecond;
 
@@ -91,7 +92,9 @@ Task<bool> Upkeep::advance(EraWord seen) {
 Task<> Upkeep::keep_sweeping() {
   while (on_duty()) {
     // A pass brings much of the cluster's memory through one machine, which a slow network feels.
-    const Nanos duration = std::max(kSweepDuration, kSweepRoundTrips * memory_.pace().round_trip());
+    // The bound is for a round trip that a pause has inflated.
+    const Nanos duration =
+        std::clamp(kSweepRoundTrips * memory_.pace().round_trip(), kSweepDuration, kLongestSweep);
     co_await sweep_.pass(slots_.hungry() ? 0 : duration);
     co_await scheduler_.sleep(period());
   }

@@ -123,6 +123,9 @@ STORIES = {
     "Upkeep.ClientThatRemembersASlowNetworkStillTakesOverTheEra": [
         Edit("src/client/upkeep.cc", "std::min(period(), kLongestExpectedPeriod)", "period()")
     ],
+    "Upkeep.SweepThatBeganOnASlowNetworkDoesNotLastForMinutes": [
+        Edit("src/client/upkeep.cc", "kLongestSweep = 4 * kSecond", "kLongestSweep = 4000 * kSecond")
+    ],
     "Upkeep.RegionsClaimedForHomesThatWereNeverMadeComeBack": [
         Edit("src/mirror/estate.cc", "co_await free_unborn();", "")
     ],

@@ -14,6 +14,13 @@ Process& new_janitor(Story& story) {
   return janitor;
 }
 
+// By steps, so that it suspects nobody.
+void slow_down(Story& story, Caller& client) {
+  for (; client.process().latency < 100 * kMillisecond; client.process().latency *= 2) {
+    for (int i = 0; i < 20; ++i) story.run(client, client.walk(story.list()));
+  }
+}
+
 size_t machine_without_the_era(Story& story) {
   const Placement at = story.world().route(0).at;
   return 3 - story.machine(at.primary) - story.machine(at.mirror);
@@ -55,14 +62,28 @@ TEST(Upkeep, ClientThatRemembersASlowNetworkStillTakesOverTheEra) {
   Story story({10});
   Process& janitor = new_janitor(story);
   Caller& client = story.new_client();
-  for (; client.process().latency < 100 * kMillisecond; client.process().latency *= 2) {
-    for (int i = 0; i < 20; ++i) story.run(client, client.walk(story.list()));
-  }
+  slow_down(story, client);
   client.process().latency = Story::kLatency;
   janitor.crash();
   const uint64_t before = stats(client).eras_advanced;
   story.world().timeline().run_for(8 * kSecond);
   EXPECT_GT(stats(client).eras_advanced, before);
+}
+
+TEST(Upkeep, SweepThatBeganOnASlowNetworkDoesNotLastForMinutes) {
+  Story story({10});
+  Timeline& timeline = story.world().timeline();
+  Caller& janitor = story.new_client();
+  janitor.process().engine().become_janitor();
+  slow_down(story, janitor);
+  Caller& trader = story.new_puppet();
+  EXPECT_EQ(story.insert(trader, 20), "ok");
+  trader.process().crash();
+  timeline.run_for(10 * kSecond);
+
+  janitor.process().latency = Story::kLatency;
+  timeline.run_for(20 * kSecond);
+  EXPECT_EQ(audit(story.world()).litter, std::nullopt);
 }
 
 TEST(Upkeep, RoomIsMadeEvenWhileTheErasHomeHasOneCopy) {
