@@ -104,7 +104,7 @@ Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
     }
     Slot victim = *search.found();
     const Try marked = co_await mark_at(search.op(), victim, replacement);
-    if (marked == Try::kDone) memory_.scheduler().chore(bury(victim, search.op().era));
+    if (marked == Try::kDone) bury(victim, search.op().era);
     if (marked != Try::kRefused) co_return marked;
     search.saw(victim.self, victim.link);
   }

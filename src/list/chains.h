@@ -40,6 +40,13 @@ class Chains {
     kInDoubt,      // It may have been done, or may yet be.
   };
 
+  // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
+  struct Burial {
+    Slot victim;
+    Era era = 0;
+  };
+  static constexpr size_t kLongestRun = 32;
+
   // chains.cc: the algorithm.
   Task<bool> write(Op& op, Draft& draft, Pointer next);
   Task<Swap> swing(Search& search, Pointer target);
@@ -53,8 +60,12 @@ class Chains {
   Task<Result<uint64_t>> find_when_full(Op& op, List list, Key key);
   Task<Try> was_linked(Search& search, const Draft& draft);
   Task<Try> mark_by_key(Op& op, List list, Key key);
-  Task<> bury(Slot victim, Era era);
-  Task<> brake(List list);
+
+  // chains_burial.cc: what follows a mark.
+  void bury(const Slot& victim, Era era);
+  Task<> bury_run(Burial burial, std::optional<Key>* after);
+  Task<> clear_runs();
+  Task<> brake();
 
   // chains_shortcuts.cc: cancels that need no search.
   void remember(const Search& search, const Slot& entry);
@@ -66,6 +77,8 @@ class Chains {
   Hints& hints_;
   Recent recent_;
   size_t burying_ = 0;
+  std::vector<Burial> run_;  // Those that wait to be unlinked together.
+  bool clearing_ = false;
 };
 
 }  // namespace farlist

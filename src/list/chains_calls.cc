@@ -5,8 +5,6 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kGraceWhenFull = kSecond;
-constexpr size_t kBurialsAtOnce = 64;
-constexpr size_t kLongestBrake = 16;
 
 }  // namespace
 
@@ -70,7 +68,7 @@ Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
     marked = co_await mark_without_search(op, hint);
   }
   if (marked == Try::kRefused) marked = co_await mark_by_key(op, hint.list, hint.key);
-  if (marked == Try::kDone && burying_ >= kBurialsAtOnce) co_await brake(hint.list);
+  if (marked == Try::kDone && run_.size() >= kLongestRun) co_await brake();
   if (marked == Try::kDone) co_return Result<void>();
   if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
   if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
@@ -129,31 +127,6 @@ Task<Result<uint64_t>> Chains::find(Op& op, List list, Key key) {
 Task<Result<uint64_t>> Chains::find_when_full(Op& op, List list, Key key) {
   op.deadline += kGraceWhenFull;
   return find(op, list, key);
-}
-
-// Marking is quicker than unlinking, so a mass cancel is held back until its unlinks catch up.
-Task<> Chains::brake(List list) {
-  constexpr Nanos kRoundTripsOfABurial = 4;
-  const auto excess = static_cast<Nanos>(std::min(burying_ / kBurialsAtOnce, kLongestBrake));
-  if (!hints_.in_run(list)) co_return;
-  co_await memory_.scheduler().sleep(excess * kRoundTripsOfABurial * memory_.pace().round_trip());
-}
-
-// `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
-Task<> Chains::bury(Slot victim, Era era) {
-  Op op = memory_.begin(Urgency::kSoon);
-  op.era = era;
-  Search search(memory_, hints_, op, victim.owner.list(), victim.key);
-  search.stop_after(victim);
-  ++burying_;
-  Result<void> ready;
-  while (ready) {
-    if (co_await unlink(search)) break;
-    search.reset();
-    ready = co_await memory_.recover(op);
-  }
-  --burying_;
-  if (ready) slots_.retire(victim.held());  // I4
 }
 
 // What the client knows of one list among thousands is seldom in the processor's cache.

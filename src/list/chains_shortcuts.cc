@@ -25,11 +25,13 @@ Task<Chains::Try> Chains::mark_without_search(Op& op, Handle& handle) {
   if (placing && leaves_time(placing->era, op.era)) {
     const Era era = std::exchange(op.era, placing->era);
     const Try marked = co_await mark_at(op, placing->entry, nullptr, OnLoss::kLook);
-    if (marked == Try::kDone) {
-      memory_.scheduler().chore(placing->leaf ? bury_as_placed(*placing)
-                                              : bury(placing->entry, placing->era));
-    }
     op.era = era;
+    if (marked != Try::kDone) co_return marked;
+    if (placing->leaf) {
+      memory_.scheduler().chore(bury_as_placed(*placing));
+    } else {
+      bury(placing->entry, placing->era);
+    }
     co_return marked;
   }
 
@@ -42,7 +44,7 @@ Task<Chains::Try> Chains::mark_without_search(Op& op, Handle& handle) {
                     victim.key == handle.key && victim.owner.list() == handle.list;
   if (!same) co_return Try::kRefused;
   const Try marked = co_await mark_at(op, victim, nullptr);
-  if (marked == Try::kDone) memory_.scheduler().chore(bury(victim, op.era));
+  if (marked == Try::kDone) bury(victim, op.era);
   co_return marked;
 }
 
@@ -61,7 +63,7 @@ Task<> Chains::bury_as_placed(Placing placing) {
   if (swap.outcome == Swap::kWon && in_cell[0] == hint.cell.words[0]) {
     slots_.retire(victim.held());  // I4
   } else {
-    co_await bury(victim, placing.era);
+    bury(victim, placing.era);
   }
 }
 

@@ -98,6 +98,9 @@ STORIES = {
     "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
         Edit("src/mirror/messenger.cc", "timely = false;", "")
     ],
+    "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
+        Edit("src/list/chains_burial.cc", "next <= std::pair(last.first, *after) ||", "")
+    ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
     "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [

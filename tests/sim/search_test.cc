@@ -53,6 +53,26 @@ T run_with_a_slow_index(Story& story, Caller& client, Task<T> call) {
   return story.finish(outcome);
 }
 
+// The monitor objects if an entry is retired while it is linked.
+TEST(Search, MassCancelRetiresOnlyTheRunsThatItHasUnlinked) {
+  const Prices prices = many_prices();
+  Story story(prices, kIndexed);
+  Caller& client = story.new_puppet();
+  Prices kept;
+  std::vector<Story::Outcome<Result<void>>> cancels;
+  for (const int64_t price : prices) {
+    if (price % 16 == 0) {
+      kept.push_back(price);
+      continue;
+    }
+    cancels.push_back(story.start(client, client.cancel({.list = story.list(), .key = at(price)})));
+    if (price % 48 == 47) story.finish(cancels.back());
+  }
+  for (const auto& cancel : cancels) EXPECT_EQ(answer(story.finish(cancel)), "ok");
+  story.run(client, client.process().client().settle());
+  EXPECT_EQ(story.walk(), kept);
+}
+
 TEST(Search, IndexThatOutlastsEveryEraIsPassedOver) {
   Story story(many_prices(), kIndexed);
   Caller& reader = story.new_puppet();
