@@ -132,6 +132,10 @@ the checks do not always know to excuse. After the fixes they failed once in 2,8
 just that way: a home went on alone because a machine was silent, and its survivor's machine froze for
 good before the directory had the news. The ordinary plan can draw this too, though it never has.
 
+Running it all the while paid once more. A change for slow networks spread a pass of the sweep over
+200 round trips, and within minutes four ordinary schedules showed leaks. In each a pause had inflated
+the round trip just as a pass began, and that pass was to last from 61 to 358 s. It is now bounded.
+
 ## The checks can fail
 
 `safeguards.py` takes out one safeguard at a time in a scratch copy, and runs the narrow build from
