@@ -28,7 +28,9 @@ constexpr uint32_t kYieldsBeforeSleep = 4;
 // yields then keeps the core for as long. Longer than a usual turn, so that turns stay equal.
 constexpr Nanos kTimeSlice = 300 * kMicrosecond;
 
-constexpr Nanos kWorthKeeping = 400 * kMicrosecond;  // A few round trips on a crowded machine.
+constexpr Nanos kLongestTurn = 100 * kMicrosecond;  // On a core that does not seem crowded.
+constexpr Nanos kShortTurn = 80 * kMicrosecond;     // About a round trip on a crowded machine.
+constexpr Nanos kWorthKeeping = kMillisecond;
 constexpr Nanos kLongestKeeping = 3 * kMillisecond;
 constexpr Nanos kShareOfAbsence = 64;  // Fewer threads than this cannot keep each other spinning.
 
@@ -80,6 +82,12 @@ Nanos Pacer::safe_sleep(Nanos now, Nanos idle) const {
   if (idle <= kOversleep) return 0;
   if (tired(now, 0)) return idle;
   return idle > 2 * kWorstOversleep ? idle - kWorstOversleep : 0;
+}
+
+// A thread that is behind has long turns, and catches up sooner if it goes on while it is warm.
+bool Pacer::owes_yield(Nanos now) const {
+  const Nanos turn = now - turn_began_;
+  return crowded() ? turn < kShortTurn || turn > kLongestKeeping : turn > kLongestTurn;
 }
 
 // A thread that has filled the caches with its own data spends up to as long again on keeping them.

@@ -30,7 +30,7 @@ class Pacer {
 
   // Whether to relax even though there may be work. Among many, a thread that went on would hold
   // the core until the kernel's next tick, and then wait for a tick of each of the others.
-  bool owes_yield(Nanos now) const { return crowded() || now - turn_began_ > kLongestTurn; }
+  bool owes_yield(Nanos now) const;
 
   // Whether `relax` would spin for a reply, crowded though the core is.
   bool keeps_core(Nanos now) const;
@@ -43,7 +43,6 @@ class Pacer {
 
  private:
   static constexpr uint32_t kQuickYieldsWhenAlone = 4;
-  static constexpr Nanos kLongestTurn = 100 * kMicrosecond;
 
   bool busy() const;
 

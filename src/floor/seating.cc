@@ -42,7 +42,7 @@ Seating::Seating(const std::array<size_t, kRoles>& processes) {
   };
   const size_t total = cores.size();
   give(kNode, total / 4);
-  give(kChecker, total * 5 / 32);
+  give(kChecker, total * 3 / 16);
   give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
 }
 

@@ -152,8 +152,10 @@ class ShmTransport final : public Transport {
     Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free ticket.
   };
 
-  // On a crowded machine no reply comes within a turn, and looking only slows the nodes.
-  bool too_soon(Nanos now) const { return now < posted_at_ + kCrowdedTurn && crowded(); }
+  // On a crowded machine no reply comes within a short turn, and looking only slows the nodes.
+  bool too_soon(Nanos now) const {
+    return now < posted_at_ + kCrowdedTurn && crowded() && pacer_.owes_yield(now);
+  }
 
   void relax() {
     now_ = pacer_.relax(now_, !waiting_.empty());
