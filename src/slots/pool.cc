@@ -5,13 +5,20 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kLargestBatch = 256;
 constexpr int kGlances = 6;
-constexpr uint32_t kWidestGlance = 1024;
+constexpr uint32_t kWidestGlanceInBatches = 4;
 constexpr size_t kSurveyors = 8;  // Homes read at once, in a search of all memory.
 constexpr size_t kStampBatch = 128;
 constexpr Nanos kStampDelay = 40 * kMillisecond;
 constexpr Nanos kHungerLasts = 100 * kMillisecond;
+
+// One refill runs at a time, so on a slow network the size of a batch limits the rate of inserts.
+size_t largest_batch(const Pace& pace) {
+  constexpr Nanos kRoundTripPerBlock = 5 * kMicrosecond;
+  constexpr size_t kWhenFast = 256;
+  constexpr size_t kWhenSlow = 1024;
+  return std::clamp<size_t>(pace.round_trip() / kRoundTripPerBlock, kWhenFast, kWhenSlow);
+}
 
 }  // namespace
 
@@ -66,7 +73,7 @@ Task<> Pool::refill(bool thorough) {
   const Nanos lasted = scheduler_.now() - std::exchange(refilled_at_, scheduler_.now());
   const Nanos round_trip = memory_.pace().round_trip();
   if (lasted < std::clamp(30 * kMillisecond, 12 * round_trip, 64 * round_trip)) {
-    batch_ = std::min(kLargestBatch, 2 * batch_);
+    batch_ = std::min(largest_batch(memory_.pace()), 2 * batch_);
   }
   co_await scheduler_.sleep(0);  // Whoever asked is waiting before there is an answer.
   if (!co_await glance()) {
@@ -88,7 +95,8 @@ Task<bool> Pool::glance() {
       home = memory_.random().below(homes_.count());
     }
     if (!homes_.writable(home)) break;
-    width = std::min({width, kWidestGlance, shelf_.size()});
+    const size_t widest = kWidestGlanceInBatches * largest_batch(memory_.pace());
+    width = std::min<size_t>({width, widest, shelf_.size()});
     // Runs may hang over the ends, so that the first and last blocks are seen as often as any.
     const auto reach = static_cast<uint32_t>(memory_.random().below(shelf_.size() + width - 1));
     const uint32_t end = shelf_.first + std::clamp(reach + 1, width, shelf_.size());
@@ -153,7 +161,8 @@ Task<bool> Pool::knows_every_home() {
 
 Task<bool> Pool::claim_from(const Census& census) {
   Op op = memory_.begin(urgency());
-  const size_t wanted = std::min(kLargestBatch, std::max(batch_, refilled_.waiters()));
+  const size_t wanted =
+      std::min(largest_batch(memory_.pace()), std::max(batch_, refilled_.waiters()));
   absl::InlinedVector<Change, 16> changes;
   for (size_t i = 0; i < census.size() && changes.size() < wanted; ++i) {
     if (census.state(i) != Census::kFree) continue;
