@@ -121,6 +121,9 @@ Afterwards, on 32 separate machines at 326,000 updates a second, 32 lanes gave a
 and 20 round trips, against 212 ms for one chain, with no errors (`docs/scaling.md`). The errors above may
 have been the cancels that `mirrored-cas.md` tells of, which were mended in between.
 
+Later still, more lanes proved better than we had guessed, and `floor` now sizes them by a rule. That, and where
+lanes stop helping, is in [many-machines.md](many-machines.md#how-many-lanes).
+
 ## What lanes cost
 
 Lanes are ordinary lists, so the core, the sweep and repair know nothing of them. An update of one key
