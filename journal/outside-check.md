@@ -35,7 +35,7 @@ after 10 ms to 3 s, so that the machine comes back in the midst of the repair.
 
 ## Runs
 
-On one machine, several clusters ran side by side on 10 cores that other work also used. Nodes had
+On one machine, several clusters ran side by side on cores that other work also used. Nodes had
 4 MiB. "Calls" leaves out walks.
 
 | commit | cluster | seconds | faults | calls | entries walked | violations |
@@ -47,18 +47,25 @@ On one machine, several clusters ran side by side on 10 cores that other work al
 | 331f057 | 17 virtual machines, relaying | about 550 | 42 | 4.0 M | 22 M | 0 |
 | be8b5ba | 9 clusters: shm, tcp, namespaces; 11 minutes in all | 2,121 | 1,152 | 118.4 M | 306 M | 0 |
 | b7c9d2d | 4 clusters: shm, tcp, namespaces; 7 minutes in all | 1,254 | 725 | 74.1 M | 208 M | 0 |
+| 466f475 | namespaces: tcp, etcd, partitions, clock jumps | 1,816 | 916 | 72.0 M | 130 M | 0 |
+| 466f475 | shm, the embedded directory | 1,820 | 1,464 | 131.3 M | 159 M | 0 |
+| 466f475 | tcp, etcd, relaying | 1,821 | 1,031 | 89.0 M | 153 M | 0 |
+| 466f475 | 5 clusters: at most 400,000 calls/s; 3 nodes; 8 nodes; 100 µs; relaying in namespaces | 1,729 | 1,105 | 170.6 M | 247 M | 0 |
+| 466f475 | 17 virtual machines, relaying | 442 | 34 + 264 | 1.5 M | 4 M | 0 |
 
-Seconds are summed over a row's clusters. The last two rows had 16 cores. Runs at e64f424 and da467a6
-were cut short by newer commits, after 1,183 and 662 faults; their records showed no violation.
+Seconds are summed over a row's clusters. The first rows had 10 cores, be8b5ba and b7c9d2d 16, and
+466f475 six for each row. Runs at e64f424 and da467a6 were cut short by newer commits, after 1,183 and
+662 faults; their records showed no violation.
 
-**Still to do.** b7c9d2d, the last change to the system, has had 7 minutes and not 30, and has not run
-on separate machines. The 30 minutes and the virtual machines were of older commits.
+Regrets, lanes and names are in the runs from 466f475 on. Those held 66 M cancels within 150 ms of the
+same trader's insert, and 157,000 calls of `create`, of which only 3 ended `unknown`.
 
-Of the virtual machines, 16 took the faults: 11 losses of power, 3 freezes, 21 partitions, some one-way,
-and 7 jumps of the clock by 400 days. They came on a timetable, and a log of `status` shows every home
-mirrored again before the next. All traders ran on the 17th, since the judge needs one clock. Holding
-a trader until all slots had been reused took 316 s there, so that run was stopped by hand, then read
-and judged, and `--cluster` now leaves that fault out.
+Of the virtual machines, 16 took the faults. At 466f475 these were 13 losses of power, 9 of them on
+members of etcd, 6 freezes, 14 partitions, and one machine destroyed and replaced 46 s later. They came
+on a timetable, at least 4 s apart. The other 264 struck the traders, which all ran on the 17th, since
+the judge needs one clock. At 331f057 the clocks also jumped, 7 times by 400 days. Holding a trader
+until all slots had been reused took 316 s there, so that run was stopped by hand, then read and
+judged, and `--cluster` now leaves that fault out.
 
 ## What it found
 
@@ -74,7 +81,8 @@ like that. Reading until two readings agree could go on for ever while lists are
 390a4fb withdraws the claim and leaves the code. The check now holds `names` to the rules of a walk.
 
 The rare faults that the simulator found in the same hour were there during these runs, and this check
-saw none of them.
+saw none of them. Nor did it notice, in 34 s and 1.4 M young cancels, a build without the safeguard of
+rule H3. That race needs a reused slot whose new entry has the same successor as the old.
 
 ## False alarms
 
