@@ -41,8 +41,9 @@ Seating::Seating(const std::array<size_t, kRoles>& processes) {
     cores.resize(cores.size() - count);
   };
   const size_t total = cores.size();
-  give(kNode, total / 4);
-  give(kChecker, total * 3 / 16);
+  // Nodes spend most of their time taking turns, so their need follows their number, not the load.
+  give(kNode, total * (processes[kNode] > processes[kGateway] * 2 ? 14 : 10) / 32);
+  give(kChecker, total * 5 / 32);
   give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
 }
 
