@@ -11,6 +11,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |
 | [hints](hints.md) | The index: four round trips wherever the key falls |
+| [young-orders](young-orders.md) | Cancelling by what the insert saw |
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |
 | [names](names.md) | The catalogue of lists |
 | [directory](directory.md) | The embedded directory, and etcd |

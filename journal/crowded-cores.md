@@ -19,7 +19,7 @@ processes which yield all the time always look cache-hot, so the balancer leaves
 waits for several nodes, and so for the slowest core.
 
 `floor` now binds its own processes when the nodes alone crowd the cores: about a third of the cores for
-nodes, an eighth for checkers, the rest for gateways.
+nodes, an eighth (now a sixth) for checkers, the rest for gateways.
 
 | | left to the kernel | bound |
 | --- | --- | --- |
@@ -42,9 +42,61 @@ We moved a message's state from its node's queues into one recycled object, whic
 message touches. At 0.8M updates a second, three runs each, alternately, p99 was 145, 149 and 168 ms against
 147, 166 and 352: nothing that we can tell from noise. Huge pages did as little.
 
+## Fourth: what a cold turn costs
+
+From here on the figures are from a quiet Intel machine with 2 MiB of L2 a core, unless said. They vary by a
+tenth or more between runs. The rate needs an update to cost a gateway about 8 µs.
+
+| gateways to a core | nodes | µs an update |
+| --- | --- | --- |
+| 1 | 8 | 3.8 |
+| 1 | 200 | 7.0 |
+| 4 | 200 | 9.3 |
+| 25 | 200 | 13 to 22 |
+
+Under this load a chase of pointers through 16 MiB takes 120 ns a step, against 55 when idle. So the shared cache
+is of no use, and what has left L2 is in memory. A miss that is met costs 130 to 210 ns, and one of many that
+are asked for together, 10 to 13.
+
+We also found that a busy gateway never yielded. It ran until the kernel's tick, and then waited for 24 others:
+flat out the median wait was 0.8 ms and the p99 133 ms.
+
+| tried | result |
+| --- | --- |
+| Yield after every turn | Fair, but cold at every step: flat out fell from 1.26M to 0.67M. |
+| **Prefetch the waiting tasks' frames, messages and tables as a turn begins** | 0.97M to 1.12M, of 1.2M offered. On the AMD machine, whose L2 is a quarter the size, nothing in overload. |
+| **Fewer round trips** (`young-orders.md`) | A seventh fewer. |
+| **No struct copied just after it was built** | Such a load waits for every store before it, here misses on another core's lines. It was 5% of a gateway and 11% of a checker, and the total did not measurably move. |
+| **A walk notes where each link leads while its table is warm** | Lookups fell from 8% of a checker to 4%. |
+| Gateways admit orders in batches, and sleep between | 0.72M to 0.76M. Background work kept them all awake. |
+| Fixed windows in turn, under four gateways awake on a core | 0.77M. A batch of 64 does not fit in L2 four times. |
+| Frames from one slab; huge pages | Nothing. |
+| 32 lanes | A seventh fewer round trips, and the same rate. |
+| Spinning for replies after 0.1 ms of work | 0.78M against 0.92M. **After 1 ms** it is kept, for checkers that would lose their era otherwise. |
+| **A gateway that is 20 ms behind moves to another core** | At 1M, p99 of 6, 21, 24 and 654 ms against 136, 470, 587 and 990. A third of the cores are slower, and one that falls behind stays so. |
+| 8 cores for the nodes in place of 11 | No loss here. On the AMD machine 0.60M against 0.85M, and thousand.toml's p99 of 48 ms against 8. Now 10, or 14 for a thousand nodes. |
+
+The last was nearly shipped, having been tuned on one machine alone.
+
+## The trade that was kept
+
+Short turns are better below the knee, and long ones beyond it. Three runs each, alternately, e52f35f and 5e7374b:
+
+| | long turns | short turns |
+| --- | --- | --- |
+| AMD, 500k a second, with faults: p99 | 63, 180, 180 ms | 11, 15, 403 ms |
+| Intel, 800k: p99 | 63, 75, 216 ms | 8, 24, 117 ms |
+| AMD, 700k | held, at a p99 of 150 ms | not held |
+| AMD, 2M offered: updates and entries done | 0.88M and 3.2M | 0.64M and 5.5M |
+| Intel, the same | 1.19M and 3.3M | 0.83M and 5.0M |
+
+The p99 is what the floor is judged by, and neither version comes near the rate, so we kept short turns. A client
+that is behind was meant to get the best of both, by going on while its replies are ready. It has not: we never
+found what else the long turns did better.
+
 ## What is left
 
-The machine has 16 µs of processor time for each of 2 million updates, and we use about 23: 15 in gateways,
-6 in nodes, 2 in checkers. Closing that takes fewer messages, not cheaper ones. The candidates are entries
-in their neighbours' homes (`slots.md`), and an unlink that goes straight to the predecessor that the insert
-saw, without reading a leaf.
+No item is over a tenth of a gateway's time, and it meets about 75 misses an update. Halving that would take
+operations whose whole state is a few lines, not a stack of coroutine frames, and fewer messages than 9: entries in their
+neighbours' homes (`slots.md`). Even then the busiest link would get 16 orders in a round trip of 1 ms, so the
+p99 would need lanes as well.

@@ -52,8 +52,29 @@ order, 64 at a time, on a shared machine:
 | hints of a run are kept, and read a leaf at a time | no better | 4.9 s |
 | also, a client that has met a run unlinks before it acknowledges | 30,000 and 33,000 | 10 and 24 ms |
 
-The second alone failed because thousands of unlinks each read the whole run. It is still a tenth of the
-usual rate, since each of the 64 reads the same run. Sharing that within a client is the next step.
+The second alone failed because thousands of unlinks each read the whole run. But the third made a cancel
+wait for a search that could be long, at a busy price too. So we took it out again, on a quiet Intel machine:
+
+| thousands of cancels a second | ascending | 4 gateways | descending |
+| --- | --- | --- | --- |
+| the third, above | 31 | 126 | 32 |
+| a short pause when 64 unlinks are open | under 4 | 5 | under 4 |
+| waiting until fewer than 16 are | 15 | 52 | 35 |
+| **one unlink at a time, which retires all that its swing passed** | 82 | 131 | 235 |
+
+Holding the cancels back was never the point: the unlinks had to stop repeating each other's work.
+
+## Chasing the end of a level
+
+Flat out, one cancel in a run took 3,000 round trips and 230 ms. Its key lay just past the end of a price
+level that was growing. We had guessed that hints lag. A trace showed that the search did ask for them again, but
+took the predecessor that it knew for good enough, and so never looked in the leaf to the left. Now it asks
+with an empty window, hops only twice from a fresh hint, and a search by key stops at the key. The most since is
+55 round trips, and the longest wait 7 ms.
+
+It is not cured where 25 gateways share a core. There a search gets within a few milliseconds of the end and stays
+that far behind, for up to 400 round trips: an `absent`, or an insert at an empty price, must see the very last link.
+A hint in each entry to the one before it might close the gap, and was not built.
 
 ## Pages do not pile up
 

@@ -77,3 +77,9 @@ One pass checks the whole message and prefetches what it addresses; a second run
 
 Through the transport one node reads 403M words a second and writes 291M. At those rates each of 7 nodes
 would spend 6.3 ms on its share of copying 60 MB, so single-word verbs do not limit repair.
+
+## How large a message may grow
+
+A node serves one message at a time, so an update can queue behind a walk's. With a limit of 2,000 bytes in place of 8,000,
+packed's p99 was 71 and 72 µs against 97 and 97 on an Intel machine. On a noisy AMD one it was 360 and 463 against 934
+and 1,524, and a third pair was lost to the host. A limit of 1,000 was no better.

@@ -111,6 +111,9 @@ The fourth run, at b7c9d2d, had 10,245,856 schedules and one failure, of progres
 home's only copy, lost the last spare region to another home, and left it sealed. That home held the
 era, so nobody came on duty to make room. Now a lone copy that is found sealed gets a new epoch.
 
+The fifth, at 466f475, came after the faults below were mended. It had 10,800,000 schedules from fresh seeds, half of each
+build, and 115 billion events. **None failed.**
+
 ## Aiming the storm
 
 One failure in ten million is too rare to mend by. So for a while we bent the plan, in six ways,
