@@ -18,7 +18,7 @@ quiet. `packed.toml` on a quiet Intel machine, one run each:
 
 | when to go by the note | round trips of a cancel | of an update, background included |
 | --- | --- | --- |
-| never | 3.36 | about 6.4 |
+| never | 3.36 | 6.4, estimated |
 | both neighbours older than 6 eras | 3.01 | 5.77 |
 | both older than 2 | 2.98 | 5.65 |
 | the predecessor older than 1 | 2.99 | 5.54 |
