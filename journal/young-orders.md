@@ -37,6 +37,9 @@ nearly every level in use is young. It was better to drop the prediction and cut
 With the other changes of `crowded-cores.md`, packed's p99 on a quiet AMD machine went from 606, 754 and 819 µs
 to 328, 406 and 459, alternately. The rate flat out did not move.
 
+A wrong guess is not counted among the failed CASes of a report, for the mark or for the unlink. It shows
+only in the round trips.
+
 ## Not built: leaving out probes
 
 Two of an insert's eight or nine messages are probes (R1). The predecessor's is implied by a CAS in the same epoch. But if that

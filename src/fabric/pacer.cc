@@ -84,7 +84,7 @@ Nanos Pacer::safe_sleep(Nanos now, Nanos idle) const {
   return idle > 2 * kWorstOversleep ? idle - kWorstOversleep : 0;
 }
 
-// A thread that is behind has long turns, and catches up sooner if it goes on while it is warm.
+// A thread that is behind has long turns, and may go on while it is warm. The gain is unproven.
 bool Pacer::owes_yield(Nanos now) const {
   const Nanos turn = now - turn_began_;
   return crowded() ? turn < kShortTurn || turn > kLongestKeeping : turn > kLongestTurn;
