@@ -12,7 +12,8 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
       Geometry::region_bytes_for(uint64_t{spec.node_memory_mib()} << 20, spec.nodes);
   const Answer<ClusterSettings> standing =
       directory.propose({spec.transport, region_bytes, spec.latency, shm_name, false,
-                         static_cast<NodeId>(spec.relay_columns)});
+                         static_cast<NodeId>(spec.relay_columns), fabric::draw_id(), kLayoutVersion,
+                         fabric::kWireVersion});
   FARLIST_TRY(standing);
   if (standing->founded) return failure("this cluster is founded already");
   return {};

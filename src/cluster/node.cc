@@ -110,7 +110,9 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
 
   const ProcessIdentity self = ProcessIdentity::of(getpid());
   NodeInfo& info = node->info_;
-  info = {.machine = options.machine, .endpoint = fixed_endpoint(*tcp)};
+  info = {.machine = options.machine,
+          .endpoint = fixed_endpoint(*tcp),
+          .incarnation = fabric::draw_id()};
   const Answer<NodeId> id = options.id ? *options.id : choose_id(**directory, {info, self});
   FARLIST_TRY(id);
   info.id = *id;

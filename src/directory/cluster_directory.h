@@ -1,8 +1,9 @@
 // The directory, and all else that a cluster's processes must agree on, as records in a store.
 // Values are text, so that an operator can read them with etcdctl.
 //
-//   settings   transport, region bytes, latency, shared memory, founded, relay columns
-//   node/ID    machine, endpoint, regions, draining, process, listening
+//   settings   transport, region bytes, latency, shared memory, founded, relay columns,
+//              cluster id, layout version, wire version
+//   node/ID    machine, endpoint, incarnation, regions, draining, process, listening
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
 
@@ -29,6 +30,10 @@ struct ClusterSettings {
   std::string shm_name;      // With which the names of a local cluster's shared memory begin.
   bool founded = false;      // The first homes exist, so clients may connect.
   NodeId relay_columns = 0;  // Of the grid in which nodes relay, on tcp. Zero: they do not.
+  fabric::ClusterId cluster_id = 0;
+  // Of the program that proposed the settings. Zero: it was from before there were versions.
+  uint32_t layout_version = 0;
+  uint32_t wire_version = 0;
 
   bool operator==(const ClusterSettings&) const = default;
 };

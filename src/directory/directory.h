@@ -9,6 +9,7 @@
 
 #include <tl/expected.hpp>
 
+#include "fabric/identity.h"
 #include "fabric/wire.h"
 
 namespace farlist {
@@ -44,9 +45,12 @@ struct Placement {
 struct NodeInfo {
   NodeId id = 0;
   std::string machine;   // What fails together.
-  std::string endpoint;  // For Transport::set_endpoint.
+  std::string endpoint;  // Where it listens.
   uint32_t regions = 0;
-  bool draining = false;  // Is to be emptied, and given nothing new.
+  bool draining = false;                // Is to be emptied, and given nothing new.
+  fabric::Incarnation incarnation = 0;  // Of the process that last registered as this node.
+
+  fabric::Peer peer() const { return {endpoint, machine, incarnation}; }
 };
 
 // Every call is linearizable, and blocks for a bounded time. An error is a sentence for people.

@@ -52,14 +52,17 @@ std::string node_key(NodeId node) { return fmt::format("{}{}", kNodePrefix, node
 std::string home_key(HomeId home) { return fmt::format("{}{}", kHomePrefix, home); }
 
 std::string encode(const ClusterSettings& settings) {
-  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}", name_of(settings.transport), settings.region_bytes,
-                     settings.latency, settings.shm_name, settings.founded, settings.relay_columns);
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", name_of(settings.transport),
+                     settings.region_bytes, settings.latency, settings.shm_name, settings.founded,
+                     settings.relay_columns, settings.cluster_id, settings.layout_version,
+                     settings.wire_version);
 }
 
 Answer<ClusterSettings> decode_settings(const Record& record) {
   ClusterSettings settings;
   if (!parse_fields(record.value, settings.transport, settings.region_bytes, settings.latency,
-                    settings.shm_name, settings.founded, settings.relay_columns)) {
+                    settings.shm_name, settings.founded, settings.relay_columns,
+                    settings.cluster_id, settings.layout_version, settings.wire_version)) {
     return damaged(record);
   }
   return settings;
@@ -67,8 +70,9 @@ Answer<ClusterSettings> decode_settings(const Record& record) {
 
 std::string encode(const Registration& registration) {
   const NodeInfo& node = registration.node;
-  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.regions,
-                     node.draining, registration.process.to_string(), registration.listening);
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.incarnation,
+                     node.regions, node.draining, registration.process.to_string(),
+                     registration.listening);
 }
 
 Answer<Registration> decode_registration(const Record& record) {
@@ -76,8 +80,8 @@ Answer<Registration> decode_registration(const Record& record) {
   NodeInfo& node = registration.node;
   if (!parse(std::string_view(record.key).substr(kNodePrefix.size()), node.id) ||
       node.id >= fabric::kMaxNodes ||
-      !parse_fields(record.value, node.machine, node.endpoint, node.regions, node.draining,
-                    registration.process, registration.listening)) {
+      !parse_fields(record.value, node.machine, node.endpoint, node.incarnation, node.regions,
+                    node.draining, registration.process, registration.listening)) {
     return damaged(record);
   }
   return registration;

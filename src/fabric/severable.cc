@@ -14,9 +14,7 @@ class Severable final : public Transport {
   Severable(std::unique_ptr<Transport> inner, const std::atomic<bool>& cut_off)
       : inner_(std::move(inner)), cut_off_(cut_off) {}
 
-  void set_endpoint(NodeId node, const std::string& endpoint) override {
-    inner_->set_endpoint(node, endpoint);
-  }
+  void set_endpoint(NodeId node, const Peer& peer) override { inner_->set_endpoint(node, peer); }
 
   void send(NodeId node, std::span<const std::byte> message) override {
     if (!cut_off_ && held_.empty()) {

@@ -2,9 +2,9 @@
 
 #include <cstddef>
 #include <span>
-#include <string>
 
 #include "base/time.h"
+#include "fabric/identity.h"
 #include "fabric/wire.h"
 
 namespace farlist::fabric {
@@ -34,8 +34,8 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Says where a node listens. Cheap: connections are made on first use.
-  virtual void set_endpoint(NodeId node, const std::string& endpoint) = 0;
+  // Says which process a node is, and where it listens. Cheap: connections are made on first use.
+  virtual void set_endpoint(NodeId node, const Peer& peer) = 0;
 
   // Copies one message, which runs at most once and may be lost. Those that a node answers, it
   // answers in the order sent. It leaves no later than the next `flush`.

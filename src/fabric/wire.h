@@ -22,6 +22,10 @@
 
 namespace farlist::fabric {
 
+// Raise it with any change to this file, to the handshake, to parcels or to the shm segment.
+// Processes of different versions refuse each other.
+constexpr uint32_t kWireVersion = 2;
+
 using NodeId = uint16_t;
 using RegionId = uint16_t;
 

@@ -13,6 +13,10 @@
 
 namespace farlist {
 
+// Raise it with any change to the words in a region, or to the rules by which clients change them.
+// Every client writes the layout, so a cluster refuses a program that has another version.
+constexpr uint32_t kLayoutVersion = 1;
+
 using Era = uint64_t;
 
 // A chain with this era passes any floor.

@@ -54,7 +54,7 @@ Task<bool> Homes::reload_nodes() {
   if (!nodes) co_return false;
   for (const NodeInfo& info : *nodes) {
     const NodeInfo* before = node(info.id);
-    if (before == nullptr || before->endpoint != info.endpoint) messenger_.introduce(info);
+    if (before == nullptr || before->peer() != info.peer()) messenger_.introduce(info);
   }
   nodes_ = std::move(*nodes);
   std::ranges::sort(nodes_, {}, &NodeInfo::id);

@@ -54,7 +54,7 @@ void Messenger::introduce(const NodeInfo& node) {
   if (node.id >= peers_.size()) peers_.resize(node.id + 1);
   silences_.resize(peers_.size());
   peers_[node.id].known = true;
-  transport_.set_endpoint(node.id, node.endpoint);
+  transport_.set_endpoint(node.id, node.peer());
 }
 
 // Whether chains may be sent to a node that is unknown or has been silent.

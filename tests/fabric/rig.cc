@@ -95,7 +95,7 @@ std::unique_ptr<Transport> Rig::connect_through(NodeId entry) const {
 }
 
 std::unique_ptr<Transport> Rig::introduce_nodes(std::unique_ptr<Transport> transport) const {
-  for (const auto& [id, node] : nodes_) transport->set_endpoint(id, endpoint(id));
+  for (const auto& [id, node] : nodes_) transport->set_endpoint(id, peer(id));
   return transport;
 }
 

@@ -63,6 +63,7 @@ class Rig {
   void cut_off(NodeId node, bool cut) { nodes_.at(node).board->cut_off = cut; }
 
   std::string endpoint(NodeId node) const { return nodes_.at(node).board->endpoint.data(); }
+  Peer peer(NodeId node) const { return {endpoint(node)}; }
   const std::string& segment() const { return segment_; }
   // Knows the nodes that have been started so far.
   std::unique_ptr<Transport> connect() const;

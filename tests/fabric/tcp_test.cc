@@ -39,7 +39,7 @@ TEST_F(TcpTest, OnlyTheRightSecretGetsIn) {
   for (const std::string secret : {"", "sesame "}) {
     EXPECT_THAT(check_tcp_endpoint(rig_.endpoint(0), secret, kLong).error(), HasSubstr("secret"));
     Caller caller(make_tcp_transport(secret).value());
-    caller.transport().set_endpoint(0, rig_.endpoint(0));
+    caller.transport().set_endpoint(0, rig_.peer(0));
     EXPECT_THAT(caller.call(0, probe()), IsEmpty());
   }
   EXPECT_EQ(rig_.counters(0).messages, 0);
@@ -70,7 +70,7 @@ TEST(Listening, AHostMayBeNamed) {
   const auto server = start_tcp_server({.host = "localhost"}, memory, counters).value();
   EXPECT_THAT(server->endpoint(), testing::StartsWith("localhost:"));
   Caller caller(make_tcp_transport("").value());
-  caller.transport().set_endpoint(0, server->endpoint());
+  caller.transport().set_endpoint(0, {server->endpoint()});
   EXPECT_THAT(caller.call(0, probe()), ElementsAre(0, kServed));
 }
 

@@ -108,7 +108,7 @@ TEST_P(TransportTest, ANodeCanJoinLater) {
   constexpr NodeId kLast = kMaxNodes - 1;
   EXPECT_THAT(caller.call(kLast, read_word()), IsEmpty());
   rig_.start(kLast);
-  caller.transport().set_endpoint(kLast, rig_.endpoint(kLast));
+  caller.transport().set_endpoint(kLast, rig_.peer(kLast));
   EXPECT_THAT(caller.call(kLast, read_word(1)), ElementsAre(1, kServed, 0));
 }
 
@@ -129,7 +129,7 @@ TEST_P(TransportTest, ARestartedNodeRunsNothingThatWasSentToTheOldOne) {
   for (int i = 0; i < 20; ++i) caller.send(0, Message().chain(0).write(kWord, 1));
   rig_.kill(0);
   rig_.start(0);
-  caller.transport().set_endpoint(0, rig_.endpoint(0));
+  caller.transport().set_endpoint(0, rig_.peer(0));
   ASSERT_TRUE(caller.poll_until([&] { return caller.breaks(0) == 1; }));
   EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
 }
@@ -149,7 +149,7 @@ TEST_P(TransportTest, ANodeThatKeepsCrashingUnderLoadNeverGarblesAnyReply) {
   Random random(5);
   for (int life = 0; life < 40; ++life) {
     rig_.start(1);
-    caller.transport().set_endpoint(1, rig_.endpoint(1));
+    caller.transport().set_endpoint(1, rig_.peer(1));
     send_to_both(random.below(4));  // Before the client can know of the last crash.
     caller.poll_for(0);
     ASSERT_THAT(caller.call(1, read_word()), testing::Not(IsEmpty()));

@@ -14,7 +14,7 @@ class Process::Transport final : public fabric::Transport {
   explicit Transport(Process& process)
       : process_(process), origin_(process.timeline_.dice().between(kSecond, 1000 * kSecond)) {}
 
-  void set_endpoint(NodeId /*node*/, const std::string& /*endpoint*/) override {}
+  void set_endpoint(NodeId /*node*/, const fabric::Peer& /*peer*/) override {}
   void send(NodeId node, std::span<const std::byte> message) override {
     process_.send(node, message);
   }

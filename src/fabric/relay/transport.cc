@@ -30,10 +30,10 @@ class RelayedTransport final : public Transport, private Receiver {
   RelayedTransport(std::unique_ptr<tcp::DirectTransport> inner, Grid grid, NodeId entry)
       : inner_(std::move(inner)), grid_(grid), entry_(entry) {}
 
-  void set_endpoint(NodeId node, const std::string& endpoint) override {
+  void set_endpoint(NodeId node, const Peer& peer) override {
     way_to(node);
-    inner_->set_endpoint(direct_link(node), endpoint);
-    if (node == entry_) inner_->set_endpoint(kParcelLink, endpoint);
+    inner_->set_endpoint(direct_link(node), peer);
+    if (node == entry_) inner_->set_endpoint(kParcelLink, peer);
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {

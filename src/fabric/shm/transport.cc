@@ -77,7 +77,7 @@ class ShmTransport final : public Transport {
   explicit ShmTransport(Tenancy tenancy)
       : tenancy_(std::move(tenancy)), lobby_(tenancy_.lobby()), place_(tenancy_.place()) {}
 
-  void set_endpoint(NodeId /*node*/, const std::string& /*endpoint*/) override {}
+  void set_endpoint(NodeId /*node*/, const Peer& /*peer*/) override {}
 
   void send(NodeId node, std::span<const std::byte> message) override {
     FARLIST_CHECK(node < kMaxNodes && message.size() <= kMaxMessageBytes);

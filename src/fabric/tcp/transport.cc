@@ -42,7 +42,7 @@ Answer<void> exchange(const Descriptor& socket, uint32_t events, ClientSession& 
 struct Link {
   explicit Link(const Secret& secret) : session(secret) {}
 
-  std::string endpoint;
+  Peer peer;
   std::future<Answer<Address>> address;  // Being looked up, for the next attempt.
   Descriptor socket;
   ClientSession session;
@@ -55,11 +55,11 @@ class TcpTransport final : public DirectTransport {
  public:
   TcpTransport(Secret secret, Poller poller) : secret_(secret), poller_(std::move(poller)) {}
 
-  void set_endpoint(NodeId node, const std::string& endpoint) override {
+  void set_endpoint(NodeId node, const Peer& peer) override {
     Link& link = link_to(node);
-    if (link.endpoint == endpoint) return;
+    if (link.peer == peer) return;
     if (link.socket) hang_up(node);
-    link.endpoint = endpoint;
+    link.peer = peer;
     link.address = {};
     link.redial_at = 0;
   }
@@ -132,7 +132,7 @@ class TcpTransport final : public DirectTransport {
       return true;
     }
     if (now() < link.redial_at) return false;
-    if (!link.address.valid()) link.address = Address::resolve_soon(link.endpoint);
+    if (!link.address.valid()) link.address = Address::resolve_soon(link.peer.endpoint);
     if (link.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
     const Answer<Address> address = link.address.get();
     beyond_loopback_ |= address && !address->is_loopback();
