@@ -149,7 +149,7 @@ void define_list_calls(py::class_<Connection>& type) {
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
-  const py::class_<List> list(module, "List");
+  py::class_<List>(module, "List").def_readonly("id", &List::id);
   py::class_<Connection> connection(module, "Connection");
   connection.def(py::init(&connect)).def("close", &Connection::close).def("stats", &stats);
   define_catalogue_calls(connection);

@@ -2,7 +2,9 @@ from .errors import Error
 
 _Key = tuple[int, int, int]
 
-class List: ...
+class List:
+    @property
+    def id(self) -> int: ...
 
 class Connection:
     def __init__(

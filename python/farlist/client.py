@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from . import _native
-from .errors import Differs, Exists, Invalid
+from .errors import Absent, Differs, Exists, Invalid
 
 ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value", "u8")])
 _ENTRY = struct.Struct("=qQQQ")
@@ -60,6 +60,10 @@ def _key(key: tuple[int, int, int]) -> tuple[int, int, int]:
 class List:
     """One sorted list, from `Client.create` or `Client.open`.
 
+    `key in a_list` is a `find`, and a list is true unless it is empty; both ask the cluster. There
+    is no `len`, which would be a whole walk. Two lists are equal if they are the same list, opened
+    through the same client.
+
     Any call may raise `Unavailable` or `Lost`, and an update also `Unknown`.
     """
 
@@ -70,6 +74,28 @@ class List:
 
     def __repr__(self) -> str:
         return f"<farlist.List {self.name}>"
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, List):
+            return NotImplemented
+        return self._connection is other._connection and self._list.id == other._list.id
+
+    def __hash__(self) -> int:
+        return hash(self._list.id)
+
+    def __bool__(self) -> bool:
+        return self.first() is not None
+
+    def __contains__(self, wanted: tuple[int, int, int] | tuple[int, int, int, int]) -> bool:
+        """Whether the list has this key or, given an entry, that entry's key with its value."""
+        is_entry = len(wanted) == len(Entry._fields)
+        price, time, order, value = wanted if is_entry else (*_key(wanted), 0)
+        value = _number("value", value)
+        try:
+            found = self.find((price, time, order))
+        except Absent:
+            return False
+        return not is_entry or found == value
 
     def insert(self, key: tuple[int, int, int], value: int) -> None:
         """Returns once the entry is on two machines. Raises `Exists` or `Full`."""

@@ -51,6 +51,47 @@ def test_each_answer_of_each_call(farlist, client):
     pytest.raises(farlist.NoSuchList, client.open, "b")
 
 
+def test_in_finds_a_key_or_a_whole_entry(farlist, client):
+    book = client.create("a")
+    keys = [(-(2**63), 0, 0), (0, 0, 0), (2**63 - 1, MOST, MOST)]
+    assert not any(key in book for key in keys)
+    for key in keys:
+        book.insert(key, 0)  # A value that Python takes for false.
+    for key in keys:
+        assert key in book and farlist.Key(*key) in book and list(key) in book
+        assert (*key, 0) in book and (*key, 1) not in book
+    assert all(entry in book and entry.key in book for entry in book)
+    assert all(row in book for row in book.to_numpy())
+    book.cancel((0, 0, 0))
+    assert (0, 0, 0) not in book and (0, 0, 0, 0) not in book
+    pytest.raises(TypeError, lambda: 0 in book)
+    pytest.raises(ValueError, lambda: (0, 0) in book)
+    pytest.raises(farlist.Invalid, lambda: (0, -1, 0) in book)
+
+
+def test_a_list_is_true_unless_it_is_empty(client):
+    book = client.create("a")
+    assert not book
+    book.insert((0, 0, 0), 0)
+    assert book and book.first()
+
+
+def test_a_list_equals_itself_however_it_was_opened(farlist, up, client):
+    book, other = client.create("a"), client.create("b")
+    assert book == client.open("a") and book != other and book != "a"
+    assert len({book, other, client.open("a")}) == 2
+    with farlist.connect(up().address, deadline_s=PATIENCE_S) as elsewhere:
+        assert book != elsewhere.create("a")
+
+
+def test_a_list_out_of_reach_is_not_called_empty(farlist, cluster, client):
+    filled(client, 1)
+    book = farlist.connect(cluster.address).open("a")
+    send(signal.SIGKILL, cluster.status()["nodes"])
+    pytest.raises((farlist.Unavailable, farlist.Lost), lambda: (0, 1, 2) in book)
+    pytest.raises((farlist.Unavailable, farlist.Lost), bool, book)
+
+
 def test_bad_input_is_refused(farlist, client, tmp_path):
     book = client.create("a")
     pytest.raises(farlist.Invalid, client.create, "a b")
