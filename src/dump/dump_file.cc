@@ -3,6 +3,9 @@
 //   | "farlist dump 1\n" | list | list | ... | BLAKE2b-256 of all that precedes |
 //   list:  | length of the name | name | number of entries | entry | entry | ... |
 //   entry: | price | time | id | value |
+//
+// The number in the first line is the format's version. Any change to what follows takes a new
+// number, and the old ones stay readable: tests/system/dumps holds a file of each.
 #include <sodium.h>
 
 #include <algorithm>
@@ -11,13 +14,15 @@
 #include <span>
 
 #include "base/check.h"
+#include "base/decimal.h"
 #include "dump/dump.h"
 #include "list/catalogue.h"
 
 namespace farlist {
 namespace {
 
-constexpr std::string_view kMagic = "farlist dump 1\n";
+constexpr std::string_view kMagic = "farlist dump ";
+constexpr uint32_t kVersion = 1;
 constexpr size_t kChecksumBytes = crypto_generichash_BYTES;
 
 static_assert(std::endian::native == std::endian::little && sizeof(Entry) == 4 * sizeof(uint64_t),
@@ -77,7 +82,7 @@ Answer<Dump> decode_lists(std::string_view bytes) {
 }  // namespace
 
 std::string encode_dump(const Dump& dump) {
-  std::string bytes(kMagic);
+  std::string bytes = fmt::format("{}{}\n", kMagic, kVersion);
   for (const DumpedList& list : dump.lists) {
     put_counted(bytes, list.name);
     put_counted(bytes, list.entries);
@@ -87,13 +92,23 @@ std::string encode_dump(const Dump& dump) {
 }
 
 Answer<Dump> decode_dump(std::string_view bytes) {
-  if (!bytes.starts_with(kMagic)) return failure("it is not a dump that this version can read");
-  if (bytes.size() < kMagic.size() + kChecksumBytes) return failure("it is cut short");
+  const std::string_view first_line = bytes.substr(0, bytes.find('\n'));
+  uint32_t version = 0;
+  if (!first_line.starts_with(kMagic) ||
+      !parse_decimal(first_line.substr(kMagic.size()), version)) {
+    return failure("it is not a farlist dump");
+  }
+  if (version != kVersion) {
+    return failure("its format has version {}, and this program reads only version {}", version,
+                   kVersion);
+  }
+  const size_t header_bytes = first_line.size() + 1;
+  if (bytes.size() < header_bytes + kChecksumBytes) return failure("it is cut short");
   const std::string_view body = bytes.substr(0, bytes.size() - kChecksumBytes);
   if (!bytes.ends_with(checksum_of(body))) {
     return failure("it is damaged or cut short, for its checksum does not match");
   }
-  return decode_lists(body.substr(kMagic.size()));
+  return decode_lists(body.substr(header_bytes));
 }
 
 }  // namespace farlist

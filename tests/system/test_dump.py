@@ -4,6 +4,7 @@ import hashlib
 import signal
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -25,9 +26,9 @@ def dumped(up, tmp_path):
     return cluster, tmp_path / "dump"
 
 
-def forged(*lists):
+def forged(*lists, version=1):
     """A file with a right checksum, whatever it holds."""
-    body = b"farlist dump 1\n"
+    body = b"farlist dump %d\n" % version
     for name, count, prices in lists:
         body += struct.pack("<Q", len(name)) + name + struct.pack("<Q", count)
         body += b"".join(struct.pack("<qQQQ", price, 0, 0, price) for price in prices)
@@ -63,6 +64,31 @@ def test_a_damaged_file_changes_nothing(up, dumped):
         file.write_bytes(contents)
         assert "nothing changed" in new.run("restore", file, exits=2)
     assert new.script(["walk a"])[0].startswith("error no_such_list")
+
+
+def test_a_dump_that_an_earlier_release_made_is_restored(up):
+    """dumps/README.md says how the file was made. It must never be made anew."""
+    dumps = Path(__file__).with_name("dumps")
+    given = [line.split() for line in (dumps / "7bea43d.commands").read_text().splitlines()]
+    lists = {words[1]: [] for words in given if words[0] == "create"}
+    for command, name, *numbers in given:
+        if command == "insert":
+            lists[name].append(tuple(map(int, numbers)))
+    cluster = up()
+    assert "45 entries to 7 lists" in cluster.run("restore", dumps / "7bea43d.dump")
+    shell = cluster.shell()
+    for name, entries in lists.items():
+        assert shell.walk(name) == (sorted(entries), f"end {len(entries)}")
+
+
+def test_a_format_that_is_unknown_is_refused_by_its_version(up, tmp_path):
+    cluster, file = up(), tmp_path / "dump"
+    for version in 0, 1000:
+        file.write_bytes(forged((b"a", 1, [1]), version=version))
+        assert f"format has version {version}," in cluster.run("restore", file, exits=2)
+    file.write_text("create a\n")
+    assert "not a farlist dump" in cluster.run("restore", file, exits=2)
+    assert cluster.script(["walk a"])[0].startswith("error no_such_list")
 
 
 def test_a_list_with_entries_is_added_to_only_by_a_merge(dumped):
