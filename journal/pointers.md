@@ -24,10 +24,24 @@ free. They hold a random signature. A cancel in doubt repeats its CAS: its own s
 other value is a loss. That removes `unknown` from cancels in every failover that ends within the
 floor's lag.
 
-The price: if a cancel loses its answer, *and* a rival marks the same entry in that time, *and* both
-drew the same 23 bits, both are told `ok`. The list is still right. We preferred that to client
-numbers, which would need the directory on every connect and would still not tell apart two cancels
-of one client.
+That was the first design, and it had a price. If a cancel lost its answer, *and* a rival marked the
+same entry in that time, *and* both drew the same 23 bits, both were told `ok`. We accepted that, and
+should not have: a matcher that is told `ok` twice fills an order twice.
+
+| way to make it impossible | cost |
+| --- | --- |
+| A number for each client, from the directory | A directory write on every connect, leases, and no room once a mark must keep its version. |
+| A ticket that is drawn by CAS in the entry's slot | A word that the slot does not have, and a round trip for a cancel by key. |
+| `unknown` whenever a cancel in doubt finds its own mark | `unknown` on a healthy cluster, whenever a node is 15 ms late or a home is moved. |
+| **The same, unless the mirror's reply proves the win** | Kept. |
+
+One CAS wins on the mirror, so its reply is proof. A cancel keeps listening for that reply after it has
+timed out, and the proof holds in the next epoch if the mirror was the copy that survived. The signature
+stays, but can now only convict: another signature is a loss. What remains `unknown` is a cancel whose
+reply is gone for good although its CAS ran, or whose mark was helped to the primary before the mirror died.
+
+The simulator never saw the fault, because it narrowed versions and generations but left the signature
+its 23 bits. It now has one bit there, and finds the two `ok`s as soon as the proof is taken out.
 
 ## A hint carries no generation that matters
 

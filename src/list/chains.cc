@@ -45,8 +45,10 @@ Task<Chains::Try> Chains::mark_at(Op& op, Slot& victim, Draft* replacement, OnLo
       target = replacement->slot.self;
     }
     const Link marked = Link::mark(target, memory_.random().next());
+    // Only a replacement makes the word unique: two cancels may draw the same signature.
+    const auto authorship = replacement != nullptr ? Authorship::kByValue : Authorship::kByReply;
     const Swap swap = co_await memory_.swap(op, link_of(victim.self), victim.link.word(),
-                                            marked.word(), std::nullopt, on_loss);
+                                            marked.word(), std::nullopt, on_loss, authorship);
     switch (swap.outcome) {
       case Swap::kWon:
         // The linearization point was in the swap. A crash here leaves a marked entry, which every

@@ -8,6 +8,20 @@ namespace {
 constexpr Nanos kShortestRepairWait = 100 * kMicrosecond;
 constexpr size_t kChangesInChain = 256;
 
+// What the mirror replied, in time or late, to one sending of a swap's first step.
+struct MirrorReply {
+  Placement at;
+  LateResult found;
+
+  // Whether that sending won, on a mirror whose memory the placement `now` still has. A repair
+  // replaces at most one copy, so a new primary beside the same mirror was filled from that mirror.
+  bool proves_win(uint64_t expected, const Placement& now) const {
+    const bool mirror_survived = now.epoch == at.epoch + 1 && now.mirror == at.mirror &&  //
+                                 now.primary != at.primary;
+    return *found == expected && (now.epoch == at.epoch || mirror_survived);
+  }
+};
+
 }  // namespace
 
 bool Round::conclude(bool served) {
@@ -64,12 +78,15 @@ Task<std::optional<uint64_t>> Memory::read(Op& op, Address address) {
 }
 
 Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                        std::optional<Rider> rider, OnLoss on_loss) {
+                        std::optional<Rider> rider, OnLoss on_loss, Authorship authorship) {
+  std::vector<MirrorReply> replies;
   for (bool in_doubt = false;;) {
     const Route route = homes_.route(address.home);
-    uint64_t on_mirror = 0;
+    uint64_t on_mirror = desired;
     uint64_t on_primary = expected;
+    LateResult reply;
     Round round(*this, op);
+    if (authorship == Authorship::kByReply) round.listen_late(&reply);
     {
       Chain chain = round.mirror(route, &on_mirror);
       touch(chain, op);
@@ -83,6 +100,10 @@ Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t des
       if (in_doubt && !won) co_return Swap{Swap::kOvertaken};
       if (!won && on_loss == OnLoss::kLeave) co_return Swap{Swap::kInterrupted};
       if (!won && on_primary == on_mirror) co_return Swap{Swap::kLost, on_primary};
+      const bool own = on_mirror == expected || authorship == Authorship::kByValue ||
+                       std::ranges::any_of(replies, [&](const MirrorReply& earlier) {
+                         return earlier.proves_win(expected, route.at);
+                       });
       if (won) on_mirror = desired;
 
       // A crash here leaves the mirror ahead, and the next to want this word takes this step (I2).
@@ -91,12 +112,15 @@ Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t des
       if (rider) (*rider)(&round, on_mirror);
       const bool served = co_await round.run();
       // Linearization point: that CAS, or if it found another value, the helper's before it.
-      if (won && round.receipts()[0].served()) co_return Swap{Swap::kWon};
+      if (won && round.receipts()[0].served()) co_return Swap{own ? Swap::kWon : Swap::kUnknown};
       if (!won && !served) co_return Swap{Swap::kInterrupted};
       if (!won) co_return Swap{Swap::kLost, after_help(expected, on_mirror, on_primary)};
+      if (own) reply = std::make_shared<uint64_t>(expected);
     } else if (!in_doubt && first != Receipt::kUnanswered) {
       co_return Swap{Swap::kInterrupted};
     }
+
+    if (reply) replies.push_back({route.at, std::move(reply)});
 
     // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
     // and under the original era (M3).

@@ -57,6 +57,12 @@ enum class OnLoss : uint8_t {
   kLeave,  // Says kInterrupted. The caller has another way, and needs nothing of this word.
 };
 
+// Whether a swap that lost its answer may take the desired value for its own when it finds it.
+enum class Authorship : uint8_t {
+  kByValue,  // Nobody else would write that value, or it does not matter who did.
+  kByReply,  // A rival might write it too, so only the mirror's reply to this swap proves a win.
+};
+
 // One of many swaps that share two round trips.
 struct Change {
   Address address;
@@ -89,10 +95,10 @@ class Memory {
 
   // One round trip.
   Task<std::optional<uint64_t>> read(Op& op, Address address);
-  // Two round trips, won or lost. `desired` must be a value that no other operation would write,
-  // unless it does not matter which of them did.
+  // Two round trips, won or lost.
   Task<Swap> swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                  std::optional<Rider> rider = std::nullopt, OnLoss on_loss = OnLoss::kHelp);
+                  std::optional<Rider> rider = std::nullopt, OnLoss on_loss = OnLoss::kHelp,
+                  Authorship authorship = Authorship::kByValue);
   // Two round trips. Changes to one home should be adjacent. Settles no doubts.
   Task<bool> swap_all(Op& op, std::span<Change> changes);
   // Returns `seen` if the word still holds it and no change is under way (M6), in one round trip.
@@ -164,6 +170,8 @@ class [[nodiscard]] Round {
     serial_ = ++memory_.rounds_;
     news_ = memory_.homes_.news();
   }
+
+  void listen_late(LateResult* late) { batch_.listen_late(late); }
 
   Era era() const { return op_.era; }
   std::span<const Receipt> receipts() const { return batch_.receipts(); }

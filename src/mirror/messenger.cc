@@ -160,7 +160,7 @@ void Messenger::on_reply(NodeId node, std::span<const uint64_t> reply) {
   peer.heard_at = scheduler_.now();
   if (std::exchange(peer.silent, false)) pace_.misjudged();
   const auto id = static_cast<uint32_t>(reply[0]);
-  if (!peer.awaits(id)) return;  // Given up already.
+  if (!peer.awaits(id)) return deliver_late(node, id, reply.subspan(1));
   while (peer.oldest_id != id) close(take_oldest(peer), Receipt::kUnanswered);
   deliver(take_oldest(peer), reply.subspan(1));
 }
@@ -169,7 +169,40 @@ void Messenger::on_broken(NodeId node) { broken_.push_back(node); }
 
 void Messenger::on_lost(NodeId node) {
   Peer& peer = peers_[node];
-  while (peer.oldest != nullptr) close(take_oldest(peer), Receipt::kUnanswered);
+  while (peer.oldest != nullptr) {
+    const uint32_t id = peer.oldest_id;
+    give_up(node, id, take_oldest(peer));
+  }
+}
+
+// Tells the message's chains that there is no answer. If one of them listens for a late reply, the
+// message is kept, since a reply can be read only with the list of its chains.
+void Messenger::give_up(NodeId node, uint32_t id, Message* message) {
+  std::erase_if(overdue_, [&](const Overdue& old) {
+    const auto wanted = [](const LateResult& result) { return result.use_count() > 1; };
+    if (std::ranges::any_of(old.results, wanted)) return false;
+    close(old.message, Receipt::kUnanswered);
+    return true;
+  });
+  std::vector<LateResult> results;
+  for (Expected& chain : std::span(message->chains, message->chain_count)) {
+    conclude(chain, Receipt::kUnanswered, 0);
+    const Batch* batch = std::exchange(chain.batch, nullptr);
+    const auto* before = static_cast<const uint64_t*>(std::exchange(chain.results, nullptr));
+    if (batch == nullptr || batch->late_ == nullptr || chain.receipt != 0) continue;
+    *batch->late_ = results.emplace_back(std::make_shared<uint64_t>(*before));
+    chain.results = results.back().get();
+  }
+  if (results.empty()) return close(message, Receipt::kUnanswered);
+  overdue_.push_back({node, id, message, std::move(results)});
+}
+
+void Messenger::deliver_late(NodeId node, uint32_t id, std::span<const uint64_t> answers) {
+  const auto found = std::ranges::find_if(
+      overdue_, [&](const Overdue& overdue) { return overdue.node == node && overdue.id == id; });
+  if (found == overdue_.end()) return;
+  deliver(found->message, answers);
+  overdue_.erase(found);
 }
 
 Messenger::Message* Messenger::take_oldest(Peer& peer) {

@@ -44,6 +44,9 @@ struct Receipt {
   Era floor() const { return detail; }                 // After kServed or kExpired.
 };
 
+// Where the one result of a chain is stored if its reply arrives after it was given up.
+using LateResult = std::shared_ptr<uint64_t>;
+
 class Batch;
 class Chain;
 
@@ -147,6 +150,14 @@ class Messenger final : private fabric::Receiver {
     const Message* message;  // Good for prefetching only: it may have been used again.
   };
 
+  // A message that was given up, and whose reply somebody would still like to see.
+  struct Overdue {
+    NodeId node;
+    uint32_t id;
+    Message* message;
+    std::vector<LateResult> results;
+  };
+
   Chain open(Copy copy, Era era, Urgency urgency, Batch* batch, void* results);
   Chain open_anyway(Copy copy, Era era, Urgency urgency, Batch* batch, void* results);
   Chain open_nowhere(Copy copy, Era era);
@@ -164,6 +175,8 @@ class Messenger final : private fabric::Receiver {
   void on_lost(NodeId node) override;
   static Message* take_oldest(Peer& peer);
   void deliver(Message* message, std::span<const uint64_t> answers);
+  void give_up(NodeId node, uint32_t id, Message* message);
+  void deliver_late(NodeId node, uint32_t id, std::span<const uint64_t> answers);
   void close(Message* message, Receipt::Fate fate, size_t from = 0);
   void conclude(const Expected& expected, Receipt::Fate fate, uint64_t detail);
   void suspect(NodeId node);
@@ -182,6 +195,7 @@ class Messenger final : private fabric::Receiver {
   std::vector<NodeId> lazy_;
   Nanos lazy_due_ = kNever;
   std::vector<NodeId> broken_;
+  std::vector<Overdue> overdue_;
   Ring<Departure> departures_;
   uint32_t undated_ = 0;  // The newest departures, which get their time at the next turn.
   std::vector<const detail::PromiseBase*> to_rewarm_;
@@ -280,7 +294,12 @@ class [[nodiscard]] Batch {
   void clear() {
     served_ = 0;
     receipts_.clear();
+    late_ = nullptr;
   }
+
+  // If the first chain ends unanswered, `*late` is set to where its one result is stored should the
+  // reply still come. Until then that holds what the chain's `results` held.
+  void listen_late(LateResult* late) { late_ = late; }
 
   // In the order of the chains.
   std::span<const Receipt> receipts() const { return receipts_; }
@@ -311,6 +330,7 @@ class [[nodiscard]] Batch {
   uint32_t served_ = 0;
   std::coroutine_handle<> waiter_;
   const detail::PromiseBase* stack_ = nullptr;
+  LateResult* late_ = nullptr;
   absl::InlinedVector<Receipt, 8> receipts_;
 };
 

@@ -6,9 +6,12 @@
 #include "base/bits.h"
 #include "mirror/geometry.h"
 
-// The simulator narrows the tags, so that they are always about to wrap.
+// The simulator narrows the tags, so that they are always about to wrap or to collide.
 #ifndef FARLIST_GENERATION_BITS
 #define FARLIST_GENERATION_BITS 10
+#endif
+#ifndef FARLIST_SIGNATURE_BITS
+#define FARLIST_SIGNATURE_BITS 23
 #endif
 #ifndef FARLIST_VERSION_BITS
 #define FARLIST_VERSION_BITS 23
@@ -52,8 +55,9 @@ class Pointer {
 // High to low: | target 40 | mark 1 | version 23 |
 //
 // Every change raises the version, so a late CAS or a late helper finds another value. A marked
-// link never changes again, so there the version gives way to a signature, by which an operation
-// that was left in doubt knows its own mark from a rival's (M3).
+// link never changes again, so there the version gives way to a random signature. A cancel that was
+// left in doubt and finds another signature knows that it lost. Finding its own proves nothing, as
+// a rival may have drawn the same (M3).
 class Link {
  public:
   constexpr Link() = default;
@@ -78,7 +82,7 @@ class Link {
   using Target = Field<24, Pointer::kBits>;
   using Mark = Field<23, 1>;
   using Version = Field<0, FARLIST_VERSION_BITS>;
-  using Signature = Field<0, 23>;
+  using Signature = Field<0, FARLIST_SIGNATURE_BITS>;
 
   uint64_t word_ = 0;
 };

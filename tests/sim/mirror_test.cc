@@ -65,6 +65,71 @@ TEST(Mirror, M3_CancelInDoubtDoesNotTakeARivalsMarkForItsOwn) {
   EXPECT_EQ(stats(client).doubts, 1U);
 }
 
+// Starts a cancel whose signature is the same as that of any other cancel started by this.
+auto start_signed_cancel(Story& story, Caller& client, int64_t price, uint64_t& mark) {
+  client.process().engine().scheduler().random() = Random(1);
+  story.before(
+      client,
+      [&mark, cue = story.link_on_mirror()](const Access& access) {
+        if (cue(access)) mark = access.desired;
+        return cue(access);
+      },
+      [first = mark == 0] { return first ? Fate::kLost : Fate::kDelivered; });
+  return story.start(client, client.cancel(story.list(), at(price)));
+}
+
+TEST(Mirror, M3_CancelInDoubtDoesNotTrustASignatureThatARivalAlsoDrew) {
+  Story story({10, 20});
+  uint64_t mark = 0;
+  const auto in_doubt = start_signed_cancel(story, story.new_puppet(), 20, mark);
+  story.await_cues();
+  const uint64_t lost_mark = mark;
+  EXPECT_EQ(answer(story.finish(start_signed_cancel(story, story.new_puppet(), 20, mark))), "ok");
+  ASSERT_EQ(mark, lost_mark);
+  EXPECT_EQ(answer(story.finish(in_doubt)), "unknown");
+}
+
+TEST(Mirror, M3_CancelLearnsOfItsWinFromAReplyThatComesLate) {
+  Story story({10, 20}, {.machines = 2, .pages_per_home = 0});
+  const size_t mirror = story.machine(story.placement(story.slot_of(20)).mirror);
+  Caller& client = story.new_puppet();
+  story.before(client, story.link_on_mirror(), [&] {
+    story.world().set_state(mirror, Node::kFrozen);
+    return Fate::kDelivered;
+  });
+  const auto cancelled = story.start(client, client.cancel(story.list(), at(20)));
+  story.run_until([&] { return stats(client).doubts == 1; });
+  story.world().set_state(mirror, Node::kUp);
+  EXPECT_EQ(answer(story.finish(cancelled)), "ok");
+}
+
+TEST(Mirror, M3_CancelKeepsItsWinIfTheMirrorSurvives) {
+  Story story({10, 20});
+  Caller& client = story.new_puppet();
+  story.before(client, story.link_on_primary(), [&] {
+    story.kill(story.placement(story.slot_of(20)).primary);
+    return Fate::kDelivered;
+  });
+  EXPECT_EQ(story.cancel(client, 20), "ok");
+  EXPECT_EQ(stats(client).doubts, 1U);
+}
+
+TEST(Mirror, M3_CancelForgetsAWinThatDiedWithTheMirror) {
+  Story story({10, 20});
+  Caller& client = story.new_puppet();
+  story.pause_before(client, story.link_on_primary());
+  const auto cancelled = story.start(client, client.cancel(story.list(), at(20)));
+  story.await_cues();
+  const Address link = link_of(story.slot_of(20));
+  const Site mirror = story.placement(story.slot_of(20)).mirror;
+  const uint64_t mark = story.world().words(mirror)[link.offset / kWordBytes];
+  story.lose_and_mend(mirror);
+
+  story.forge(link, mark);  // As a rival with the same signature would leave it.
+  client.process().resume();
+  EXPECT_EQ(answer(story.finish(cancelled)), "unknown");
+}
+
 TEST(Mirror, M3_CasThatMayYetLandIsUnknownAndNotUnavailable) {
   Story story({10, 30});
   Caller& client = story.new_client();
