@@ -114,7 +114,11 @@ Task<std::optional<Lookup>> Tree::crawl(Op& op, Key key, Page& page) {
     left.self = page.left.target();
     if (!co_await read(op, left)) co_return Lookup::kInterrupted;
     const bool broken = !left.is(list, level) || left.high >= page.high;
-    if (broken || left.left.marked()) {
+    // A lookup must end even if the page cannot be changed, as on a home's last copy. A marked page
+    // still holds its hints and its link, so it can be used as it is.
+    const bool writable = memory_.homes().writable(page.self.home()) && !page.left.marked();
+    if (broken && !writable) co_return Lookup::kNoIndex;
+    if (broken || (left.left.marked() && writable)) {
       bool served = false;
       if (broken) served = co_await mend(op, page);
       if (!broken) served = co_await bypass(op, page, left);
@@ -162,7 +166,7 @@ Task<Lookup> Tree::uproot(Op& op, List list) {
     root = *now;
   }
   cache_.remember(list, Root());
-  if (!root.page()) co_return Lookup::kNoIndex;
+  if (!root.page() || !memory_.homes().writable(head_of(list).home())) co_return Lookup::kNoIndex;
   const Swap swap = co_await memory_.swap(op, slot_word(head_of(list), Slot::kRootWord),
                                           root.word(), root.changed_to(Pointer(), 0).word());
   co_return swap.decided() ? Lookup::kNoIndex : Lookup::kInterrupted;

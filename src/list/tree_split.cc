@@ -93,7 +93,7 @@ Task<> Tree::relieve(List list, uint8_t level, Key key) {
 }
 
 Task<bool> Tree::split(Op& op, const Page& page, Key key) {
-  if (!reshaping_.insert(page.self.bits()).second) co_return false;
+  if (page.left.marked() || !reshaping_.insert(page.self.bits()).second) co_return false;
   const Urgency urgency = std::exchange(op.urgency, Urgency::kNow);
   const bool changed = co_await move_lower_part(op, page, key);
   op.urgency = urgency;

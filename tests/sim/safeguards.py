@@ -39,7 +39,7 @@ SAFEGUARDS = {
     "version": [Edit("src/slots/link.h", "Version::put(Version::of(word_) + 1)", "0")],
     "generation": [Edit("src/slots/slot.h", "Generation::put(generation() + 1)", "Generation::put(1)")],
     "flag": [Edit("src/slots/slot.h", "intact() && owner.flagged()", "intact()")],
-    "signature": [Edit("src/slots/link.h", "Signature::put(signature)", "0 * signature")],
+    "authorship": [Edit("src/mirror/memory.cc", "own ? Swap::kWon : Swap::kUnknown", "Swap::kWon")],
     "helping": [
         Edit(
             "src/mirror/memory.cc",
@@ -85,6 +85,12 @@ SAFEGUARDS = {
 
 # By the story that must fail without them.
 STORIES = {
+    "Mirror.M3_CancelInDoubtDoesNotTakeARivalsMarkForItsOwn": [
+        Edit("src/slots/link.h", "Signature::put(signature)", "0 * signature")
+    ],
+    "Mirror.M3_CancelForgetsAWinThatDiedWithTheMirror": [
+        Edit("src/mirror/memory.cc", "now.epoch == at.epoch || mirror_survived", "true")
+    ],
     "Repair.R4_RepairerThatSeesNoSpareMakesWayForASlowerOne": [Edit("src/mirror/repair.cc", "+ deference_", "")],
     "Repair.R4_RepairerWithoutADirectoryMakesWayForASlowerOne": [
         Edit("src/mirror/repair.cc", "directory_failed_ = !route;", "")
@@ -102,6 +108,13 @@ STORIES = {
         Edit("src/list/chains_burial.cc", "next <= std::pair(last.first, *after) ||", "")
     ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
+    "Search.LastMachineServesReadsPastAHalfMergedPage": [
+        Edit("src/list/tree.cc", "(left.left.marked() && writable)", "left.left.marked()")
+    ],
+    "Search.LastMachineServesReadsPastAPageOfGarbage": [Edit("src/list/tree.cc", "broken && !writable", "false")],
+    "Search.LastMachineServesReadsWithoutARoot": [
+        Edit("src/list/tree.cc", "|| !memory_.homes().writable(head_of(list).home())", "")
+    ],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
     "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [
         Edit("src/list/chains_shortcuts.cc", "std::exchange(op.era, placing->era)", "op.era")

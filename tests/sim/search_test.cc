@@ -92,6 +92,44 @@ TEST(Search, BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing) {
   EXPECT_NE(story.root().page(), broken.page());
 }
 
+// The index is damaged by `spoil`, and then one of two machines dies, so nothing can be written.
+void expect_reads_on_the_last_machine(const std::function<void(Story&, const Page& root)>& spoil) {
+  Story story(many_prices(), {.machines = 2, .slots_per_home = 32, .pages_per_home = 4});
+  ASSERT_EQ(story.root().level(), 1);
+  const Pointer root = story.root().page();
+  spoil(story, story.world().page(story.placement(root).primary, root));
+  story.world().set_state(0, Node::kDead);
+  Caller& reader = story.new_puppet();
+  for (const int64_t price : many_prices()) {
+    ASSERT_EQ(story.run(reader, reader.find(story.list(), at(price))), price);
+  }
+  EXPECT_EQ(story.walk(reader), many_prices());
+}
+
+Page first_leaf(Story& story, const Page& root) {
+  const Pointer leaf = root.child(root.sorted().front())->page;
+  return story.world().page(story.placement(leaf).primary, leaf);
+}
+
+TEST(Search, LastMachineServesReadsPastAHalfMergedPage) {
+  expect_reads_on_the_last_machine([](Story& story, const Page& root) {
+    const Page leaf = first_leaf(story, root);
+    story.forge(Page::word(leaf.self, Slot::kLinkWord), Link::mark(leaf.left.target(), 0).word());
+  });
+}
+
+TEST(Search, LastMachineServesReadsPastAPageOfGarbage) {
+  expect_reads_on_the_last_machine([](Story& story, const Page& root) {
+    story.forge(Page::word(first_leaf(story, root).self, Slot::kOwnerWord), 0);
+  });
+}
+
+TEST(Search, LastMachineServesReadsWithoutARoot) {
+  expect_reads_on_the_last_machine([](Story& story, const Page& root) {
+    story.forge(Page::word(root.self, Slot::kOwnerWord), 0);
+  });
+}
+
 TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {
   Story story({}, {.pages_per_home = 2});
   Caller& client = story.new_puppet();
