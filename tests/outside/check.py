@@ -6,6 +6,7 @@ and logs is kept if a promise was broken. docs/promises.md says what is checked.
 """
 
 import argparse
+import os
 import random
 import shutil
 import signal
@@ -19,7 +20,7 @@ import record
 from clusters import Cluster, LocalCluster, SplitCluster
 from faults import Faults
 from network import Network
-from processes import Trader, Violation
+from processes import Trader, Violation, own_pids
 
 
 def parse_options():
@@ -33,6 +34,8 @@ def parse_options():
     add("--transport", choices=["shm", "tcp"], default="shm")
     add("--directory", choices=["embedded", "etcd"], default="embedded")
     add("--namespaces", action="store_true", help="tcp and etcd, with partitions; needs root")
+    add("--shared-pids", action="store_true",
+        help="keep the nodes that `up` starts, instead of giving each a pid namespace of its own")
     add("--cluster", help="a new cluster of yours, whose machines you fail yourself")
     add("--nodes", type=int, default=4)
     add("--machines", type=int, default=4)
@@ -84,9 +87,14 @@ def judge(options, folder, loss_ns):
 
 def main():
     options = parse_options()
+    insist = os.environ.get("FARLIST_REQUIRE_NAMESPACES")  # CI never passes by checking less.
     if options.namespaces and not Network.is_possible():
         print("SKIPPED: partitions and clock jumps need root, for network namespaces and nftables.")
-        return 0
+        return 1 if insist else 0
+    if not (options.cluster or options.shared_pids or own_pids()):
+        print("WARNING: this host allows no pid namespace, so NODES SHARE PIDS with their clients.")
+        if insist:
+            return 1
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped."))
     folder = Path(tempfile.mkdtemp(prefix="outside-", dir=options.folder))
     (folder / "records").mkdir()

@@ -1,6 +1,8 @@
 """The clusters under test, run through the command line alone."""
 
 import contextlib
+import ipaddress
+import itertools
 import json
 import os
 import secrets
@@ -8,9 +10,7 @@ import subprocess
 from pathlib import Path
 
 from network import Network
-from processes import PATIENCE_S, Process, Trader, Violation, wait_until
-
-MEMORY_MIB = 4  # So little that every slot is reused within seconds.
+from processes import MEMORY_MIB, PATIENCE_S, Node, Process, Trader, Violation, wait_until
 
 
 class Cluster:
@@ -25,6 +25,7 @@ class Cluster:
         self.environment = dict(os.environ)
         self.processes, self.children, self.machines = [], [], []
         self.last_status = None
+        self.ports = itertools.count(7400)
 
     def start(self):
         pass
@@ -114,7 +115,7 @@ class Cluster:
 
 
 class LocalCluster(Cluster):
-    """What `farlist up` starts."""
+    """What `farlist up` starts. Unless --shared-pids, its nodes are then replaced by our own."""
 
     def start(self):
         options = self.options
@@ -128,6 +129,11 @@ class LocalCluster(Cluster):
         for role in ("node", "janitor"):
             for row in status[f"{role}s"]:
                 self.adopt(role, row, lambda role=role, row=row: self.restart(role, row["id"]))
+        if not options.shared_pids:
+            for machine in self.machines:
+                self.replace_nodes_of(machine)
+            wait_until(lambda: self.status() and all(row["homes"] for row in self.last_status["nodes"]),
+                       "every node holds copies")
         for row in status.get("etcd_members", []):
             words = Path(f"/proc/{row['pid']}/cmdline").read_text().split("\0")[:-1]
             self.adopt("etcd", row, lambda words=words: self.spawn("etcd", None, words).pid)
@@ -135,6 +141,28 @@ class LocalCluster(Cluster):
     def adopt(self, role, row, launch):
         name = f"{role}{row['id']}"
         self.processes.append(Process(role, name, row.get("machine"), launch, row["pid"]))
+        self.processes[-1].number = row["id"]
+
+    def replace_nodes_of(self, machine):
+        nodes = [node for node in self.with_role("node") if node.machine == machine]
+        for node in nodes:
+            node.end()
+        for node in nodes:
+            self.processes[self.processes.index(node)] = Node(self, node.number, machine,
+                                                              self.new_address(machine))
+
+        def rebuilt():
+            status = self.status()
+            return status and not status["homes_without_mirror"] and all(
+                row["state"] == "up" for row in status["nodes"])
+
+        wait_until(rebuilt, f"the homes of {machine} are mirrored again")
+
+    def new_address(self, machine):
+        """Each run has a loopback address of its own, so nobody takes a dead node's port."""
+        if self.options.transport == "shm":
+            return None
+        return f"{ipaddress.ip_address('127.64.0.0') + os.getpid()}:{next(self.ports)}"
 
     def restart(self, role, number):
         self.farlist("restart", f"--{role}", number)
@@ -149,7 +177,8 @@ class LocalCluster(Cluster):
 
 class SplitCluster(Cluster):
     """A deployment as docs/deploy.md has it. Each machine is a network namespace, with its own
-    wall clock. Traders beyond the number of machines get a machine that lends no memory."""
+    wall clock, and each node has its own pids.
+    Traders beyond the number of machines get a machine that lends no memory."""
 
     ETCD_MEMBERS = 3
     JANITORS = 2
@@ -169,16 +198,17 @@ class SplitCluster(Cluster):
         self.start_etcd()
         for number in range(self.options.nodes):
             machine = self.machines[number % len(self.machines)]
-            self.add("node", number, machine, self.command(
-                "node", "--id", number, "--machine", machine, "--memory-mib", MEMORY_MIB,
-                "--listen", f"{self.network.address(machine)}:{7400 + number}"))
+            self.processes.append(Node(self, number, machine, self.new_address(machine)))
         self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", MEMORY_MIB,
                      *relay_words(self.options))
         for number in range(self.JANITORS):
             self.add("janitor", number, self.machines[-1 - number], self.command("janitor"))
 
+    def new_address(self, machine):
+        return f"{self.network.address(machine)}:{next(self.ports)}"
+
     def start_etcd(self):
-        hosts = {name: self.network.address(name) for name in self.machines[:self.ETCD_MEMBERS]}
+        hosts = {name: self.network.address(name) for name in self.network.hosts[:self.ETCD_MEMBERS]}
         self.address = f"etcd://{','.join(f'{host}:2379' for host in hosts.values())}/outside"
         peers = ",".join(f"{name}=http://{host}:2380" for name, host in hosts.items())
         for number, (name, host) in enumerate(hosts.items()):

@@ -44,7 +44,8 @@ class Faults:
     def require_alive(self):
         for process in self.cluster.processes:
             if not process.is_alive():
-                codes = [child.wait() for child in self.cluster.children if child.pid == process.pid]
+                pid = getattr(process, "child", process).pid
+                codes = [child.wait() for child in self.cluster.children if child.pid == pid]
                 raise Violation(f"{process.name} died unprovoked, with status {codes or 'unknown'}")
 
     def await_progress(self, struck=()):
@@ -55,13 +56,15 @@ class Faults:
                        f"{trader.name} makes progress on every list")
 
     def await_mirrors(self, away=None):
+        running = {node.number for node in self.cluster.with_role("node") if node.machine != away}
+
         def mirrored():
             status = self.cluster.status()
             if status and status["homes_lost"]:
                 raise Violation("a home is lost, though only one machine failed at a time")
             return status and status["homes_without_mirror"] == 0 and all(
-                node["state"] == ("down" if node["machine"] == away else "up")
-                for node in status["nodes"])
+                row["state"] == ("up" if row["id"] in running else "down")
+                for row in status["nodes"]) and running <= {row["id"] for row in status["nodes"]}
 
         # Twice, since `status` is no snapshot.
         wait_until(lambda: mirrored() and mirrored(), "every home is mirrored")
@@ -194,7 +197,7 @@ class Faults:
                 self.await_mirrors(away=machine)
 
     def drain_node(self):
-        number = self.any("node").name.removeprefix("node")
+        number = self.any("node").number
         self.cluster.farlist("drain", "--node", number, "--wait-s", 120)
         self.cluster.farlist("drain", "--node", number, "--undo")
 

@@ -1,9 +1,12 @@
 """The processes that faults strike. Each is known by its id, and signalled only by that."""
 
 import contextlib
+import functools
 import os
+import re
 import select
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -11,6 +14,7 @@ import record
 
 # Not a measure of speed: only what is stuck for good takes this long.
 PATIENCE_S = 120
+MEMORY_MIB = 4  # Of a node: so little that every slot is reused within seconds.
 
 
 class Violation(Exception):
@@ -23,6 +27,22 @@ def wait_until(condition, what):
         if time.monotonic() > give_up:
             raise Violation(f"waited {PATIENCE_S} s in vain until {what}")
         time.sleep(0.05)
+
+
+@functools.cache
+def own_pids():
+    """The command that gives a program a pid namespace of its own, or [] if the host allows none."""
+    for privileges in [], ["--user", "--map-current-user"]:
+        command = ["unshare", *privileges, "--pid", "--fork", "--kill-child", "--mount-proc"]
+        if subprocess.run([*command, "true"], capture_output=True, check=False).returncode == 0:
+            return command
+    return []
+
+
+def is_first_of_namespace(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return re.search(r"^NSpid:.*\t1$", Path(f"/proc/{pid}/status").read_text(), re.M)
+    return False
 
 
 class Process:
@@ -51,6 +71,39 @@ class Process:
     def restart(self):
         os.close(self.handle)
         self.adopt(self.launch())
+
+
+class Node(Process):
+    """A node that the check starts itself, in a pid namespace of its own.
+
+    `machine` is where it runs and `listen` its address there. The cluster knows it by `number` and
+    `label`, its --id and --machine. A fault may change any of the last three between two lives.
+    """
+
+    def __init__(self, cluster, number, machine, listen):
+        self.cluster, self.number, self.label, self.listen = cluster, number, machine, listen
+        super().__init__("node", f"node{number}", machine, self.begin_life)
+
+    def begin_life(self):
+        self.name = f"node{self.number}"
+        words = ["--id", self.number, "--machine", self.label, "--memory-mib", MEMORY_MIB]
+        words += ["--listen", self.listen] if self.listen else []
+        command = [*own_pids(), *self.cluster.command("node", *words)]
+        self.child = self.cluster.spawn(self.name, self.machine, command)
+        if not own_pids():
+            return self.child.pid
+        # The node is the only child of `unshare`, and signals must go to the node itself.
+        children = Path(f"/proc/{self.child.pid}/task/{self.child.pid}/children")
+        while self.child.poll() is None:
+            for pid in children.read_text().split():
+                if is_first_of_namespace(pid):
+                    return int(pid)
+            time.sleep(0.001)
+        raise Violation(f"{self.name} ended as it started, with {self.child.returncode}")
+
+    def end(self, number=signal.SIGKILL):
+        super().end(number)
+        self.child.wait()
 
 
 class Trader(Process):

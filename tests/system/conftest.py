@@ -1,21 +1,37 @@
 import importlib
+import subprocess
 
 import pytest
 
+import harness
+from apart import ApartCluster, fail_if_namespaces_are_required, unshare_command
 from harness import BUILD, Cluster
+
+NO_PID_NAMESPACES = "this host allows no pid namespace, so the fault tests' nodes share pids with their clients"
+
+
+def pytest_terminal_summary(terminalreporter):
+    if not unshare_command():
+        terminalreporter.section("WARNING: the fault tests were weaker than they are meant to be", red=True)
+        terminalreporter.line(f"Run them as root, or allow user namespaces: {NO_PID_NAMESPACES}.")
 
 
 @pytest.fixture
 def up(tmp_path):
-    """Starts clusters, and stops them however the test ends."""
+    """Starts clusters, and stops them however the test ends. apart.py explains `apart`."""
     clusters = []
 
-    def start(nodes=3, memory_mib=4, **options):
-        cluster = Cluster(tmp_path / f"cluster{len(clusters)}")
+    def start(nodes=3, memory_mib=4, apart=False, **options):
+        folder = tmp_path / f"cluster{len(clusters)}"
+        cluster = ApartCluster(folder, memory_mib) if apart else Cluster(folder)
         options |= {"nodes": nodes, "memory_mib": memory_mib}
         given = {name.replace("_", "-"): value for name, value in options.items() if value is not None}
         cluster.run("up", *(f"--{name}={value}" for name, value in given.items()))
         clusters.append(cluster)
+        if apart:
+            if not unshare_command():
+                fail_if_namespaces_are_required(NO_PID_NAMESPACES)
+            cluster.replace_nodes()
         return cluster
 
     yield start
@@ -28,6 +44,19 @@ def up(tmp_path):
 
 
 @pytest.fixture
+def nft(monkeypatch):
+    """Puts every process of the test in a network of its own, and gives orders to its firewall."""
+    line = ["unshare", "--net", "sh", "-c", "ip link set lo up && echo ready && exec cat"]
+    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as keeper:
+        if not keeper.stdout.readline():
+            fail_if_namespaces_are_required("this host allows no network namespace")
+            pytest.skip("making a network namespace needs root")
+        inside = ["nsenter", "--net", f"--target={keeper.pid}"]
+        monkeypatch.setattr(harness, "WRAPPER", inside)
+        yield lambda orders: subprocess.check_output([*inside, "nft", orders], text=True)
+
+
+@pytest.fixture
 def farlist(monkeypatch):
     """The Python package that was built beside the program."""
     monkeypatch.syspath_prepend(BUILD / "python")
@@ -36,4 +65,10 @@ def farlist(monkeypatch):
 
 @pytest.fixture(params=["shm", "tcp"])
 def transport(request):
+    return request.param
+
+
+@pytest.fixture(params=[True, pytest.param(False, marks=pytest.mark.long)], ids=["apart", "together"])
+def apart(request):
+    """Fault tests run their nodes apart. CI repeats them on the nodes of `up` and `restart`."""
     return request.param

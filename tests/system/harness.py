@@ -18,8 +18,8 @@ PATIENCE_S = 120
 DEADLINE_MS = 60_000
 
 
-def command_line(*arguments):
-    return [*WRAPPER, PROGRAM, *map(str, arguments)]
+def command_line(*arguments, through=()):
+    return [*WRAPPER, *through, PROGRAM, *map(str, arguments)]
 
 
 def farlist(*arguments, exits=0, stdin=b""):
@@ -56,6 +56,7 @@ def is_running(pid):
 def send(number, processes):
     """Signals processes as status lists them."""
     for process in processes:
+        assert process["pid"] > 1, "this pid belongs to another pid namespace"
         os.kill(process["pid"], number)
     if number == signal.SIGKILL:
         eventually(lambda: not any(is_running(process["pid"]) for process in processes))
@@ -102,14 +103,18 @@ class Cluster:
     def run(self, command, *arguments, **how):
         return farlist(command, "--cluster", self.address, *arguments, **how)
 
-    def start(self, command, *arguments, **streams):
-        line = command_line(command, "--cluster", self.address, *arguments)
+    def start(self, command, *arguments, through=(), **streams):
+        """`through` is a command, such as `unshare`, that runs the program in its turn."""
+        line = command_line(command, "--cluster", self.address, *arguments, through=through)
         self.children.append(subprocess.Popen(line, text=True, **streams))
         return self.children[-1]
 
-    def shell(self, deadline_ms=DEADLINE_MS):
+    def restart(self, node):
+        self.run("restart", "--node", node)
+
+    def shell(self, deadline_ms=DEADLINE_MS, through=()):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        return Shell(self.start("shell", "--deadline-ms", deadline_ms, **pipes))
+        return Shell(self.start("shell", "--deadline-ms", deadline_ms, through=through, **pipes))
 
     def script(self, lines, deadline_ms=DEADLINE_MS):
         """Gives a new shell all the lines at once, and returns its answers."""

@@ -1,6 +1,7 @@
 """The directory on etcd: losing it, founding a cluster on it by hand, and who gets in."""
 
 import json
+import os
 import secrets
 import signal
 import socket
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from apart import child_of, unshare_command
 from harness import Cluster, eventually, inserts, send, walk_lines
 from traffic import Traffic
 
@@ -39,8 +41,8 @@ def leader_of(cluster):
     return cluster.status()["etcd_members"][leads.index(True)]
 
 
-def test_with_etcd_down_clients_keep_trading_and_only_repairs_wait(up):
-    cluster = up(transport="tcp", directory="etcd")
+def test_with_etcd_down_clients_keep_trading_and_only_repairs_wait(up, apart):
+    cluster = up(apart=apart, transport="tcp", directory="etcd")
     status = cluster.status()
     with Traffic(cluster) as traffic:
         send(signal.SIGSTOP, status["etcd_members"])
@@ -62,8 +64,8 @@ def test_without_etcd_a_new_client_gives_up_and_says_why(up, fate):
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
-def test_a_machine_dies_together_with_the_leader_of_etcd(up, fate):
-    cluster = up(transport="tcp", directory="etcd")
+def test_a_machine_dies_together_with_the_leader_of_etcd(up, apart, fate):
+    cluster = up(apart=apart, transport="tcp", directory="etcd")
     with Traffic(cluster) as traffic:
         node = cluster.status()["nodes"][0]
         send(fate, [leader_of(cluster)])
@@ -120,29 +122,31 @@ def guarded_etcd(tmp_path, monkeypatch):
         cluster.end_children()
 
 
-def start_node(cluster, machine, port):
+def start_node(cluster, machine, port, through):
     where = ["--listen", f"0.0.0.0:{port}", "--advertise", "127.0.0.1"]
-    return cluster.start("node", "--machine", machine, "--memory-mib", 4, *where)
+    return cluster.start("node", "--machine", machine, "--memory-mib", 4, *where, through=through)
 
 
 @pytest.mark.sanitized
-def test_a_cluster_is_founded_by_hand_and_a_node_comes_back_under_its_id(guarded_etcd):
+def test_a_cluster_is_founded_by_hand_and_a_node_comes_back_under_its_id(guarded_etcd, apart):
     cluster = guarded_etcd
+    through = unshare_command() if apart else []
     assert "farlist init" in cluster.run("shell", exits=2)
     ports = dict(zip("abc", free_ports(3)))
     cluster.start("janitor")
-    nodes = {machine: start_node(cluster, machine, port) for machine, port in ports.items()}
+    nodes = {machine: start_node(cluster, machine, port, through) for machine, port in ports.items()}
     cluster.run("init", "--nodes", 3, "--memory-mib", 4)
     assert "already" in cluster.run("init", "--nodes", 3, exits=2)
     cluster.perform(["create a", *inserts("a", range(1000))])
 
     [before] = cluster.nodes_of("b")
-    nodes["b"].terminate()
+    os.kill(child_of(nodes["b"]) if through else nodes["b"].pid, signal.SIGTERM)
     assert nodes["b"].wait() == 0
     cluster.await_mirrors()
-    successor = start_node(cluster, "b", ports["b"])
+    successor = start_node(cluster, "b", ports["b"], through)
     cluster.await_share(before["id"])
-    assert [(n["id"], n["pid"]) for n in cluster.nodes_of("b")] == [(before["id"], successor.pid)]
+    own_pid = 1 if through else successor.pid
+    assert [(n["id"], n["pid"]) for n in cluster.nodes_of("b")] == [(before["id"], own_pid)]
     assert cluster.script(["walk a"]) == walk_lines(range(1000))
 
 

@@ -11,8 +11,8 @@ from traffic import Traffic
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("directory", ["embedded", "etcd"])
-def test_every_machine_is_killed_and_restarted_in_turn(up, transport, directory):
-    cluster = up(nodes=6, machines=3, transport=transport, directory=directory)
+def test_every_machine_is_killed_and_restarted_in_turn(up, apart, transport, directory):
+    cluster = up(apart=apart, nodes=6, machines=3, transport=transport, directory=directory)
     with Traffic(cluster) as traffic:
         for machine in "m0", "m1", "m2":
             nodes = cluster.nodes_of(machine)
@@ -21,23 +21,23 @@ def test_every_machine_is_killed_and_restarted_in_turn(up, transport, directory)
             assert {node["state"] for node in cluster.nodes_of(machine)} == {"down"}
             cluster.await_mirrors()
             for node in nodes:
-                cluster.run("restart", "--node", node["id"])
+                cluster.restart(node["id"])
             for node in nodes:
                 cluster.await_share(node["id"])
 
 
-def test_a_node_that_is_back_at_once_does_not_pass_for_its_old_self(up, transport):
-    cluster = up(transport=transport)
+def test_a_node_that_is_back_at_once_does_not_pass_for_its_old_self(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     with Traffic(cluster) as traffic:
         for node in cluster.status()["nodes"]:
             send(signal.SIGKILL, [node])
-            cluster.run("restart", "--node", node["id"])
+            cluster.restart(node["id"])
             traffic.await_progress()
             cluster.await_share(node["id"])
 
 
-def test_a_frozen_machine_wakes_with_stale_memory_and_takes_its_share_again(up, transport):
-    cluster = up(transport=transport)
+def test_a_frozen_machine_wakes_with_stale_memory_and_takes_its_share_again(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     with Traffic(cluster) as traffic:
         for node in cluster.status()["nodes"]:
             send(signal.SIGSTOP, [node])
@@ -48,8 +48,8 @@ def test_a_frozen_machine_wakes_with_stale_memory_and_takes_its_share_again(up, 
             cluster.await_share(node["id"])
 
 
-def test_a_shell_that_slept_while_every_machine_was_replaced_finds_its_lists(up, transport):
-    cluster = up(transport=transport)
+def test_a_shell_that_slept_while_every_machine_was_replaced_finds_its_lists(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     sleeper = cluster.shell()
     assert [sleeper.ask(line) for line in ["create a", *inserts("a", range(3))]] == ["ok"] * 4
     for node in cluster.status()["nodes"]:
@@ -58,16 +58,19 @@ def test_a_shell_that_slept_while_every_machine_was_replaced_finds_its_lists(up,
         # With its port taken, it comes back at an address that the sleeper has never heard of.
         port = int(node["endpoint"].rpartition(":")[2]) if transport == "tcp" else 0
         with socket.create_server(("127.0.0.1", port)):
-            cluster.run("restart", "--node", node["id"])
+            cluster.restart(node["id"])
         cluster.await_share(node["id"])
     assert sleeper.ask(*inserts("a", [3])) == "ok"
     assert sleeper.walk("a") == ([(price, 0, 0, price) for price in range(4)], "end 4")
 
 
-def test_a_node_is_added_and_another_drained(up, transport):
-    cluster = up(transport=transport)
+def test_a_node_is_added_and_another_drained(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     with Traffic(cluster) as traffic:
-        newcomer = cluster.start("node", "--machine", "new", "--memory-mib", 4)
+        if apart:
+            cluster.start_node(3, "new")
+        else:
+            newcomer = cluster.start("node", "--machine", "new", "--memory-mib", 4)
         cluster.await_status(lambda status: len(status["nodes"]) == 4)
         cluster.await_share(3)
         cluster.run("drain", "--node", 0, "--wait-s", 120)
@@ -75,11 +78,12 @@ def test_a_node_is_added_and_another_drained(up, transport):
         assert (drained["homes"], drained["live_entries"], drained["draining"]) == (0, 0, True)
         send(signal.SIGKILL, [drained])
         traffic.await_progress()
-        cluster.run("restart", "--node", 0)
+        cluster.restart(0)
         cluster.run("drain", "--node", 0, "--undo")
         cluster.await_share(0)
-    cluster.run("down")
-    assert newcomer.wait() == -signal.SIGKILL
+    if not apart:
+        cluster.run("down")
+        assert newcomer.wait() == -signal.SIGKILL
 
 
 def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_back(up):
@@ -90,20 +94,20 @@ def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_ba
     assert cluster.script(inserts("a", [100]), deadline_ms=300)[0].startswith("error unavailable")
     status = cluster.status()
     assert status["homes_without_mirror"] == status["homes"]
-    cluster.run("restart", "--node", 0)
+    cluster.restart(0)
     cluster.await_mirrors()
     cluster.perform(inserts("a", [100]))
 
 
-def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_on(up):
-    cluster = up(nodes=4, memory_mib=16)
+def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_on(up, apart):
+    cluster = up(apart=apart, nodes=4, memory_mib=16)
     names, prices = [f"list{n}" for n in range(200)], range(5)
     cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
     doomed = cluster.status()["nodes"][:2]
     send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
     send(signal.SIGKILL, doomed)
     for node in doomed:
-        cluster.run("restart", "--node", node["id"])
+        cluster.restart(node["id"])
     status = cluster.await_mirrors()
     assert status["homes_lost"] > 0
 
@@ -123,8 +127,8 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
-def test_traffic_gets_round_a_node_that_was_relaying_it(up, fate):
-    cluster = up(nodes=5, transport="tcp", relay_columns=2)
+def test_traffic_gets_round_a_node_that_was_relaying_it(up, apart, fate):
+    cluster = up(apart=apart, nodes=5, transport="tcp", relay_columns=2)
     with Traffic(cluster) as traffic:
         send(fate, cluster.status()["nodes"][:1])
         traffic.await_progress()

@@ -21,8 +21,8 @@ def serve(cluster):
     return server, server.stdout.readline().split()[-1]
 
 
-def test_the_cluster_shows_a_dead_node_and_its_repairs(up, transport):
-    cluster = up(transport=transport)
+def test_the_cluster_shows_a_dead_node_and_its_repairs(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     cluster.perform(["create a", *inserts("a", range(100))])
     server, url = serve(cluster)
     before = scrape(url)

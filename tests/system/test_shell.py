@@ -81,8 +81,8 @@ def test_a_list_that_was_missing_is_found_once_another_shell_creates_it(up):
     assert shell.ask("walk a") == "end 0"
 
 
-def test_memory_out_of_reach_is_an_error_and_never_a_wrong_answer(up, transport):
-    cluster = up(transport=transport)
+def test_memory_out_of_reach_is_an_error_and_never_a_wrong_answer(up, apart, transport):
+    cluster = up(apart=apart, transport=transport)
     cluster.perform(["create a", "insert a 1 2 3 4"])
     shell = cluster.shell(deadline_ms=200)
     nodes = cluster.status()["nodes"]

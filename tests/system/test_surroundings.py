@@ -14,24 +14,12 @@ from traffic import Traffic
 pytestmark = pytest.mark.long
 
 
-@pytest.fixture
-def nft(monkeypatch):
-    """Puts every process of the test in a network of its own, and gives orders to its firewall."""
-    line = ["unshare", "--net", "sh", "-c", "ip link set lo up && echo ready && exec cat"]
-    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as keeper:
-        if not keeper.stdout.readline():
-            pytest.skip("making a network namespace needs root")
-        inside = ["nsenter", "--net", f"--target={keeper.pid}"]
-        monkeypatch.setattr(harness, "WRAPPER", inside)
-        yield lambda orders: subprocess.run([*inside, "nft", orders], check=True)
-
-
 @pytest.mark.parametrize("directory", ["embedded", "etcd"])
 @pytest.mark.parametrize(
     "dropped", [["dport", "sport"], ["dport"], ["sport"]], ids=["both ways", "deaf", "dumb"]
 )
 def test_every_machine_is_cut_off_and_healed_in_turn(nft, up, dropped, directory):
-    cluster = up(transport="tcp", directory=directory)
+    cluster = up(apart=True, transport="tcp", directory=directory)
     nft("add table inet t; add chain inet t c { type filter hook input priority 0; }")
     with Traffic(cluster) as traffic:
         for node in cluster.status()["nodes"]:

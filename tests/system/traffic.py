@@ -17,8 +17,9 @@ VERBS = ["insert"] * 6 + ["cancel"] * 5 + ["find"] * 4 + ["replace"] * 4 + ["wal
 class Traffic:
     """Shells that race on the same keys, and one that churns flat out, for a `with` block."""
 
-    def __init__(self, cluster, shells=4, keys=24):
-        self.cluster = cluster
+    def __init__(self, cluster, shells=4, keys=24, others=0):
+        """`others` is how many entries the test itself keeps in the cluster."""
+        self.cluster, self.others = cluster, others
         self.shells = [cluster.shell() for _ in range(shells)]
         self.prices = range(keys)
         self.calls = defaultdict(list)
@@ -128,4 +129,4 @@ class Traffic:
 
         walks = self.cluster.script(f"walk {name}" for name in [*RESTING, "churned"])
         assert walks == [line for prices in [*RESTING.values(), []] for line in walk_lines(prices)]
-        self.cluster.await_tidy(live=sum(map(len, RESTING.values())) + int(last_line.split()[1]))
+        self.cluster.await_tidy(live=self.others + sum(map(len, RESTING.values())) + int(last_line.split()[1]))
