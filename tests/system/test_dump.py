@@ -112,8 +112,10 @@ def test_a_cluster_that_is_too_small_is_left_alone(up, tmp_path):
     assert cluster.status()["slots"]["live"] == 0
 
 
-def test_a_dump_that_fails_leaves_the_last_one(dumped):
-    cluster, file = dumped
+def test_a_dump_that_fails_leaves_the_last_one(up, apart, tmp_path):
+    cluster, file = up(apart=apart), tmp_path / "dump"
+    cluster.perform(["create a", *inserts("a", range(300))])
+    cluster.run("dump", file)
     before = file.read_bytes()
     send(signal.SIGKILL, cluster.status()["nodes"])
     cluster.run("dump", file, exits=2)

@@ -16,8 +16,9 @@ MOST = 2**64 - 1
 
 
 @pytest.fixture
-def cluster(up):
-    return up()
+def cluster(up, request):
+    """Its nodes run apart in the tests that ask for `apart`."""
+    return up(apart="apart" in request.fixturenames and request.getfixturevalue("apart"))
 
 
 @pytest.fixture
@@ -113,7 +114,7 @@ def test_walks_and_arrays_agree(client):
     assert book.to_numpy()["value"].sum() == sum(range(1000))
 
 
-def test_a_walk_raises_after_a_correct_beginning(farlist, cluster, client):
+def test_a_walk_raises_after_a_correct_beginning(farlist, apart, cluster, client):
     filled(client, 1000)
     client.close()
     walk = farlist.connect(cluster.address).open("a").walk()
@@ -139,7 +140,7 @@ def test_threads_share_a_client(client):
         assert list(pool.map(trade, range(8))) == [50] * 8
 
 
-def test_other_threads_run_while_a_call_waits(cluster, client):
+def test_other_threads_run_while_a_call_waits(apart, cluster, client):
     book = filled(client, 1)
     nodes = cluster.status()["nodes"]
     send(signal.SIGSTOP, nodes)
