@@ -20,6 +20,7 @@ add_executable(farlist_program
   request.cc
   restart_command.cc
   restore_command.cc
+  retire_command.cc
   shell.cc
   shell_command.cc
   status_command.cc

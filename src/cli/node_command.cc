@@ -8,6 +8,7 @@
 #include "cluster/founding.h"
 #include "cluster/node.h"
 #include "cluster/stop_signals.h"
+#include "directory/location.h"
 
 namespace farlist::cli {
 namespace {
@@ -21,13 +22,14 @@ std::string host_name() {
 Answer<void> serve(const NodeOptions& options) {
   FARLIST_TRY(await_founding(options.cluster, Founding::kProposed));
   const StopSignals stop;
+  const auto directory = open_directory(options.cluster);
+  FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
   FARLIST_TRY(node);
   const NodeInfo& info = (*node)->info();
   fmt::print(stderr, "Node {} of machine {} serves {} regions at {}.\n", info.id, info.machine,
              info.regions, info.endpoint);
-  stop.take();
-  return {};
+  return (*node)->run(**directory, stop);
 }
 
 }  // namespace

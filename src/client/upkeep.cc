@@ -64,6 +64,8 @@ Task<> Upkeep::consider() {
   Op op = memory_.begin();
   const std::optional<EraWord> seen = co_await eras_.read(op);
   if (!seen) {
+    // The era's home may be waiting for a move to make room for a new copy.
+    if (janitor_) take_duty();
     co_await memory_.recover(op);
     co_return;
   }
@@ -83,10 +85,14 @@ Task<bool> Upkeep::advance(EraWord seen) {
   // If the era's home has one copy, the era stands until a move makes room for another.
   if (!advanced && memory_.homes().route(seen.home).mirrored()) co_return false;
   if (advanced) advanced_to_ = seen.era() + 1;
+  take_duty();
+  co_return advanced;
+}
+
+void Upkeep::take_duty() {
   on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
   if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
   if (!std::exchange(tending_, true)) scheduler_.spawn(keep_tending());
-  co_return advanced;
 }
 
 Task<> Upkeep::keep_sweeping() {
@@ -102,11 +108,13 @@ Task<> Upkeep::keep_sweeping() {
 }
 
 Task<> Upkeep::keep_tending() {
-  co_await scheduler_.sleep(kTendingPeriod);
-  while (scheduler_.now() < on_duty_until_) {
-    const bool more = co_await estate_.tend();
-    if (!more) co_await scheduler_.sleep(kTendingPeriod);
-  }
+  do {
+    co_await scheduler_.sleep(kTendingPeriod);
+    for (bool more = true; more;) {
+      more = co_await estate_.tend();
+      more &= scheduler_.now() < on_duty_until_;
+    }
+  } while (scheduler_.now() < on_duty_until_);
   tending_ = false;
 }
 

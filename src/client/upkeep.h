@@ -28,6 +28,7 @@ class Upkeep {
   Nanos period();
   Nanos patience();
   bool on_duty();
+  void take_duty();
   Task<> consider();
   Task<bool> advance(EraWord seen);
   Task<> keep_sweeping();

@@ -1,10 +1,46 @@
 #include "cluster/janitor.h"
 
+#include <future>
+
 #include "client/connect.h"
 #include "cluster/folder.h"
 #include "cluster/panel.h"
+#include "directory/location.h"
 
 namespace farlist {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
+
+void record_ends(ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    const std::optional<Registration> last = directory.registration(node).value_or(std::nullopt);
+    if (last && last->process.fate() == ProcessIdentity::Fate::kEnded) {
+      std::ignore = directory.declare_ended(last->node);
+    }
+  }
+}
+
+// `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
+// that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
+// for an operator. The directory may block, so it is left to another thread.
+Task<> supervise(Memory& memory, std::unique_ptr<ClusterDirectory> directory) {
+  for (std::future<void> recording;;) {
+    co_await memory.scheduler().sleep(kSupervisionPeriod);
+    if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
+    std::vector<NodeId> silent;
+    for (const NodeInfo& node : memory.homes().nodes()) {
+      if (!node.ended && memory.messenger().silent(node.id)) silent.push_back(node.id);
+    }
+    if (silent.empty()) continue;
+    recording =
+        std::async(std::launch::async, record_ends, std::ref(*directory), std::move(silent));
+  }
+}
+
+}  // namespace
 
 Answer<void> serve_as_janitor(const std::string& cluster, const Options& options,
                               std::optional<size_t> index) {
@@ -16,6 +52,11 @@ Answer<void> serve_as_janitor(const std::string& cluster, const Options& options
       connect_engine(cluster, options, Purpose::kUse, &cut_off);
   FARLIST_TRY(engine);
   (*engine)->become_janitor();
+  if (index) {
+    auto directory = open_directory(cluster);
+    FARLIST_TRY(directory);
+    (*engine)->scheduler().spawn(supervise((*engine)->memory(), std::move(*directory)));
+  }
   for (;;) {
     if (!(*engine)->poll()) (*engine)->wait(kSecond);
   }

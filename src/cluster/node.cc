@@ -10,6 +10,7 @@
 #include "cluster/folder.h"
 #include "directory/location.h"
 #include "fabric/tcp/address.h"
+#include "mirror/roll_call.h"
 
 namespace farlist {
 namespace {
@@ -123,6 +124,24 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   FARLIST_TRY((*directory)->put_node({info, self, /*listening=*/true}));
   if (in_folder) FARLIST_TRY(Folder(location->folder()).record(Role::kNode, *id, Process(self)));
   return node;
+}
+
+// An error of the directory is no reason to stop: clients go on without it too.
+Answer<void> Node::run(ClusterDirectory& directory, const StopSignals& stop) {
+  while (!stop.take_within(RollCall::kAnswerPeriod)) {
+    if (panel_.of(info_.id).cut_off) continue;
+    const Answer<NodeInfo> record = directory.node(info_.id);
+    if (!record) continue;
+    if (record->incarnation != info_.incarnation) {
+      return failure("another process, at {}, has taken over as node {}", record->endpoint,
+                     info_.id);
+    }
+    if (record->ended) return failure("node {} has been retired", info_.id);
+    if (record->missed_calls != 0) std::ignore = directory.answer_roll_call(info_);
+  }
+  server_.reset();
+  std::ignore = directory.declare_ended(info_);
+  return {};
 }
 
 Answer<void> Node::serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp) {

@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_spec.h"
 #include "cluster/panel.h"
+#include "cluster/stop_signals.h"
 #include "fabric/memory.h"
 #include "fabric/server.h"
 
@@ -33,6 +34,10 @@ class Node {
   Node(fabric::Memory memory, Panel panel) : memory_(std::move(memory)), panel_(std::move(panel)) {}
 
   const NodeInfo& info() const { return info_; }
+
+  // Answers the roll call (mirror/roll_call.h) until a stop signal comes, and then stops serving
+  // and records that. Fails as soon as the directory no longer counts this process as the node.
+  Answer<void> run(ClusterDirectory& directory, const StopSignals& stop);
 
  private:
   Answer<void> serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp);

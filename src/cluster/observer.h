@@ -36,6 +36,8 @@ class Observer {
 
   static Answer<Observer> connect(const std::string& cluster, const std::string& secret_file);
 
+  // Finds out which nodes answer, and what their regions hold.
+  Answer<void> take_stock();
   // Takes stock of the nodes and visits each home that has a copy. Returns how many homes, not
   // counting lost ones, could not be read.
   Answer<size_t> tour(const Visit& visit);
@@ -56,7 +58,6 @@ class Observer {
   Observer(std::unique_ptr<Engine> engine, std::unique_ptr<ClusterDirectory> directory)
       : engine_(std::move(engine)), directory_(std::move(directory)) {}
 
-  Answer<void> take_stock();
   Task<> ask_for_keys(std::vector<NodeInfo> nodes);
   std::optional<Copy> copy_at(Site site, const Route& route) const;
   Task<bool> fill_in(Copy copy, std::span<Slot> slots);

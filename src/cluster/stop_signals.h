@@ -4,6 +4,8 @@
 #include <array>
 #include <csignal>
 
+#include "base/time.h"
+
 namespace farlist {
 
 // While one lives, Ctrl-C and its like are held back, in this thread and those that it starts. Any
@@ -30,6 +32,11 @@ class StopSignals {
   void take() const {
     int number = 0;
     sigwait(&held_, &number);
+  }
+  // The same, but gives up after `limit`. Returns whether one came.
+  bool take_within(Nanos limit) const {
+    const timespec span{limit / kSecond, limit % kSecond};
+    return sigtimedwait(&held_, nullptr, &span) > 0;
   }
 
  private:

@@ -26,6 +26,17 @@ Answer<std::optional<T>> decode_if_present(const Answer<Record>& record,
   return record.and_then(decode);
 }
 
+template <typename Change>
+Answer<void> change_node(Store& store, NodeId id, const Change& change) {
+  return update(store, records::node_key(id), [&](const Record& record) -> Answer<std::string> {
+    if (record.version == 0) return failure("there is no node {}", id);
+    return records::decode_registration(record).map([&](Registration registration) {
+      change(registration.node);
+      return records::encode(registration);
+    });
+  });
+}
+
 NodeId id_of(const Registration& registration) { return registration.node.id; }
 
 }  // namespace
@@ -116,10 +127,18 @@ Answer<std::vector<NodeInfo>> ClusterDirectory::nodes() {
   });
 }
 
-Answer<bool> ClusterDirectory::has_ended(NodeId node) {
-  return registration(node).map([](const std::optional<Registration>& last) {
-    return last && last->process.fate() == ProcessIdentity::Fate::kEnded;
-  });
+Answer<NodeInfo> ClusterDirectory::node(NodeId id) {
+  const Answer<std::optional<Registration>> found = registration(id);
+  FARLIST_TRY(found);
+  if (!*found) return failure("there is no node {}", id);
+  return (*found)->node;
+}
+
+Answer<NodeInfo> ClusterDirectory::call(const NodeInfo& seen) {
+  FARLIST_TRY(change_node(*store_, seen.id, [&](NodeInfo& node) {
+    if (node.revision == seen.revision) ++node.missed_calls;
+  }));
+  return node(seen.id);
 }
 
 Answer<NodeId> ClusterDirectory::add_node(const Registration& newcomer) {
@@ -155,12 +174,18 @@ Answer<void> ClusterDirectory::put_node(Registration successor) {
 }
 
 Answer<void> ClusterDirectory::set_draining(NodeId node, bool draining) {
-  return update(*store_, records::node_key(node), [&](const Record& record) -> Answer<std::string> {
-    if (record.version == 0) return failure("there is no node {}", node);
-    return records::decode_registration(record).map([&](Registration registration) {
-      registration.node.draining = draining;
-      return records::encode(registration);
-    });
+  return change_node(*store_, node, [&](NodeInfo& info) { info.draining = draining; });
+}
+
+Answer<void> ClusterDirectory::answer_roll_call(const NodeInfo& seen) {
+  return change_node(*store_, seen.id, [&](NodeInfo& node) {
+    if (node.incarnation == seen.incarnation) node.missed_calls = 0;
+  });
+}
+
+Answer<void> ClusterDirectory::declare_ended(const NodeInfo& seen) {
+  return change_node(*store_, seen.id, [&](NodeInfo& node) {
+    if (node.incarnation == seen.incarnation) node.ended = true;
   });
 }
 

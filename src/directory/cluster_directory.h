@@ -3,7 +3,8 @@
 //
 //   settings   transport, region bytes, latency, shared memory, founded, relay columns,
 //              cluster id, layout version, wire version
-//   node/ID    machine, endpoint, incarnation, regions, draining, process, listening
+//   node/ID    machine, endpoint, incarnation, regions, draining, process, listening,
+//              missed calls, ended
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
 
@@ -49,7 +50,8 @@ class ClusterDirectory final : public Directory {
   explicit ClusterDirectory(std::unique_ptr<Store> store) : store_(std::move(store)) {}
 
   Answer<std::vector<NodeInfo>> nodes() override;
-  Answer<bool> has_ended(NodeId node) override;
+  Answer<NodeInfo> node(NodeId id) override;
+  Answer<NodeInfo> call(const NodeInfo& seen) override;
   Answer<std::vector<Placement>> placements() override;
   Answer<Placement> placement(HomeId home) override;
   Answer<Placement> advance(HomeId home, const Placement& next) override;
@@ -72,6 +74,9 @@ class ClusterDirectory final : public Directory {
   // must keep its machine and its regions, on which the placements rely.
   Answer<void> put_node(Registration successor);
   Answer<void> set_draining(NodeId node, bool draining);
+  // These two do nothing if another process has registered as the node since `seen` was read.
+  Answer<void> answer_roll_call(const NodeInfo& seen);
+  Answer<void> declare_ended(const NodeInfo& seen);
 
   Store& store() { return *store_; }
 

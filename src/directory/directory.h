@@ -50,6 +50,11 @@ struct NodeInfo {
   bool draining = false;                // Is to be emptied, and given nothing new.
   fabric::Incarnation incarnation = 0;  // Of the process that last registered as this node.
 
+  // The roll call: see mirror/roll_call.h. The node answers by setting this to zero.
+  uint32_t missed_calls = 0;
+  bool ended = false;     // That process is known to have ended, and its memory with it.
+  uint64_t revision = 0;  // Of this record. Rises with each change.
+
   fabric::Peer peer() const { return {endpoint, machine, incarnation}; }
 };
 
@@ -62,9 +67,9 @@ class Directory {
   virtual ~Directory() = default;
 
   virtual Answer<std::vector<NodeInfo>> nodes() = 0;
-  // True only if the process that last registered as this node has certainly ended, and its memory
-  // with it. Silence proves nothing, so across machines this is false.
-  virtual Answer<bool> has_ended(NodeId node) = 0;
+  virtual Answer<NodeInfo> node(NodeId id) = 0;
+  // Counts one more missed call, if the node's record is still `seen`. Returns the record.
+  virtual Answer<NodeInfo> call(const NodeInfo& seen) = 0;
 
   // Indexed by home. Homes are numbered from zero without gaps, and never removed.
   virtual Answer<std::vector<Placement>> placements() = 0;

@@ -70,18 +70,21 @@ Answer<ClusterSettings> decode_settings(const Record& record) {
 
 std::string encode(const Registration& registration) {
   const NodeInfo& node = registration.node;
-  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint, node.incarnation,
-                     node.regions, node.draining, registration.process.to_string(),
-                     registration.listening);
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint,
+                     node.incarnation, node.regions, node.draining,
+                     registration.process.to_string(), registration.listening, node.missed_calls,
+                     node.ended);
 }
 
 Answer<Registration> decode_registration(const Record& record) {
   Registration registration;
   NodeInfo& node = registration.node;
+  node.revision = record.version;
   if (!parse(std::string_view(record.key).substr(kNodePrefix.size()), node.id) ||
       node.id >= fabric::kMaxNodes ||
       !parse_fields(record.value, node.machine, node.endpoint, node.incarnation, node.regions,
-                    node.draining, registration.process, registration.listening)) {
+                    node.draining, registration.process, registration.listening, node.missed_calls,
+                    node.ended)) {
     return damaged(record);
   }
   return registration;

@@ -192,12 +192,14 @@ bool Estate::can_take_a_copy(const Inventory& node) const {
   return !node.node.draining && node.spare() != 0 && answered_[node.node.id] >= kAnswersToTrust;
 }
 
-// The machine of some home's only copy.
+// The machine of some home's only copy that answers.
 std::optional<std::string> Estate::lone_machine() const {
+  const Messenger& messenger = memory_.messenger();
   for (size_t home = 0; home < homes_.count(); ++home) {
-    const Route route = homes_.route(home);
-    if (route.mirrored() || memory_.messenger().silent(route.at.primary.node)) continue;
-    if (const NodeInfo* node = homes_.node(route.at.primary.node)) return node->machine;
+    const Placement at = homes_.route(home).at;
+    if (messenger.silent(at.primary.node) == messenger.silent(at.mirror.node)) continue;
+    const Site answers = messenger.silent(at.mirror.node) ? at.primary : at.mirror;
+    if (const NodeInfo* node = homes_.node(answers.node)) return node->machine;
   }
   return std::nullopt;
 }

@@ -49,16 +49,37 @@ Task<std::optional<T>> Homes::ask(Question<T> question) {
   co_return std::nullopt;
 }
 
-Task<bool> Homes::reload_nodes() {
-  auto nodes = co_await ask<std::vector<NodeInfo>>(&Directory::nodes);
-  if (!nodes) co_return false;
-  for (const NodeInfo& info : *nodes) {
-    const NodeInfo* before = node(info.id);
-    if (before == nullptr || before->peer() != info.peer()) messenger_.introduce(info);
+void Homes::learn(const NodeInfo& info) {
+  const auto known = std::ranges::lower_bound(nodes_, info.id, {}, &NodeInfo::id);
+  if (known == nodes_.end() || known->id != info.id) {
+    messenger_.introduce(*nodes_.insert(known, info));
+  } else if (info.revision > known->revision) {
+    if (std::exchange(*known, info).peer() != info.peer()) messenger_.introduce(info);
   }
-  nodes_ = std::move(*nodes);
-  std::ranges::sort(nodes_, {}, &NodeInfo::id);
+}
+
+Task<bool> Homes::reload_nodes() {
+  const auto nodes = co_await ask<std::vector<NodeInfo>>(&Directory::nodes);
+  if (!nodes) co_return false;
+  for (const NodeInfo& info : *nodes) learn(info);
   co_return true;
+}
+
+Task<bool> Homes::reload_node(NodeId id) {
+  const uint32_t news = news_;
+  Question<NodeInfo> question = [id](Directory& directory) { return directory.node(id); };
+  const std::optional<NodeInfo> info = co_await ask<NodeInfo>(std::move(question));
+  if (!info) co_return false;
+  learn(*info);
+  records_read_[id] = news;
+  co_return true;
+}
+
+Task<bool> Homes::call(NodeInfo seen) {
+  Question<NodeInfo> question = [seen](Directory& directory) { return directory.call(seen); };
+  const std::optional<NodeInfo> info = co_await ask<NodeInfo>(std::move(question));
+  if (info) learn(*info);
+  co_return info.has_value();
 }
 
 Task<bool> Homes::reload() {
@@ -68,6 +89,8 @@ Task<bool> Homes::reload() {
   if (!co_await reload_nodes()) co_return false;
   for (size_t home = 0; home < placements->size(); ++home) learn(home, (*placements)[home]);
   reloaded_at_ = scheduler_.now();
+  all_records_read_ = news_;
+  records_read_.clear();
   co_return true;
 }
 
@@ -85,12 +108,6 @@ Task<std::optional<Route>> Homes::look_up(HomeId home) {
 Task<std::optional<Route>> Homes::advance(Route next) {
   return ask_about(next.home,
                    [next](Directory& directory) { return directory.advance(next.home, next.at); });
-}
-
-Task<bool> Homes::has_ended(NodeId node) {
-  Question<bool> question = [node](Directory& directory) { return directory.has_ended(node); };
-  const std::optional<bool> ended = co_await ask<bool>(std::move(question));
-  co_return ended.value_or(false);
 }
 
 }  // namespace farlist

@@ -2,6 +2,8 @@
 // may be out of date. The nodes' access check is what keeps that from mattering.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <optional>
 #include <vector>
@@ -31,6 +33,10 @@ class Homes {
 
   const std::vector<NodeInfo>& nodes() const { return nodes_; }
   const NodeInfo* node(NodeId id) const;
+  // The process that this client takes the node to be. Zero if it knows no such node.
+  fabric::Incarnation incarnation(NodeId id) const {
+    return node(id) != nullptr ? node(id)->incarnation : 0;
+  }
 
   // No newer than the true era. Every answer carries a floor, so keeping it fresh costs nothing.
   Era era() const { return era_; }
@@ -50,13 +56,22 @@ class Homes {
     return home < count() && homes_[home].news > news;
   }
 
+  // Whether the node's record was read before the home's placement was learned. The placement may
+  // then mean a newer process of that node than the one that this client is trying to reach.
+  bool record_predates(NodeId node, HomeId home) const {
+    const auto read = records_read_.find(node);
+    return moved_since(home, read != records_read_.end() ? read->second : all_records_read_);
+  }
+
   // Visits to the directory. Each gives false or nothing if it could not be reached.
   Task<bool> reload();
   Task<bool> reload_nodes();
   Task<std::optional<Route>> look_up(HomeId home);
   // Returns the home's route afterwards, which is `next` only if this call, or its twin, won.
   Task<std::optional<Route>> advance(Route next);
-  Task<bool> has_ended(NodeId node);
+  Task<bool> reload_node(NodeId id);
+  // Calls a node's name in the roll call, if its record is still `seen`.
+  Task<bool> call(NodeInfo seen);
   size_t visits_open() const { return visits_open_; }
   const std::string& last_error() const { return last_error_; }
 
@@ -80,6 +95,7 @@ class Homes {
   using Question = std::function<Directory::Answer<T>(Directory&)>;
   template <typename T>
   Task<std::optional<T>> ask(Question<T> question);
+  void learn(const NodeInfo& info);
   Task<std::optional<Route>> ask_about(HomeId home, Question<Placement> question);
 
   Messenger& messenger_;
@@ -88,6 +104,8 @@ class Homes {
   std::vector<Home> homes_;
   std::vector<NodeInfo> nodes_;  // By rising id.
   uint32_t news_ = 0;
+  uint32_t all_records_read_ = 0;  // The `news_` of that time, and likewise for single records.
+  absl::flat_hash_map<NodeId, uint32_t> records_read_;
   Era era_ = kLag;
   Nanos era_since_ = 0;
   Nanos reloaded_at_ = 0;

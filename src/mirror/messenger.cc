@@ -54,6 +54,7 @@ void Messenger::introduce(const NodeInfo& node) {
   if (node.id >= peers_.size()) peers_.resize(node.id + 1);
   silences_.resize(peers_.size());
   peers_[node.id].known = true;
+  peers_[node.id].silent = false;  // That was said of another process.
   transport_.set_endpoint(node.id, node.peer());
 }
 
@@ -284,7 +285,6 @@ void Messenger::suspect(NodeId node) {
   const Nanos now = scheduler_.now();
   silences_[node].shunned_until = now + 4 * pace_.patience();
   if (std::exchange(peer.silent, true)) return;
-  silences_[node].since = now;
   ++scheduler_.stats().suspicions;
 }
 
@@ -294,11 +294,6 @@ void Messenger::inquire(NodeId node) {
   if (now - silences_[node].asked_at < pace_.patience() / 2) return;
   silences_[node].asked_at = now;
   open_anyway({{node, 0}, RegionKey()}, 0, Urgency::kNow, nullptr, nullptr);
-}
-
-Nanos Messenger::silent_for(NodeId node) {
-  if (node >= peers_.size() || !peers_[node].silent) return 0;
-  return scheduler_.now() - silences_[node].since;
 }
 
 // Each pass reads only what the one before it has asked for.

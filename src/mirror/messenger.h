@@ -65,7 +65,6 @@ class Messenger final : private fabric::Receiver {
 
   // Whether `node` has failed to answer, and not been heard from since.
   bool silent(NodeId node) const { return node >= peers_.size() || peers_[node].silent; }
-  Nanos silent_for(NodeId node);
   // Asks a silent node, at a bounded rate, whether it is back.
   void inquire(NodeId node);
 
@@ -139,7 +138,6 @@ class Messenger final : private fabric::Receiver {
   };
   static_assert(sizeof(Peer) == 64);
   struct Silence {
-    Nanos since = 0;
     Nanos shunned_until = 0;
     Nanos asked_at = 0;
   };

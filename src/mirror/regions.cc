@@ -69,10 +69,10 @@ std::vector<NodeInfo> Regions::candidates(NodeId partner) {
   const NodeInfo* beside = homes_.node(partner);
   if (beside == nullptr) return nodes;
   for (const NodeInfo& node : homes_.nodes()) {
-    if (node.draining) continue;
+    if (node.draining || node.machine == beside->machine) continue;
     if (messenger_.silent(node.id)) {
-      messenger_.inquire(node.id);  // Even beside the partner: going on alone needs its answer.
-    } else if (node.machine != beside->machine) {
+      messenger_.inquire(node.id);
+    } else {
       nodes.push_back(node);
     }
   }

@@ -1,5 +1,7 @@
 #include "mirror/repair.h"
 
+#include "base/check.h"
+
 namespace farlist {
 namespace {
 
@@ -9,8 +11,6 @@ constexpr Nanos kShortestWatch = 200 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
 constexpr Nanos kMostDeference = 1400 * kMillisecond;  // Longer than anyone watches an intent.
 constexpr Nanos kReloadPause = 250 * kMillisecond;
-// Going on with one copy forgets the other, so mere silence has to last before it counts.
-constexpr Nanos kSilenceBeforeAlone = kSecond;
 
 }  // namespace
 
@@ -56,12 +56,27 @@ Task<bool> Repair::await_turn(Route route) {
         scheduler_.now() - watched_since < 2 * messenger_.pace().patience() + deference_;
     if (!in_hand && repairing_ < kMostAtOnce) {
       ++repairing_;
-      if (!survivor.holds()) co_return true;
-      if (co_await take_intent(route, survivor)) co_return true;
+      const bool mistaken = co_await asked_an_old_process(found);
+      if (!mistaken && !survivor.holds()) co_return true;
+      if (!mistaken) {
+        if (co_await take_intent(route, survivor)) co_return true;
+      }
       --repairing_;
     }
     co_await scheduler_.sleep(std::max(kShortestWatch, 2 * messenger_.pace().round_trip()));
   }
+}
+
+// A node that has restarted and been given a copy is silent to those who still call its old
+// process.
+Task<bool> Repair::asked_an_old_process(const Examination& found) {
+  for (const Finding* finding : std::array{&found.primary, &found.mirror}) {
+    const Site site = finding->copy.site;
+    if (finding->holds() || !site.exists()) continue;
+    if (homes_.record_predates(site.node, found.route.home)) co_await homes_.reload_node(site.node);
+    if (homes_.incarnation(site.node) != finding->asked) co_return true;
+  }
+  co_return false;
 }
 
 Task<bool> Repair::take_intent(Route route, Finding survivor) {
@@ -88,6 +103,7 @@ Task<Repair::Examination> Repair::examine(Route route) {
   const std::array findings{&found.primary, &found.mirror};
   Batch batch(messenger_);
   for (Finding* finding : findings) {
+    finding->asked = homes_.incarnation(finding->copy.site.node);
     batch.add(finding->copy, kTimeless, &finding->intent).read(header::kIntent);
     batch.add({finding->copy.site, sealed}, kTimeless, &finding->intent).read(header::kIntent);
   }
@@ -185,22 +201,20 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
 
 // With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
 Task<bool> Repair::go_alone(const Examination& found) {
-  if (!is_the_only_silence(found.other().copy.site.node)) {
-    if (!co_await is_gone(found.other())) co_return false;
+  const bool gone = co_await is_gone(found.other());
+  const NodeId other = found.other().copy.site.node;
+  if (!gone && !RollCall::is_absent(*homes_.node(other))) {  // I4
+    scheduler_.spawn(call_roll(other));
+    co_return false;
   }
   if (!co_await seal(found.route, found.survivor().copy)) co_return false;
   const Route next{found.route.home, {found.route.at.epoch + 1, found.survivor().copy.site}};
   co_return co_await commit(next);
 }
 
-// Whether `node` has long been silent, while every other machine answers. A client that misses
-// several is more likely cut off itself, and must not leave a home to the one machine that it sees.
-bool Repair::is_the_only_silence(NodeId node) {
-  if (messenger_.silent_for(node) < kSilenceBeforeAlone) return false;
-  const std::string& machine = homes_.node(node)->machine;
-  return std::ranges::none_of(homes_.nodes(), [&](const NodeInfo& other) {
-    return other.machine != machine && !other.draining && messenger_.silent(other.id);
-  });
+Task<> Repair::call_roll(NodeId node) {
+  const bool absent = co_await roll_call_.call(node);
+  if (absent) deference_ = 0;  // The repairs that failed for want of this can now succeed.
 }
 
 // If the copies were collected because the epoch has passed, the directory refuses this.
@@ -211,9 +225,14 @@ Task<bool> Repair::declare_lost(const Examination& found) {
   co_return co_await commit(next);
 }
 
+// Requires that the placement was read before, so that the node's record is at least as new.
 Task<bool> Repair::is_gone(const Finding& finding) {
-  if (!finding.copy.site.exists() || finding.state == Finding::kForeign) co_return true;
-  co_return co_await homes_.has_ended(finding.copy.site.node);
+  if (!finding.copy.site.exists()) co_return true;
+  const bool reloaded = co_await homes_.reload_node(finding.copy.site.node);
+  if (!reloaded) co_return false;
+  // A process that has been superseded may still answer, but not for its successor's regions.
+  const NodeInfo& node = *homes_.node(finding.copy.site.node);
+  co_return node.ended || (finding.state == Finding::kForeign && finding.asked == node.incarnation);
 }
 
 Task<bool> Repair::seal(Route route, Copy copy) {
@@ -221,6 +240,8 @@ Task<bool> Repair::seal(Route route, Copy copy) {
 }
 
 Task<bool> Repair::commit(Route next) {
+  FARLIST_CHECK(!next.mirrored() || homes_.node(next.at.primary.node)->machine !=
+                                        homes_.node(next.at.mirror.node)->machine);
   const std::optional<Route> accepted = co_await homes_.advance(next);
   if (!accepted) co_return false;
   if (accepted->at == next.at) ++scheduler_.stats().repairs;

@@ -5,11 +5,14 @@
 //     write and every trusted read needs both, so none succeeds in that epoch from then on.
 // I2: The next epoch's copies hold what a sealed copy held, and so all that was ever acknowledged.
 // I3: Timeouts decide only when to try. A wrong suspicion costs a copy and nothing else.
+// I4: A copy is dropped without a replacement only if its memory is gone, or its node is absent
+//     from the roll call. A home is lost only if the memory of both copies is gone.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
 #include "mirror/regions.h"
+#include "mirror/roll_call.h"
 
 namespace farlist {
 
@@ -19,7 +22,8 @@ class Repair {
       : messenger_(messenger),
         scheduler_(messenger.scheduler()),
         homes_(homes),
-        regions_(regions) {}
+        regions_(regions),
+        roll_call_(messenger, homes) {}
 
   // Starts finding out, in the background, why `home` did not serve, and putting it right.
   void attend(HomeId home);
@@ -40,6 +44,7 @@ class Repair {
     Copy copy;  // With the key that it has now, if it holds the home.
     State state = kSilent;
     uint64_t intent = 0;
+    fabric::Incarnation asked = 0;  // The process of its node that was asked.
 
     bool holds() const { return state == kOpen || state == kSealed; }
   };
@@ -57,12 +62,13 @@ class Repair {
   Task<> see_to(HomeId home);
   Task<bool> await_turn(Route route);
   Task<bool> take_intent(Route route, Finding survivor);
+  Task<bool> asked_an_old_process(const Examination& found);
   Task<Examination> examine(Route route);
   Task<bool> repair(Route suspected);
   Task<bool> renew(const Examination& found);
   Task<bool> remirror(Route route, Copy survivor, std::vector<Copy> spares);
   Task<bool> go_alone(const Examination& found);
-  bool is_the_only_silence(NodeId node);
+  Task<> call_roll(NodeId node);
   Task<bool> declare_lost(const Examination& found);
   Task<bool> is_gone(const Finding& finding);
   Task<bool> seal(Route route, Copy copy);
@@ -72,6 +78,7 @@ class Repair {
   Scheduler& scheduler_;
   Homes& homes_;
   Regions& regions_;
+  RollCall roll_call_;
   absl::flat_hash_set<HomeId> attending_;
   size_t repairing_ = 0;
   bool directory_failed_ = false;

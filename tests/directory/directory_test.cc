@@ -80,11 +80,37 @@ TEST_P(DirectoryTest, ANodeThatComesBackKeepsItsMachineAndGoesOnDraining) {
   EXPECT_THAT(directory.put_node(successor).error(), HasSubstr("belongs to machine m0"));
 }
 
-TEST_P(DirectoryTest, OnlyACertainEndCounts) {
+TEST_P(DirectoryTest, RivalCallsCountOnceAndTheNodeTakesThemBack) {
   ClusterDirectory directory(connect());
-  const auto has_ended = [&](const ProcessIdentity& process) {
-    EXPECT_TRUE(directory.put_node(node_run_by(process)));
-    return directory.has_ended(0).value();
+  ASSERT_TRUE(directory.put_node(node_run_by(ProcessIdentity::of(getpid()))));
+  const NodeInfo seen = directory.node(0).value();
+  EXPECT_EQ(directory.call(seen)->missed_calls, 1U);
+  EXPECT_EQ(directory.call(seen)->missed_calls, 1U);
+  EXPECT_EQ(directory.call(directory.node(0).value())->missed_calls, 2U);
+  ASSERT_TRUE(directory.answer_roll_call(seen));
+  EXPECT_EQ(directory.node(0)->missed_calls, 0U);
+}
+
+TEST_P(DirectoryTest, NothingThatIsSaidOfAProcessTouchesItsSuccessor) {
+  ClusterDirectory directory(connect());
+  Registration node = node_run_by(ProcessIdentity::of(getpid()));
+  ASSERT_TRUE(directory.put_node(node));
+  const NodeInfo first = directory.node(0).value();
+  ASSERT_TRUE(directory.declare_ended(first));
+  EXPECT_TRUE(directory.node(0)->ended);
+
+  ++node.node.incarnation;
+  ASSERT_TRUE(directory.put_node(node));
+  ASSERT_TRUE(directory.call(directory.node(0).value()));
+  ASSERT_TRUE(directory.declare_ended(first));
+  ASSERT_TRUE(directory.answer_roll_call(first));
+  EXPECT_FALSE(directory.node(0)->ended);
+  EXPECT_EQ(directory.node(0)->missed_calls, 1U);
+}
+
+TEST(ProcessIdentity, OnlyACertainEndCounts) {
+  const auto has_ended = [](const ProcessIdentity& process) {
+    return process.fate() == ProcessIdentity::Fate::kEnded;
   };
   const Process child = Process::spawn({"sleep", "600"}, "/dev/null", Lifetime::kTied).value();
   const ProcessIdentity& identity = child.identity();

@@ -201,27 +201,47 @@ Task<Result<T>> Market::insist(Caller& caller, const char* what,
   }
 }
 
-Task<> Market::demand_progress(Process& process) {
-  Caller& caller = enrol(process, Role::kOther).caller;
+Task<> Market::await_joining(Process& process) {
   demand_ = "joining";
   while (process.engine().memory().homes().count() == 0) {
     co_await process.engine().scheduler().sleep(kRetryPause);
   }
-  for (Book& book : books_) co_await demand_of(caller, book);
 }
 
-Task<> Market::demand_of(Caller& caller, Book& book) {
+Task<> Market::demand_progress(Process& process) {
+  Caller& caller = enrol(process, Role::kOther).caller;
+  co_await await_joining(process);
+  for (Book& book : books_) {
+    co_await demand_walk(caller, book);
+    if (book.list) co_await demand_updates(caller, book);
+  }
+}
+
+Task<> Market::demand_reads(Process& process) {
+  Caller& caller = enrol(process, Role::kOther).caller;
+  co_await await_joining(process);
+  for (Book& book : books_) {
+    co_await demand_walk(caller, book);
+    for (size_t i = 0; book.list && i < book.keys.size(); ++i) {
+      const std::function find = [&] { return caller.find(*book.list, book.keys[i]); };
+      co_await insist(caller, "a find", find);
+    }
+  }
+}
+
+Task<> Market::demand_walk(Caller& caller, Book& book) {
   // Named first, since g++ 12 mishandles temporaries with destructors in a co_await expression.
   const std::function open = [&] { return caller.open(book.name); };
   learn(book, co_await insist(caller, "an open", open));
-  if (!book.list) co_return;
+  const std::function walk = [&] { return caller.walk(*book.list); };
+  if (book.list) co_await insist(caller, "a walk", walk);
+}
 
+Task<> Market::demand_updates(Caller& caller, Book& book) {
   const List list = *book.list;
   const Key key = dice_.among(book.keys);
-  const std::function walk = [&] { return caller.walk(list); };
   const std::function cancel = [&] { return caller.cancel(list, key); };
   const std::function insert = [&] { return caller.insert(list, key, ++values_); };
-  co_await insist(caller, "a walk", walk);
   co_await insist(caller, "a cancel", cancel);
   co_await insist(caller, "an insert", insert);
 }

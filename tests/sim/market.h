@@ -26,7 +26,9 @@ class Market {
 
   // Reads every list, and cancels and inserts in it, repeating each call until it is answered.
   Task<> demand_progress(Process& process);
-  // What that is waiting for.
+  // The same with reads alone, of every key.
+  Task<> demand_reads(Process& process);
+  // What those are waiting for.
   const std::string& demand() const { return demand_; }
 
  private:
@@ -53,7 +55,9 @@ class Market {
   Task<> look_up(Caller& caller, Book& book);
   Task<> insert(Caller& caller, Book& book, size_t key);
   Task<> run_hasty_janitor(Process& process);
-  Task<> demand_of(Caller& caller, Book& book);
+  Task<> await_joining(Process& process);
+  Task<> demand_walk(Caller& caller, Book& book);
+  Task<> demand_updates(Caller& caller, Book& book);
   template <typename T>
   Task<Result<T>> insist(Caller& caller, const char* what, std::function<Task<Result<T>>()> call);
   void learn(Book& book, const Result<List>& list);

@@ -171,7 +171,11 @@ void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) 
     check_loss(home);
   } else if (!next.mirror.exists()) {
     ++tally_[Rare::kAlone];
-    gave_up_a_copy_ |= holds(next.primary == before.primary ? before.mirror : before.primary, home);
+    const Site dropped = next.primary == before.primary ? before.mirror : before.primary;
+    if (!holds(dropped, home)) return;
+    gave_up_a_copy_ = true;
+    if (world_.node(dropped).was_frozen) return;
+    world_.timeline().fail("home {} dropped its copy on a healthy node", home);
   } else {
     const bool same_pair = next.primary == before.primary && next.mirror == before.mirror;
     ++tally_[same_pair ? Rare::kNullRepair : Rare::kRemirror];

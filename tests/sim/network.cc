@@ -92,7 +92,12 @@ Node& Network::add_node(size_t machine, uint32_t regions, uint32_t region_bytes)
 }
 
 void Network::set_state(Node& node, Node::State state) {
-  node.state = state;
+  const Node::State before = std::exchange(node.state, state);
+  node.was_frozen |= state == Node::kFrozen;
+  node.info.ended = state == Node::kDead && deaths_are_heard;
+  if (before == Node::kDead) ++node.info.incarnation;
+  if (state == Node::kUp) node.info.missed_calls = 0;
+  ++node.info.revision;
   if (state == Node::kDead) node.wipe();
   for (Connection* connection : node.connections) {
     if (state == Node::kDead) connection->abort();
@@ -102,6 +107,9 @@ void Network::set_state(Node& node, Node::State state) {
 
 void Network::send(Port& port, NodeId node, std::span<const std::byte> message, Fate fate) {
   if (fate == Fate::kLost || port.mute[node]) return;
+  // What was already on its way at a restart does reach the new process, which is harsher than
+  // life.
+  if (port.incarnations[node] != nodes_[node].info.incarnation) return break_connection(port, node);
   Packet* packet = new_packet(node);
   packet->bytes.assign(message.begin(), message.end());
   packet->sent = timeline_.moment();

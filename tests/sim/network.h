@@ -54,9 +54,10 @@ struct Packet {
 class Port : public Actor {
  public:
   ProcessId id = 0;
-  Nanos latency = 0;  // One way, on average.
-  NodeSet mute;       // What it sends to these is lost.
-  NodeSet deaf;       // What these answer is lost.
+  Nanos latency = 0;                                           // One way, on average.
+  NodeSet mute;                                                // What it sends to these is lost.
+  NodeSet deaf;                                                // What these answer is lost.
+  std::array<fabric::Incarnation, kMostNodes> incarnations{};  // That it means to reach.
 
  protected:
   Nanos next_arrival() const { return inbox_.empty() ? kNever : inbox_.front()->arrives; }
@@ -115,7 +116,7 @@ class Network {
 
   uint32_t interleave_odds = 0;  // That a node turns to others before any one verb.
   Nanos longest_delay = kSecond;
-  bool deaths_are_heard = true;  // As on one machine. Otherwise a dead node is only silent.
+  bool deaths_are_heard = true;  // And reported. Otherwise a dead node is only silent.
   std::vector<std::function<void(const Effect&)>> watchers;
 
  private:

@@ -22,7 +22,7 @@ fabric::Memory memory_of(size_t regions, size_t region_bytes) {
 }  // namespace
 
 Node::Node(NodeId id, size_t machine, uint32_t regions, uint32_t region_bytes)
-    : info{id, fmt::format("m{}", machine), "sim", regions},
+    : info{id, fmt::format("m{}", machine), "sim", regions, /*draining=*/false, /*incarnation=*/1},
       machine(machine),
       memory(memory_of(regions, region_bytes)) {}
 

@@ -25,6 +25,7 @@ struct Node {
   size_t machine;
   fabric::Memory memory;
   State state = kUp;
+  bool was_frozen = false;
   std::vector<Connection*> connections;
 };
 

@@ -48,7 +48,8 @@ struct Plan {
   size_t additions;
   size_t drains;
   size_t scribbles;
-  bool reckless;  // Whether a machine may die before the last death has been made good.
+  bool reckless;      // Whether a machine may die before the last death has been made good.
+  bool last_machine;  // Whether one of two machines dies as the trouble ends.
 };
 
 }  // namespace farlist::sim

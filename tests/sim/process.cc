@@ -14,7 +14,9 @@ class Process::Transport final : public fabric::Transport {
   explicit Transport(Process& process)
       : process_(process), origin_(process.timeline_.dice().between(kSecond, 1000 * kSecond)) {}
 
-  void set_endpoint(NodeId /*node*/, const fabric::Peer& /*peer*/) override {}
+  void set_endpoint(NodeId node, const fabric::Peer& peer) override {
+    process_.incarnations[node] = peer.incarnation;
+  }
   void send(NodeId node, std::span<const std::byte> message) override {
     process_.send(node, message);
   }

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "mirror/roll_call.h"
+
 namespace farlist::sim {
 
 class Registry::Visit final : public Directory {
@@ -15,9 +17,21 @@ class Registry::Visit final : public Directory {
     return answer(std::move(infos));
   }
 
-  Answer<bool> has_ended(NodeId node) override {
-    Network& network = registry_.network_;
-    return answer(network.deaths_are_heard && network.nodes()[node].state == Node::kDead);
+  Answer<NodeInfo> node(NodeId id) override { return answer(registry_.network_.nodes()[id].info); }
+
+  Answer<NodeInfo> call(const NodeInfo& seen) override {
+    Node& node = registry_.network_.nodes()[seen.id];
+    if (luck_ != Luck::kRefused && node.info.revision == seen.revision) {
+      ++node.info.missed_calls;
+      ++node.info.revision;
+      Timeline& timeline = registry_.timeline_;
+      timeline.after(timeline.dice().below(RollCall::kAnswerPeriod), [&node] {
+        if (node.state == Node::kUp && std::exchange(node.info.missed_calls, 0) != 0) {
+          ++node.info.revision;
+        }
+      });
+    }
+    return answer(node.info);
   }
 
   Answer<std::vector<Placement>> placements() override { return answer(registry_.placements_); }

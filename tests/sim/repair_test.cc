@@ -87,10 +87,10 @@ TEST(Repair, R2_LateOpenDoesNotUndoALaterSeal) {
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
 
+  for (size_t machine = 0; machine < story.world().machines(); ++machine) {
+    story.world().set_state(machine, Node::kUp);
+  }
   start_repair(story, slot, [&](Caller& client) {
-    for (size_t machine = 0; machine < story.world().machines(); ++machine) {
-      story.world().set_state(machine, Node::kUp);
-    }
     cut(story, client, story.placement(slot).primary);
     story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
   });
@@ -276,7 +276,7 @@ TEST(Repair, R5_WaitingForASilentNodeIsNotTakenForASlowNetwork) {
   EXPECT_LT(longest, 10 * client.process().latency);
 }
 
-TEST(Repair, R5_NodeBesideTheSurvivorIsAskedAgainBeforeGoingOnAlone) {
+TEST(Repair, R6_SilentNodeBesideTheSurvivorDoesNotKeepItFromGoingOnAlone) {
   Story story({10}, {.machines = 2, .nodes_per_machine = 2, .pages_per_home = 0});
   const Pointer slot = story.slot_of(10);
   const Placement at = story.placement(slot);
@@ -284,7 +284,6 @@ TEST(Repair, R5_NodeBesideTheSurvivorIsAskedAgainBeforeGoingOnAlone) {
   Memory& memory = client.process().engine().memory();
   client.process().mute = story.world().nodes_of(story.machine(at.mirror)).reset(at.mirror.node);
   story.run(client, memory.regions().inventory(memory.homes().nodes()));
-  client.process().mute.reset();
 
   story.world().set_state(story.machine(at.primary), Node::kFrozen);
   story.run_until([&] {
@@ -309,6 +308,52 @@ TEST(Repair, ClientThatSeesOnlyOneMachineGivesUpNoCopy) {
   EXPECT_EQ(story.cancel(client, 10), "unavailable");
   story.kill(seen);
   EXPECT_EQ(story.walk(), Prices{10});
+}
+
+// Tries for far longer than a roll call takes.
+void keep_cancelling_in_vain(Story& story, Caller& client) {
+  for (int i = 0; i < 8; ++i) EXPECT_EQ(story.cancel(client, 10), "unavailable");
+}
+
+TEST(Repair, R6_ClientCutOffFromOneOfTwoMachinesCostsNoMirror) {
+  Story story({10}, kTwoMachines);
+  Caller& client = story.new_client();
+  client.process().mute = story.world().nodes_of(0);
+  keep_cancelling_in_vain(story, client);
+  story.world().set_state(1, Node::kDead);
+  EXPECT_EQ(story.walk(), Prices{10});
+}
+
+TEST(Repair, R6_LastOfThreeMachinesServesThoughNoDeathIsReported) {
+  Story story({10});
+  story.world().network().deaths_are_heard = false;
+  story.world().set_state(0, Node::kDead);
+  story.await_tidiness();
+  story.world().set_state(1, Node::kDead);
+  // Each of these lives for less than a roll call.
+  for (int readers = 0;; ++readers) {
+    Caller& reader = story.new_client();
+    if (story.run(reader, reader.walk(story.list()))) break;
+    reader.process().crash();
+    ASSERT_LT(readers, 4);
+  }
+}
+
+TEST(Repair, R6_SilenceOfBothCopiesIsNoLoss) {
+  Story story({10}, kTwoMachines);
+  Caller& client = story.new_client();
+  for (const size_t machine : {0, 1}) story.world().set_state(machine, Node::kFrozen);
+  keep_cancelling_in_vain(story, client);
+  for (const size_t machine : {0, 1}) story.world().set_state(machine, Node::kUp);
+  EXPECT_EQ(story.cancel(client, 10), "ok");
+}
+
+TEST(Repair, CopyOnARestartedNodeIsNotMovedByOneWhoKnewItsOldProcess) {
+  Story story({10});
+  Caller& old_client = story.new_puppet();
+  for (NodeId node = 0; node < story.world().machines(); ++node) story.lose_and_mend({node, 0});
+  EXPECT_EQ(story.cancel(old_client, 10), "ok");
+  EXPECT_EQ(stats(old_client).repairs, 0U);
 }
 
 TEST(Repair, ListWithoutEitherCopyIsLostAndNotEmpty) {

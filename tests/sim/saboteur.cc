@@ -154,6 +154,7 @@ void Saboteur::drain_node() {
   Node& node = dice_.among(world_.network().nodes());
   timeline_.trace("n{} is to be drained", node.info.id);
   node.info.draining = true;
+  ++node.info.revision;
   ++world_.tally()[Rare::kDrain];
 }
 

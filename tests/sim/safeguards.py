@@ -98,9 +98,13 @@ STORIES = {
     "Repair.R5_LoneSurvivorThatWasSealedInVainServesReadsAgain": [
         Edit("src/mirror/repair.cc", "found.survivor().state == Finding::kSealed ||", "")
     ],
-    "Repair.R5_NodeBesideTheSurvivorIsAskedAgainBeforeGoingOnAlone": [
-        Edit("src/mirror/regions.cc", "if (node.draining)", "if (node.draining || node.machine == beside->machine)")
+    "Repair.R6_ClientCutOffFromOneOfTwoMachinesCostsNoMirror": [
+        Edit("src/mirror/repair.cc", "!gone && !RollCall::is_absent(*homes_.node(other))", "gone && !gone")
     ],
+    "Repair.R6_LastOfThreeMachinesServesThoughNoDeathIsReported": [
+        Edit("src/mirror/repair.cc", "scheduler_.spawn(call_roll(other));", "")
+    ],
+    "Repair.R6_SilenceOfBothCopiesIsNoLoss": [Edit("src/mirror/repair.cc", "co_return node.ended ||", "co_return true ||")],
     "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
         Edit("src/mirror/messenger.cc", "timely = false;", "")
     ],

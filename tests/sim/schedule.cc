@@ -26,7 +26,8 @@ class Schedule {
   Verdict run() {
     world_.network().longest_delay = plan_.longest_delay;
     world_.network().deaths_are_heard = plan_.deaths_are_heard;
-    if (world_.found() && stock() && storm() && demand_progress() && await_tidiness()) {
+    if (world_.found() && stock() && storm() && read_the_last_machine() && demand_progress() &&
+        await_tidiness()) {
       wake_the_rest();
     }
     world_.history().check();
@@ -66,6 +67,28 @@ class Schedule {
     return !timeline_.stopped();
   }
 
+  // Whatever the trouble left half done stays so, since nothing can be written.
+  bool read_the_last_machine() {
+    if (!plan_.last_machine || world_.machines() != 2) return true;
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      if (!world_.sound(home)) return true;
+    }
+    ++world_.tally()[Rare::kLastMachine];
+    world_.set_state(0, Node::kDead);
+    Process& reader = world_.add_process({.latency = plan_.latency});
+    reader.spawn(join(reader));
+    if (!await_demand(reader, market_.demand_reads(reader))) return false;
+    world_.set_state(0, Node::kUp);
+    return true;
+  }
+
+  bool await_demand(Process& process, Task<> demand) {
+    timeline_.trace("p{} must make progress", process.id);
+    if (complete(process, std::move(demand))) return true;
+    if (!timeline_.stopped()) timeline_.fail("p{} is stuck in {}", process.id, market_.demand());
+    return false;
+  }
+
   // While every paused process stays paused. An old process has old beliefs to get over.
   bool demand_progress() {
     Process* process = &timeline_.dice().among(world_.processes());
@@ -73,10 +96,7 @@ class Schedule {
       process = &world_.add_process({.latency = plan_.latency});
       process->spawn(join(*process));
     }
-    timeline_.trace("p{} must make progress", process->id);
-    if (complete(*process, market_.demand_progress(*process))) return true;
-    if (!timeline_.stopped()) timeline_.fail("p{} is stuck in {}", process->id, market_.demand());
-    return false;
+    return await_demand(*process, market_.demand_progress(*process));
   }
 
   bool await_tidiness() {
