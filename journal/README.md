@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |
+| [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [hints](hints.md) | The index: four round trips wherever the key falls |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |

@@ -1,0 +1,69 @@
+# Knowing that a machine is gone
+
+**Problem.** Most of failover needs no such knowledge: a suspected copy is replaced by a fresh one, and a
+wrong suspicion costs only the copying. Two steps are different, because they give something up:
+
+- *Going on alone* drops a copy with nothing to replace it, so that the survivor can serve reads.
+- *Declaring a home lost* can never be taken back.
+
+The first design decided both from what one client could see, and was wrong in both directions.
+
+| what was seen | the rule at fault |
+| --- | --- |
+| The last of three machines held every entry and served none, nor could it be dumped. | A client that missed two machines took itself for cut off, unless `/proc` showed that the nodes had ended. Across hosts it never does. |
+| With two machines, one client that could not reach one of them stripped the homes of their mirrors. The next crash lost them. | A client that missed just one machine for a second took that machine for dead. |
+
+From one client the two cases look alike, so no rule about its own silences can get both right. It needs
+a witness, and the directory is the one that every node and client already has.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A refused connection means death | A firewall that rejects looks the same, and a machine without power refuses nothing. |
+| Read the one copy, and ask the directory whether its epoch still stands | It drops nothing, but puts the directory on the path of every read. A lone mirror can also be one change ahead, so it cannot serve until it has been chosen. |
+| Keep the dropped copy as a fallback | Readers may have seen a half-done change on the survivor, which the fallback would undo. |
+| A lease or heartbeat for each node | A thousand writes a second to etcd, for ever, to answer a question that is hardly ever asked. |
+| Ask the janitors whether they reach the node | There may be none, or the one who is cut off may be the janitor. |
+| **A roll call through the directory** | Kept. |
+
+A node reads its own record twice a second. A client that would have to drop the node's copy adds one
+to a count in that record every 400 ms, and the node resets the count when it sees it. At eight the node
+is absent. A healthy cluster writes nothing, and the price is two reads a second for each node.
+
+We first meant to put a time into the record. That compares the clocks of two machines. Then we meant each
+client to watch for three seconds by itself, but a shell gives up after two, and the next starts from
+nothing. A count that only rises after its writer has seen it stand still needs neither.
+
+The same look at its record tells a node that another process has taken its id, and it exits.
+
+## What counts as lost
+
+Absence is not enough: two machines that were paused together wake with all their memory. A home is lost
+only when, for each copy, the node's *current* process answers without it, or that process is recorded as
+ended. A node records its own end when it is stopped, and an operator does it by `farlist retire`. For the
+nodes that `up` starts, its janitors play the service manager and record it. Until then the answer is
+`unavailable`, on one host as on many.
+
+## What it costs
+
+The last machine begins to serve about 4 s after the other has vanished, where a client on the same host
+used to need 1 s or none. A node that reaches the directory and nobody else is never dropped; with no spare
+machine its homes stay `unavailable` until it is stopped. We prefer that to a lost mirror.
+
+## Reads that needed a write
+
+On a lone copy nothing can be written, and `find` failed for good on a few keys: a lookup that met a
+half-merged page of the index first finished the merge. So did one that met a damaged page, or a damaged
+root. A lookup now reads through a marked page, and goes by the list's own links if the index is broken
+and cannot be mended.
+
+## Why the checks missed these
+
+- The simulator had deaths that nobody hears of. But before it demanded progress it brought back every
+  machine but one, so it never asked anything of a last survivor. Now one in two schedules on two machines
+  kills one as the trouble ends, and demands a walk and a find of every key.
+- It also *excused* the loss that follows a dropped mirror: its monitor counted the drop as the first of two
+  faults. Now it fails any schedule in which a copy is dropped on a node that was never frozen.
+- Every system test and the outside check ran all nodes in one pid namespace, where `/proc` answered.
+  They now run each node in its own.
