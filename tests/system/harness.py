@@ -10,12 +10,19 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 PROGRAM = os.environ.get("FARLIST", str(Path(__file__).parents[2] / "build/release/bin/farlist"))
 BUILD = Path(PROGRAM).resolve().parents[1]
 WRAPPER = []  # A command through which the program is run, if a test wants one.
 PATIENCE_S = 120
 # A starved machine must not turn into errors that a test takes for faults.
 DEADLINE_MS = 60_000
+
+
+def long(*values, **options):
+    """A variant of a test that only CI runs, so that `./run test` stays short."""
+    return pytest.param(*values, marks=pytest.mark.long, **options)
 
 
 def command_line(*arguments, through=()):

@@ -86,8 +86,8 @@ def test_a_node_is_added_and_another_drained(up, apart, transport):
         assert newcomer.wait() == -signal.SIGKILL
 
 
-def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_back(up):
-    cluster = up(nodes=2)
+def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_back(up, apart):
+    cluster = up(apart=apart, nodes=2)
     cluster.perform(["create a", *inserts("a", range(100))])
     send(signal.SIGKILL, cluster.nodes_of("m0"))
     assert cluster.script(["walk a"]) == walk_lines(range(100))
