@@ -3,9 +3,10 @@ add_library(farlist_engine STATIC async_client.cc engine.cc errors.cc lanes.cc u
 target_link_libraries(farlist_engine PUBLIC farlist_list)
 
 # Not by find_package, which would also want libcurl's headers, for a part that we do not use.
-find_library(PROMETHEUS_PULL_LIBRARY prometheus-cpp-pull REQUIRED)
+find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
+find_package(Boost REQUIRED)
 
 add_library(farlist_client STATIC client.cc client_metrics.cc connect.cc exporter.cc)
 target_link_libraries(farlist_client
   PUBLIC farlist_engine farlist_directory farlist_fabric
-  PRIVATE ${PROMETHEUS_PULL_LIBRARY})
+  PRIVATE Boost::headers ${PROMETHEUS_CORE_LIBRARY})

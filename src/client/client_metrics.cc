@@ -94,7 +94,7 @@ class ExportingMeter : public Meter {
   std::array<Waits, kCallNames.size()> waits_;
   std::array<Count, kErrorKinds> errors_;
   std::array<Count, kStatFields.size()> stats_;
-  std::optional<Exporter> exporter_;  // Last, so that its thread ends before the counts go.
+  std::optional<Exporter> exporter_;  // Last, so that its threads end before the counts go.
 };
 
 }  // namespace

@@ -10,19 +10,16 @@
 
 #include "base/answer.h"
 
-namespace prometheus {
-class Collectable;
-class Exposer;
-}  // namespace prometheus
-
 namespace farlist {
 
 using Metrics = std::vector<prometheus::MetricFamily>;
 
-// Serves /metrics from a thread of its own, for as long as it lives.
+// Serves /metrics from threads of its own, for as long as it lives. Silent, slow and flooding
+// connections do not keep it from answering, and take at most 64 of the process's descriptors.
 class Exporter {
  public:
-  // `address` is HOST:PORT. `collect` runs on that thread, once for each scrape.
+  // `address` is HOST:PORT. `collect` runs on one of those threads. Scrapes that come together may
+  // share one call.
   static Answer<Exporter> listen(const std::string& address, std::function<Metrics()> collect);
 
   Exporter(Exporter&&) noexcept;
@@ -32,10 +29,11 @@ class Exporter {
   int port() const;
 
  private:
+  class Server;
+
   Exporter();
 
-  std::shared_ptr<prometheus::Collectable> source_;
-  std::unique_ptr<prometheus::Exposer> server_;
+  std::unique_ptr<Server> server_;
 };
 
 // Builds one metric, sample by sample.

@@ -1,18 +1,26 @@
 """The endpoints for Prometheus: the cluster's, and a client's own."""
 
+import collections
+import contextlib
+import multiprocessing
+import os
 import signal
 import socket
+import struct
 import subprocess
+import urllib.error
+import urllib.parse
 import urllib.request
 
 import pytest
 
-from harness import inserts, send
+import harness
+from harness import PATIENCE_S, eventually, inserts, send
 
 
 def scrape(url):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    samples = [line.split() for line in direct.open(url).read().decode().splitlines()]
+    samples = [line.split() for line in direct.open(url, timeout=PATIENCE_S).read().decode().splitlines()]
     return {words[0]: float(words[1]) for words in samples if words[0] != "#"}
 
 
@@ -58,3 +66,84 @@ def test_a_client_shows_its_waits(up, farlist):
     assert seen['farlist_client_wait_seconds_sum{call="insert"}'] > 0
     assert seen['farlist_client_errors_total{code="absent"}'] == 1
     assert seen["farlist_client_round_trips_total"] > 10
+
+
+FILES = 128  # That the process behind `endpoint` may have open.
+NUISANCES = {
+    "silent": b"",
+    "unfinished": b"GET /metrics HTTP/1.1\r\nHost: a",
+    "garbage": b"\xff" * 10_000,
+    "unread": b"GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n",
+}
+
+
+@pytest.fixture(params=["cluster", "client"])
+def endpoint(request, up, monkeypatch):
+    """The process, the address and the URL of each kind of endpoint."""
+    cluster = up()
+    monkeypatch.setattr(harness, "WRAPPER", ["prlimit", f"--nofile={FILES}"])
+    if request.param == "cluster":
+        process, url = serve(cluster)
+    else:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            url = "http://%s:%d/metrics" % probe.getsockname()
+        process = cluster.start("janitor", "--metrics-listen", url.split("/")[2])
+    address = ("127.0.0.1", urllib.parse.urlsplit(url).port)
+
+    def listens():
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == 0
+
+    eventually(listens)
+    return process, address, url
+
+
+def is_healthy(process, url):
+    return scrape(url).get("farlist_up", 1) == 1 and len(os.listdir(f"/proc/{process.pid}/fd")) < FILES // 2
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("nuisance", NUISANCES)
+def test_idle_connections_neither_block_a_scrape_nor_use_up_descriptors(endpoint, nuisance):
+    process, address, url = endpoint
+    with contextlib.ExitStack() as held:
+        for _ in range(4 * FILES):
+            connection = held.enter_context(socket.create_connection(address, PATIENCE_S))
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(NUISANCES[nuisance])
+        assert is_healthy(process, url)
+        process.terminate()
+        assert process.wait(PATIENCE_S) in (0, -signal.SIGTERM)
+
+
+def flood(address, message, attempts):
+    held = collections.deque(maxlen=500)
+    while True:
+        held.append(socket.socket())
+        held[-1].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # Frees its port at once.
+        held[-1].settimeout(0.01)
+        with contextlib.suppress(OSError):
+            held[-1].connect(address)
+            held[-1].send(message)
+        attempts.value += 1
+
+
+@pytest.mark.parametrize("nuisance", ["silent", "unread"])
+def test_scrapes_are_answered_during_a_flood(endpoint, nuisance):
+    process, address, url = endpoint
+    attempts = multiprocessing.RawValue("q")
+    stranger = multiprocessing.get_context("fork").Process(target=flood, args=(address, NUISANCES[nuisance], attempts))
+    stranger.start()
+    try:
+        eventually(lambda: attempts.value > 5000)
+        for _ in range(5):
+            assert is_healthy(process, url)
+    finally:
+        stranger.kill()
+        stranger.join()
+
+
+def test_other_paths_are_not_found(endpoint):
+    *_, url = endpoint
+    assert scrape(url + "?format=text")
+    assert pytest.raises(urllib.error.HTTPError, scrape, url + "/more").value.code == 404
