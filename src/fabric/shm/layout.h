@@ -88,7 +88,8 @@ struct Block {
   uint64_t* reply() { return reinterpret_cast<uint64_t*>(this + 1); }
 
   std::atomic<uint64_t> outcome;  // One of the above, or the reply's words.
-  Nanos due;                      // The injected latency: the client looks away until then.
+  // The injected latency: the client looks away until then. On the host's clock (clock.h).
+  Nanos due;
 };
 
 // One client's part of a segment, wherever it is mapped.

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "fabric/pacer.h"
+#include "fabric/shm/clock.h"
 #include "fabric/shm/layout.h"
 #include "fabric/shm/segment_file.h"
 
@@ -194,7 +195,7 @@ class ShmServer final : public Server {
     const uint64_t outcome =
         job.message ? memory_.run(*job.message, block.reply()) : Block::kMalformed;
     now_ = monotonic_now();
-    block.due = now_ + settings_.latency;
+    block.due = now_ - clock_offset_ + settings_.latency;
     block.outcome.store(outcome, std::memory_order_release);
     std::atomic<Sequence>& next = desk_.next[job.place];  // Last, for S4.
     next.store(next.load(std::memory_order_relaxed) + 1, std::memory_order_release);
@@ -217,6 +218,7 @@ class ShmServer final : public Server {
   robust_list_head obituaries_{};
   robust_list obituary_{};
 
+  const Nanos clock_offset_ = clock_offset();
   Nanos now_ = 0;
   std::array<uint64_t, kMaxPlaces / NodeDesk::kPlacesPerBell> may_have_more_{};
   std::vector<PlaceId> callers_;

@@ -13,6 +13,7 @@
 #include "fabric/connect.h"
 #include "fabric/frames.h"
 #include "fabric/pacer.h"
+#include "fabric/shm/clock.h"
 #include "fabric/shm/layout.h"
 #include "fabric/shm/tenancy.h"
 
@@ -240,9 +241,9 @@ class ShmTransport final : public Transport {
     const Block& block = block_of(oldest);
     const uint64_t outcome = block.outcome.load(std::memory_order_acquire);
     if (outcome == Block::kPending) return outcome;
-    oldest.due = block.due;
+    oldest.due = block.due + clock_offset_;
     if (!crowded()) prefetch(&block, oldest.prefetch_bytes);
-    return now_ < block.due ? Block::kPending : outcome;
+    return now_ < oldest.due ? Block::kPending : outcome;
   }
 
   // Only the next post can write over the block.
@@ -313,6 +314,7 @@ class ShmTransport final : public Transport {
   // Messages for which there was no ticket or no block.
   absl::flat_hash_map<NodeId, FrameQueue> backlogs_;
   Pacer pacer_;
+  const Nanos clock_offset_ = clock_offset();
   bool worked_ = false;  // Since the last `wait`.
   Nanos now_ = 0;        // As last read, so never ahead.
   Nanos posted_at_ = 0;  // The first post of this turn on a crowded core.
