@@ -15,7 +15,7 @@ struct Arguments {
 
 Answer<void> write_dump(const Arguments& arguments) {
   std::error_code ignored;
-  if (const auto there = std::filesystem::status(arguments.file, ignored);
+  if (const auto there = std::filesystem::symlink_status(arguments.file, ignored);
       exists(there) && !is_regular_file(there)) {
     return failure("{} is not a regular file, and a dump would replace it", arguments.file);
   }

@@ -9,6 +9,7 @@
 #include "cluster/node.h"
 #include "cluster/stop_signals.h"
 #include "directory/location.h"
+#include "fabric/tcp/address.h"
 
 namespace farlist::cli {
 namespace {
@@ -19,7 +20,48 @@ std::string host_name() {
   return name.data();
 }
 
-Answer<void> serve(const NodeOptions& options) {
+std::optional<bool> is_loopback(const std::string& endpoint) {
+  const Answer<fabric::tcp::Address> address = fabric::tcp::Address::resolve(endpoint);
+  return address ? std::optional(address->is_loopback()) : std::nullopt;
+}
+
+// An etcd beyond loopback means that the cluster has other machines. To them, a loopback address
+// in the directory would mean themselves.
+Answer<void> check_reachable(const NodeOptions& options) {
+  const Answer<Location> location = Location::resolve(options.cluster);
+  FARLIST_TRY(location);
+  if (!options.advertised_host.empty() || is_loopback(options.listen) != true) return {};
+  for (const std::string& member : location->etcd_members()) {
+    if (is_loopback(member) != false) continue;
+    return failure(
+        "{} is a loopback address here, which other machines cannot reach, and etcd at {} is not. "
+        "Give --listen an address of this machine's network. If the whole cluster is on this "
+        "machine, say so with --advertise 127.0.0.1",
+        options.listen, member);
+  }
+  return {};
+}
+
+// Each container has a host name of its own, though all of a host's containers fail together. This
+// only warns, because virtual machines that were cloned while running share a boot id too.
+void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machine) {
+  const ProcessIdentity self = ProcessIdentity::of(getpid());
+  if (self.boot_id().empty()) return;
+  for (const Registration& other :
+       directory.registrations().value_or(std::vector<Registration>())) {
+    if (other.node.machine == machine || other.process.boot_id() != self.boot_id()) continue;
+    fmt::print(
+        stderr,
+        "Warning: this node of machine {} seems to share a kernel with node {} of machine {}, "
+        "and the two may get both copies of a home. If they fail together, give them the same "
+        "--machine.\n",
+        machine, other.node.id, other.node.machine);
+    return;
+  }
+}
+
+Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
+  FARLIST_TRY(check_reachable(options));
   FARLIST_TRY(await_founding(options.cluster, Founding::kProposed));
   const StopSignals stop;
   const auto directory = open_directory(options.cluster);
@@ -29,6 +71,7 @@ Answer<void> serve(const NodeOptions& options) {
   const NodeInfo& info = (*node)->info();
   fmt::print(stderr, "Node {} of machine {} serves {} regions at {}.\n", info.id, info.machine,
              info.regions, info.endpoint);
+  if (!machine_is_given) warn_of_shared_kernel(**directory, info.machine);
   return (*node)->run(**directory, stop);
 }
 
@@ -40,7 +83,9 @@ void add_node(CLI::App& program) {
       program,
       {"node", "Lend this machine's memory to a cluster, until stopped",
        "--cluster etcd://10.0.0.1:2379/floor --listen 10.0.0.7:7400 --secret-file secret"},
-      [options] { return to_exit(serve(*options)); });
+      [options, &program] {
+        return to_exit(serve(*options, program.get_subcommand("node")->count("--machine") != 0));
+      });
   add_cluster_option(command, options->cluster);
   command.add_option("--listen", options->listen, "HOST:PORT; beyond loopback it needs a secret")
       ->capture_default_str();

@@ -1,28 +1,25 @@
 #include "cli/outputs.h"
 
-#include <unistd.h>
-
 #include <filesystem>
-#include <fstream>
 
+#include "directory/files.h"
+#include "directory/trust.h"
 #include "floor/report.h"
 
 namespace farlist::cli {
 
 Answer<void> check_writable(const std::string& path) {
   if (path.empty()) return {};
-  const std::filesystem::path file = std::filesystem::absolute(path);
-  if (is_directory(file)) return failure("cannot write {}: it is a folder", path);
-  if (access((exists(file) ? file : file.parent_path()).c_str(), W_OK) == 0) return {};
-  return system_failure("cannot write {}", path);
+  if (const Answer<void> checked = check_output(path); !checked) {
+    return failure("cannot write {}: {}", path, checked.error());
+  }
+  return {};
 }
 
 Answer<void> write_output(const std::string& path, std::string_view contents) {
-  std::ofstream file(path, std::ios::binary);
-  file << contents;
-  file.close();
-  if (!file) return system_failure("cannot write {}", path);
-  return {};
+  const Answer<fabric::Descriptor> file = open_output(path);
+  if (!file) return failure("cannot write {}: {}", path, file.error());
+  return write_all(file->get(), contents, path);
 }
 
 void Outputs::add_options(CLI::App& command) {

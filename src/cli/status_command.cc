@@ -19,11 +19,19 @@ struct Arguments {
 
 const char* state(bool up) { return up ? "up" : "down"; }
 
-Json describe(const std::vector<Process>& processes) {
+// A stopped process counts as down. Whether a hidden one is stopped cannot be seen from here.
+bool is_running(const Member& member) {
+  return member.state == Member::State::kHidden ||
+         member.process.identity().fate() == ProcessIdentity::Fate::kRunning;
+}
+
+Json describe(const std::vector<Member>& members) {
   Json all = Json::array();
-  for (const Process& process : processes) {
-    const bool runs = process.identity().fate() == ProcessIdentity::Fate::kRunning;
-    all.push_back({{"id", all.size()}, {"pid", process.pid()}, {"state", state(runs)}});
+  for (const Member& member : members) {
+    all.push_back({{"id", all.size()},
+                   {"pid", member.process.pid()},
+                   {"local", member.process.alive()},
+                   {"state", state(is_running(member))}});
   }
   return all;
 }
@@ -33,6 +41,7 @@ Json describe(const NodeSurvey& surveyed) {
   return {{"id", node.id},
           {"machine", node.machine},
           {"pid", process.pid},
+          {"local", Process(process).alive()},
           {"state", state(surveyed.up)},
           {"live_entries", surveyed.live_entries},
           {"homes", surveyed.homes},
@@ -58,14 +67,26 @@ Json describe(const Survey& survey) {
 }
 
 // What only the machine that runs the cluster can tell.
-void add_local_facts(const LocalCluster& cluster, Json& status) {
+Answer<void> add_local_facts(const LocalCluster& cluster, Json& status) {
   for (Json& node : status["nodes"]) {
+    // The directory has the pid that the node has in its own pid namespace.
+    const Answer<Member> member = cluster.node(node["id"]);
+    FARLIST_TRY(member);
+    if (member->state == Member::State::kInReach) {
+      node["pid"] = member->process.pid();
+      node["local"] = true;
+    }
     const NodeCounters served = cluster.counters(node["id"]);
     node["messages"] = served.messages;
     node["verbs"] = served.verbs;
   }
-  status["janitors"] = describe(cluster.janitors());
-  status["etcd_members"] = describe(cluster.etcd_members());
+  const Answer<std::vector<Member>> janitors = cluster.janitors();
+  FARLIST_TRY(janitors);
+  status["janitors"] = describe(*janitors);
+  const Answer<std::vector<Member>> etcd_members = cluster.etcd_members();
+  FARLIST_TRY(etcd_members);
+  status["etcd_members"] = describe(*etcd_members);
+  return {};
 }
 
 std::string text_of(const Json& value) {
@@ -111,7 +132,7 @@ Answer<void> show_status(const Arguments& arguments) {
   FARLIST_TRY(survey);
   Json status = describe(*survey);
   if (const Answer<LocalCluster> local = LocalCluster::open(arguments.cluster)) {
-    add_local_facts(*local, status);
+    FARLIST_TRY(add_local_facts(*local, status));
   }
   if (arguments.json) {
     fmt::print("{}\n", status.dump());

@@ -10,6 +10,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
+#include "cluster/patience.h"
 #include "directory/files.h"
 #include "directory/location.h"
 
@@ -31,9 +32,65 @@ std::string prefix_of(Role role) {
 
 std::string name_of(Role role, size_t index) { return prefix_of(role) + std::to_string(index); }
 
+// A process takes its lock just after it starts, and loses it just before it ends.
+constexpr Nanos kTimeWithoutLock = 5 * kSecond;
+
+// Unlike std::filesystem::exists, true of a symbolic link that points nowhere.
+bool is_taken(const std::filesystem::path& name) {
+  std::error_code error;
+  return symlink_status(name, error).type() != std::filesystem::file_type::not_found;
+}
+
+// A folder that others could once write may still hold what they planted.
+Answer<void> check_inner_folder(const std::filesystem::path& path) {
+  if (std::error_code error; is_symlink(path, error)) {
+    return failure("{} is a symbolic link, where a folder of the cluster's own should be",
+                   path.string());
+  }
+  if (!is_taken(path)) return {};
+  return trusted_folder(path).map([](const auto&) {});
+}
+
+// Replaces the file, so that an earlier process's lock no longer counts.
+Answer<fabric::Descriptor> make_process_file(const std::filesystem::path& path,
+                                             std::string_view text) {
+  FARLIST_TRY(write_private_file(path, text));
+  return open_own_file(path, O_WRONLY);
+}
+
+// Nothing if the file names a living process that does not hold the lock.
+Answer<std::optional<Member>> read_process_file(const std::filesystem::path& path) {
+  if (!is_taken(path)) return Member{};
+  const Answer<fabric::Descriptor> file = open_own_file(path, O_RDONLY);
+  FARLIST_TRY(file);
+  const Answer<std::string> text = read_all(file->get(), path);
+  FARLIST_TRY(text);
+  const ProcessIdentity named = ProcessIdentity::parse(*text).value_or(ProcessIdentity{});
+  const Process out_of_reach(ProcessIdentity{.pid = named.pid});
+
+  while (const std::optional<pid_t> holder = lock_holder(file->get())) {
+    const ProcessIdentity identity = ProcessIdentity::of(*holder);
+    // Had the holder ended meanwhile, its pid could have passed to a stranger.
+    if (lock_holder(file->get()) != holder) continue;
+    if (*holder == 0 || identity.fate() == ProcessIdentity::Fate::kUnknown) {
+      return Member{Member::State::kHidden, out_of_reach};
+    }
+    return Member{Member::State::kInReach, Process(identity)};
+  }
+  if (Process(named).alive()) return std::nullopt;
+  return Member{Member::State::kEnded, out_of_reach};
+}
+
 }  // namespace
 
-Folder::Folder(const std::filesystem::path& path) : path_(absolute(path).lexically_normal()) {}
+Answer<Folder> Folder::open(const std::filesystem::path& path, IfMissing if_missing) {
+  const Answer<std::filesystem::path> trusted = trusted_folder(path, if_missing);
+  FARLIST_TRY(trusted);
+  for (const std::string_view name : {kProcesses, kLogs}) {
+    FARLIST_TRY(check_inner_folder(*trusted / name));
+  }
+  return Folder(*trusted);
+}
 
 std::filesystem::path Folder::secret_file() const { return path_ / Location::kSecretFile; }
 std::filesystem::path Folder::etcd_data() const { return path_ / kEtcdData; }
@@ -41,8 +98,12 @@ std::filesystem::path Folder::log(Role role, size_t index) const {
   return path_ / kLogs / (name_of(role, index) + ".log");
 }
 
+std::filesystem::path Folder::process_file(Role role, size_t index) const {
+  return path_ / kProcesses / name_of(role, index);
+}
+
 Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) const {
-  const int folder = open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int folder = ::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (folder < 0) return system_failure("cannot open the folder {}", path_.string());
   const absl::Cleanup closer = [folder] {
     flock(folder, LOCK_UN);  // A child that has not got as far as exec shares the lock.
@@ -52,22 +113,28 @@ Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) cons
   return work();
 }
 
+bool Folder::occupied() const { return is_taken(path_ / kShmNameFile); }
+
 Answer<std::string> Folder::shm_name() const {
-  if (std::error_code error; !exists(path_ / kShmNameFile, error) && !error) {
-    return failure("there is no cluster in {}", path_.string());
+  if (!occupied()) return failure("there is no cluster in {}", path_.string());
+  Answer<std::string> name = read_own_file(path_ / kShmNameFile);
+  // `down` removes the files of this name, which must therefore stay within /dev/shm.
+  if (name && (!name->starts_with("farlist-") || name->find('/') != std::string::npos)) {
+    return failure("{} is damaged", (path_ / kShmNameFile).string());
   }
-  return read_file(path_ / kShmNameFile);
+  return name;
 }
 
 Answer<void> Folder::occupy(const std::string& shm_name) const {
   for (const std::string_view name : kOurs) {
-    if (std::error_code error; exists(path_ / name, error)) {
+    if (is_taken(path_ / name)) {
       return failure("{} is in the way; choose another folder", (path_ / name).string());
     }
   }
   FARLIST_TRY(write_private_file(path_ / kShmNameFile, shm_name));
-  FARLIST_TRY(make_private_folder(path_ / kProcesses));
-  return make_private_folder(path_ / kLogs);
+  FARLIST_TRY(trusted_folder(path_ / kProcesses, IfMissing::kCreate));
+  FARLIST_TRY(trusted_folder(path_ / kLogs, IfMissing::kCreate));
+  return {};
 }
 
 void Folder::vacate() const {
@@ -75,34 +142,70 @@ void Folder::vacate() const {
   for (const std::string_view name : kOurs) remove_all(path_ / name, ignored);
 }
 
-Answer<void> Folder::record(Role role, size_t index, const Process& process) const {
-  return write_private_file(path_ / kProcesses / name_of(role, index),
-                            process.identity().to_string());
+Answer<Process> Folder::launch(Role role, size_t index, const std::vector<std::string>& command,
+                               Lifetime lifetime) const {
+  // A log stays from cluster to cluster, so it may be older than the folder's privacy.
+  FARLIST_TRY(open_own_file(log(role, index), O_WRONLY | O_CREAT));
+  const std::filesystem::path path = process_file(role, index);
+  const Answer<fabric::Descriptor> file = make_process_file(path, "");
+  FARLIST_TRY(file);
+  Answer<Process> process = Process::spawn(command, log(role, index), lifetime, file->get());
+  FARLIST_TRY(process);
+  if (const Answer<void> named = write_all(file->get(), process->identity().to_string(), path);
+      !named) {
+    std::ignore = kill_all({*process});  // It may not hold its lock yet, so `down` could miss it.
+    return tl::unexpected(named.error());
+  }
+  return process;
 }
 
-Process Folder::process(Role role, size_t index) const {
-  const std::string text = read_file(path_ / kProcesses / name_of(role, index)).value_or("");
-  return Process(ProcessIdentity::parse(text).value_or(ProcessIdentity{}));
+Answer<void> Folder::enlist(Role role, size_t index) const {
+  const std::filesystem::path path = process_file(role, index);
+  Answer<fabric::Descriptor> file =
+      make_process_file(path, ProcessIdentity::of(getpid()).to_string());
+  FARLIST_TRY(file);
+  if (!take_lock(file->get())) return system_failure("cannot lock {}", path.string());
+  file->keep_open();
+  return {};
 }
 
-std::map<size_t, Process> Folder::processes(Role role) const {
-  std::map<size_t, Process> found;
+Answer<Member> Folder::member(Role role, size_t index) const {
+  const std::filesystem::path path = process_file(role, index);
+  Answer<std::optional<Member>> found;
+  const bool settled = wait_until(kTimeWithoutLock, [&] {
+    found = read_process_file(path);
+    return !found || found->has_value();
+  });
+  FARLIST_TRY(found);
+  if (settled) return **found;
+  return failure(
+      "{} names a running process that this version of farlist did not start from this folder; "
+      "stop that process by other means, or remove the file",
+      path.string());
+}
+
+Answer<std::map<size_t, Member>> Folder::members(Role role) const {
+  std::map<size_t, Member> found;
   const std::string prefix = prefix_of(role);
   std::error_code none_there;
   for (const auto& file : std::filesystem::directory_iterator(path_ / kProcesses, none_there)) {
     const std::string name = file.path().filename();
     size_t index = 0;
-    if (name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &index)) {
-      found.emplace(index, process(role, index));
-    }
+    if (!name.starts_with(prefix) || !absl::SimpleAtoi(name.substr(prefix.size()), &index))
+      continue;
+    const Answer<Member> one = member(role, index);
+    FARLIST_TRY(one);
+    found.emplace(index, *one);
   }
   return found;
 }
 
-std::vector<Process> Folder::all_processes() const {
-  std::vector<Process> all;
+Answer<std::vector<Member>> Folder::all_members() const {
+  std::vector<Member> all;
   for (const Role role : {Role::kJanitor, Role::kNode, Role::kEtcd}) {
-    for (const auto& [index, process] : processes(role)) all.push_back(process);
+    const Answer<std::map<size_t, Member>> in_role = members(role);
+    FARLIST_TRY(in_role);
+    for (const auto& [index, member] : *in_role) all.push_back(member);
   }
   return all;
 }

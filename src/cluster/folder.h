@@ -5,6 +5,10 @@
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
 //   etcd/                the members' data
 //   logs/ROLE-N.log      these stay when the cluster goes
+//
+// Each process holds a lock on its file in processes/ for as long as it lives. The lock decides
+// which process is the cluster's, and the file's text does not: the kernel names a lock's holder by
+// the pid that it has in the asker's pid namespace, and no text can make it name another.
 #pragma once
 
 #include <filesystem>
@@ -12,14 +16,31 @@
 #include <string>
 
 #include "cluster/process.h"
+#include "directory/trust.h"
 
 namespace farlist {
 
 enum class Role : uint8_t { kNode, kJanitor, kEtcd };
 
+// The latest process in one role of a cluster.
+struct Member {
+  enum class State : uint8_t {
+    kEnded,    // Or there has been none, and then the pid is 0.
+    kInReach,  // It was alive, and `process` can signal it.
+    kHidden,   // It was alive, in a pid namespace into which this process cannot see.
+  };
+
+  bool ended() const { return state == State::kEnded; }
+
+  State state = State::kEnded;
+  Process process;  // Unless it is in reach, this has a pid to show and signals nobody.
+};
+
 class Folder {
  public:
-  explicit Folder(const std::filesystem::path& path);
+  // Refuses a folder that another user could change (directory/trust.h).
+  static Answer<Folder> open(const std::filesystem::path& path,
+                             IfMissing if_missing = IfMissing::kFail);
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path secret_file() const;
@@ -29,20 +50,32 @@ class Folder {
   // Runs `work` while no other process does. For starting and stopping only: trading never waits.
   Answer<void> exclusively(const std::function<Answer<void>()>& work) const;
 
+  bool occupied() const;
   // Fails if the folder holds no cluster.
   Answer<std::string> shm_name() const;
   // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
   Answer<void> occupy(const std::string& shm_name) const;
   void vacate() const;
 
-  Answer<void> record(Role role, size_t index, const Process& process) const;
-  Process process(Role role, size_t index) const;
+  // Runs a command as the member in this role, with its output in that member's log.
+  Answer<Process> launch(Role role, size_t index, const std::vector<std::string>& command,
+                         Lifetime lifetime) const;
+  // Makes this process the member in this role. It must not call `member` for itself afterwards,
+  // because a process loses its lock when it closes any descriptor of the file.
+  Answer<void> enlist(Role role, size_t index) const;
+
+  // Fails if the member's file names a living process that does not hold the lock.
+  Answer<Member> member(Role role, size_t index) const;
   // By index.
-  std::map<size_t, Process> processes(Role role) const;
+  Answer<std::map<size_t, Member>> members(Role role) const;
   // Clients first, so that none is left to repair what is being stopped.
-  std::vector<Process> all_processes() const;
+  Answer<std::vector<Member>> all_members() const;
 
  private:
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::filesystem::path process_file(Role role, size_t index) const;
+
   std::filesystem::path path_;
 };
 

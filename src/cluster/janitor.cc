@@ -45,7 +45,8 @@ Task<> supervise(Memory& memory, std::unique_ptr<ClusterDirectory> directory) {
 Answer<void> serve_as_janitor(const std::string& cluster, const Options& options,
                               std::optional<size_t> index) {
   const Answer<Panel> panel =
-      index ? Folder(cluster).shm_name().and_then(Panel::open) : Panel::unshared();
+      index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(Panel::open)
+            : Panel::unshared();
   FARLIST_TRY(panel);
   const std::atomic<bool>& cut_off = panel->of_janitor(index.value_or(0)).cut_off;
   const Answer<std::unique_ptr<Engine>> engine =

@@ -28,10 +28,11 @@ std::string last_line_of(const std::filesystem::path& log) {
 Answer<std::string> Launcher::start_etcd() const {
   const Answer<EtcdPlan> plan = plan_local_etcd(folder_.etcd_data(), kEtcdMembers);
   FARLIST_TRY(plan);
-  FARLIST_TRY(make_private_folder(folder_.etcd_data()));
+  FARLIST_TRY(trusted_folder(folder_.etcd_data(), IfMissing::kCreate));
   Starting members;
   for (size_t index = 0; index < kEtcdMembers; ++index) {
-    const Answer<Process> member = launch(Role::kEtcd, index, plan->commands[index]);
+    const Answer<Process> member =
+        folder_.launch(Role::kEtcd, index, plan->commands[index], lifetime_);
     FARLIST_TRY(member);
     members.emplace(index, *member);
   }
@@ -52,7 +53,7 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
     command.insert(command.end(),
                    {"--id", std::to_string(*node.id), "--machine", node.machine, "--memory-mib",
                     std::to_string(node.memory_mib), "--listen", node.listen});
-    const Answer<Process> process = launch(Role::kNode, *node.id, command);
+    const Answer<Process> process = folder_.launch(Role::kNode, *node.id, command, lifetime_);
     FARLIST_TRY(process);
     processes.emplace(*node.id, *process);
   }
@@ -71,19 +72,8 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
 Answer<void> Launcher::start_janitor(size_t index) const {
   std::vector<std::string> command = own_command("janitor");
   command.push_back(fmt::format("--index={}", index));
-  FARLIST_TRY(launch(Role::kJanitor, index, command));
+  FARLIST_TRY(folder_.launch(Role::kJanitor, index, command, lifetime_));
   return {};
-}
-
-Answer<Process> Launcher::launch(Role role, size_t index,
-                                 const std::vector<std::string>& command) const {
-  Answer<Process> process = Process::spawn(command, folder_.log(role, index), lifetime_);
-  FARLIST_TRY(process);
-  if (const Answer<void> recorded = folder_.record(role, index, *process); !recorded) {
-    std::ignore = kill_all({*process});  // Nobody could stop it later.
-    return tl::unexpected(recorded.error());
-  }
-  return process;
 }
 
 std::vector<std::string> Launcher::own_command(const char* name) const {

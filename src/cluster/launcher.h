@@ -22,7 +22,6 @@ class Launcher {
  private:
   using Starting = std::map<size_t, Process>;
 
-  Answer<Process> launch(Role role, size_t index, const std::vector<std::string>& command) const;
   std::vector<std::string> own_command(const char* name) const;
   // `strike_off` removes those that are ready. Fails if one of the others ends, and says why.
   Answer<void> await(Role role, Starting starting,

@@ -34,10 +34,23 @@ std::string random_digits(size_t count) {
   return digits;
 }
 
+// Changes nothing unless it can end every process. Otherwise some would run on, and with their
+// files gone nobody could find them.
 Answer<void> tear_down(const Folder& folder) {
+  if (!folder.occupied()) return {};
   const Answer<std::string> shm_name = folder.shm_name();
-  if (!shm_name) return {};
-  FARLIST_TRY(kill_all(folder.all_processes()));
+  FARLIST_TRY(shm_name);
+  const Answer<std::vector<Member>> members = folder.all_members();
+  FARLIST_TRY(members);
+  std::vector<Process> processes;
+  for (const auto& [state, process] : *members) {
+    if (state == Member::State::kHidden) {
+      return failure("the cluster in {} has processes in another pid namespace; stop it from there",
+                     folder.path().string());
+    }
+    processes.push_back(process);
+  }
+  FARLIST_TRY(kill_all(processes));
   fabric::remove_shm_segment(*shm_name);
   Panel::remove(*shm_name);
   unlink(embedded_store_path(*shm_name).c_str());
@@ -47,7 +60,9 @@ Answer<void> tear_down(const Folder& folder) {
 
 // Clears away a cluster of which no process is left, as after a reboot.
 Answer<void> make_way(const Folder& folder) {
-  if (std::ranges::any_of(folder.all_processes(), &Process::alive)) {
+  const Answer<std::vector<Member>> members = folder.all_members();
+  FARLIST_TRY(members);
+  if (!std::ranges::all_of(*members, &Member::ended)) {
     return failure("a cluster is running in {0}; `farlist down --cluster {0}` stops it",
                    folder.path().string());
   }
@@ -91,9 +106,14 @@ Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
   return {};
 }
 
-Answer<void> check_ended(const Process& process, const std::string& name) {
-  if (process.wait(kDyingGrace)) return {};
-  return failure("{} is still running, as process {}", name, process.pid());
+Answer<void> check_ended(const Folder& folder, Role role, size_t index, std::string_view kind) {
+  const Answer<Member> member = folder.member(role, index);
+  FARLIST_TRY(member);
+  if (member->state == Member::State::kHidden) {
+    return failure("{} {} is still running, in another pid namespace", kind, index);
+  }
+  if (member->process.wait(kDyingGrace)) return {};
+  return failure("{} {} is still running, as process {}", kind, index, member->process.pid());
 }
 
 Answer<void> start_successor(const Launcher& launcher, const NodeInfo& last,
@@ -109,11 +129,11 @@ Answer<void> start_successor(const Launcher& launcher, const NodeInfo& last,
   return launcher.start_nodes({&anywhere, 1});
 }
 
-std::vector<Process> in_order(const std::map<size_t, Process>& by_index) {
-  std::vector<Process> processes;
-  processes.reserve(by_index.size());
-  for (const auto& [index, process] : by_index) processes.push_back(process);
-  return processes;
+std::vector<Member> in_order(const std::map<size_t, Member>& by_index) {
+  std::vector<Member> members;
+  members.reserve(by_index.size());
+  for (const auto& [index, member] : by_index) members.push_back(member);
+  return members;
 }
 
 }  // namespace
@@ -122,8 +142,9 @@ Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
                                          const ClusterSpec& spec) {
   FARLIST_TRY(validate(spec));
   FARLIST_TRY(check_host(spec));
-  FARLIST_TRY(make_private_folder(path));
-  const Folder folder(path);
+  const Answer<Folder> opened = Folder::open(path, IfMissing::kCreate);
+  FARLIST_TRY(opened);
+  const Folder& folder = *opened;
   FARLIST_TRY(folder.exclusively([&]() -> Answer<void> {
     FARLIST_TRY(make_way(folder));
     const StopSignals held_until_tidy;
@@ -131,38 +152,44 @@ Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
       std::ignore = tear_down(folder);
     });
   }));
-  return open(path, spec.lifetime);
+  return open(folder.path(), spec.lifetime);
 }
 
 Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, Lifetime lifetime) {
-  const Folder folder(path);
-  Answer<Panel> panel = folder.shm_name().and_then(Panel::open);
+  if (std::error_code error; !exists(path, error) && !error) {
+    return failure("there is no cluster in {}", path.string());
+  }
+  const Answer<Folder> folder = Folder::open(path);
+  Answer<Panel> panel = folder.and_then(&Folder::shm_name).and_then(Panel::open);
   FARLIST_TRY(panel);
-  return LocalCluster(folder, std::make_shared<Panel>(std::move(*panel)), lifetime);
+  return LocalCluster(*folder, std::make_shared<Panel>(std::move(*panel)), lifetime);
 }
 
 Answer<void> LocalCluster::stop(const std::filesystem::path& path) {
-  const Folder folder(path);
-  return folder.exclusively([&] { return tear_down(folder); });
+  const Answer<Folder> folder = Folder::open(path);
+  FARLIST_TRY(folder);
+  return folder->exclusively([&] { return tear_down(*folder); });
 }
 
+// The directory has pids too, but each is as its node saw it, and any user can write a local etcd.
 Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
-  const auto directory = open_directory(address());
-  FARLIST_TRY(directory);
-  return (*directory)->registrations().map([](const std::vector<Registration>& registrations) {
-    std::vector<LocalNode> nodes;
-    for (const auto& [node, process, listening] : registrations) {
-      if (node.regions != 0) nodes.push_back({node.id, node.machine, Process(process)});
-    }
-    return nodes;
-  });
+  const Answer<std::vector<NodeInfo>> known =
+      open_directory(address()).and_then([](const auto& directory) { return directory->nodes(); });
+  FARLIST_TRY(known);
+  std::vector<LocalNode> nodes;
+  for (const NodeInfo& info : *known) {
+    const Answer<Member> member = node(info.id);
+    FARLIST_TRY(member);
+    nodes.push_back({info.id, info.machine, *member});
+  }
+  return nodes;
 }
 
-std::vector<Process> LocalCluster::janitors() const {
-  return in_order(folder_.processes(Role::kJanitor));
+Answer<std::vector<Member>> LocalCluster::janitors() const {
+  return folder_.members(Role::kJanitor).map(in_order);
 }
-std::vector<Process> LocalCluster::etcd_members() const {
-  return in_order(folder_.processes(Role::kEtcd));
+Answer<std::vector<Member>> LocalCluster::etcd_members() const {
+  return folder_.members(Role::kEtcd).map(in_order);
 }
 
 Answer<void> LocalCluster::restart_node(NodeId node) const {
@@ -174,16 +201,17 @@ Answer<void> LocalCluster::restart_node(NodeId node) const {
     const Answer<std::optional<Registration>> last = (*directory)->registration(node);
     FARLIST_TRY(last);
     if (!*last) return failure("there is no node {}", node);
-    FARLIST_TRY(check_ended(folder_.process(Role::kNode, node), fmt::format("node {}", node)));
+    FARLIST_TRY(check_ended(folder_, Role::kNode, node, "node"));
     return start_successor(Launcher(folder_, lifetime_), (*last)->node, *settings);
   });
 }
 
 Answer<void> LocalCluster::restart_janitor(size_t index) const {
   return folder_.exclusively([&]() -> Answer<void> {
-    const Process last = folder_.process(Role::kJanitor, index);
-    if (last.pid() == 0) return failure("there is no janitor {}", index);
-    FARLIST_TRY(check_ended(last, fmt::format("janitor {}", index)));
+    const Answer<Member> last = janitor(index);
+    FARLIST_TRY(last);
+    if (last->ended() && last->process.pid() == 0) return failure("there is no janitor {}", index);
+    FARLIST_TRY(check_ended(folder_, Role::kJanitor, index, "janitor"));
     return Launcher(folder_, lifetime_).start_janitor(index);
   });
 }

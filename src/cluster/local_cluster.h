@@ -16,7 +16,7 @@ namespace farlist {
 struct LocalNode {
   NodeId id = 0;
   std::string machine;
-  Process process;  // The latest, which may have ended.
+  Member member;
 };
 
 // What a node has served since the cluster started, its earlier processes included.
@@ -36,7 +36,7 @@ class LocalCluster {
                                    Lifetime lifetime = Lifetime::kDetached);
 
   // Ends every process and frees the shared memory. Only the logs stay. Works whatever state the
-  // cluster is in.
+  // cluster is in, unless some of its processes are hidden from this one.
   static Answer<void> stop(const std::filesystem::path& path);
   Answer<void> stop() const { return stop(folder_.path()); }
 
@@ -45,8 +45,10 @@ class LocalCluster {
 
   // Ascending by id. In a cluster that nobody has added to, the id is the index.
   Answer<std::vector<LocalNode>> nodes() const;
-  std::vector<Process> janitors() const;
-  std::vector<Process> etcd_members() const;
+  Answer<std::vector<Member>> janitors() const;
+  Answer<std::vector<Member>> etcd_members() const;
+  Answer<Member> node(NodeId id) const { return folder_.member(Role::kNode, id); }
+  Answer<Member> janitor(size_t index) const { return folder_.member(Role::kJanitor, index); }
 
   // Starts a node that has ended again, with empty memory, and returns once it listens.
   Answer<void> restart_node(NodeId node) const;

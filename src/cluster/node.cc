@@ -122,7 +122,11 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
 
   FARLIST_TRY(node->serve(*settings, *tcp));
   FARLIST_TRY((*directory)->put_node({info, self, /*listening=*/true}));
-  if (in_folder) FARLIST_TRY(Folder(location->folder()).record(Role::kNode, *id, Process(self)));
+  if (in_folder) {
+    FARLIST_TRY(Folder::open(location->folder()).and_then([&](const Folder& folder) {
+      return folder.enlist(Role::kNode, *id);
+    }));
+  }
   return node;
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kHomesAtOnce = 4;
 constexpr uint32_t kClaimsInChain = 1024;
 constexpr size_t kSlotsInChain = 128;
 
+// Spares the wait for a node that /proc shows to be silent. It is asked only about a cluster in a
+// folder, because virtual machines that were cloned while running take each other for one host.
 bool may_answer(const Registration& node) {
   const ProcessIdentity::Fate fate = node.process.fate();
   return fate != ProcessIdentity::Fate::kEnded && fate != ProcessIdentity::Fate::kStopped;
@@ -26,9 +28,11 @@ bool may_answer(const Registration& node) {
 Answer<Observer> Observer::connect(const std::string& cluster, const std::string& secret_file) {
   auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kObserve);
   FARLIST_TRY(engine);
-  auto directory = open_directory(cluster);
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  auto directory = location->open_directory();
   FARLIST_TRY(directory);
-  return Observer(std::move(*engine), std::move(*directory));
+  return Observer(std::move(*engine), std::move(*directory), !location->folder().empty());
 }
 
 Answer<size_t> Observer::tour(const Visit& visit) {
@@ -73,7 +77,7 @@ Answer<void> Observer::take_stock() {
 
   std::vector<NodeInfo> worth_asking;
   for (const Registration& one : nodes_) {
-    if (may_answer(one)) worth_asking.push_back(one.node);
+    if (!on_this_host_ || may_answer(one)) worth_asking.push_back(one.node);
   }
   engine_->run(ask_for_keys(std::move(worth_asking)));
   return {};

@@ -55,8 +55,9 @@ class Observer {
   Random& random() const { return engine_->memory().random(); }
 
  private:
-  Observer(std::unique_ptr<Engine> engine, std::unique_ptr<ClusterDirectory> directory)
-      : engine_(std::move(engine)), directory_(std::move(directory)) {}
+  Observer(std::unique_ptr<Engine> engine, std::unique_ptr<ClusterDirectory> directory,
+           bool on_this_host)
+      : engine_(std::move(engine)), directory_(std::move(directory)), on_this_host_(on_this_host) {}
 
   Task<> ask_for_keys(std::vector<NodeInfo> nodes);
   std::optional<Copy> copy_at(Site site, const Route& route) const;
@@ -66,6 +67,7 @@ class Observer {
 
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<ClusterDirectory> directory_;
+  bool on_this_host_;
   std::vector<Registration> nodes_;
   std::vector<std::vector<RegionKey>> keys_;  // By node and region. None, of a silent node.
 };

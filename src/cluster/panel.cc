@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/check.h"
 #include "directory/files.h"
+#include "directory/trust.h"
 
 namespace farlist {
 namespace {
@@ -24,10 +23,9 @@ Answer<void> Panel::create(const std::string& shm_name) {
 }
 
 Answer<Panel> Panel::open(const std::string& shm_name) {
-  const int file = ::open(path_of(shm_name).c_str(), O_RDWR | O_CLOEXEC);
-  if (file < 0) return system_failure("cannot open {}", path_of(shm_name));
-  const absl::Cleanup closer = [file] { close(file); };
-  Answer<fabric::Mapping> mapping = fabric::Mapping::of_file(file, 0, kBytes);
+  const Answer<fabric::Descriptor> file = open_own_file(path_of(shm_name), O_RDWR);
+  FARLIST_TRY(file);
+  Answer<fabric::Mapping> mapping = fabric::Mapping::of_file(file->get(), 0, kBytes);
   FARLIST_TRY(mapping);
   return Panel(std::move(*mapping));
 }

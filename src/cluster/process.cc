@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 
@@ -18,7 +19,8 @@ namespace {
 
 constexpr int kCouldNotRun = 127;  // As shells have it.
 constexpr int kSignalled = 128;
-constexpr Nanos kDyingTime = 30 * kSecond;  // Giving back gigabytes on a busy machine is slow.
+constexpr int kLockFile = STDERR_FILENO + 1;  // Its descriptor in a child.
+constexpr Nanos kDyingTime = 30 * kSecond;    // Giving back gigabytes on a busy machine is slow.
 
 // Calls only what is safe between fork and exec.
 void part_from(pid_t parent, Lifetime lifetime) {
@@ -39,6 +41,11 @@ void part_from(pid_t parent, Lifetime lifetime) {
 template <typename Body>
 Answer<Process> start_child(Lifetime lifetime, const Body& body) {
   const pid_t parent = getpid();
+  if (ProcessIdentity::of(parent).fate() == ProcessIdentity::Fate::kUnknown) {
+    return failure(
+        "cannot watch the processes that this would start, because /proc is missing or "
+        "belongs to another pid namespace; `unshare` needs --mount-proc");
+  }
   const pid_t child = ::fork();
   if (child < 0) return system_failure("cannot start a process");
   if (child > 0) return Process(ProcessIdentity::of(child));
@@ -49,7 +56,7 @@ Answer<Process> start_child(Lifetime lifetime, const Body& body) {
 }  // namespace
 
 Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log, Lifetime lifetime) {
+                               const std::filesystem::path& log, Lifetime lifetime, int lock_file) {
   const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   if (output < 0) return system_failure("cannot open {}", log.string());
   const absl::Cleanup closer = [output] { close(output); };
@@ -64,8 +71,13 @@ Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
     dup2(output, STDOUT_FILENO);
     dup2(output, STDERR_FILENO);
     dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    if (lock_file >= 0 && (dup2(lock_file, kLockFile) < 0 || fcntl(kLockFile, F_SETFD, 0) != 0)) {
+      return kCouldNotRun;
+    }
     // Else whoever reads a pipe of our starter's would wait for ever.
-    closefrom(STDERR_FILENO + 1);
+    closefrom(lock_file >= 0 ? kLockFile + 1 : kLockFile);
+    // Only now, since closing another descriptor of the file would release the lock.
+    if (lock_file >= 0 && !take_lock(kLockFile)) return kCouldNotRun;
     execvp(argv.front(), argv.data());
     std::ignore = write(STDERR_FILENO, complaint.data(), complaint.size());
     return kCouldNotRun;
@@ -101,6 +113,17 @@ std::optional<int> Process::wait(Nanos limit) const {
   const bool is_zombie = pid() > 0 && ProcessIdentity::of(pid()) == identity_;
   if (!is_zombie || waitpid(pid(), &status, WNOHANG) != pid()) return 0;
   return WIFSIGNALED(status) ? kSignalled + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+bool take_lock(int file) {
+  struct flock whole = {.l_type = F_WRLCK};
+  return fcntl(file, F_SETLK, &whole) == 0;
+}
+
+std::optional<pid_t> lock_holder(int file) {
+  struct flock whole = {.l_type = F_RDLCK};
+  if (fcntl(file, F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK) return std::nullopt;
+  return std::max(whole.l_pid, 0);  // It is negative for a holder on another machine.
 }
 
 Answer<void> kill_all(const std::vector<Process>& processes) {

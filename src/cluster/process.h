@@ -22,9 +22,11 @@ enum class Lifetime : uint8_t {
 class Process {
  public:
   // Runs `arguments[0]`, looked up in $PATH, with no input, its output appended to `log`, and no
-  // other open file.
+  // other open file. If `lock_file` is a descriptor, the child keeps that file open too, and holds
+  // its lock from soon after it starts until it ends.
   static Answer<Process> spawn(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log, Lifetime lifetime);
+                               const std::filesystem::path& log, Lifetime lifetime,
+                               int lock_file = -1);
   // Runs `body` in a tied copy of this process, which exits with what it returns and runs no
   // destructors. Requires that this process has one thread.
   static Answer<Process> fork(const std::function<int()>& body);
@@ -46,6 +48,12 @@ class Process {
  private:
   ProcessIdentity identity_;
 };
+
+// Takes the lock of a file that is open for writing. It lasts across exec, until the process closes
+// the file or ends, and children do not inherit it.
+bool take_lock(int file);
+// Who holds that lock, if anybody. The pid is 0 if the holder is outside this pid namespace.
+std::optional<pid_t> lock_holder(int file);
 
 // Kills them, stopped or not, and waits until they are gone.
 Answer<void> kill_all(const std::vector<Process>& processes);

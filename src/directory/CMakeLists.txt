@@ -11,7 +11,8 @@ add_library(farlist_directory STATIC
   location.cc
   process_identity.cc
   records.cc
-  runners.cc)
+  runners.cc
+  trust.cc)
 target_link_libraries(farlist_directory
   PUBLIC farlist_base
   PRIVATE absl::cleanup absl::strings nlohmann_json::nlohmann_json PkgConfig::httplib)

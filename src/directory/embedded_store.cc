@@ -9,10 +9,9 @@
 #include <atomic>
 #include <cstring>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/random.h"
 #include "directory/files.h"
+#include "directory/trust.h"
 
 namespace farlist {
 namespace {
@@ -133,9 +132,9 @@ Answer<void> create_embedded_store(const std::filesystem::path& path) {
 }
 
 Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path) {
-  const int file = open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (file < 0) return system_failure("cannot open {}", path.string());
-  const absl::Cleanup closer = [file] { close(file); };
+  const Answer<fabric::Descriptor> opened = open_own_file(path, O_RDWR);
+  FARLIST_TRY(opened);
+  const int file = opened->get();
   if (lseek(file, 0, SEEK_END) != kFileBytes) return failure("{} is damaged", path.string());
 
   void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);

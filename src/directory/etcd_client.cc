@@ -1,8 +1,7 @@
 #include "directory/etcd_client.h"
 
-#include <unistd.h>
-
 #include <csignal>
+#include <random>
 
 #include <httplib.h>
 #include <nlohmann/json.hpp>
@@ -69,7 +68,7 @@ EtcdClient::EtcdClient(std::vector<std::string> members, EtcdAccess access, std:
     : members_(std::move(members)),
       access_(std::move(access)),
       credentials_(std::move(credentials)),
-      current_(getpid() % members_.size()) {}  // Spreads a machine's clients over the members.
+      current_(std::random_device()() % members_.size()) {}  // Spreads clients over the members.
 
 EtcdClient::EtcdClient(EtcdClient&&) noexcept = default;
 

@@ -1,83 +1,87 @@
 #include "directory/files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdlib>
+#include <random>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include "directory/trust.h"
+
 namespace farlist {
 namespace {
 
-bool write_all(int file, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = write(file, bytes.data(), bytes.size());
-    if (written < 0) return false;
-    bytes.remove_prefix(written);
-  }
-  return true;
-}
+using fabric::Descriptor;
 
-bool sync_folder_of(const std::filesystem::path& path) {
-  const int folder = open((path.parent_path() / ".").c_str(), O_RDONLY | O_CLOEXEC);
-  if (folder < 0) return false;
-  const absl::Cleanup closer = [folder] { close(folder); };
-  return fsync(folder) == 0;
+bool sync_folder(const Descriptor& folder) {
+  const Descriptor readable(openat(folder.get(), ".", O_RDONLY | O_CLOEXEC));
+  return readable && fsync(readable.get()) == 0;
 }
 
 }  // namespace
 
-Answer<std::string> read_file(const std::filesystem::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return system_failure("cannot open {}", path.string());
-  const absl::Cleanup closer = [file] { close(file); };
-
+Answer<std::string> read_all(int file, const std::filesystem::path& name) {
   std::string contents;
   std::array<char, 4096> buffer;
   while (const ssize_t bytes = read(file, buffer.data(), buffer.size())) {
-    if (bytes < 0) return system_failure("cannot read {}", path.string());
+    if (bytes < 0) return system_failure("cannot read {}", name.string());
     contents.append(buffer.data(), bytes);
   }
   return contents;
 }
 
-Answer<std::string> read_secret_file(const std::filesystem::path& path) {
-  using std::filesystem::perms;
-  Answer<std::string> secret = read_file(path);
-  FARLIST_TRY(secret);
-  if (std::error_code error;
-      (status(path, error).permissions() & perms::others_read) != perms::none) {
-    return failure("everybody can read {0}; make it private with `chmod o= {0}`", path.string());
+Answer<void> write_all(int file, std::string_view bytes, const std::filesystem::path& name) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(file, bytes.data(), bytes.size());
+    if (written < 0) return system_failure("cannot write {}", name.string());
+    bytes.remove_prefix(written);
   }
-  absl::StripTrailingAsciiWhitespace(&*secret);
+  return {};
+}
+
+Answer<std::string> read_file(const std::filesystem::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return system_failure("cannot open {}", path.string());
+  return read_all(file.get(), path);
+}
+
+Answer<std::string> read_secret_file(const std::filesystem::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0)
+    return system_failure("cannot open {}", path.string());
+  if ((status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
+    return failure("everybody can {1} {0}; make it private with `chmod o= {0}`", path.string(),
+                   (status.st_mode & S_IROTH) != 0 ? "read" : "write");
+  }
+  Answer<std::string> secret = read_all(file.get(), path);
+  if (secret) absl::StripTrailingAsciiWhitespace(&*secret);
   return secret;
 }
 
 Answer<void> write_private_file(const std::filesystem::path& path, std::string_view contents,
                                 Durability durability) {
-  std::string draft = path.parent_path() / ".draft-XXXXXX";
-  const int file = mkostemp(draft.data(), O_CLOEXEC);
-  if (file < 0) return system_failure("cannot write {}", path.string());
-  const absl::Cleanup closer = [&] {
-    close(file);
-    unlink(draft.c_str());
-  };
+  const Answer<Descriptor> folder = open_folder(path.parent_path());
+  if (!folder) return failure("cannot write {}: {}", path.string(), folder.error());
+  std::random_device entropy;
+  const std::string draft = fmt::format(".draft-{:08x}{:08x}", entropy(), entropy());
+  const Descriptor file(openat(folder->get(), draft.c_str(),
+                               O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) return system_failure("cannot write {}", path.string());
+  const absl::Cleanup tidy = [&] { unlinkat(folder->get(), draft.c_str(), 0); };
 
+  FARLIST_TRY(write_all(file.get(), contents, path));
   const bool synced = durability == Durability::kSynced;
-  if (!write_all(file, contents) || (synced && fsync(file) != 0) ||
-      rename(draft.c_str(), path.c_str()) != 0 || (synced && !sync_folder_of(path))) {
+  if ((synced && fsync(file.get()) != 0) ||
+      renameat(folder->get(), draft.c_str(), folder->get(), path.filename().c_str()) != 0 ||
+      (synced && !sync_folder(*folder))) {
     return system_failure("cannot write {}", path.string());
   }
-  return {};
-}
-
-Answer<void> make_private_folder(const std::filesystem::path& path) {
-  std::error_code error;
-  if (create_directories(path, error)) permissions(path, std::filesystem::perms::owner_all, error);
-  if (error) return failure("cannot make the folder {}: {}", path.string(), error.message());
   return {};
 }
 

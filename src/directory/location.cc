@@ -1,8 +1,13 @@
 #include "directory/location.h"
 
+#include <fcntl.h>
+
+#include <absl/strings/str_split.h>
+
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
 #include "directory/files.h"
+#include "directory/trust.h"
 
 namespace farlist {
 
@@ -12,19 +17,27 @@ Answer<Location> Location::resolve(const std::string& cluster) {
     location.store_address_ = cluster;
     return location;
   }
-  location.folder_ = cluster;
-  const std::filesystem::path file = location.folder_ / kStoreAddressFile;
+  const std::filesystem::path file = std::filesystem::path(cluster) / kStoreAddressFile;
   if (std::error_code error; !exists(file, error) && !error) {
     return failure("there is no cluster in {0}; `farlist up --cluster {0} --nodes 3` starts one",
                    cluster);
   }
-  return read_file(file).map([&](std::string address) {
+  const Answer<std::filesystem::path> folder = trusted_folder(cluster);
+  FARLIST_TRY(folder);
+  location.folder_ = *folder;
+  return read_own_file(*folder / kStoreAddressFile).map([&](std::string address) {
     location.store_address_ = std::move(address);
     return location;
   });
 }
 
 bool Location::on_etcd() const { return store_address_.starts_with(kEtcdScheme); }
+
+std::vector<std::string> Location::etcd_members() const {
+  if (!on_etcd()) return {};
+  const std::string rest = store_address_.substr(kEtcdScheme.size());
+  return absl::StrSplit(rest.substr(0, rest.find('/')), ',');
+}
 
 Answer<std::unique_ptr<Store>> Location::open_store() const {
   if (!on_etcd()) return open_embedded_store(store_address_);
@@ -42,7 +55,10 @@ Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory() const {
 Answer<std::string> Location::read_secret(std::string file) const {
   constexpr size_t kLeastBytes = 16;  // A recorded handshake lets an attacker guess at leisure.
   if (file.empty()) file = environment("FARLIST_SECRET_FILE");
-  if (file.empty() && !folder_.empty()) file = folder_ / kSecretFile;
+  if (file.empty() && !folder_.empty()) {
+    file = folder_ / kSecretFile;
+    FARLIST_TRY(open_own_file(file, O_RDONLY));
+  }
   if (file.empty()) return "";
   Answer<std::string> secret = read_secret_file(file);
   if (secret && secret->size() < kLeastBytes) {

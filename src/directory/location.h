@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "directory/cluster_directory.h"
 
@@ -16,9 +17,12 @@ class Location {
   static constexpr std::string_view kStoreAddressFile = "directory";
   static constexpr std::string_view kSecretFile = "secret";
 
+  // Refuses a folder that another user could change (directory/trust.h).
   static Answer<Location> resolve(const std::string& cluster);
 
   bool on_etcd() const;
+  // Each as HOST:PORT. None unless it is on etcd.
+  std::vector<std::string> etcd_members() const;
   // Empty for a URL.
   const std::filesystem::path& folder() const { return folder_; }
   Answer<std::unique_ptr<Store>> open_store() const;

@@ -1,6 +1,7 @@
 #include "directory/process_identity.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <vector>
@@ -14,17 +15,34 @@
 namespace farlist {
 namespace {
 
-std::string describe_host() {
+struct Host {
+  std::string name;
+  bool can_look = false;  // The pids in /proc are those of this process's pid namespace.
+};
+
+// Zero if the kernel has no namespaces of this kind.
+ino_t own_namespace(const char* kind) {
+  struct stat status {};
+  return stat(fmt::format("/proc/self/ns/{}", kind).c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+// The time namespace counts because /proc shifts every start time by the reader's clock offset.
+Host describe_host() {
   Answer<std::string> boot = read_file("/proc/sys/kernel/random/boot_id");
-  struct stat pids {};
-  if (!boot || stat("/proc/self/ns/pid", &pids) != 0) return "";
+  const ino_t pids = own_namespace("pid");
+  if (!boot || pids == 0) return {};
   absl::StripTrailingAsciiWhitespace(&*boot);
-  return fmt::format("{}.{}", *boot, pids.st_ino);
+  std::error_code ignored;
+  const bool can_look =
+      std::filesystem::read_symlink("/proc/self", ignored) == std::to_string(getpid());
+  // A start time that was read from the wrong /proc must match no other process's view.
+  return {fmt::format("{}.{}.{}{}", *boot, pids, own_namespace("time"), can_look ? "" : ".blind"),
+          can_look};
 }
 
 // Never destroyed, since a client with static lifetime may ask while the process exits.
-const std::string& this_host() {
-  static const auto* const host = new std::string(describe_host());
+const Host& this_host() {
+  static const auto* const host = new Host(describe_host());
   return *host;
 }
 
@@ -54,7 +72,7 @@ std::optional<KernelView> look_at(pid_t pid) {
 }  // namespace
 
 ProcessIdentity ProcessIdentity::of(pid_t pid) {
-  return {this_host(), pid, look_at(pid).value_or(KernelView{}).start_ticks};
+  return {this_host().name, pid, look_at(pid).value_or(KernelView{}).start_ticks};
 }
 
 std::optional<ProcessIdentity> ProcessIdentity::parse(const std::string& text) {
@@ -71,8 +89,12 @@ std::string ProcessIdentity::to_string() const {
   return fmt::format("{} {} {}", host, pid, start_ticks);
 }
 
+std::string_view ProcessIdentity::boot_id() const {
+  return std::string_view(host).substr(0, host.find('.'));
+}
+
 ProcessIdentity::Fate ProcessIdentity::fate() const {
-  if (host.empty() || host != this_host()) return Fate::kUnknown;
+  if (!this_host().can_look || host != this_host().name) return Fate::kUnknown;
   const std::optional<KernelView> view = look_at(pid);
   // /proc may hide other users' processes, or we may be out of files; kill() is not fooled.
   if (!view) return kill(pid, 0) != 0 && errno == ESRCH ? Fate::kEnded : Fate::kUnknown;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace farlist {
 
@@ -13,7 +14,7 @@ namespace farlist {
 struct ProcessIdentity {
   enum class Fate : uint8_t { kRunning, kStopped, kEnded, kUnknown };
 
-  std::string host;  // The boot id and the pid namespace. Empty if the system hides them.
+  std::string host;  // The boot id, and the pid and time namespaces. Empty if they are hidden.
   pid_t pid = 0;
   uint64_t start_ticks = 0;
 
@@ -23,6 +24,8 @@ struct ProcessIdentity {
   static std::optional<ProcessIdentity> parse(const std::string& text);
   std::string to_string() const;
 
+  // The same for all processes under one running kernel, whatever containers they are in.
+  std::string_view boot_id() const;
   // kUnknown for a process that cannot be seen from here.
   Fate fate() const;
 

@@ -21,6 +21,8 @@ class Descriptor {
 
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }
+  // Gives up ownership, so that the file stays open until the process ends.
+  void keep_open() { fd_ = -1; }
 
  private:
   int fd_;

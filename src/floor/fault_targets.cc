@@ -9,6 +9,15 @@ using Kind = Fault::Kind;
 
 int signal_for(Kind kind) { return kind == Kind::kKill ? SIGKILL : SIGSTOP; }
 
+// A run must not report a fault that never struck.
+Answer<void> signal_member(const Member& member, Kind kind, const std::string& name) {
+  if (member.state == Member::State::kHidden) {
+    return failure("cannot signal {}, which is in another pid namespace", name);
+  }
+  member.process.signal(signal_for(kind));
+  return {};
+}
+
 class WorkerTarget final : public FaultTarget {
  public:
   explicit WorkerTarget(Worker& worker) : worker_(worker) {}
@@ -49,14 +58,14 @@ class JanitorTarget final : public FaultTarget {
   Answer<void> strike(Kind kind) override {
     if (kind == Kind::kPartition) {
       cluster_.set_janitor_cut_off(index_, true);
-    } else {
-      cluster_.janitors().at(index_).signal(signal_for(kind));
+      return {};
     }
-    return {};
+    return cluster_.janitor(index_).and_then(
+        [&](const Member& janitor) { return signal_member(janitor, kind, name()); });
   }
 
   Answer<void> relieve(Kind kind) override {
-    const Process janitor = cluster_.janitors().at(index_);
+    const Process janitor = cluster_.janitor(index_).value_or(Member()).process;
     if (kind != Kind::kKill) {
       cluster_.set_janitor_cut_off(index_, false);
       janitor.signal(SIGCONT);
@@ -90,7 +99,7 @@ class MachineTarget final : public FaultTarget {
       if (kind == Kind::kPartition) {
         cluster_.set_node_cut_off(node.id, true);
       } else {
-        node.process.signal(signal_for(kind));
+        FARLIST_TRY(signal_member(node.member, kind, name()));
       }
     }
     return {};
@@ -108,10 +117,10 @@ class MachineTarget final : public FaultTarget {
   Answer<void> relieve(const LocalNode& node, Kind kind) {
     if (kind != Kind::kKill) {
       cluster_.set_node_cut_off(node.id, false);
-      node.process.signal(SIGCONT);
+      node.member.process.signal(SIGCONT);
       return {};
     }
-    FARLIST_TRY(kill_all({node.process}));
+    FARLIST_TRY(kill_all({node.member.process}));
     return cluster_.restart_node(node.id);
   }
 

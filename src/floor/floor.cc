@@ -91,7 +91,8 @@ class Floor {
     if (venue_.is_own()) nodes = venue_.local()->nodes().value_or(nodes);
     stage_.adopt(Seating({nodes.size(), gateways_.size(), checkers_.size()}));
     const Seating& seating = stage_.seating();
-    for (const LocalNode& node : nodes) seating.seat(Seating::kNode, node.id, node.process.pid());
+    for (const LocalNode& node : nodes)
+      seating.seat(Seating::kNode, node.id, node.member.process.pid());
     const auto start = [&](std::vector<Worker>& workers, Seating::Role role) -> Answer<void> {
       for (Worker& worker : workers) {
         FARLIST_TRY(worker.start());

@@ -36,7 +36,8 @@ Injector::Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gatewa
   if (venue.local() == nullptr) return;
 
   const bool ours = stage.part().index == 0;
-  for (size_t i = 0, count = venue.local()->janitors().size(); i < count; ++i) {
+  const size_t janitors = venue.local()->janitors().value_or(std::vector<Member>()).size();
+  for (size_t i = 0; i < janitors; ++i) {
     pools_[index_of(Target::kJanitor)].push_back(
         {ours ? janitor_target(*venue.local(), i) : nullptr});
   }

@@ -40,6 +40,10 @@ int clear_away_after_parent(const std::filesystem::path& folder) {
 Answer<std::unique_ptr<Venue>> Venue::start(const ClusterSpec& spec) {
   std::string folder = std::filesystem::temp_directory_path() / "farlist-floor-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) return system_failure("cannot make {}", folder);
+  if (const Answer<Folder> trusted = Folder::open(folder); !trusted) {
+    rmdir(folder.c_str());
+    return failure("{}; set $TMPDIR to another place", trusted.error());
+  }
   std::unique_ptr<Venue> venue(new Venue);
   venue->own_folder_ = folder;
   const Answer<Process> undertaker = Process::fork([&] { return clear_away_after_parent(folder); });

@@ -80,7 +80,7 @@ TEST_F(ClientTest, WalkThatLosesItsNodesEndsInOneErrorAfterACorrectBeginning) {
   const std::vector<LocalNode> nodes = LocalCluster::open(folder_).value().nodes().value();
   std::vector<Result<Entry>> seen;
   for (const Result<Entry>& entry : client_->walk(list_)) {
-    for (const LocalNode& node : nodes) ASSERT_TRUE(kill_all({node.process}));
+    for (const LocalNode& node : nodes) ASSERT_TRUE(kill_all({node.member.process}));
     seen.push_back(entry);
   }
   ASSERT_GE(seen.size(), 2U);

@@ -18,10 +18,12 @@ bool set_lock(const Descriptor& file, shm::PlaceId place, short type) {
   return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
 }
 
+// Anybody can make a file of this name once ours has gone, as it has after a reboot.
 bool is_our_segment(const Descriptor& file) {
   struct stat status = {};
   uint64_t magic = 0;
   return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
+         status.st_uid == geteuid() && status.st_nlink == 1 &&
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
          pread(file.get(), &magic, sizeof(magic), 0) == sizeof(magic) &&
          magic == shm::Lobby::kMagic;
