@@ -40,7 +40,7 @@ using namespace std::chrono_literals;
 // A connection has this long to send its request, and as long again to read the answer.
 constexpr auto kTimeLimit = 10s;
 // A scraper needs a moment between connecting and asking, in which it should not be displaced.
-constexpr auto kTimeToAsk = 20ms;
+constexpr auto kTimeToAsk = 250ms;
 // While every connection is in use, a request may be answered from a collection this old.
 constexpr auto kOldestPageInACrowd = 5s;
 constexpr auto kPauseBetweenAccepts = 1ms;
@@ -67,14 +67,24 @@ std::thread start_thread(asio::io_context& context) {
   return thread;
 }
 
+tcp_info kernel_view_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 // It carries one request and its answer.
 struct Connection {
-  explicit Connection(tcp::socket accepted)
-      : socket(std::move(accepted)), timer(socket.get_executor()) {}
+  explicit Connection(tcp::socket accepted) : socket(std::move(accepted)) {}
 
   tcp::socket socket;
-  asio::steady_timer timer;
-  Clock::time_point since;  // When it began to read, or to write.
+  asio::steady_timer timer{socket.get_executor()};
+  // Nothing has been sent yet, so the kernel's count of the time since then runs from the
+  // handshake.
+  const Clock::time_point connected_at =
+      Clock::now() - 1ms * kernel_view_of(socket.native_handle()).tcpi_last_data_sent;
+  bool answering = false;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
@@ -119,29 +129,31 @@ class Exporter::Server {
 
   // The connections that the kernel has completed and that await `accept` cost no descriptor.
   bool is_backlog_filling() {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    getsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = kernel_view_of(acceptor_.native_handle());
     return info.tcpi_unacked > info.tcpi_sacked / 2;  // For a listener: its length, and its limit.
   }
 
-  // Says whether there is now room for a connection. Newcomers wait in the kernel's backlog while
-  // every open connection is young, which gives a scraper among them time to send its request. But
-  // a full backlog would turn the scraper away, so they never wait for more than half of it.
-  bool make_room() {
-    if (!is_full()) return true;
+  // Begins to free a connection. While the oldest is still young, newcomers wait in the kernel's
+  // backlog. But a full backlog would turn a scraper away, so they never fill more than half of it.
+  void make_room() {
     if (Clock::now() - page_time_ < kOldestPageInACrowd) {
       send_page(in_this_round_);
       send_page(in_next_round_);
     }
-    if (talking_.empty()) return false;
-    if (Clock::now() - talking_.front()->since < kTimeToAsk && !is_backlog_filling()) return false;
-    close(talking_.front());
-    return true;
+    if (talking_.empty()) return;
+    Connection& oldest = *talking_.front();
+    if (Clock::now() - oldest.connected_at < kTimeToAsk && !is_backlog_filling()) return;
+    // Unlike a close, this lets a request that has already arrived be read and answered.
+    error_code ignored;
+    oldest.socket.shutdown(
+        oldest.answering ? tcp::socket::shutdown_both : tcp::socket::shutdown_receive, ignored);
   }
 
   void accept() {
-    if (!make_room()) return accept_later();
+    if (is_full()) {
+      make_room();
+      return accept_later();
+    }
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
       if (error) return accept_later();  // The process may be out of descriptors.
       fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
@@ -150,6 +162,7 @@ class Exporter::Server {
     });
   }
 
+  // After a pause, or as soon as a connection closes.
   void accept_later() {
     pause_.expires_after(kPauseBetweenAccepts);
     pause_.async_wait([this](error_code) { accept(); });
@@ -157,20 +170,18 @@ class Exporter::Server {
 
   void begin_talking(const std::shared_ptr<Connection>& connection) {
     talking_.push_back(connection);
-    connection->since = Clock::now();
     connection->timer.expires_after(kTimeLimit);
     connection->timer.async_wait([this, connection](error_code cancelled) {
       if (!cancelled) close(connection);
     });
   }
 
-  // `connection` is a copy, because the caller's may be the one in the list.
-  void close(
-      std::shared_ptr<Connection> connection) {  // NOLINT(performance-unnecessary-value-param)
+  void close(const std::shared_ptr<Connection>& connection) {
     talking_.remove(connection);
     connection->timer.cancel();
     error_code ignored;
     connection->socket.close(ignored);
+    pause_.cancel();
   }
 
   // Beast refuses a header of more than 8 KiB, and any body.
@@ -226,6 +237,7 @@ class Exporter::Server {
     error_code ignored;
     connection->socket.set_option(
         tcp::socket::send_buffer_size(static_cast<int>(response.body().size())), ignored);
+    connection->answering = true;
     begin_talking(connection);
     http::async_write(connection->socket, response,
                       [this, connection](error_code, size_t) { close(connection); });
