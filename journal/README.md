@@ -22,5 +22,6 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
 | [simulator](simulator.md) | How it works, and every bug that it found |
 | [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |
+| [one-host](one-host.md) | Other users, containers and floods: what was assumed of folders, pids, clocks and addresses |
 | [rivals](rivals.md) | Redis, and a lock for each list |
 | [library](library.md) | The public surface |

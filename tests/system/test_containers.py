@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 
 import harness
+from apart import OWN_PIDS, child_of
 from harness import Cluster, eventually, inserts, is_running, send, walk_lines
-
-OWN_PIDS = ["--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
 def unshare(*options):
@@ -59,8 +58,8 @@ def test_a_node_with_its_own_pids_is_shown_and_stopped_by_the_pid_that_it_has_he
     cluster = up(transport=transport)
     send(signal.SIGKILL, cluster.status()["nodes"][:1])
     wrapper = inside(OWN_PIDS, cluster.start, "node", "--id=0", "--machine=m0", "--memory-mib=4")
-    pid = int(eventually(Path(f"/proc/{wrapper.pid}/task/{wrapper.pid}/children").read_text))
-    eventually(lambda: Cluster.status(cluster)["nodes"][0], lambda node: node["pid"] == pid and node["local"])
+    pid = child_of(wrapper)
+    eventually(lambda: cluster.status()["nodes"][0], lambda node: node["pid"] == pid and node["local"])
     assert "still running" in cluster.run("restart", "--node=0", exits=2)
     cluster.run("down")
     assert not is_running(pid)
