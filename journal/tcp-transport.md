@@ -11,13 +11,12 @@ The choices below were reasoned, and not measured against their alternatives.
   connection can stay silent for about as long again as a partition lasted. The old one is reset, so that
   what it had not sent is discarded. Silence was first measured by the clock, under which a client that
   had itself been paused blamed the node. It is now ten checks in a row, 100 ms apart.
-- **The client proves itself first.** The other order saves half a round trip, but gives anyone who
-  connects a MAC to guess the secret against. A cluster without a secret takes the same steps with an
-  empty one, so there is one protocol to test and fuzz. Messages are not encrypted or signed.
+- **The first handshake was our own**, a challenge and a response with nothing encrypted after it. It could be
+  borrowed, and [TLS](tls.md) has replaced it. The figures above are from before that.
 - **A node reads nothing from a client whose replies are waiting.** That bounds its buffers without any
   accounting, and lets TCP push back on the client.
 - **When descriptors run out, someone makes way.** Refusing newcomers would let idle connections lock
-  everybody out. Strangers go first, oldest first.
+  everybody out. Strangers displace strangers, and clients the client that has been silent longest.
 - **Names are looked up on another thread**, because `getaddrinfo` blocks and `send` must not.
 
 The protocol (`tcp/session.h`) knows nothing of sockets, so the fuzzer drives both of its ends directly.

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "client/connect.h"
 #include "cluster/patience.h"
 #include "directory/location.h"
 
@@ -20,6 +21,7 @@ Answer<void> drain(const Arguments& arguments) {
   constexpr Nanos kPause = 250 * kMillisecond;
   const auto directory = open_directory(arguments.cluster);
   FARLIST_TRY(directory);
+  FARLIST_TRY(compatible_settings(**directory));
   FARLIST_TRY((*directory)->set_draining(arguments.node, !arguments.undo));
   if (arguments.undo) return {};
 

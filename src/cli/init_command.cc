@@ -22,7 +22,7 @@ struct Arguments {
 void await_directory(ClusterDirectory& directory, const Arguments& arguments) {
   constexpr Nanos kLongestStart = 15 * kSecond;
   const Nanos limit = std::min<Nanos>(kLongestStart, arguments.wait_s * kSecond);
-  std::ignore = wait_until(limit, [&] { return directory.nodes().has_value(); });
+  std::ignore = wait_until(limit, [&] { return directory.settings().has_value(); });
 }
 
 Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments) {

@@ -37,7 +37,7 @@ Json describe(const std::vector<Member>& members) {
 }
 
 Json describe(const NodeSurvey& surveyed) {
-  const auto& [node, process, listening] = surveyed.registration;
+  const auto& [node, process] = surveyed.registration;
   return {{"id", node.id},
           {"machine", node.machine},
           {"pid", process.pid},
@@ -46,7 +46,8 @@ Json describe(const NodeSurvey& surveyed) {
           {"live_entries", surveyed.live_entries},
           {"homes", surveyed.homes},
           {"draining", node.draining},
-          {"endpoint", node.endpoint}};
+          {"endpoint", node.endpoint},
+          {"refusal", surveyed.refusal ? Json(fabric::tell_caller(*surveyed.refusal)) : Json()}};
 }
 
 Json describe(const Survey& survey) {
@@ -109,7 +110,9 @@ void print_table(std::string_view title, const Json& rows) {
 }
 
 void print_for_people(const Survey& survey, const Json& status) {
-  print_table("node", status["nodes"]);
+  Json nodes = status["nodes"];
+  for (Json& node : nodes) node.erase("refusal");
+  print_table("node", nodes);
   print_table("janitor", status.value("janitors", Json()));
   print_table("etcd", status.value("etcd_members", Json()));
   const SlotCounts& slots = survey.slots;
@@ -117,6 +120,12 @@ void print_for_people(const Survey& survey, const Json& status) {
              slots.awaiting_reuse, slots.free);
   fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", survey.homes,
              survey.homes_without_mirror, survey.homes_lost);
+  for (const NodeSurvey& surveyed : survey.nodes) {
+    if (!surveyed.refusal) continue;
+    const NodeInfo& node = surveyed.registration.node;
+    fmt::print("Node {} at {}: {}.\n", node.id, node.endpoint,
+               fabric::tell_caller(*surveyed.refusal));
+  }
   if (!survey.lists_affected.empty()) {
     fmt::print("Lists that need a lost home: {}\n", fmt::join(survey.lists_affected, " "));
   }

@@ -12,37 +12,60 @@
 namespace farlist {
 namespace {
 
-// A wrong secret would otherwise look like a cluster whose nodes are all dead. Those that really
-// are dead are no reason not to connect.
-Answer<void> check_secret(const std::vector<NodeInfo>& nodes, const std::string& secret,
-                          Random& random) {
-  constexpr size_t kNodesToAsk = 3;
-  constexpr Nanos kPatience = 100 * kMillisecond;
+// Opens the connections now, because the handshakes of many clients that start together take longer
+// than an operation waits for a node. It also tells a wrong secret from a cluster whose nodes are
+// all dead. Those that really are dead are no reason not to connect.
+Answer<void> greet(fabric::Transport& transport, const std::vector<NodeInfo>& nodes,
+                   Purpose purpose) {
+  constexpr Nanos kPatience = kSecond;
+  std::vector<NodeId> ids;
+  for (const NodeInfo& node : nodes) {
+    transport.set_endpoint(node.id, node.peer());
+    ids.push_back(node.id);
+  }
+  if (fabric::ping_all(transport, ids, kPatience) != 0) return {};
   Answer<void> verdict;
-  const size_t first = random.below(nodes.size());
-  for (size_t i = 0; i < std::min(kNodesToAsk, nodes.size()); ++i) {
-    const std::string& endpoint = nodes[(first + i) % nodes.size()].endpoint;
-    const Answer<void> admitted = fabric::check_tcp_endpoint(endpoint, secret, kPatience);
-    if (admitted) return {};
-    if (admitted.error().ends_with(fabric::kWrongSecret)) verdict = admitted;
+  for (const NodeInfo& node : nodes) {
+    const std::optional<fabric::Refusal> refusal = transport.refusal(node.id);
+    if (!refusal) continue;
+    const auto complaint =
+        failure("node {} at {}: {}", node.id, node.endpoint, fabric::tell_caller(*refusal));
+    if (fabric::is_about_secret(*refusal)) return complaint;
+    // An observer goes on, to show each node as down and say what is at its address.
+    if (purpose != Purpose::kObserve) verdict = complaint;
   }
   return verdict;
 }
 
 // A client relays if its machine has a node. Otherwise that would only add a trip over the network.
+Answer<std::unique_ptr<fabric::Transport>> make_tcp_transport(const ClusterSettings& settings,
+                                                              const std::string& secret,
+                                                              const std::vector<NodeInfo>& nodes) {
+  if (settings.relay_columns != 0) {
+    for (const NodeInfo& node : nodes) {
+      if (!fabric::is_on_this_machine(node.endpoint)) continue;
+      return fabric::make_relayed_transport(settings.cluster_id, secret, settings.relay_columns,
+                                            node.id);
+    }
+  }
+  return fabric::make_tcp_transport(settings.cluster_id, secret);
+}
+
 Answer<std::unique_ptr<fabric::Transport>> make_transport(ClusterDirectory& directory,
                                                           const ClusterSettings& settings,
-                                                          const std::string& secret) {
+                                                          const std::string& secret,
+                                                          Purpose purpose) {
   if (settings.transport == TransportKind::kShm) {
-    return fabric::make_shm_transport(settings.shm_name);
+    return fabric::make_shm_transport(settings.cluster_id, settings.shm_name);
   }
-  if (settings.relay_columns == 0) return fabric::make_tcp_transport(secret);
   Answer<std::vector<NodeInfo>> nodes = directory.nodes();
   FARLIST_TRY(nodes);
+  // Spreads clients over their machine's nodes, and their first handshakes over all.
   std::ranges::shuffle(*nodes, std::random_device());
-  const auto entry = std::ranges::find_if(*nodes, fabric::is_on_this_machine, &NodeInfo::endpoint);
-  if (entry == nodes->end()) return fabric::make_tcp_transport(secret);
-  return fabric::make_relayed_transport(secret, settings.relay_columns, entry->id);
+  auto transport = make_tcp_transport(settings, secret, *nodes);
+  FARLIST_TRY(transport);
+  FARLIST_TRY(greet(**transport, *nodes, purpose));
+  return transport;
 }
 
 Answer<void> load_directory(Engine& engine, Purpose purpose) {
@@ -55,6 +78,29 @@ Answer<void> load_directory(Engine& engine, Purpose purpose) {
 
 }  // namespace
 
+Answer<void> check_versions(const ClusterSettings& settings) {
+  if (settings.layout_version == kLayoutVersion && settings.wire_version == fabric::kWireVersion) {
+    return {};
+  }
+  const std::string theirs = settings.wire_version == 0
+                                 ? "from before versions were recorded"
+                                 : fmt::format("with layout version {} and wire version {}",
+                                               settings.layout_version, settings.wire_version);
+  return failure(
+      "this cluster was made by another version of farlist, {}, and this program has layout "
+      "version "
+      "{} and wire version {}. Use the cluster's own program, or `dump` with that and `restore` "
+      "into a "
+      "new cluster",
+      theirs, kLayoutVersion, fabric::kWireVersion);
+}
+
+Answer<ClusterSettings> compatible_settings(ClusterDirectory& directory) {
+  Answer<ClusterSettings> settings = directory.required_settings();
+  FARLIST_TRY(settings.and_then(check_versions));
+  return settings;
+}
+
 Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,
                                                Purpose purpose, const std::atomic<bool>* cut_off) {
   const Answer<Location> location = Location::resolve(cluster);
@@ -63,7 +109,7 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   FARLIST_TRY(secret);
   auto directory = location->open_directory();
   FARLIST_TRY(directory);
-  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  const Answer<ClusterSettings> settings = compatible_settings(**directory);
   FARLIST_TRY(settings);
   if (!settings->founded && purpose != Purpose::kFound) {
     return failure(
@@ -71,7 +117,7 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   }
 
   const bool on_tcp = settings->transport == TransportKind::kTcp;
-  auto transport = make_transport(**directory, *settings, *secret);
+  auto transport = make_transport(**directory, *settings, *secret, purpose);
   FARLIST_TRY(transport);
   if (on_tcp && cut_off != nullptr) {
     *transport = fabric::make_severable(std::move(*transport), *cut_off);
@@ -86,8 +132,6 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
                      .seed = std::uniform_int_distribution<uint64_t>()(entropy)});
 
   FARLIST_TRY(load_directory(*engine, purpose));
-  Memory& memory = engine->memory();
-  if (on_tcp) FARLIST_TRY(check_secret(memory.homes().nodes(), *secret, memory.random()));
   if (!options.metrics_listen.empty()) {
     Answer<std::unique_ptr<Meter>> meter = export_client_metrics(options.metrics_listen);
     FARLIST_TRY(meter);

@@ -8,6 +8,7 @@
 
 #include "base/answer.h"
 #include "client/engine.h"
+#include "directory/cluster_directory.h"
 
 namespace farlist {
 
@@ -16,6 +17,11 @@ enum class Purpose : uint8_t {
   kObserve,  // Never stands in for a janitor.
   kFound,    // Nor does this, or its upkeep would race it to make homes. There need be none yet.
 };
+
+// Fails unless the cluster has this program's layout and wire versions. Whoever is about to touch
+// its memory or its records asks first.
+Answer<void> check_versions(const ClusterSettings& settings);
+Answer<ClusterSettings> compatible_settings(ClusterDirectory& directory);
 
 // On TCP, the client reaches no node while `cut_off` is set.
 Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,

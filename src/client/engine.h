@@ -42,6 +42,7 @@ class Engine {
     return task.take();
   }
 
+  const fabric::Transport& transport() const { return *transport_; }
   Scheduler& scheduler() { return scheduler_; }
   Memory& memory() { return memory_; }
   Eras& eras() { return eras_; }

@@ -14,7 +14,7 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
       directory.propose({spec.transport, region_bytes, spec.latency, shm_name, false,
                          static_cast<NodeId>(spec.relay_columns), fabric::draw_id(), kLayoutVersion,
                          fabric::kWireVersion});
-  FARLIST_TRY(standing);
+  FARLIST_TRY(standing.and_then(check_versions));
   if (standing->founded) return failure("this cluster is founded already");
   return {};
 }
@@ -39,15 +39,18 @@ Answer<void> await_founding(const std::string& cluster, Founding stage) {
   const auto directory = open_directory(cluster);
   FARLIST_TRY(directory);
   std::string told;
+  Answer<void> compatible;
   const auto reached = [&] {
     const Answer<ClusterSettings> settings = (*directory)->required_settings();
+    if (settings) compatible = check_versions(*settings);
+    if (!compatible) return true;
     if (settings && (settings->founded || stage == Founding::kProposed)) return true;
     const std::string why = settings ? "`farlist init` has not finished" : settings.error();
     if (std::exchange(told, why) != why) fmt::print(stderr, "Waiting: {}.\n", why);
     return false;
   };
   std::ignore = wait_until(kForEver, reached, kPause);
-  return {};
+  return compatible;
 }
 
 }  // namespace farlist

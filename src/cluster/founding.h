@@ -18,7 +18,8 @@ Answer<void> found_cluster(const std::string& cluster, const std::string& secret
 enum class Founding : uint8_t { kProposed, kFounded };
 
 // Waits for `farlist init` to get this far, and for etcd, however long they take: a machine's
-// services start in any order. Says on standard error what it is waiting for.
+// services start in any order. Says on standard error what it is waiting for. Fails for a cluster
+// of another version.
 Answer<void> await_founding(const std::string& cluster, Founding stage);
 
 }  // namespace farlist

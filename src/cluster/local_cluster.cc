@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "client/connect.h"
 #include "cluster/founding.h"
 #include "cluster/host_limits.h"
 #include "cluster/launcher.h"
@@ -122,7 +123,7 @@ Answer<void> start_successor(const Launcher& launcher, const NodeInfo& last,
   const auto memory_mib =
       static_cast<uint32_t>((uint64_t{last.regions} * settings.region_bytes + kMib - 1) / kMib);
   const NodeOptions anywhere{.machine = last.machine, .id = last.id, .memory_mib = memory_mib};
-  // On its old port, clients find it without a visit to the directory. But the port may be taken.
+  // Its old port is best, as firewalls and people may know it. But the port may be taken.
   NodeOptions in_place = anywhere;
   in_place.listen = last.endpoint;
   if (settings.transport == TransportKind::kTcp && launcher.start_nodes({&in_place, 1})) return {};
@@ -196,7 +197,7 @@ Answer<void> LocalCluster::restart_node(NodeId node) const {
   const auto directory = open_directory(address());
   FARLIST_TRY(directory);
   return folder_.exclusively([&]() -> Answer<void> {
-    const Answer<ClusterSettings> settings = (*directory)->required_settings();
+    const Answer<ClusterSettings> settings = compatible_settings(**directory);
     FARLIST_TRY(settings);
     const Answer<std::optional<Registration>> last = (*directory)->registration(node);
     FARLIST_TRY(last);

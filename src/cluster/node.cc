@@ -7,8 +7,10 @@
 #include <absl/strings/ascii.h>
 
 #include "base/host_port.h"
+#include "client/connect.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
+#include "fabric/connect.h"
 #include "fabric/tcp/address.h"
 #include "mirror/roll_call.h"
 
@@ -42,7 +44,7 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
   const Answer<std::vector<Registration>> known = directory.registrations();
   FARLIST_TRY(known);
   const NodeInfo& self = reservation.node;
-  for (const auto& [node, process, listening] : *known) {
+  for (const auto& [node, process] : *known) {
     if (!self.endpoint.empty() && node.endpoint == self.endpoint && node.machine == self.machine) {
       return node.id;
     }
@@ -50,30 +52,40 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
   return directory.add_node(reservation);
 }
 
-// Comes before serving. Else a client could give this process a copy while the directory still says
-// that the node has ended, and another take that copy for gone.
-Answer<void> take_over(ClusterDirectory& directory, const NodeInfo& node,
-                       const ProcessIdentity& self) {
-  const Answer<std::optional<Registration>> last = directory.registration(node.id);
+// Asks over the network, since the process may be on any host. One that is paused or cut off looks
+// dead, and is superseded. On shm, the segment itself admits one server for each node.
+Answer<void> check_vacant(ClusterDirectory& directory, const ClusterSettings& settings, NodeId id,
+                          const std::string& secret) {
+  constexpr Nanos kPatience = 2 * kSecond;
+  if (settings.transport != TransportKind::kTcp) return {};
+  const Answer<std::optional<Registration>> last = directory.registration(id);
   FARLIST_TRY(last);
-  if (!*last || (*last)->process == self) return {};
-  if (Process((*last)->process).alive()) {
-    return failure("node {} is still running, as process {}", node.id, (*last)->process.pid);
+  if (!*last || (*last)->node.regions == 0) return {};
+  const NodeInfo& holder = (*last)->node;
+  const auto transport = fabric::make_tcp_transport(settings.cluster_id, secret);
+  FARLIST_TRY(transport);
+  (*transport)->set_endpoint(id, holder.peer());
+  if (fabric::ping_all(**transport, {&id, 1}, kPatience) != 0) {
+    return failure("node {} is still running, at {}", id, holder.endpoint);
   }
-  NodeInfo unchanged = (*last)->node;
-  unchanged.machine = node.machine;  // Which is refused if it differs.
-  return directory.put_node({unchanged, self});
+  // Else a newcomer with a wrong secret would supersede a sound node.
+  if (const auto refusal = (*transport)->refusal(id);
+      refusal && fabric::is_about_secret(*refusal)) {
+    return failure("node {} is still running, at {}, and {}", id, holder.endpoint,
+                   fabric::tell_caller(*refusal));
+  }
+  return {};
 }
 
 // Several threads may ask at once, so each call has a connection of its own.
 fabric::RelaySettings::Locator make_locator(const Location& location) {
-  return [location](NodeId id) -> Answer<std::string> {
+  return [location](NodeId id) -> Answer<fabric::Peer> {
     const auto directory = location.open_directory();
     FARLIST_TRY(directory);
     const Answer<std::optional<Registration>> found = (*directory)->registration(id);
     FARLIST_TRY(found);
     if (!*found) return failure("there is no node {}", id);
-    return (*found)->node.endpoint;
+    return (*found)->node.peer();
   };
 }
 
@@ -99,7 +111,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   FARLIST_TRY(tcp);
   const auto directory = location->open_directory();
   FARLIST_TRY(directory);
-  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  const Answer<ClusterSettings> settings = compatible_settings(**directory);
   FARLIST_TRY(settings);
 
   const bool in_folder = !location->folder().empty();
@@ -117,11 +129,13 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   const Answer<NodeId> id = options.id ? *options.id : choose_id(**directory, {info, self});
   FARLIST_TRY(id);
   info.id = *id;
-  FARLIST_TRY(take_over(**directory, info, self));
-  tcp->relay = {settings->relay_columns, *id, make_locator(*location)};
+  FARLIST_TRY(check_vacant(**directory, *settings, *id, tcp->secret));
+  tcp->relay = {settings->relay_columns, make_locator(*location)};
 
+  // Serving comes first, so that a start that fails supersedes nobody. No client can reach this
+  // process before the record tells it the incarnation.
   FARLIST_TRY(node->serve(*settings, *tcp));
-  FARLIST_TRY((*directory)->put_node({info, self, /*listening=*/true}));
+  FARLIST_TRY((*directory)->put_node({info, self}));
   if (in_folder) {
     FARLIST_TRY(Folder::open(location->folder()).and_then([&](const Folder& folder) {
       return folder.enlist(Role::kNode, *id);
@@ -150,10 +164,12 @@ Answer<void> Node::run(ClusterDirectory& directory, const StopSignals& stop) {
 
 Answer<void> Node::serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp) {
   Instruments& instruments = panel_.of(info_.id);
+  const fabric::Identity identity = info_.peer().identity(settings.cluster_id, info_.id);
+  tcp.identity = identity;
   tcp.cut_off = &instruments.cut_off;
   auto server = settings.transport == TransportKind::kTcp
                     ? fabric::start_tcp_server(tcp, memory_, instruments.counters)
-                    : fabric::start_shm_server({settings.shm_name, info_.id, settings.latency},
+                    : fabric::start_shm_server({settings.shm_name, identity, settings.latency},
                                                memory_, instruments.counters);
   FARLIST_TRY(server);
   server_ = std::move(*server);

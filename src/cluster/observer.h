@@ -45,6 +45,9 @@ class Observer {
   // As of the last tour.
   const std::vector<Registration>& nodes() const { return nodes_; }
   bool answers(NodeId node) const { return !keys_[node].empty(); }
+  std::optional<fabric::Refusal> refusal(NodeId node) const {
+    return engine_->transport().refusal(node);
+  }
   const Homes& homes() const { return engine_->memory().homes(); }
   Copies copies(HomeId home) const;
 

@@ -62,7 +62,8 @@ class Tally {
     }
     for (const Registration& one : observer_.nodes()) {
       const NodeId id = one.node.id;
-      survey.nodes.push_back({one, observer_.answers(id), homes_by_node[id], live_by_node_[id]});
+      survey.nodes.push_back({one, observer_.answers(id), homes_by_node[id], live_by_node_[id],
+                              observer_.refusal(id)});
     }
     return survey;
   }

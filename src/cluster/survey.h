@@ -7,6 +7,7 @@
 
 #include "base/answer.h"
 #include "directory/cluster_directory.h"
+#include "fabric/refusal.h"
 
 namespace farlist {
 
@@ -21,8 +22,9 @@ struct SlotCounts {
 struct NodeSurvey {
   Registration registration;
   bool up = false;
-  uint32_t homes = 0;         // Of which it holds either copy.
-  uint64_t live_entries = 0;  // Whose primary copy it holds.
+  uint32_t homes = 0;                      // Of which it holds either copy.
+  uint64_t live_entries = 0;               // Whose primary copy it holds.
+  std::optional<fabric::Refusal> refusal;  // By whatever is at its address.
 };
 
 struct Survey {

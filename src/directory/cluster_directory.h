@@ -1,10 +1,10 @@
 // The directory, and all else that a cluster's processes must agree on, as records in a store.
 // Values are text, so that an operator can read them with etcdctl.
 //
-//   settings   transport, region bytes, latency, shared memory, founded, relay columns,
-//              cluster id, layout version, wire version
-//   node/ID    machine, endpoint, incarnation, regions, draining, process, listening,
-//              missed calls, ended
+//   settings   six fields that turn away programs from before versions; layout version,
+//              wire version, cluster id, transport, region bytes, latency, shared memory, founded,
+//              relay columns
+//   node/ID    machine, endpoint, incarnation, regions, draining, process, missed calls, ended
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
 
@@ -42,7 +42,6 @@ struct ClusterSettings {
 struct Registration {
   NodeInfo node;
   ProcessIdentity process;
-  bool listening = false;  // Until then, the endpoint may be that of an earlier process.
 };
 
 class ClusterDirectory final : public Directory {

@@ -7,6 +7,12 @@
 namespace farlist::records {
 namespace {
 
+// Programs from before versions read the settings' first six fields and ignore the rest. These six
+// make each of them fail before it touches anything: a client cannot open the shared memory, and
+// says its name, and a node cannot cut its memory into regions of one byte.
+constexpr std::string_view kForUnversionedPrograms =
+    "shm\t1\t0\t(this cluster needs a newer version of farlist)\ttrue\t0\t";
+
 bool parse(std::string_view field, std::integral auto& number) {
   return parse_decimal(field, number);
 }
@@ -52,28 +58,33 @@ std::string node_key(NodeId node) { return fmt::format("{}{}", kNodePrefix, node
 std::string home_key(HomeId home) { return fmt::format("{}{}", kHomePrefix, home); }
 
 std::string encode(const ClusterSettings& settings) {
-  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", name_of(settings.transport),
-                     settings.region_bytes, settings.latency, settings.shm_name, settings.founded,
-                     settings.relay_columns, settings.cluster_id, settings.layout_version,
-                     settings.wire_version);
+  return fmt::format("{}{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", kForUnversionedPrograms,
+                     settings.layout_version, settings.wire_version, settings.cluster_id,
+                     name_of(settings.transport), settings.region_bytes, settings.latency,
+                     settings.shm_name, settings.founded, settings.relay_columns);
 }
 
+// A later version may add fields, but must keep these, so that this one can say what it has met.
 Answer<ClusterSettings> decode_settings(const Record& record) {
   ClusterSettings settings;
-  if (!parse_fields(record.value, settings.transport, settings.region_bytes, settings.latency,
-                    settings.shm_name, settings.founded, settings.relay_columns,
-                    settings.cluster_id, settings.layout_version, settings.wire_version)) {
-    return damaged(record);
-  }
+  const auto parse_after = [&](size_t skipped, auto&... first) {
+    return parse_fields(std::string_view(record.value).substr(skipped), first...,
+                        settings.transport, settings.region_bytes, settings.latency,
+                        settings.shm_name, settings.founded, settings.relay_columns);
+  };
+  const bool parsed = record.value.starts_with(kForUnversionedPrograms)
+                          ? parse_after(kForUnversionedPrograms.size(), settings.layout_version,
+                                        settings.wire_version, settings.cluster_id)
+                          : parse_after(0);
+  if (!parsed) return damaged(record);
   return settings;
 }
 
 std::string encode(const Registration& registration) {
   const NodeInfo& node = registration.node;
-  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint,
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", node.machine, node.endpoint,
                      node.incarnation, node.regions, node.draining,
-                     registration.process.to_string(), registration.listening, node.missed_calls,
-                     node.ended);
+                     registration.process.to_string(), node.missed_calls, node.ended);
 }
 
 Answer<Registration> decode_registration(const Record& record) {
@@ -83,8 +94,7 @@ Answer<Registration> decode_registration(const Record& record) {
   if (!parse(std::string_view(record.key).substr(kNodePrefix.size()), node.id) ||
       node.id >= fabric::kMaxNodes ||
       !parse_fields(record.value, node.machine, node.endpoint, node.incarnation, node.regions,
-                    node.draining, registration.process, registration.listening, node.missed_calls,
-                    node.ended)) {
+                    node.draining, registration.process, node.missed_calls, node.ended)) {
     return damaged(record);
   }
   return registration;

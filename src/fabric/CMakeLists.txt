@@ -1,16 +1,17 @@
-find_library(SODIUM_LIBRARY sodium REQUIRED)
+find_package(OpenSSL 3.0 REQUIRED)
 
 # All that a node serves with. It links no list code.
 add_library(farlist_server STATIC
-  frames.cc mapping.cc memory.cc pacer.cc
+  frames.cc identity.cc mapping.cc memory.cc pacer.cc refusal.cc
   relay/dialler.cc relay/relay.cc
   shm/layout.cc shm/segment_file.cc shm/server.cc
-  tcp/address.cc tcp/handshake.cc tcp/server.cc tcp/session.cc tcp/socket.cc)
-target_link_libraries(farlist_server PUBLIC farlist_base PRIVATE ${SODIUM_LIBRARY})
+  tcp/acceptor.cc tcp/address.cc tcp/channel.cc tcp/handshake.cc tcp/server.cc tcp/session.cc
+  tcp/socket.cc tcp/tls.cc)
+target_link_libraries(farlist_server PUBLIC farlist_base OpenSSL::SSL)
 
 # The clients' side.
 add_library(farlist_fabric STATIC
-  relay/transport.cc severable.cc shm/tenancy.cc shm/transport.cc tcp/transport.cc)
+  ping.cc relay/transport.cc severable.cc shm/tenancy.cc shm/transport.cc tcp/transport.cc)
 target_link_libraries(farlist_fabric PUBLIC farlist_server PRIVATE absl::flat_hash_map)
 # The thread sanitizer cannot follow the fence in `flush`, whose other side is another process anyway.
 target_compile_options(farlist_fabric PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/answer.h"
@@ -12,14 +13,16 @@
 namespace farlist::fabric {
 
 // Takes one of the segment's 4,096 places for clients, until it is destroyed or its process ends.
-// Nodes are found by their ids, so endpoints are not needed. Not for use across a fork.
-Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment);
+// Nodes are found by their ids, so endpoints are ignored. Not for use across a fork.
+Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
+                                                      const std::string& segment);
 
 // `secret` is the nodes', or empty if they have none.
-Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret);
+Answer<std::unique_ptr<Transport>> make_tcp_transport(ClusterId cluster, const std::string& secret);
 
 // The same through the relays of a grid (relay/parcel.h), starting from the node `entry`.
-Answer<std::unique_ptr<Transport>> make_relayed_transport(const std::string& secret, NodeId columns,
+Answer<std::unique_ptr<Transport>> make_relayed_transport(ClusterId cluster,
+                                                          const std::string& secret, NodeId columns,
                                                           NodeId entry);
 // Blocks to look up a host name.
 bool is_on_this_machine(const std::string& endpoint);
@@ -29,12 +32,9 @@ bool is_on_this_machine(const std::string& endpoint);
 std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
                                           const std::atomic<bool>& cut_off);
 
-// How an error of `check_tcp_endpoint` ends if the node answered, and holds another secret.
-constexpr std::string_view kWrongSecret = "its secret is not the one given";
-
-// Says in words why a node cannot be used, such as a wrong secret, where a transport would only
-// report a broken connection. Blocks for at most `limit`, apart from looking up a host name.
-Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,
-                                Nanos limit);
+// Sends each of `nodes` an empty message, which opens the connections to them, and returns how many
+// answered. Blocks for `patience` if none does, or twice that through relays. Once one has, it
+// waits only briefly for silent ones. Nothing else may be in flight.
+size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos patience);
 
 }  // namespace farlist::fabric

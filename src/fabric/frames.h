@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -27,6 +28,11 @@ class FrameQueue {
     return storage_.get() + end_;
   }
   void commit(size_t count) { end_ += count; }
+
+  void append(std::span<const std::byte> more) {
+    std::copy(more.begin(), more.end(), reserve(more.size()));
+    commit(more.size());
+  }
 
   void consume(size_t count) {
     begin_ += count;

@@ -9,6 +9,7 @@
 
 #include "base/answer.h"
 #include "base/time.h"
+#include "fabric/identity.h"
 #include "fabric/memory.h"
 #include "fabric/wire.h"
 
@@ -26,8 +27,9 @@ struct alignas(kLineBytes) ServerCounters {
   }
 };
 
-// A memory-server thread. It serves from the moment that it is returned until it is destroyed, and
-// the memory and the counters must outlive it. It inherits its creator's signal mask.
+// A memory-server thread. From the moment that it is returned until it is destroyed, it serves
+// those who know its identity. The memory and the counters must outlive it. It inherits its
+// creator's signal mask.
 class Server {
  public:
   virtual ~Server() = default;
@@ -38,7 +40,7 @@ class Server {
 
 struct ShmServerSettings {
   std::string segment;  // Made by `create_shm_segment`.
-  NodeId node = 0;
+  Identity identity;
   Nanos latency = 2 * kMicrosecond;  // Each reply is held back this long.
 };
 
@@ -48,11 +50,11 @@ Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settin
 
 // A node's place among relays: see relay/parcel.h.
 struct RelaySettings {
-  // Gives a node's endpoint. It may block, and is called on threads that can outlive the server.
-  using Locator = std::function<Answer<std::string>(NodeId)>;
+  // Says which process a node is now. It may block, and runs on threads that can outlive the
+  // server.
+  using Locator = std::function<Answer<Peer>(NodeId)>;
 
   NodeId columns = 0;  // Of the grid. Zero: the node does not relay.
-  NodeId node = 0;
   Locator locate;
 };
 
@@ -60,7 +62,8 @@ struct TcpServerSettings {
   std::string host = "127.0.0.1";  // Anything but loopback needs a secret.
   uint16_t port = 0;               // Zero picks a free one, which `endpoint` tells.
   std::string advertised_host;     // The host in `endpoint`, if not `host`.
-  std::string secret;              // Any bytes. Empty lets everybody in.
+  std::string secret;              // Any bytes. Empty lets in whoever knows the identity.
+  Identity identity;
   // While this is true nothing is accepted, read or answered, as behind a broken switch.
   // A signal handler may set it.
   const std::atomic<bool>* cut_off = nullptr;

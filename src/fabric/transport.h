@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 
 #include "base/time.h"
 #include "fabric/identity.h"
+#include "fabric/refusal.h"
 #include "fabric/wire.h"
 
 namespace farlist::fabric {
@@ -13,19 +15,15 @@ class Receiver {
  public:
   // The words are valid during the call only. Neither method calls back into the transport.
   virtual void on_reply(NodeId node, std::span<const uint64_t> reply) = 0;
-  // The connection failed, or the node's process ended. Nothing sent so far will be answered,
-  // though it may have run, or may yet. The next send connects anew.
+  // The connection failed, the node's process ended, or another process is in its place.
+  // Nothing sent so far will be answered, though it may have run, or may yet. The next send
+  // connects anew.
   virtual void on_broken(NodeId node) = 0;
   // The same, but the fault was on the way, and says nothing about the node.
   virtual void on_lost(NodeId node) { on_broken(node); }
 
  protected:
   ~Receiver() = default;
-};
-
-class NoReceiver final : public Receiver {
-  void on_reply(NodeId /*node*/, std::span<const uint64_t> /*reply*/) override {}
-  void on_broken(NodeId /*node*/) override {}
 };
 
 // A client's only way to far memory and to the time: the seam at which the simulator enters.
@@ -35,6 +33,7 @@ class Transport {
   virtual ~Transport() = default;
 
   // Says which process a node is, and where it listens. Cheap: connections are made on first use.
+  // What was sent to an earlier process is reported broken or lost, and never goes to this one.
   virtual void set_endpoint(NodeId node, const Peer& peer) = 0;
 
   // Copies one message, which runs at most once and may be lost. Those that a node answers, it
@@ -53,6 +52,13 @@ class Transport {
   // To be asked before an overdue node is suspected. True: the fault may have been on the way, and
   // later messages take another. Nothing sent so far will then be answered.
   virtual bool try_another_way(NodeId /*node*/) { return false; }
+
+  // When this end last sent its part of a handshake on the way to `node`, or zero. Messages wait
+  // for the handshake, so a node's silence counts from no earlier.
+  virtual Nanos shook_hands_at(NodeId /*node*/) const { return 0; }
+
+  // Why the latest attempt to connect to `node` was refused, if it was. For people only.
+  virtual std::optional<Refusal> refusal(NodeId /*node*/) const { return std::nullopt; }
 
   virtual Nanos now() { return monotonic_now(); }
 };

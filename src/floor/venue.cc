@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "client/connect.h"
 #include "cluster/host_limits.h"
 #include "directory/location.h"
 
@@ -81,6 +82,7 @@ Answer<void> Venue::look_around() {
   const Answer<std::optional<ClusterSettings>> settings = directory_->settings();
   FARLIST_TRY(settings);
   if (!*settings) return failure("there is no cluster at {}", address_.cluster);
+  FARLIST_TRY(check_versions(**settings));
   transport_ = (*settings)->transport;
 
   const Answer<std::vector<NodeInfo>> nodes = directory_->nodes();

@@ -262,6 +262,7 @@ void Messenger::watch_departures() {
     const Peer& peer = peers_[oldest.node];
     if (peer.awaits(oldest.id)) {
       if (now - std::max(oldest.at, peer.heard_at) < pace_.patience()) return;
+      if (now - transport_.shook_hands_at(oldest.node) < pace_.patience()) return;
       timely = false;
       if (transport_.try_another_way(oldest.node)) {
         on_lost(oldest.node);

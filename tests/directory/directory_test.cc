@@ -50,6 +50,24 @@ TEST_P(DirectoryTest, TheFirstSettingsStand) {
   EXPECT_TRUE(directory.settings().value().value_or(first).founded);
 }
 
+TEST_P(DirectoryTest, SettingsFromBeforeVersionsReadAsVersionZero) {
+  ClusterDirectory directory(connect());
+  ASSERT_TRUE(directory.store().put("settings", "tcp\t1048576\t0\tname\ttrue\t8", 0));
+  const ClusterSettings settings = directory.required_settings().value();
+  EXPECT_EQ(settings.layout_version, 0);
+  EXPECT_EQ(settings.wire_version, 0);
+}
+
+// Such a program takes the first six fields for transport, region bytes, latency, shared memory,
+// founded and relay columns.
+TEST_P(DirectoryTest, TheSettingsTurnAwayAProgramFromBeforeVersions) {
+  ClusterDirectory directory(connect());
+  ASSERT_TRUE(directory.propose({TransportKind::kTcp, 1 << 20}));
+  EXPECT_THAT(
+      directory.store().get("settings").value().value,
+      testing::StartsWith("shm\t1\t0\t(this cluster needs a newer version of farlist)\ttrue\t0\t"));
+}
+
 TEST_P(DirectoryTest, NodesThatJoinTogetherGetDifferentIds) {
   constexpr pid_t kNodes = 6;
   std::vector<std::future<NodeId>> joining;

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "fabric/memory.h"
 #include "fabric/relay/relay.h"
+#include "fabric/tcp/handshake.h"
 #include "fabric/tcp/session.h"
 
 namespace farlist::fabric {
@@ -39,7 +40,8 @@ class Node {
 
 Node node;
 Node twin;
-const tcp::Secret secret = tcp::Secret::from("secret").value();
+const tcp::TlsContext context = tcp::TlsContext::create("secret").value();
+const Identity identity{.cluster = 1, .machine = "m", .incarnation = 1};
 
 struct Reader final : Receiver {
   void on_reply(NodeId /*node*/, std::span<const uint64_t> reply) override {
@@ -66,76 +68,86 @@ void fuzz_message(Bytes input) {
   FARLIST_CHECK(std::ranges::equal(node.words(), twin.words()));
 }
 
-void append(FrameQueue& queue, Bytes bytes) {
-  std::ranges::copy(bytes, queue.reserve(bytes.size()));
-  queue.commit(bytes.size());
-}
-
-// A connection whose two ends have come `steps` of the way through the handshake.
-struct Connection {
-  explicit Connection(size_t steps) {
-    for (size_t step = 0; step < steps; ++step) {
-      FrameQueue& out = step % 2 == 0 ? server.pipes().out : client.pipes().out;
-      FARLIST_CHECK(step % 2 == 0 ? to_client(out.bytes()) : to_server(out.bytes()));
-      out = {};
-    }
-  }
-
-  bool to_server(Bytes bytes) {
-    append(server.pipes().in, bytes);
-    return server.advance(memory, counters);
-  }
-  bool to_client(Bytes bytes) {
-    append(client.pipes().in, bytes);
-    return client.advance(0, reader).has_value();
-  }
-
-  Memory& memory = node.wiped();
-  ServerCounters counters;
-  Reader reader;
-  tcp::NodeSession server{secret};
-  tcp::ClientSession client{secret};
-};
-
-// Whatever arrives, in whatever pieces, lets nobody in.
-void fuzz_stream(Bytes input, bool to_server, size_t handshake_steps, size_t piece_bytes) {
-  Connection connection(handshake_steps);
-  const bool server_was_open = connection.server.admitted();
-  const bool client_was_open = connection.client.admitted();
-  for (int i = 0; i < 4; ++i) connection.client.send({});  // So that it expects replies.
+// Gives `input` to `take` in pieces, until that returns false.
+void in_pieces(Bytes input, size_t piece_bytes, const auto& take) {
   for (bool open = true; open && !input.empty();) {
     const Bytes piece = input.first(std::min(piece_bytes, input.size()));
     input = input.subspan(piece.size());
-    open = to_server ? connection.to_server(piece) : connection.to_client(piece);
+    open = take(piece);
   }
-  FARLIST_CHECK(connection.server.admitted() == server_was_open);
-  FARLIST_CHECK(connection.client.admitted() == client_was_open);
-  FARLIST_CHECK(server_was_open || connection.counters.messages == 0);
-  FARLIST_CHECK(client_was_open || connection.reader.last.empty());
 }
 
+// What an end that has proved itself can send: any plain bytes.
+void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
+  Memory& memory = node.wiped();
+  ServerCounters counters;
+  Reader reader;
+  tcp::Pipes server;
+  tcp::ClientSession client;
+  for (int i = 0; i < 4; ++i) client.send({});  // So that it expects replies.
+  in_pieces(input, piece_bytes, [&](Bytes piece) {
+    (to_server ? server : client.pipes()).in.append(piece);
+    return to_server ? serve_frames(server, memory, counters) == tcp::Served::kAll
+                     : client.deliver(0, reader);
+  });
+}
+
+// What a stranger can send, to an end that has come so many flights through a true handshake.
+// Whatever arrives, in whatever pieces, lets nobody in and yields no plain byte.
+void fuzz_handshake(Bytes input, bool to_server, size_t flights, size_t piece_bytes) {
+  const tcp::Claim claim = tcp::Claim::on(identity, context);
+  tcp::RecentHellos recent;
+  tcp::NodeCipher server(context, claim, recent);
+  tcp::CallerCipher client(context, claim);
+  const std::array<tcp::Cipher*, 2> hearers = {&server, &client};
+  FrameQueue plain;
+  FrameQueue flight;
+  if (flights > 0) FARLIST_CHECK(client.seal(plain, flight));
+  for (size_t i = 0; i < flights; ++i) {
+    const FrameQueue heard = std::exchange(flight, {});
+    FARLIST_CHECK(hearers[i % 2]->open(heard.bytes(), plain, flight));
+  }
+  tcp::Cipher& victim = *hearers[to_server ? 0 : 1];
+  const bool was_open = victim.established();
+  in_pieces(input, piece_bytes, [&](Bytes piece) { return victim.open(piece, plain, flight); });
+  FARLIST_CHECK(victim.established() == was_open && plain.empty());
+}
+
+// In place of TLS on a relay's links, where four handshakes would take far longer than an input.
+struct NoCipher final : tcp::Cipher {
+  bool open(Bytes arrived, FrameQueue& plain, FrameQueue& /*to_send*/) override {
+    plain.append(arrived);
+    return true;
+  }
+  bool seal(FrameQueue& plain, FrameQueue& to_send) override {
+    to_send.append(std::exchange(plain, {}).bytes());
+    return true;
+  }
+  bool established() const override { return true; }
+  std::optional<Refusal> refusal() const override { return std::nullopt; }
+};
+
 // The far end of a link to a relay.
-class Peer {
+class FarEnd {
  public:
-  Peer(relay::Relay& relay, tcp::Poller& poller) {
+  FarEnd(relay::Relay& relay, std::optional<NodeId> neighbour) {
     std::array<int, 2> ends{};
     FARLIST_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
-    socket_ = Descriptor(ends[0]);
-    relay::Line line{Descriptor(ends[1])};
-    FARLIST_CHECK(poller.watch(line.socket, EPOLLIN, 0).has_value());
-    relay.adopt(std::move(line));
+    line_.channel = {Descriptor(ends[0]), std::make_unique<NoCipher>()};
+    relay.adopt({{Descriptor(ends[1]), std::make_unique<NoCipher>()}}, neighbour);
   }
 
   void send(Bytes bytes, bool as_frame) {
-    as_frame ? pipes_.out.push(bytes) : append(pipes_.out, bytes);
-    std::ignore = tcp::transmit(socket_, pipes_.out);  // The relay may have hung up.
+    as_frame ? line_.pipes.out.push(bytes) : line_.pipes.out.append(bytes);
+    std::ignore = line_.transmit();  // The relay may have hung up.
   }
 
   // Whatever it was sent itself, a relay sends only parcels that a relay would take.
   void check_arrivals() {
-    while (tcp::receive(socket_, pipes_.in, kMaxReplyBytes).value_or(0) != 0) continue;
-    for (; pipes_.in.front(); pipes_.in.pop()) {
-      const Bytes parcel = *pipes_.in.front();
+    std::array<std::byte, 4096> scratch{};
+    while (line_.receive(scratch).value_or(0) != 0) continue;
+    for (; line_.pipes.in.front(); line_.pipes.in.pop()) {
+      const Bytes parcel = *line_.pipes.in.front();
       const std::optional<relay::Label> label = relay::label_of(parcel);
       FARLIST_CHECK(label.has_value());
       FARLIST_CHECK(parcel.size() <=
@@ -144,9 +156,19 @@ class Peer {
   }
 
  private:
-  Descriptor socket_;
-  tcp::Pipes pipes_;
+  tcp::Line line_;
 };
+
+// A fuzzer could hardly guess the node's fingerprint, without which no parcel is served. So that is
+// what zero stands for.
+std::vector<std::byte> with_fingerprint(Bytes frame) {
+  std::vector<std::byte> copy(frame.begin(), frame.end());
+  if (std::optional<relay::Label> label = relay::label_of(frame)) {
+    label->fingerprint ^= identity.fingerprint();
+    std::memcpy(copy.data(), &*label, sizeof *label);
+  }
+  return copy;
+}
 
 // Two neighbours and two clients, which may claim to be others, send to a relay in turns. Each turn
 // is a header and so many bytes.  High to low: | bytes 12 | framed 1 | tick 1 | peer 2 |
@@ -155,35 +177,38 @@ void fuzz_relay(Bytes input) {
   ServerCounters counters;
   tcp::Poller poller = tcp::Poller::create().value();
   // Node 0 dials nobody.
-  relay::Relay relay({.columns = 2, .node = 0}, secret, poller, node.wiped(), counters);
-  std::array<Peer, 4> peers{{{relay, poller}, {relay, poller}, {relay, poller}, {relay, poller}}};
-  for (const NodeId neighbour : {1, 2}) {
-    const relay::Label greeting{.origin = neighbour, .kind = relay::Label::kGreeting};
-    peers[neighbour].send(std::as_bytes(std::span(&greeting, 1)), /*as_frame=*/true);
-  }
+  relay::Relay relay(identity, {.columns = 2}, context, poller, node.wiped(), counters);
+  std::array<FarEnd, 4> peers{{{relay, {}}, {relay, 1}, {relay, 2}, {relay, {}}}};
   Nanos now = 0;
   for (uint16_t header = 0; input.size() >= sizeof header;) {
     std::memcpy(&header, input.data(), sizeof header);
     input = input.subspan(sizeof header);
     const Bytes piece = input.first(std::min<size_t>(header >> 4, input.size()));
     input = input.subspan(piece.size());
-    peers[header & 3].send(piece, (header & 8) != 0);
+    const bool framed = (header & 8) != 0;
+    peers[header & 3].send(framed ? Bytes(with_fingerprint(piece)) : piece, framed);
     for (const epoll_event& event : poller.ready()) relay.attend(event.data.u64);
     if ((header & 4) != 0) relay.tick(now += kTick);
   }
   relay.tick(now + kTick);
-  for (Peer& peer : peers) peer.check_arrivals();
+  for (FarEnd& peer : peers) peer.check_arrivals();
 }
 
-// High to low: | log of the bytes in a piece 4 | handshake steps 2 | to the server 1 | stream 1 |
+// High to low: | log of the bytes in a piece 4 | stage 2 | to the server 1 | stream 1 |
 // What is not a stream is parcels for a relay if the second bit is set, and otherwise a message.
+// A stream is plain frames in stage 0. Otherwise it goes to a cipher, after one flight fewer than
+// the stage, or after the whole handshake in stage 3.
 void fuzz(uint8_t choice, Bytes input) {
   if ((choice & 3) == 0) {
     fuzz_message(input);
   } else if ((choice & 3) == 2) {
     fuzz_relay(input);
   } else {
-    fuzz_stream(input, (choice & 2) != 0, choice >> 2 & 3, size_t{1} << (choice >> 4));
+    const bool to_server = (choice & 2) != 0;
+    const size_t stage = choice >> 2 & 3;
+    const size_t piece_bytes = size_t{1} << (choice >> 4);
+    stage == 0 ? fuzz_frames(input, to_server, piece_bytes)
+               : fuzz_handshake(input, to_server, stage == 3 ? 3 : stage - 1, piece_bytes);
   }
   FARLIST_CHECK(node.kept_within_bounds());
 }

@@ -1,11 +1,16 @@
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "rig.h"
+#include "wiretap.h"
 
 namespace farlist::fabric {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
 
 //   0 1
 //   2 3    The client enters at 0, and so reaches 3 by way of 1, or else of 2.
@@ -32,6 +37,14 @@ class RelayTest : public testing::Test {
       const bool answered = !caller_->call(kTarget, Message().chain(0)).empty();
       if (caller_->transport().try_another_way(kTarget) && answered) return;
     }
+  }
+
+  // The nodes log what they refuse.
+  void send_until_logged(const Rig& rig, NodeId node, const std::string& words) {
+    EXPECT_TRUE(caller_->poll_until([&] {
+      EXPECT_THAT(caller_->call(kTarget, increment()), testing::IsEmpty());
+      return rig.log(node).find(words) != std::string::npos;
+    }));
   }
 
   Rig rig_{{.kind = Kind::kTcp, .secret = "sesame", .relay_columns = kColumns}};
@@ -106,6 +119,83 @@ TEST_F(RelayTest, ADeadTargetIsReportedByTheDirectConnection) {
     caller_->send(kTarget, Message().chain(0));
     return caller_->breaks(kTarget) > 0;
   }));
+}
+
+TEST_F(RelayTest, AParcelForAnEarlierIncarnationDoesNotRunOnTheNext) {
+  await_relaying();
+  rig_.kill(kTarget);
+  rig_.start(kTarget, rig_.port(kTarget));
+  send_until_logged(rig_, kTarget, "Refused a parcel");
+  EXPECT_EQ(rig_.counters(kTarget).messages, 0);
+  caller_->transport().set_endpoint(kTarget, rig_.peer(kTarget));
+  caller_->poll_for(0);
+  await_relaying();
+}
+
+TEST_F(RelayTest, NorDoesAMessageForTheWrongMachineOnceTheRelaysAreLinked) {
+  await_relaying();
+  const uint64_t served = rig_.counters(kTarget).messages;
+  Peer misplaced = rig_.peer(kTarget);
+  misplaced.machine = "elsewhere";
+  caller_.emplace(
+      make_relayed_transport(rig_.settings().cluster, "sesame", kColumns, kEntry).value());
+  for (NodeId node = 0; node < kTarget; ++node)
+    caller_->transport().set_endpoint(node, rig_.peer(node));
+  caller_->transport().set_endpoint(kTarget, misplaced);
+  send_until_logged(rig_, kTarget, "Refused a parcel");
+  EXPECT_EQ(rig_.counters(kTarget).messages, served);
+}
+
+TEST_F(RelayTest, ARelayDoesNotLinkToAnotherClustersNodeAtItsNeighboursAddress) {
+  await_relaying();
+  Rig other({.kind = Kind::kTcp, .secret = "sesame", .relay_columns = kColumns});
+  rig_.kill(kUsualVia);
+  other.start(kUsualVia, rig_.port(kUsualVia));
+  EXPECT_TRUE(caller_->poll_until([&] {
+    caller_->call(kUsualVia, increment());
+    return rig_.log(kTarget).find("a node of another cluster") != std::string::npos;
+  }));
+  await_relaying();
+  EXPECT_EQ(other.counters(kUsualVia).messages, 0);
+}
+
+TEST_F(RelayTest, RelayingResumesAfterEachNodeRestartsAtTheOthersAddress) {
+  await_relaying();
+  for (const auto& [one, two] : {std::pair(kUsualVia, kOtherVia), std::pair(kEntry, kTarget)}) {
+    const uint16_t first_port = rig_.port(one);
+    rig_.kill(one);
+    rig_.kill(two);
+    rig_.start(one, rig_.port(two));
+    rig_.start(two, first_port);
+    for (const NodeId node : {one, two}) {
+      caller_->poll_for(0);
+      EXPECT_THAT(caller_->call(node, increment()), testing::IsEmpty());
+    }
+    for (const NodeId node : {one, two}) {
+      EXPECT_EQ(rig_.counters(node).messages, 0);
+      caller_->transport().set_endpoint(node, rig_.peer(node));
+    }
+    caller_->poll_for(0);
+    await_relaying();
+  }
+}
+
+TEST(RelayWire, NoValueCrossesAnyHopInTheClear) {
+  Rig rig({.kind = Kind::kTcp, .secret = "sesame", .relay_columns = kColumns});
+  std::list<Wiretap> taps;
+  for (NodeId node = 0; node <= kTarget; ++node) {
+    rig.start(node);
+    rig.advertise(node, taps.emplace_back(rig.endpoint(node)).endpoint());
+  }
+  constexpr uint64_t kValue = 0x6563'6972'7020'796d;  // "my price"
+  Caller caller(rig.connect_through(kEntry));
+  for (bool relayed = false; !relayed;) {
+    const Caller::Reply reply =
+        caller.call(kTarget, Message().chain(0).write(kWord, kValue).read(kWord));
+    relayed = caller.transport().try_another_way(kTarget) && !reply.empty();
+  }
+  for (const Wiretap& tap : taps) EXPECT_THAT(tap.recorded(), Not(HasSubstr("my price")));
+  EXPECT_THAT(taps.front().recorded(), testing::StartsWith("\x16\x03"));  // A TLS handshake.
 }
 
 }  // namespace

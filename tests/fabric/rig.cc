@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/host_port.h"
 #include "fabric/segment.h"
 
 namespace farlist::fabric {
@@ -52,46 +53,73 @@ void* shared_zeros(size_t bytes) {
 
 Rig::Rig(RigSettings settings)
     : settings_(std::move(settings)),
-      segment_(fmt::format("farlist-rig-{}-{}", getpid(), monotonic_now())) {
+      segment_(fmt::format("farlist-rig-{}-{}", getpid(), monotonic_now())),
+      records_(static_cast<Record*>(shared_zeros(kMaxNodes * sizeof(Record)))) {
   if (settings_.kind == Kind::kShm) must(create_shm_segment(segment_));
 }
 
-Rig::~Rig() { remove_shm_segment(segment_); }
+Rig::~Rig() {
+  remove_shm_segment(segment_);
+  for (const auto& [id, node] : nodes_)
+    fmt::print(stderr, "{}", log(id));  // A sanitizer may speak.
+}
 
-void Rig::start(NodeId node) {
+void Rig::start(NodeId node, uint16_t port) {
   Board& board = *new (shared_zeros(sizeof(Board))) Board{};
-  nodes_[node] = {&board, std::make_unique<Child>([&] { be_node(node, board); })};
+  records_[node].incarnation = draw_id();
+  Descriptor log(memfd_create("log", 0));
+  auto process = std::make_unique<Child>([&] {
+    dup2(log.get(), STDERR_FILENO);
+    be_node(node, port, board);
+  });
+  nodes_[node] = {&board, std::move(log), std::move(process)};
   const Nanos deadline = monotonic_now() + kAbsurdlyLong;
   while (!board.serving) {
-    FARLIST_CHECK(monotonic_now() < deadline);
+    if (monotonic_now() > deadline) check_failed(this->log(node).c_str(), __FILE__, __LINE__);
     usleep(kStartCheckUs);
   }
 }
 
-void Rig::be_node(NodeId node, Board& board) const {
+uint16_t Rig::port(NodeId node) const { return HostPort::parse(endpoint(node))->port; }
+
+void Rig::advertise(NodeId node, const std::string& endpoint) {
+  auto& text = records_[node].endpoint;
+  text[endpoint.copy(text.data(), text.size() - 1)] = 0;
+}
+
+std::string Rig::log(NodeId node) const {
+  std::string text(size_t{1} << 16, 0);
+  text.resize(pread(nodes_.at(node).log.get(), text.data(), text.size(), 0));
+  return text;
+}
+
+void Rig::be_node(NodeId node, uint16_t port, Board& board) {
   if (settings_.session_per_node) setsid();
   Memory memory = must(Memory::create(settings_.regions, settings_.region_bytes));
-  const RelaySettings relay{settings_.relay_columns, node,
-                            [this](NodeId other) { return endpoint(other); }};
-  const std::unique_ptr<Server> server =
-      must(settings_.kind == Kind::kShm
-               ? start_shm_server({segment_, node, settings_.latency}, memory, board.counters)
-               : start_tcp_server(
-                     {.secret = settings_.secret, .cut_off = &board.cut_off, .relay = relay},
-                     memory, board.counters));
-  server->endpoint().copy(board.endpoint.data(), board.endpoint.size() - 1);
+  const RelaySettings relay{settings_.relay_columns, [this](NodeId other) { return peer(other); }};
+  const std::unique_ptr<Server> server = must(
+      settings_.kind == Kind::kShm
+          ? start_shm_server({segment_, identity(node), settings_.latency}, memory, board.counters)
+          : start_tcp_server({.port = port,
+                              .secret = settings_.secret,
+                              .identity = identity(node),
+                              .cut_off = &board.cut_off,
+                              .relay = relay},
+                             memory, board.counters));
+  advertise(node, server->endpoint());
   board.serving = true;
   while (true) pause();
 }
 
 std::unique_ptr<Transport> Rig::connect() const {
-  return introduce_nodes(must(settings_.kind == Kind::kShm ? make_shm_transport(segment_)
-                                                           : make_tcp_transport(settings_.secret)));
+  return introduce_nodes(must(settings_.kind == Kind::kShm
+                                  ? make_shm_transport(settings_.cluster, segment_)
+                                  : make_tcp_transport(settings_.cluster, settings_.secret)));
 }
 
 std::unique_ptr<Transport> Rig::connect_through(NodeId entry) const {
-  return introduce_nodes(
-      must(make_relayed_transport(settings_.secret, settings_.relay_columns, entry)));
+  return introduce_nodes(must(
+      make_relayed_transport(settings_.cluster, settings_.secret, settings_.relay_columns, entry)));
 }
 
 std::unique_ptr<Transport> Rig::introduce_nodes(std::unique_ptr<Transport> transport) const {

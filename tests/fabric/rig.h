@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "fabric/connect.h"
+#include "fabric/descriptor.h"
 #include "fabric/server.h"
 #include "message.h"
 
@@ -45,6 +46,7 @@ struct RigSettings {
   size_t region_bytes = size_t{256} << 10;
   Nanos latency = 2 * kMicrosecond;
   std::string secret;
+  ClusterId cluster = draw_id();
   bool session_per_node = false;
   NodeId relay_columns = 0;  // Nodes must then be started by rising id.
 };
@@ -55,15 +57,26 @@ class Rig {
   explicit Rig(RigSettings settings);
   ~Rig();
 
-  // With empty memory. Returns once it serves.
-  void start(NodeId node);
+  // As a new incarnation, with empty memory. Returns once it serves. Port zero is any free one.
+  void start(NodeId node, uint16_t port = 0);
   void kill(NodeId node) { nodes_.at(node).process.reset(); }
   const Child& process(NodeId node) const { return *nodes_.at(node).process; }
   const ServerCounters& counters(NodeId node) const { return nodes_.at(node).board->counters; }
   void cut_off(NodeId node, bool cut) { nodes_.at(node).board->cut_off = cut; }
 
-  std::string endpoint(NodeId node) const { return nodes_.at(node).board->endpoint.data(); }
-  Peer peer(NodeId node) const { return {endpoint(node)}; }
+  // What a directory would say. Nodes see it too, even of those that start after them.
+  std::string endpoint(NodeId node) const { return records_[node].endpoint.data(); }
+  uint16_t port(NodeId node) const;
+  Peer peer(NodeId node) const {
+    return {endpoint(node), fmt::format("m{}", node), records_[node].incarnation};
+  }
+  Identity identity(NodeId node) const { return peer(node).identity(settings_.cluster, node); }
+  // Sends those who look the node up from now on to another address, such as a wiretap's.
+  void advertise(NodeId node, const std::string& endpoint);
+
+  // All that the node's latest process has written to its standard error.
+  std::string log(NodeId node) const;
+  const RigSettings& settings() const { return settings_; }
   const std::string& segment() const { return segment_; }
   // Knows the nodes that have been started so far.
   std::unique_ptr<Transport> connect() const;
@@ -74,18 +87,23 @@ class Rig {
     ServerCounters counters;
     std::atomic<bool> cut_off;
     std::atomic<bool> serving;
+  };
+  struct Record {
+    Incarnation incarnation;
     std::array<char, 128> endpoint;
   };
   struct Node {
     Board* board = nullptr;
+    Descriptor log;
     std::unique_ptr<Child> process;
   };
 
   std::unique_ptr<Transport> introduce_nodes(std::unique_ptr<Transport> transport) const;
-  void be_node(NodeId node, Board& board) const;
+  void be_node(NodeId node, uint16_t port, Board& board);
 
   RigSettings settings_;
   std::string segment_;
+  Record* records_;  // By node, and shared with the nodes.
   std::map<NodeId, Node> nodes_;
 };
 

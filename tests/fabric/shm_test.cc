@@ -33,7 +33,16 @@ TEST_F(ShmTest, TheSegmentIsPrivateAndCanBeRemoved) {
   EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_THAT(create_shm_segment(rig_.segment()).error(), HasSubstr("exists"));
   remove_shm_segment(rig_.segment());
-  EXPECT_THAT(make_shm_transport(rig_.segment()).error(), HasSubstr(path.string()));
+  EXPECT_THAT(make_shm_transport(1, rig_.segment()).error(), HasSubstr(path.string()));
+}
+
+TEST_F(ShmTest, ASegmentOfAnotherWireVersionIsRefused) {
+  ++SegmentFile::open(rig_.segment())->lobby().wire_version;
+  EXPECT_THAT(make_shm_transport(1, rig_.segment()).error(), HasSubstr("version"));
+  Memory memory = Memory::create(1, 4096).value();
+  ServerCounters counters;
+  EXPECT_THAT(start_shm_server({rig_.segment(), {.node = 1}}, memory, counters).error(),
+              HasSubstr("version"));
 }
 
 TEST_F(ShmTest, ClustersSideBySideShareNothing) {
@@ -47,7 +56,9 @@ TEST_F(ShmTest, ClustersSideBySideShareNothing) {
 TEST_F(ShmTest, ANodeHasOneServerAtATime) {
   Memory memory = Memory::create(1, 4096).value();
   ServerCounters counters;
-  const auto start = [&] { return start_shm_server({rig_.segment(), 0}, memory, counters); };
+  const auto start = [&] {
+    return start_shm_server({rig_.segment(), rig_.identity(0)}, memory, counters);
+  };
   rig_.process(0).freeze();
   EXPECT_THAT(start().error(), HasSubstr("running already"));
   rig_.kill(0);

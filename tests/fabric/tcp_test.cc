@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "fabric/tcp/session.h"
+#include <deque>
+
+#include "fabric/tcp/handshake.h"
 #include "fabric/tcp/socket.h"
 #include "rig.h"
+#include "wiretap.h"
 
 namespace farlist::fabric::tcp {
 namespace {
@@ -11,10 +14,12 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
-constexpr Nanos kLong = 60 * kSecond;
+constexpr uint32_t kWord = 64;
 
 Message probe() { return Message().chain(0); }
+Message read_word() { return Message().chain(0).read(kWord); }
 
 class TcpTest : public testing::Test {
  protected:
@@ -25,35 +30,143 @@ class TcpTest : public testing::Test {
   }
 
   bool gets_closed(const Descriptor& socket, FrameQueue out = {}) const {
-    FrameQueue in;
+    std::array<std::byte, 100> in{};
     return Caller(rig_.connect()).poll_until([&] {
-      return !transmit(socket, out) || !receive(socket, in, 100);
+      return !transmit(socket, out) || !receive(socket, in);
     });
+  }
+
+  Caller call_at(const std::string& endpoint, NodeId node = 0) const {
+    Caller caller(rig_.connect());
+    Peer peer = rig_.peer(node);
+    peer.endpoint = endpoint;
+    caller.transport().set_endpoint(node, peer);
+    return caller;
+  }
+
+  static void expect_refusal(Caller& caller, NodeId node, Refusal refusal) {
+    EXPECT_THAT(caller.call(node, Message().chain(0).write(kWord, 1)), IsEmpty());
+    EXPECT_EQ(caller.transport().refusal(node), refusal);
+  }
+
+  // The node writes its log after it has answered.
+  static void expect_logged(const Rig& rig, NodeId node, const std::string& words) {
+    EXPECT_TRUE(Caller(rig.connect()).poll_until([&] {
+      return rig.log(node).find(words) != std::string::npos;
+    })) << words;
   }
 
   Rig rig_{{.kind = Kind::kTcp, .secret = "sesame"}};
 };
 
-TEST_F(TcpTest, OnlyTheRightSecretGetsIn) {
-  EXPECT_TRUE(check_tcp_endpoint(rig_.endpoint(0), "sesame", kLong));
-  for (const std::string secret : {"", "sesame "}) {
-    EXPECT_THAT(check_tcp_endpoint(rig_.endpoint(0), secret, kLong).error(), HasSubstr("secret"));
-    Caller caller(make_tcp_transport(secret).value());
+TEST_F(TcpTest, AWrongOrMissingSecretIsReportedOnBothSides) {
+  for (const auto& [secret, refusal, words] :
+       {std::tuple("", Refusal::kCallerHasNoSecret, "127.0.0.1: it has no secret"),
+        std::tuple("sesame ", Refusal::kWrongSecret, "127.0.0.1: it has the wrong secret")}) {
+    Caller caller(make_tcp_transport(rig_.settings().cluster, secret).value());
     caller.transport().set_endpoint(0, rig_.peer(0));
-    EXPECT_THAT(caller.call(0, probe()), IsEmpty());
+    expect_refusal(caller, 0, refusal);
+    expect_logged(rig_, 0, words);
   }
   EXPECT_EQ(rig_.counters(0).messages, 0);
 }
 
-TEST(Handshake, AProofIsGoodOnceAndInOneDirection) {
-  const Secret secret = Secret::from("sesame").value();
-  const Challenge challenge = Secret::challenge();
-  const Response response = secret.respond(challenge);
-  const Admission admission = secret.admit(challenge, response).value();
-  EXPECT_TRUE(secret.trusts(challenge, response, admission));
-  EXPECT_FALSE(secret.admit(Secret::challenge(), response));
-  EXPECT_FALSE(secret.trusts(challenge, secret.respond(challenge), admission));
-  EXPECT_FALSE(secret.trusts(challenge, response, {response.proof}));
+TEST_F(TcpTest, ANodeWithoutTheSecretIsReportedOnBothSides) {
+  Rig open({.kind = Kind::kTcp, .cluster = rig_.settings().cluster});
+  open.start(0);
+  Caller caller(rig_.connect());
+  caller.transport().set_endpoint(0, open.peer(0));
+  expect_refusal(caller, 0, Refusal::kNodeHasNoSecret);
+  expect_logged(open, 0, "this node has none");
+}
+
+TEST_F(TcpTest, ANewcomerAtADeadNodesAddressIsNotTakenForIt) {
+  Caller caller(rig_.connect());
+  caller.call(0, probe());
+  rig_.kill(0);
+  rig_.start(1, rig_.port(0));
+  caller.poll_for(0);
+  expect_refusal(caller, 0, Refusal::kOtherNode);
+  expect_logged(rig_, 1, "it wants another node");
+  EXPECT_EQ(rig_.counters(1).messages, 0);
+}
+
+TEST_F(TcpTest, NorIsItsNamesakeInAnotherClusterWithTheSameSecret) {
+  Rig other({.kind = Kind::kTcp, .secret = "sesame"});
+  rig_.kill(0);
+  other.start(0, rig_.port(0));
+  Caller caller(rig_.connect());
+  expect_refusal(caller, 0, Refusal::kOtherCluster);
+  expect_logged(other, 0, "another cluster");
+  EXPECT_EQ(other.counters(0).messages, 0);
+}
+
+TEST_F(TcpTest, TwoLivingNodesWhoseAddressesAreSwappedServeNothing) {
+  rig_.start(1);
+  for (const NodeId node : {0, 1}) {
+    Caller caller = call_at(rig_.endpoint(1 - node), node);
+    expect_refusal(caller, node, Refusal::kOtherNode);
+    EXPECT_EQ(rig_.counters(1 - node).messages, 0);
+  }
+}
+
+TEST_F(TcpTest, AHandshakeBorrowedAtADeadNodesPortOpensNoOtherNode) {
+  rig_.start(1);
+  rig_.kill(1);
+  const Wiretap trap(rig_.endpoint(0), rig_.port(1));
+  Caller dupe(rig_.connect());
+  expect_refusal(dupe, 1, Refusal::kOtherNode);
+  EXPECT_EQ(rig_.counters(0).messages, 0);
+}
+
+TEST_F(TcpTest, WhoeverPassesOnAWholeHandshakeCanStillNotWrite) {
+  Wiretap tap(rig_.endpoint(0));
+  Caller caller = call_at(tap.endpoint());
+  for (const auto meddling : {Wiretap::Meddling::kSubstitute, Wiretap::Meddling::kFlipBit}) {
+    ASSERT_THAT(caller.call(0, read_word()), ElementsAre(0, kServed, 0));
+    tap.meddle(Wiretap::kToNode, meddling);
+    EXPECT_THAT(caller.call(0, Message().chain(0).write(kWord, 1)), IsEmpty());
+  }
+  EXPECT_THAT(caller.call(0, read_word()), ElementsAre(0, kServed, 0));
+}
+
+TEST_F(TcpTest, AnAlteredReplyIsNeverDelivered) {
+  Wiretap tap(rig_.endpoint(0));
+  Caller caller = call_at(tap.endpoint());
+  ASSERT_THAT(caller.call(0, read_word()), Not(IsEmpty()));
+  tap.meddle(Wiretap::kToCaller, Wiretap::Meddling::kFlipBit);
+  EXPECT_THAT(caller.call(0, read_word()), IsEmpty());
+}
+
+TEST_F(TcpTest, ARepeatedMessageDoesNotRunTwice) {
+  Wiretap tap(rig_.endpoint(0));
+  Caller caller = call_at(tap.endpoint());
+  ASSERT_THAT(caller.call(0, probe()), Not(IsEmpty()));
+  tap.meddle(Wiretap::kToNode, Wiretap::Meddling::kRepeat);
+  caller.call(0, read_word());
+  while (caller.call(0, probe()).empty()) continue;
+  EXPECT_LE(rig_.counters(0).verbs, 1);
+}
+
+TEST_F(TcpTest, NoValueCrossesTheWireInTheClear) {
+  const Wiretap tap(rig_.endpoint(0));
+  constexpr uint64_t kValue = 0x6563'6972'7020'796d;  // "my price"
+  EXPECT_THAT(call_at(tap.endpoint()).call(0, Message().chain(0).write(kWord, kValue).read(kWord)),
+              ElementsAre(0, kServed, kValue));
+  EXPECT_THAT(tap.recorded(), testing::StartsWith("\x16\x03"));  // A TLS handshake.
+  EXPECT_THAT(tap.recorded(), Not(HasSubstr("my price")));
+}
+
+// It waits for a challenge, and answers that with a frame of 64 bytes.
+TEST_F(TcpTest, AClientOfTheFirstWireVersionIsRecognised) {
+  const Descriptor socket = stranger();
+  std::array<std::byte, sizeof(Notice)> challenge{};
+  ASSERT_TRUE(Caller(rig_.connect()).poll_until([&] { return receive(socket, challenge) != 0; }));
+  EXPECT_EQ(std::memcmp(challenge.data(), "\x28\0\0\0\0\0\0\0farltcp1", 16), 0);
+  FrameQueue response;
+  response.push(std::array<std::byte, 64>());
+  EXPECT_TRUE(gets_closed(socket, std::move(response)));
+  expect_logged(rig_, 0, "another version");
 }
 
 TEST(Listening, BeyondLoopbackNeedsASecretAndAnAddressToAdvertise) {
@@ -69,18 +182,18 @@ TEST(Listening, AHostMayBeNamed) {
   ServerCounters counters;
   const auto server = start_tcp_server({.host = "localhost"}, memory, counters).value();
   EXPECT_THAT(server->endpoint(), testing::StartsWith("localhost:"));
-  Caller caller(make_tcp_transport("").value());
+  Caller caller(make_tcp_transport(0, "").value());
   caller.transport().set_endpoint(0, {server->endpoint()});
   EXPECT_THAT(caller.call(0, probe()), ElementsAre(0, kServed));
 }
 
-TEST_F(TcpTest, ACheckSaysWhatIsWrong) {
-  EXPECT_THAT(check_tcp_endpoint("127.0.0.1:70000", "", kLong).error(), HasSubstr("HOST:PORT"));
-  rig_.process(0).freeze();
-  EXPECT_THAT(check_tcp_endpoint(rig_.endpoint(0), "", kMillisecond).error(),
-              HasSubstr("does not answer"));
+TEST_F(TcpTest, ADeadNodeOrABadAddressIsNoRefusal) {
   rig_.kill(0);
-  EXPECT_THAT(check_tcp_endpoint(rig_.endpoint(0), "", kLong).error(), HasSubstr("refused"));
+  for (const std::string& endpoint : {rig_.endpoint(0), std::string("127.0.0.1:70000")}) {
+    Caller caller = call_at(endpoint);
+    EXPECT_THAT(caller.call(0, probe()), IsEmpty());
+    EXPECT_EQ(caller.transport().refusal(0), std::nullopt);
+  }
 }
 
 TEST_F(TcpTest, AMessageInPlaceOfTheHandshakeClosesTheConnection) {
@@ -92,15 +205,45 @@ TEST_F(TcpTest, AMessageInPlaceOfTheHandshakeClosesTheConnection) {
 
 TEST_F(TcpTest, ASilentStrangerIsClosed) { EXPECT_TRUE(gets_closed(stranger())); }
 
-TEST_F(TcpTest, StrangersCannotUseUpTheDescriptors) {
+TEST_F(TcpTest, StrangersNeitherEvictAClientNorKeepOneOut) {
   const rlimit few{.rlim_cur = 40, .rlim_max = 40};
   ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
   Caller regular(rig_.connect());
   regular.call(0, probe());
-  std::vector<Descriptor> strangers;
-  while (strangers.size() < 300) strangers.push_back(stranger());
-  EXPECT_THAT(Caller(rig_.connect()).call(0, probe()), ElementsAre(0, kServed));
-  EXPECT_THAT(regular.call(0, probe()), ElementsAre(0, kServed));
+  const Nanos first_handshake = regular.transport().shook_hands_at(0);
+
+  const auto hello = [&](const std::string& secret) {
+    const TlsContext context = TlsContext::create(secret).value();
+    FrameQueue nothing;
+    FrameQueue bytes;
+    CallerCipher(context, Claim::on(rig_.identity(0), context)).seal(nothing, bytes);
+    return std::vector(bytes.bytes().begin(), bytes.bytes().end());
+  };
+  const std::vector<std::byte> overheard = hello("sesame");
+  const std::vector<std::byte> unfinished(overheard.begin(), overheard.end() - 1);
+  const std::vector<std::byte> garbage(100, std::byte{'x'});
+  for (const auto& words : {{}, unfinished, garbage, hello("guess"), overheard}) {
+    std::deque<Descriptor> strangers;
+    while (strangers.size() < 300) {
+      FrameQueue out;
+      out.append(words);
+      const Descriptor& socket = strangers.emplace_back(stranger());
+      while (!out.empty() && transmit(socket, out)) continue;
+    }
+    EXPECT_THAT(Caller(rig_.connect()).call(0, probe()), ElementsAre(0, kServed));
+    EXPECT_THAT(regular.call(0, probe()), ElementsAre(0, kServed));
+  }
+  EXPECT_EQ(regular.transport().shook_hands_at(0), first_handshake);
+  EXPECT_LT(std::ranges::count(rig_.log(0), '\n'), 50);
+}
+
+TEST_F(TcpTest, WhenClientsUseUpTheDescriptorsTheMostSilentMakesWay) {
+  const rlimit few{.rlim_cur = 40, .rlim_max = 40};
+  ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
+  std::deque<Caller> callers;
+  while (callers.size() < 60) {
+    ASSERT_THAT(callers.emplace_back(rig_.connect()).call(0, probe()), ElementsAre(0, kServed));
+  }
 }
 
 TEST_F(TcpTest, ACutOffNodeIsSilentAndServesAgainOnceHealed) {
@@ -108,7 +251,7 @@ TEST_F(TcpTest, ACutOffNodeIsSilentAndServesAgainOnceHealed) {
   caller.call(0, probe());
   rig_.cut_off(0, true);
   EXPECT_THAT(caller.call(0, probe()), IsEmpty());  // The client gives the connection up.
-  EXPECT_FALSE(check_tcp_endpoint(rig_.endpoint(0), "sesame", 50 * kMillisecond));
+  EXPECT_EQ(ping_all(*rig_.connect(), std::array<NodeId, 1>{0}, 50 * kMillisecond), 0);
   EXPECT_EQ(rig_.counters(0).messages, 1);
   rig_.cut_off(0, false);
   EXPECT_THAT(caller.call(0, probe()), ElementsAre(0, kServed));

@@ -134,6 +134,60 @@ TEST_P(TransportTest, ARestartedNodeRunsNothingThatWasSentToTheOldOne) {
   EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
 }
 
+TEST_P(TransportTest, ARestartedNodeIsBrokenUntilTheClientIsToldOfItsIncarnation) {
+  Caller caller(rig_.connect());
+  caller.call(0, read_word());
+  const uint16_t port = GetParam() == Kind::kTcp ? rig_.port(0) : 0;
+  rig_.kill(0);
+  rig_.start(0, port);
+  for (int i = 0; i < 3; ++i) EXPECT_THAT(caller.call(0, read_word()), IsEmpty());
+  EXPECT_EQ(caller.transport().refusal(0), Refusal::kOtherIncarnation);
+  EXPECT_EQ(rig_.counters(0).messages, 0);
+  caller.transport().set_endpoint(0, rig_.peer(0));
+  EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
+  EXPECT_EQ(caller.transport().refusal(0), std::nullopt);
+}
+
+TEST_P(TransportTest, WhatWaitsForADeadNodeDoesNotGoToItsSuccessor) {
+  Caller caller(rig_.connect());
+  rig_.kill(0);
+  caller.call(0, read_word());
+  caller.transport().send(0, Message().chain(0).write(kWord, 1).bytes());
+  rig_.start(0);
+  caller.transport().set_endpoint(0, rig_.peer(0));
+  ASSERT_TRUE(caller.poll_until([&] { return caller.breaks(0) == 2; }));
+  EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
+}
+
+TEST_P(TransportTest, ARecordWithTheWrongMachineBreaksEvenAnOpenConnection) {
+  Caller caller(rig_.connect());
+  caller.call(0, read_word());
+  Peer misplaced = rig_.peer(0);
+  misplaced.machine = "elsewhere";
+  caller.transport().set_endpoint(0, misplaced);
+  EXPECT_THAT(caller.call(0, Message().chain(0).write(kWord, 1)), IsEmpty());
+  caller.transport().set_endpoint(0, rig_.peer(0));
+  EXPECT_THAT(caller.call(0, read_word(7)), ElementsAre(7, kServed, 0));
+}
+
+TEST_P(TransportTest, AClientOfAnotherClusterRunsNothing) {
+  const ClusterId other = rig_.settings().cluster + 1;
+  Caller caller((GetParam() == Kind::kShm ? make_shm_transport(other, rig_.segment())
+                                          : make_tcp_transport(other, ""))
+                    .value());
+  caller.transport().set_endpoint(0, rig_.peer(0));
+  EXPECT_THAT(caller.call(0, read_word()), IsEmpty());
+  EXPECT_EQ(rig_.counters(0).messages, 0);
+}
+
+TEST_P(TransportTest, APingCountsOnlyTheNodesThatAnswer) {
+  for (NodeId node = 1; node <= 3; ++node) rig_.start(node);
+  rig_.kill(1);
+  rig_.process(2).freeze();
+  EXPECT_EQ(ping_all(*rig_.connect(), std::array<NodeId, 3>{0, 1, 2}, 60 * kSecond), 1);
+  EXPECT_EQ(ping_all(*rig_.connect(), std::array<NodeId, 2>{1, 2}, kMillisecond), 0);
+}
+
 TEST_P(TransportTest, ANodeThatKeepsCrashingUnderLoadNeverGarblesAnyReply) {
   constexpr size_t kReads = 300;
   Caller caller(rig_.connect());

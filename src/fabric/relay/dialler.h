@@ -4,39 +4,45 @@
 #include <optional>
 
 #include "fabric/server.h"
-#include "fabric/tcp/session.h"
-#include "fabric/tcp/socket.h"
+#include "fabric/tcp/address.h"
+#include "fabric/tcp/channel.h"
+#include "fabric/tcp/tls.h"
 
 namespace farlist::fabric::relay {
 
-// A connection on which both ends have proved that they know the secret.
-struct Line {
-  Descriptor socket;
-  tcp::Pipes pipes;
-};
-
-// Makes a line to one neighbour, a step at a time, and never blocks.
+// Makes a line to the process that the directory names as one neighbour, a step at a time, and
+// never blocks.
 class Dialler {
  public:
-  Dialler(NodeId neighbour, RelaySettings::Locator locate, const tcp::Secret& secret)
-      : neighbour_(neighbour), locate_(std::move(locate)), secret_(&secret), session_(secret) {}
+  Dialler(Identity self, NodeId neighbour, RelaySettings::Locator locate, tcp::TlsContext context)
+      : self_(std::move(self)),
+        neighbour_(neighbour),
+        locate_(std::move(locate)),
+        context_(std::move(context)) {}
 
   NodeId neighbour() const { return neighbour_; }
   // Whether an attempt is under way, so that the next step should come soon.
-  bool busy() const { return address_.valid() || socket_; }
+  bool busy() const { return whereabouts_.valid() || line_.channel; }
   // Gives the line once it is made. A further step starts on another.
-  std::optional<Line> step(Nanos now);
+  std::optional<tcp::Line> step(Nanos now, RefusalLog& log);
 
  private:
-  void look_up();
-  Answer<void> shake_hands();
+  struct Whereabouts {
+    Peer peer;
+    tcp::Address address;
+  };
 
+  void look_up();
+  void call(const Whereabouts& found);
+  bool shake_hands();
+
+  Identity self_;
   NodeId neighbour_;
   RelaySettings::Locator locate_;
-  const tcp::Secret* secret_;
-  std::future<Answer<tcp::Address>> address_;
-  Descriptor socket_;
-  tcp::ClientSession session_;
+  tcp::TlsContext context_;
+  std::future<Answer<Whereabouts>> whereabouts_;
+  std::string endpoint_;  // Of the latest attempt.
+  tcp::Line line_;
   Nanos next_attempt_ = 0;
 };
 

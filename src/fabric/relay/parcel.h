@@ -12,6 +12,7 @@
 //
 // A *parcel* is a message or a reply with its route in front. Relays remember nothing about it, and
 // never look inside. One may be lost, but is never repeated, and those of one route stay in order.
+// Each link has its own keys, so a relay could read what it carries. It knows the secret anyway.
 #pragma once
 
 #include <cstdint>
@@ -42,12 +43,13 @@ struct Label {
     kReply,
     kEcho,      // Of a probe.
     kReturned,  // A request or a probe could go no further.
-    kGreeting,  // From `origin` to its neighbour: opens their link, and then keeps it alive.
+    kGreeting,  // From `origin` to its neighbour, to keep their link alive.
   };
 
-  uint32_t trip = 0;    // The client's own, and sent back to it.
-  uint32_t zero = 0;    // Where a message has its `reply_bytes`, which cannot be zero.
-  uint64_t client = 0;  // The origin's number for the client's connection.
+  uint32_t trip = 0;         // The client's own, and sent back to it.
+  uint32_t zero = 0;         // Where a message has its `reply_bytes`, which cannot be zero.
+  uint64_t client = 0;       // The origin's number for the client's connection.
+  uint64_t fingerprint = 0;  // Of the process that the client means by `target`.
   NodeId origin = 0;
   NodeId via = 0;  // The target, if that is a neighbour.
   NodeId target = 0;
@@ -55,7 +57,7 @@ struct Label {
 
   bool outbound() const { return kind == kRequest || kind == kProbe; }
 };
-static_assert(sizeof(Label) == 24 && offsetof(Label, zero) == offsetof(MessageHeader, reply_bytes));
+static_assert(sizeof(Label) == 32 && offsetof(Label, zero) == offsetof(MessageHeader, reply_bytes));
 
 constexpr size_t kMaxRequestBytes = sizeof(Label) + kMaxMessageBytes;
 constexpr size_t kMaxParcelBytes = sizeof(Label) + kMaxReplyBytes;

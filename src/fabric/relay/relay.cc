@@ -26,17 +26,19 @@ uint64_t random_start() {
 
 }  // namespace
 
-Relay::Relay(const RelaySettings& settings, const tcp::Secret& secret, tcp::Poller& poller,
-             Memory& memory, ServerCounters& counters)
-    : self_(settings.node),
+Relay::Relay(const Identity& self, const RelaySettings& settings, const tcp::TlsContext& context,
+             tcp::Poller& poller, Memory& memory, ServerCounters& counters)
+    : self_(self.node),
+      fingerprint_(self.fingerprint()),
       grid_{settings.columns},
       poller_(poller),
       memory_(memory),
       counters_(counters),
       reply_(kMaxReplyBytes / sizeof(uint64_t)),
+      scratch_(std::make_unique_for_overwrite<std::byte[]>(kReadBytes)),
       next_tag_(kLeastTag + random_start()) {
   for (NodeId node = 0; node < self_; ++node) {
-    if (grid_.linked(node, self_)) diallers_.emplace_back(node, settings.locate, secret);
+    if (grid_.linked(node, self_)) diallers_.emplace_back(self, node, settings.locate, context);
   }
 }
 
@@ -50,11 +52,6 @@ Relay::Link* Relay::link_to(NodeId neighbour) {
   return found == neighbours_.end() ? nullptr : find(found->second);
 }
 
-Relay::Link& Relay::add(Line line) {
-  const uint64_t tag = next_tag_++;
-  return links_.emplace(tag, Link{tag, std::move(line)}).first->second;
-}
-
 void Relay::befriend(Link& link, NodeId neighbour) {
   if (const Link* old = link_to(neighbour)) close(*old);  // Y2
   link.neighbour = neighbour;
@@ -66,18 +63,21 @@ void Relay::close(const Link& link) {
   links_.erase(uint64_t{link.tag});
 }
 
-void Relay::adopt(Line line) {
-  Link& link = add(std::move(line));
+void Relay::adopt(tcp::Line line, std::optional<NodeId> neighbour) {
+  if (neighbour == self_) return;
+  const uint64_t tag = next_tag_++;
+  Link& link = links_.emplace(tag, Link{tag, std::move(line)}).first->second;
+  if (neighbour) befriend(link, *neighbour);
   link.listed = true;  // It may be owed something still.
-  unsent_.push_back(link.tag);
-  if (!poller_.rewatch(link.line.socket, EPOLLIN, link.tag) || !unpack(link)) close(link);
+  unsent_.push_back(tag);
+  if (!poller_.watch(link.line.channel.socket(), EPOLLIN, tag) || !unpack(link)) close(link);
 }
 
 void Relay::attend(uint64_t tag) {
   Link* link = find(tag);
   if (link == nullptr) return;
   link->silent_checks = 0;
-  if (!tcp::receive(link->line.socket, link->line.pipes.in, kReadBytes) || !unpack(*link)) {
+  if (!link->line.receive({scratch_.get(), kReadBytes}) || !unpack(*link)) {
     close(*link);
   }
 }
@@ -94,13 +94,10 @@ bool Relay::unpack(Link& link) {
 }
 
 bool Relay::accept(Link& from, Label label, std::span<const std::byte> contents) {
-  if (label.kind == Label::kGreeting) {
-    if (label.target != self_ || label.origin == self_) return false;
-    if (!from.neighbour) befriend(from, label.origin);
-  } else if (label.outbound()) {
+  if (label.kind == Label::kGreeting) return from.neighbour == label.origin;
+  if (label.outbound()) {
     if (contents.size() > kMaxMessageBytes) return false;
     if (!from.neighbour) {
-      // A client whose directory is out of date may have reached another node than it thinks.
       if (label.origin != self_) return false;
       label.client = from.tag;
     }
@@ -130,7 +127,11 @@ void Relay::pass_back(const Label& label, std::span<const std::byte> contents) {
 
 void Relay::serve(Label label, std::span<const std::byte> message) {
   size_t words = 0;
-  if (label.kind == Label::kProbe) {
+  if (label.fingerprint != fingerprint_) {  // Y4
+    log_.refused(fmt::format("a parcel from a client of node {}", label.origin),
+                 Refusal::kOtherIncarnation);
+    label.kind = Label::kReturned;
+  } else if (label.kind == Label::kProbe) {
     label.kind = Label::kEcho;
   } else if (const std::optional<CheckedMessage> checked = memory_.check(message)) {
     words = memory_.run(*checked, reply_.data());
@@ -169,13 +170,12 @@ void Relay::send_gathered() {
   std::erase_if(unsent_, [&](uint64_t tag) {
     Link* link = find(tag);
     if (link == nullptr) return true;
-    FrameQueue& out = link->line.pipes.out;
-    if (out.bytes().size() >= kMaxBacklogBytes || !tcp::transmit(link->line.socket, out)) {
+    if (link->line.pipes.out.bytes().size() >= kMaxBacklogBytes || !link->line.transmit()) {
       close(*link);  // Y1
       return true;
     }
-    link->listed = !out.empty();
-    return out.empty();
+    link->listed = !link->line.all_sent();
+    return !link->listed;
   });
 }
 
@@ -195,12 +195,7 @@ bool Relay::dial(Nanos now) {
   for (Dialler& dialler : diallers_) {
     const NodeId neighbour = dialler.neighbour();
     if (neighbours_.contains(neighbour)) continue;
-    if (std::optional<Line> line = dialler.step(now)) {
-      Link& link = add(std::move(*line));
-      befriend(link, neighbour);
-      put(link, {.origin = self_, .target = neighbour, .kind = Label::kGreeting});
-      if (!poller_.watch(link.line.socket, EPOLLIN, link.tag)) close(link);
-    }
+    if (std::optional<tcp::Line> line = dialler.step(now, log_)) adopt(std::move(*line), neighbour);
     busy |= dialler.busy();
   }
   return busy;

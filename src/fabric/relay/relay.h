@@ -5,6 +5,8 @@
 //     time. A link that stays silent or falls far behind is closed, with whatever it held.
 // Y2: Two neighbours have one link at a time, made by the one with the greater id.
 // Y3: A client's number is never given again, even after a restart, so no reply reaches a stranger.
+// Y4: A link may lead to a later incarnation of a neighbour than the client knows of. So the target
+//     itself checks that it is the process that the client meant, and otherwise returns the parcel.
 #pragma once
 
 #include <unordered_map>
@@ -12,19 +14,21 @@
 
 #include "fabric/relay/dialler.h"
 #include "fabric/relay/parcel.h"
+#include "fabric/tcp/socket.h"
 
 namespace farlist::fabric::relay {
 
 class Relay {
  public:
-  Relay(const RelaySettings& settings, const tcp::Secret& secret, tcp::Poller& poller,
-        Memory& memory, ServerCounters& counters);
+  Relay(const Identity& self, const RelaySettings& settings, const tcp::TlsContext& context,
+        tcp::Poller& poller, Memory& memory, ServerCounters& counters);
 
   // Whether an event of the poller is for `attend`.
   static bool owns(uint64_t tag) { return tag >= kLeastTag; }
 
-  // Takes over a connection that has sent a parcel. The poller must be watching it already.
-  void adopt(Line line);
+  // Takes over a line from a neighbour, or else from a client that has sent a parcel.
+  void adopt(tcp::Line line, std::optional<NodeId> neighbour);
+  size_t links() const { return links_.size(); }
   void attend(uint64_t tag);
   // Sends what has gathered if a tick has passed, and tends the links. Returns when to call again.
   Nanos tick(Nanos now);
@@ -34,7 +38,7 @@ class Relay {
 
   struct Link {
     uint64_t tag;  // For a client, also its number.
-    Line line;
+    tcp::Line line;
     std::optional<NodeId> neighbour;
     uint32_t silent_checks = 0;
     bool listed = false;  // In `unsent_`.
@@ -42,7 +46,6 @@ class Relay {
 
   Link* find(uint64_t tag);
   Link* link_to(NodeId neighbour);
-  Link& add(Line line);
   void befriend(Link& link, NodeId neighbour);
   void close(const Link& link);
 
@@ -58,6 +61,7 @@ class Relay {
   bool dial(Nanos now);
 
   const NodeId self_;
+  const uint64_t fingerprint_;
   const Grid grid_;
   tcp::Poller& poller_;
   Memory& memory_;
@@ -68,6 +72,8 @@ class Relay {
   std::vector<uint64_t> unsent_;
   std::vector<Dialler> diallers_;
   std::vector<uint64_t> reply_;
+  std::unique_ptr<std::byte[]> scratch_;
+  RefusalLog log_;
   uint64_t next_tag_;
   Nanos next_send_ = 0;
   Nanos next_check_ = 0;

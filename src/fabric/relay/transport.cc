@@ -27,13 +27,19 @@ constexpr NodeId node_of(NodeId link) { return link - 1; }
 
 class RelayedTransport final : public Transport, private Receiver {
  public:
-  RelayedTransport(std::unique_ptr<tcp::DirectTransport> inner, Grid grid, NodeId entry)
-      : inner_(std::move(inner)), grid_(grid), entry_(entry) {}
+  RelayedTransport(std::unique_ptr<tcp::DirectTransport> inner, ClusterId cluster, Grid grid,
+                   NodeId entry)
+      : inner_(std::move(inner)), cluster_(cluster), grid_(grid), entry_(entry) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override {
-    way_to(node);
-    inner_->set_endpoint(direct_link(node), peer);
-    if (node == entry_) inner_->set_endpoint(kParcelLink, peer);
+    const Identity wanted = peer.identity(cluster_, node);
+    inner_->aim(direct_link(node), peer.endpoint, wanted);
+    if (node == entry_) inner_->aim(kParcelLink, peer.endpoint, wanted);
+    Way& way = way_to(node);
+    const uint64_t before = std::exchange(way.fingerprint, wanted.fingerprint());
+    if (before == 0 || before == way.fingerprint) return;
+    const bool held_any = !std::exchange(way.held, {}).empty();  // For the earlier process.
+    if (go_direct(node) || held_any) lost_.push_back(node);
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
@@ -57,12 +63,23 @@ class RelayedTransport final : public Transport, private Receiver {
     inner_->flush();
   }
 
-  void wait(Nanos limit) override { inner_->wait(limit); }
+  void wait(Nanos limit) override {
+    if (lost_.empty()) inner_->wait(limit);
+  }
 
   bool try_another_way(NodeId node) override {
     if (way_to(node).state != Way::kRelayed) return false;
     go_direct(node);
     return true;
+  }
+
+  Nanos shook_hands_at(NodeId node) const override {
+    const bool relayed = node < ways_.size() && ways_[node].state == Way::kRelayed;
+    return inner_->shook_hands_at(relayed ? kParcelLink : direct_link(node));
+  }
+
+  std::optional<Refusal> refusal(NodeId node) const override {
+    return inner_->refusal(direct_link(node));  // Z1
   }
 
  private:
@@ -77,6 +94,7 @@ class RelayedTransport final : public Transport, private Receiver {
     NodeId via = 0;
     uint32_t trip = 0;
     uint32_t unanswered = 0;  // Of this trip.
+    uint64_t fingerprint = 0;
     Nanos next_probe = 0;
     FrameQueue held;
   };
@@ -107,13 +125,22 @@ class RelayedTransport final : public Transport, private Receiver {
     Way& way = ways_[node];
     if (way.trip == 0 && way.unanswered == 0) way.via = vias_to(node)[0];
     ++way.unanswered;
-    post({.trip = way.trip, .origin = entry_, .via = way.via, .target = node}, message);
+    post({.trip = way.trip,
+          .fingerprint = way.fingerprint,
+          .origin = entry_,
+          .via = way.via,
+          .target = node},
+         message);
   }
 
   void probe(NodeId node) {
     Way& way = ways_[node];
     way.next_probe = now() + kProbePeriod;
-    Label label{.trip = way.trip, .origin = entry_, .target = node, .kind = Label::kProbe};
+    Label label{.trip = way.trip,
+                .fingerprint = way.fingerprint,
+                .origin = entry_,
+                .target = node,
+                .kind = Label::kProbe};
     for (const NodeId via : vias_to(node)) {
       label.via = via;
       post(label, {});
@@ -169,6 +196,7 @@ class RelayedTransport final : public Transport, private Receiver {
   }
 
   const std::unique_ptr<tcp::DirectTransport> inner_;
+  const ClusterId cluster_;
   const Grid grid_;
   const NodeId entry_;
   std::vector<Way> ways_;  // By node.
@@ -181,11 +209,13 @@ class RelayedTransport final : public Transport, private Receiver {
 }  // namespace
 }  // namespace relay
 
-Answer<std::unique_ptr<Transport>> make_relayed_transport(const std::string& secret, NodeId columns,
+Answer<std::unique_ptr<Transport>> make_relayed_transport(ClusterId cluster,
+                                                          const std::string& secret, NodeId columns,
                                                           NodeId entry) {
-  auto inner = tcp::make_direct_transport(secret);
+  auto inner = tcp::make_direct_transport(cluster, secret);
   FARLIST_TRY(inner);
-  return std::make_unique<relay::RelayedTransport>(std::move(*inner), relay::Grid{columns}, entry);
+  return std::make_unique<relay::RelayedTransport>(std::move(*inner), cluster, relay::Grid{columns},
+                                                   entry);
 }
 
 }  // namespace farlist::fabric

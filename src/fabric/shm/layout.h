@@ -12,6 +12,7 @@
 // S3: A ticket names one life of its node, and no other life touches its block. So nothing runs
 //     twice, and nothing that was given up for broken is written over later.
 // S4: A place passes to a new client only when no living node has a ticket of it left to serve.
+// S5: A client posts only to a life that shows the identity which the client was given (F4).
 #pragma once
 
 #include <linux/futex.h>
@@ -140,7 +141,7 @@ struct alignas(2 * kLineBytes) NodeDesk {
 };
 
 struct alignas(kHugePageBytes) Lobby {
-  static constexpr uint64_t kMagic = 0x31'6d68'736c'7261'66;  // "farlshm1"
+  static constexpr uint64_t kMagic = 0x21'6d68'736c'7261'66;  // "farlshm!"
 
   // Makes `node` look at the ring of `place`. Requires a full fence since the ticket was posted.
   void ring_bell(NodeId node, PlaceId place) {
@@ -153,10 +154,17 @@ struct alignas(kHugePageBytes) Lobby {
     return desks[node].bells[NodeDesk::bell_of(place)];
   }
 
+  // S5. The life's number is part of it, so that a life which has only just begun is not taken for
+  // the one before.
+  static uint64_t badge_of(Life life, uint64_t fingerprint) { return fingerprint + life.number(); }
+
+  // Every version begins with these two.
   uint64_t magic;
+  uint64_t wire_version;
   std::atomic<uint32_t> places_opened;  // Those from here on have never been used.
   std::atomic<uint32_t> places_tried;   // Turns through the opened ones, in search of vacancies.
   alignas(kLineBytes) std::array<NodeSign, kMaxNodes> signs;
+  std::array<std::atomic<uint64_t>, kMaxNodes> badges;
   std::array<NodeDesk, kMaxNodes> desks;
 };
 

@@ -11,6 +11,9 @@ namespace {
 
 constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1, which glibc 2.36 does not name.
 
+using Heading = std::array<uint64_t, 2>;
+constexpr Heading kHeading = {shm::Lobby::kMagic, kWireVersion};
+
 std::string path_of(const std::string& name) { return "/dev/shm/" + name; }
 
 bool set_lock(const Descriptor& file, shm::PlaceId place, short type) {
@@ -21,12 +24,11 @@ bool set_lock(const Descriptor& file, shm::PlaceId place, short type) {
 // Anybody can make a file of this name once ours has gone, as it has after a reboot.
 bool is_our_segment(const Descriptor& file) {
   struct stat status = {};
-  uint64_t magic = 0;
+  Heading heading{};
   return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
          status.st_uid == geteuid() && status.st_nlink == 1 &&
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
-         pread(file.get(), &magic, sizeof(magic), 0) == sizeof(magic) &&
-         magic == shm::Lobby::kMagic;
+         pread(file.get(), &heading, sizeof(heading), 0) == sizeof(heading) && heading == kHeading;
 }
 
 }  // namespace
@@ -34,10 +36,9 @@ bool is_our_segment(const Descriptor& file) {
 Answer<void> create_shm_segment(const std::string& name) {
   const Descriptor file(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file) return system_failure("cannot create {}", path_of(name));
-  const uint64_t magic = shm::Lobby::kMagic;
   if (ftruncate(file.get(), shm::kSegmentBytes) != 0 ||
       fallocate(file.get(), 0, 0, offsetof(shm::Lobby, desks)) != 0 ||
-      pwrite(file.get(), &magic, sizeof(magic), 0) != sizeof(magic)) {
+      pwrite(file.get(), &kHeading, sizeof(kHeading), 0) != sizeof(kHeading)) {
     auto failed = system_failure("cannot set up {}", path_of(name));
     remove_shm_segment(name);
     return failed;

@@ -41,10 +41,11 @@ class ShmServer final : public Server {
   ShmServer(const ShmServerSettings& settings, SegmentFile file, Mapping places, Memory& memory,
             ServerCounters& counters)
       : settings_(settings),
+        node_(settings.identity.node),
         file_(std::move(file)),
         places_(std::move(places)),
-        sign_(file_.lobby().signs[settings.node]),
-        desk_(file_.lobby().desks[settings.node]),
+        sign_(file_.lobby().signs[settings.identity.node]),
+        desk_(file_.lobby().desks[settings.identity.node]),
         memory_(memory),
         counters_(counters) {}
 
@@ -54,9 +55,7 @@ class ShmServer final : public Server {
     if (thread_.joinable()) thread_.join();
   }
 
-  std::string endpoint() const override {
-    return settings_.segment + "#" + std::to_string(settings_.node);
-  }
+  std::string endpoint() const override { return settings_.segment + "#" + std::to_string(node_); }
 
   Answer<void> start() {
     std::promise<Answer<void>> promise;
@@ -90,9 +89,10 @@ class ShmServer final : public Server {
     life_ = Life(last.number() + 1, gettid());
     if (last.ended()) sign_.latency_ns = settings_.latency;
     if (!last.ended() || !sign_.life.compare_exchange_strong(last, life_)) {
-      return failure("node {} is running already", settings_.node);
+      return failure("node {} is running already", node_);
     }
     sign_.sleep = NodeSign::kAwake;
+    file_.lobby().badges[node_] = Lobby::badge_of(life_, settings_.identity.fingerprint());
     return {};
   }
 
@@ -130,7 +130,7 @@ class ShmServer final : public Server {
   }
 
   void take_turn(PlaceId caller) {
-    Ring& ring = place(caller).ring(settings_.node);
+    Ring& ring = place(caller).ring(node_);
     Sequence next = desk_.next[caller].load(std::memory_order_relaxed);
     for (size_t taken = 0, bytes = 0; taken < kRingTickets && bytes < kTurnBytes; ++taken, ++next) {
       const Ticket ticket = ring[next].load();
@@ -149,7 +149,7 @@ class ShmServer final : public Server {
       if (clear_bells && bits != 0) bits = desk_.bells[bell].exchange(0);
       for (bits |= std::exchange(may_have_more_[bell], 0); bits != 0; bits &= bits - 1) {
         callers_.push_back(bell * NodeDesk::kPlacesPerBell + std::countr_zero(bits));
-        __builtin_prefetch(&place(callers_.back()).ring(settings_.node));
+        __builtin_prefetch(&place(callers_.back()).ring(node_));
       }
     }
   }
@@ -207,6 +207,7 @@ class ShmServer final : public Server {
   }
 
   const ShmServerSettings settings_;
+  const NodeId node_;
   const SegmentFile file_;
   const Mapping places_;
   NodeSign& sign_;
@@ -241,7 +242,7 @@ Answer<void> allocate_desk(const SegmentFile& file, NodeId node) {
 
 Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
                                                  ServerCounters& counters) {
-  if (settings.node >= kMaxNodes) {
+  if (settings.identity.node >= kMaxNodes) {
     return failure("node ids must be below {}", kMaxNodes);
   }
   if (settings.latency < 0 || settings.latency > shm::kMaxLatency) {
@@ -249,7 +250,7 @@ Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settin
   }
   Answer<shm::SegmentFile> file = shm::SegmentFile::open(settings.segment);
   FARLIST_TRY(file);
-  Answer<Mapping> places = shm::allocate_desk(*file, settings.node).and_then([&] {
+  Answer<Mapping> places = shm::allocate_desk(*file, settings.identity.node).and_then([&] {
     return file->map(shm::place_offset(0), shm::kMaxPlaces * shm::kPlaceBytes);
   });
   FARLIST_TRY(places);

@@ -70,19 +70,32 @@ struct Link {
   Sequence next = 0;
   bool listed = false;  // In `waiting_`.
   bool backlogged = false;
+  bool meant = false;   // `life` is the process that the client was told of (S5).
+  bool failed = false;  // To be reported broken, though `life` may go on.
 };
 static_assert(sizeof(Link) == kLineBytes / 2);
 
 class ShmTransport final : public Transport {
  public:
-  explicit ShmTransport(Tenancy tenancy)
-      : tenancy_(std::move(tenancy)), lobby_(tenancy_.lobby()), place_(tenancy_.place()) {}
+  ShmTransport(ClusterId cluster, Tenancy tenancy)
+      : cluster_(cluster),
+        tenancy_(std::move(tenancy)),
+        lobby_(tenancy_.lobby()),
+        place_(tenancy_.place()) {}
 
-  void set_endpoint(NodeId /*node*/, const Peer& /*peer*/) override {}
+  void set_endpoint(NodeId node, const Peer& peer) override {
+    FARLIST_CHECK(node < kMaxNodes);
+    if (node >= links_.size()) add_links(node);
+    const uint64_t wanted = peer.identity(cluster_, node).fingerprint();
+    if (std::exchange(fingerprints_[node], wanted) == wanted) return;
+    Link& link = links_[node];
+    link.meant = is_meant(node, link.life);
+    link.failed |= !link.idle();
+  }
 
   void send(NodeId node, std::span<const std::byte> message) override {
     FARLIST_CHECK(node < kMaxNodes && message.size() <= kMaxMessageBytes);
-    if (node >= links_.size()) links_.resize(node + 1);
+    if (node >= links_.size()) add_links(node);
     Link& link = links_[node];
     worked_ = true;
     if (!link.listed) {
@@ -90,6 +103,8 @@ class ShmTransport final : public Transport {
       link.listed = true;
       waiting_.push_back(node);
     }
+    link.failed |= !link.meant;
+    if (link.failed) return;
     if (!link.backlogged && try_post(node, link, message)) return;
     link.backlogged = true;
     FrameQueue& backlog = backlogs_[node];
@@ -113,6 +128,8 @@ class ShmTransport final : public Transport {
       if (has_ended(node, link)) {
         abandon(node, link);
         receiver.on_broken(node);
+      } else if (link.failed) {
+        disown(node, link, receiver);
       }
       post_backlog(node, link);
       link.listed = !link.idle();
@@ -143,6 +160,12 @@ class ShmTransport final : public Transport {
     }
   }
 
+  std::optional<Refusal> refusal(NodeId node) const override {
+    const bool other =
+        node < links_.size() && !has_ended(node, links_[node]) && !links_[node].meant;
+    return other ? std::optional(Refusal::kOtherIncarnation) : std::nullopt;
+  }
+
   bool crowded() const override { return pacer_.crowded(); }
   Nanos now() override { return now_ = monotonic_now(); }
 
@@ -169,11 +192,21 @@ class ShmTransport final : public Transport {
     }
   }
 
+  void add_links(NodeId last) {
+    links_.resize(last + 1);
+    fingerprints_.resize(last + 1);
+  }
+
+  bool is_meant(NodeId node, Life life) const {
+    return lobby_.badges[node].load() == Lobby::badge_of(life, fingerprints_[node]);
+  }
+
   // The node's count of tickets trails its replies, so it is read only for a new life.
   void connect(NodeId node, Link& link) {
     const Life life = lobby_.signs[node].life.load();
     if (life == link.life) return;
     link.life = life;
+    link.meant = is_meant(node, life);
     link.latency_ns = lobby_.signs[node].latency_ns.load();
     link.next = life.ended() ? 0 : lobby_.desks[node].next[place_.id()].load();
   }
@@ -263,13 +296,19 @@ class ShmTransport final : public Transport {
       if (link.disowned > 0) {
         --link.disowned;
       } else if (outcome == Block::kMalformed) {
-        link.disowned = link.posted;
-        backlogs_.erase(node);
-        receiver.on_broken(node);
+        disown(node, link, receiver);
       } else {
         receiver.on_reply(node, {block.reply(), outcome});
       }
     }
+  }
+
+  // Reports a link broken whose node lives on, and so keeps the blocks that it has.
+  void disown(NodeId node, Link& link, Receiver& receiver) {
+    link.disowned = link.posted;
+    link.failed = false;
+    backlogs_.erase(node);
+    receiver.on_broken(node);
   }
 
   // S2: the blocks of a life that has ended are ours again.
@@ -283,7 +322,8 @@ class ShmTransport final : public Transport {
     Outlook outlook;
     for (const NodeId node : waiting_) {
       Link& link = links_[node];
-      if (look(link) != Block::kPending || has_ended(node, link)) return {.ready = true};
+      if (look(link) != Block::kPending || link.failed || has_ended(node, link))
+        return {.ready = true};
       post_backlog(node, link);
       if (link.posted == 0) continue;
       const Nanos due = posted_[link.oldest].due;
@@ -304,10 +344,12 @@ class ShmTransport final : public Transport {
     return std::min({nap, outlook.least_late / kLatenessPerNap, kLongestNap});
   }
 
+  const ClusterId cluster_;
   Tenancy tenancy_;
   Lobby& lobby_;
   const Place place_;
   std::vector<Link> links_;                                              // By node.
+  std::vector<uint64_t> fingerprints_;                                   // By node.
   std::vector<Posted> posted_ = std::vector<Posted>(Tenancy::blocks());  // By block.
   std::vector<NodeId> waiting_;  // Nodes whose links are not idle.
   std::vector<NodeId> to_ring_;
@@ -323,10 +365,11 @@ class ShmTransport final : public Transport {
 }  // namespace
 }  // namespace shm
 
-Answer<std::unique_ptr<Transport>> make_shm_transport(const std::string& segment) {
+Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
+                                                      const std::string& segment) {
   Answer<shm::Tenancy> tenancy = shm::Tenancy::begin(segment);
   FARLIST_TRY(tenancy);
-  return std::make_unique<shm::ShmTransport>(std::move(*tenancy));
+  return std::make_unique<shm::ShmTransport>(cluster, std::move(*tenancy));
 }
 
 }  // namespace farlist::fabric

@@ -1,13 +1,14 @@
 #include "fabric/tcp/address.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 
+#include <array>
 #include <cstring>
 #include <memory>
 #include <thread>
 
 #include "base/host_port.h"
-#include "fabric/descriptor.h"
 
 namespace farlist::fabric::tcp {
 
@@ -52,6 +53,13 @@ Answer<Address> Address::of_socket(int fd) {
   socklen_t size = sizeof(address.v6_);
   if (getsockname(fd, &address.any_, &size) != 0) return system_failure("cannot learn the port");
   return address;
+}
+
+std::string Address::host() const {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  const void* number = is_v4() ? static_cast<const void*>(&v4_.sin_addr) : &v6_.sin6_addr;
+  inet_ntop(family(), number, text.data(), text.size());
+  return text.data();
 }
 
 bool Address::is_loopback() const {

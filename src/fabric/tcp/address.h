@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/answer.h"
+#include "fabric/descriptor.h"
 
 namespace farlist::fabric::tcp {
 
@@ -26,12 +27,15 @@ class Address {
   socklen_t size() const { return is_v4() ? sizeof(v4_) : sizeof(v6_); }
   int family() const { return any_.sa_family; }
   uint16_t port() const { return ntohs(is_v4() ? v4_.sin_port : v6_.sin6_port); }
+  std::string host() const;
   bool is_loopback() const;
   bool is_wildcard() const;
   // Whether it is one of this machine's own.
   bool is_local() const;
 
  private:
+  friend Descriptor accept_from(const Descriptor& listener, Address& caller);
+
   static Answer<Address> look_up(const std::string& endpoint, int flags);
 
   bool is_v4() const { return family() == AF_INET; }

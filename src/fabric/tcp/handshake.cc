@@ -1,62 +1,167 @@
 #include "fabric/tcp/handshake.h"
 
-#include <sodium.h>
+#include <algorithm>
+#include <cstring>
+#include <utility>
 
 namespace farlist::fabric::tcp {
 namespace {
 
-static_assert(sizeof(Proof) == crypto_auth_BYTES);
+// A TLS record begins with:  | type 1 | version 2 | length 2, big-endian |
+constexpr size_t kRecordHeaderBytes = 5;
+constexpr std::byte kHandshakeRecord{22};
+constexpr size_t kHelloRandomOffset = 11;
+constexpr size_t kLongestHello = 2048;  // Ours has about 300 bytes.
 
-Nonce fresh_nonce() {
-  Nonce nonce;
-  randombytes_buf(nonce.data(), nonce.size());
-  return nonce;
+// How the frames of wire version 1 begin: with the low byte of their length.
+constexpr std::byte kNoticeStart{Notice::kFrameBytes};
+constexpr uint64_t kFirstVersionResponseBytes = 64;
+
+constexpr size_t kMostSealedAtOnce = size_t{256} << 10;
+
+template <typename T>
+Bytes bytes_of(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
 }
 
-bool same_in_constant_time(const Proof& a, const Proof& b) {
-  return crypto_verify_32(a.data(), b.data()) == 0;
+// Fields beyond the end of `bytes` keep their defaults.
+template <typename T>
+T read_as(Bytes bytes) {
+  T value{};
+  std::memcpy(static_cast<void*>(&value), bytes.data(), std::min(sizeof value, bytes.size()));
+  return value;
+}
+
+// Searches instead of parsing, which is safe as TLS then accepts no other PSK identity.
+std::optional<Claim> find_claim(Bytes hello) {
+  const void* found = memmem(hello.data(), hello.size(), &kMagic, sizeof kMagic);
+  if (found == nullptr) return std::nullopt;
+  return read_as<Claim>(hello.subspan(static_cast<const std::byte*>(found) - hello.data()));
+}
+
+std::optional<Refusal> compare(const Claim& claim, const Claim& own) {
+  if (claim.wire_version != own.wire_version) return Refusal::kOtherVersion;
+  if (claim.cluster != own.cluster) return Refusal::kOtherCluster;
+  if (claim.node != own.node) return Refusal::kOtherNode;
+  if (claim.incarnation != own.incarnation) return Refusal::kOtherIncarnation;
+  if (claim.machine != own.machine) return Refusal::kOtherMachine;
+  if (claim.has_secret == own.has_secret) return std::nullopt;
+  return own.has_secret != 0 ? Refusal::kCallerHasNoSecret : Refusal::kNodeHasNoSecret;
 }
 
 }  // namespace
 
-Answer<Secret> Secret::from(const std::string& text) {
-  static_assert(sizeof(key_) == crypto_auth_KEYBYTES);
-  if (sodium_init() < 0) return failure("cannot start libsodium");
-  Secret secret;
-  crypto_generichash(secret.key_.data(), secret.key_.size(),
-                     reinterpret_cast<const uint8_t*>(text.data()), text.size(), nullptr, 0);
-  return secret;
+Claim Claim::on(const Identity& wanted, const TlsContext& context) {
+  return {.has_secret = context.has_secret() ? 1U : 0U,
+          .cluster = wanted.cluster,
+          .incarnation = wanted.incarnation,
+          .machine = sha256(wanted.machine),
+          .node = wanted.node};
 }
 
-Challenge Secret::challenge() { return {Challenge::kMagic, fresh_nonce()}; }
-
-Response Secret::respond(const Challenge& challenge) const {
-  const Nonce nonce = fresh_nonce();
-  return {nonce, prove(Role::kClient, challenge.nonce, nonce)};
+bool TlsCipher::seal(FrameQueue& plain, FrameQueue& to_send) {
+  if (!established() || plain.empty()) return true;
+  const size_t count = std::min(plain.bytes().size(), kMostSealedAtOnce);
+  if (!stream_->encrypt(plain.bytes().first(count), to_send)) return false;
+  plain.consume(count);
+  return true;
 }
 
-std::optional<Admission> Secret::admit(const Challenge& challenge, const Response& response) const {
-  const Proof expected = prove(Role::kClient, challenge.nonce, response.nonce);
-  if (!same_in_constant_time(response.proof, expected)) return std::nullopt;
-  return Admission{prove(Role::kNode, challenge.nonce, response.nonce)};
+bool TlsCipher::pass_to_tls(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
+  if (!established() && !stream_->shake_hands(arrived, to_send)) {
+    return fail(Refusal::kBadHandshake);
+  }
+  return !established() || stream_->decrypt(arrived, plain);
 }
 
-bool Secret::trusts(const Challenge& challenge, const Response& response,
-                    const Admission& admission) const {
-  return same_in_constant_time(admission.proof,
-                               prove(Role::kNode, challenge.nonce, response.nonce));
+bool TlsCipher::fail(Refusal refusal) {
+  refusal_ = refusal;
+  return false;
 }
 
-Proof Secret::prove(Role role, const Nonce& node, const Nonce& client) const {
-  const struct {
-    Role role;
-    Nonce node;
-    Nonce client;
-  } claim{role, node, client};
-  static_assert(sizeof(claim) == sizeof(Role) + 2 * sizeof(Nonce), "padding would be signed too");
-  Proof proof;
-  crypto_auth(proof.data(), reinterpret_cast<const uint8_t*>(&claim), sizeof(claim), key_.data());
-  return proof;
+bool CallerCipher::say_hello(FrameQueue& to_send) {
+  if (stream_) return true;
+  Bytes nothing;
+  return stream_.emplace(context_, TlsStream::Role::kClient, bytes_of(claim_))
+      .shake_hands(nothing, to_send);
+}
+
+bool CallerCipher::seal(FrameQueue& plain, FrameQueue& to_send) {
+  return say_hello(to_send) && TlsCipher::seal(plain, to_send);
+}
+
+bool CallerCipher::open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
+  if (node_speaks_tls_) return pass_to_tls(arrived, plain, to_send);
+  preamble_.append(arrived);
+  while (!preamble_.empty() && preamble_.bytes().front() == kNoticeStart) {
+    if (preamble_.bytes().size() < sizeof(Notice)) return true;
+    if (!heed(read_as<Notice>(preamble_.bytes()))) return false;
+    preamble_.consume(sizeof(Notice));
+  }
+  if (preamble_.empty()) return true;
+  node_speaks_tls_ = true;
+  return say_hello(to_send) && pass_to_tls(std::exchange(preamble_, {}).bytes(), plain, to_send);
+}
+
+bool CallerCipher::heed(const Notice& notice) {
+  if (notice.first_magic != Notice().first_magic) return fail(Refusal::kBadHandshake);
+  if (notice.magic != kMagic || notice.wire_version != kWireVersion) {
+    return fail(Refusal::kOtherVersion);
+  }
+  if (notice.refusal == Notice::kNoRefusal) return true;
+  return fail(notice.refusal < kRefusalKinds ? static_cast<Refusal>(notice.refusal)
+                                             : Refusal::kBadHandshake);
+}
+
+bool NodeCipher::seal(FrameQueue& plain, FrameQueue& to_send) {
+  if (std::exchange(owes_prompt_, false) && !has_key_ && preamble_.empty()) {
+    to_send.append(bytes_of(Notice()));
+  }
+  return TlsCipher::seal(plain, to_send);
+}
+
+bool NodeCipher::open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
+  if (has_key_) return pass_to_tls(arrived, plain, to_send);
+  preamble_.append(arrived);
+  const Bytes held = preamble_.bytes();
+  if (held.size() < FrameQueue::kHeaderBytes) return true;
+  if (preamble_.front_length() == kFirstVersionResponseBytes) {
+    return refuse(Refusal::kOtherVersion, to_send);
+  }
+  const size_t size = kRecordHeaderBytes + (std::to_integer<size_t>(held[3]) << 8) +
+                      std::to_integer<size_t>(held[4]);
+  if (held[0] != kHandshakeRecord || size > kLongestHello) {
+    return refuse(Refusal::kBadHandshake, to_send);
+  }
+  if (held.size() < size) return true;
+  if (const auto refusal = answer_hello(held.first(size), to_send)) {
+    return refuse(*refusal, to_send);
+  }
+  has_key_ = true;
+  return pass_to_tls(std::exchange(preamble_, {}).bytes().subspan(size), plain, to_send);
+}
+
+std::optional<Refusal> NodeCipher::answer_hello(Bytes record, FrameQueue& to_send) {
+  const std::optional<Claim> claim = find_claim(record);
+  if (!claim) return Refusal::kBadHandshake;
+  if (const std::optional<Refusal> mismatch = compare(*claim, claim_)) return mismatch;
+  const auto random = read_as<uint64_t>(record.subspan(kHelloRandomOffset));
+  if (recent_.contains(random)) return Refusal::kBadHandshake;
+
+  claim_ = *claim;
+  FrameQueue answer;  // Or an alert, in whose place the caller gets a notice.
+  stream_.emplace(context_, TlsStream::Role::kServer, bytes_of(claim_));
+  if (!stream_->shake_hands(record, answer) || !stream_->key_accepted()) {
+    return Refusal::kWrongSecret;
+  }
+  recent_.add(random);
+  to_send.append(answer.bytes());
+  return std::nullopt;
+}
+
+bool NodeCipher::refuse(Refusal refusal, FrameQueue& to_send) {
+  to_send.append(bytes_of(Notice{.refusal = static_cast<uint32_t>(refusal)}));
+  return fail(refusal);
 }
 
 }  // namespace farlist::fabric::tcp

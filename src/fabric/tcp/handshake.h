@@ -1,77 +1,143 @@
-// Before any message, client and node prove to each other that they have the cluster's secret:
+// How a TCP connection begins. The *caller* is a client, or a node that links to a relay.
 //
-//   node    Challenge   a fresh nonce
-//   client  Response    a fresh nonce, and a MAC of both as the client
-//   node    Admission   a MAC of both as the node, or zeros for a refusal
+//   caller  ClientHello   its PSK identity is a `Claim`: whom it wants, and who it is
+//   node    ServerHello, EncryptedExtensions, Finished;   or a `Notice` of refusal
+//   caller  Finished, and its first messages
 //
-// The client goes first, so that a stranger who merely connects gets nothing to guess against. An
-// empty secret takes the same steps. What follows is neither encrypted nor signed: this keeps out
-// whoever can reach the port, and not whoever can tamper with the network.
+// The pre-shared key is derived from the cluster's secret and the whole claim, and a node accepts
+// only a claim that names it. So a finished handshake proves to the caller that it has reached the
+// very process that it meant (F4), and to the node that the caller knows the secret. Whoever passes
+// the handshake along between the two learns no key, and can neither read nor alter what follows.
+// An empty secret takes the same steps.
+//
+// Claims and notices travel in the clear. Every wire version must keep their first fields, up to
+// the version, so that two versions can tell each other why they do not talk.
 #pragma once
 
 #include <array>
-#include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <optional>
-#include <span>
-#include <string>
+#include <vector>
 
-#include "base/answer.h"
+#include "fabric/identity.h"
+#include "fabric/tcp/channel.h"
+#include "fabric/tcp/tls.h"
 
 namespace farlist::fabric::tcp {
 
-using Nonce = std::array<uint8_t, 32>;
-using Proof = std::array<uint8_t, 32>;
+constexpr uint64_t kMagic = 0x21'7473'696c'7261'66;  // "farlist!"
 
-struct Challenge {
-  static constexpr uint64_t kMagic = 0x31'7063'746c'7261'66;  // "farltcp1"
+struct Claim {
+  static constexpr NodeId kClient = kMaxNodes;
 
-  uint64_t magic;
-  Nonce nonce;
+  // As a client that wants this process.
+  static Claim on(const Identity& wanted, const TlsContext& context);
+
+  uint64_t magic = kMagic;
+  uint32_t wire_version = kWireVersion;
+  uint32_t has_secret = 0;
+  ClusterId cluster = 0;
+  Incarnation incarnation = 0;
+  Digest machine{};  // Of its name.
+  uint32_t node = 0;
+  uint32_t caller = kClient;  // Or the id of the node that calls.
+  Incarnation caller_incarnation = 0;
 };
+static_assert(std::has_unique_object_representations_v<Claim>, "padding would go into the key");
 
-struct Response {
-  Nonce nonce;
-  Proof proof;
+// Wire version 1 had no TLS, and its node spoke first, with a frame of 40 bytes. A notice is such a
+// frame too. That makes a caller of version 1 speak, which shows the node what it is.
+struct Notice {
+  static constexpr uint64_t kFrameBytes = 40;
+  static constexpr uint32_t kNoRefusal = UINT32_MAX;  // The caller has only been silent so far.
+
+  uint64_t frame_bytes = kFrameBytes;
+  uint64_t first_magic = 0x31'7063'746c'7261'66;  // "farltcp1"
+  uint64_t magic = kMagic;
+  uint32_t wire_version = kWireVersion;
+  uint32_t refusal = kNoRefusal;
+  std::array<uint64_t, 2> unused{};
 };
+static_assert(sizeof(Notice) == FrameQueue::kHeaderBytes + Notice::kFrameBytes);
 
-struct Admission {
-  Proof proof;
-};
-
-class Secret {
+// What the two ends have in common.
+class TlsCipher : public Cipher {
  public:
-  static Answer<Secret> from(const std::string& text);
+  bool seal(FrameQueue& plain, FrameQueue& to_send) override;
+  bool established() const final { return stream_ && stream_->established(); }
+  std::optional<Refusal> refusal() const final { return refusal_; }
 
-  static Challenge challenge();
-  Response respond(const Challenge& challenge) const;
-  // Nothing if the response proves nothing.
-  std::optional<Admission> admit(const Challenge& challenge, const Response& response) const;
-  bool trusts(const Challenge& challenge, const Response& response,
-              const Admission& admission) const;
+ protected:
+  explicit TlsCipher(TlsContext context) : context_(std::move(context)) {}
+
+  bool pass_to_tls(Bytes arrived, FrameQueue& plain, FrameQueue& to_send);
+  // Returns false, for the caller to return.
+  bool fail(Refusal refusal);
+
+  const TlsContext context_;
+  std::optional<TlsStream> stream_;
+  FrameQueue preamble_;  // What has arrived, until there is enough to tell what it is.
 
  private:
-  // Part of each proof, so that one cannot be sent back as the other.
-  enum class Role : uint8_t { kClient, kNode };
-
-  Proof prove(Role role, const Nonce& node, const Nonce& client) const;
-
-  std::array<uint8_t, 32> key_{};
+  std::optional<Refusal> refusal_;
 };
 
-// Each step of the handshake is one frame.
-template <typename Step>
-std::span<const std::byte> encode(const Step& step) {
-  return std::as_bytes(std::span(&step, 1));
-}
+class CallerCipher final : public TlsCipher {
+ public:
+  CallerCipher(TlsContext context, const Claim& claim)
+      : TlsCipher(std::move(context)), claim_(claim) {}
 
-template <typename Step>
-std::optional<Step> decode(std::span<const std::byte> frame) {
-  if (frame.size() != sizeof(Step)) return std::nullopt;
-  Step step;
-  std::memcpy(&step, frame.data(), sizeof(Step));
-  return step;
-}
+  bool open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) override;
+  // The first call makes the ClientHello, so a dead node's closed port need not cost one.
+  bool seal(FrameQueue& plain, FrameQueue& to_send) override;
+
+ private:
+  bool say_hello(FrameQueue& to_send);
+  bool heed(const Notice& notice);
+
+  const Claim claim_;
+  bool node_speaks_tls_ = false;
+};
+
+// The random numbers of ClientHellos that a node has answered. A replayed one could never finish
+// the handshake, but would cost the node a key exchange. A collision only makes this forget.
+class RecentHellos {
+ public:
+  bool contains(uint64_t random) const { return randoms_[random % kSlots] == random; }
+  void add(uint64_t random) { randoms_[random % kSlots] = random; }
+
+ private:
+  static constexpr size_t kSlots = 1 << 14;
+
+  std::vector<uint64_t> randoms_ = std::vector<uint64_t>(kSlots);
+};
+
+// Does no cryptography for a caller that cannot name this process's incarnation, which is in the
+// directory and in no notice.
+class NodeCipher final : public TlsCipher {
+ public:
+  // `own` is the claim that a client would make on this node. `recent` is used until `has_key`.
+  NodeCipher(TlsContext context, const Claim& own, RecentHellos& recent)
+      : TlsCipher(std::move(context)), claim_(own), recent_(recent) {}
+
+  bool open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) override;
+  bool seal(FrameQueue& plain, FrameQueue& to_send) override;
+
+  // Has the next `seal` send a notice, if the caller has still said nothing.
+  void prompt() { owes_prompt_ = true; }
+  // Whether the caller has sent a ClientHello that was made with the secret.
+  bool has_key() const { return has_key_; }
+  // Requires `established`.
+  const Claim& claim() const { return claim_; }
+
+ private:
+  std::optional<Refusal> answer_hello(Bytes record, FrameQueue& to_send);
+  bool refuse(Refusal refusal, FrameQueue& to_send);
+
+  Claim claim_;
+  RecentHellos& recent_;
+  bool owes_prompt_ = false;
+  bool has_key_ = false;
+};
 
 }  // namespace farlist::fabric::tcp

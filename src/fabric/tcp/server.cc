@@ -1,8 +1,8 @@
 // A node's side of TCP. No connection can exhaust it or hold it up:
 // T1: Each turn of a connection reads about one message's worth.
 // T2: Nothing is read from a connection while its replies are waiting to leave.
-// T3: Strangers have a few seconds to prove themselves. When connections or descriptors run out,
-//     the oldest stranger makes way, or failing that the client that has been silent longest.
+// T3: It sees only callers that have proved themselves (acceptor.h). When those are too many, the
+//     client that has been silent longest makes way.
 #include "fabric/server.h"
 
 #include <sys/eventfd.h>
@@ -10,11 +10,12 @@
 #include <algorithm>
 #include <chrono>
 #include <thread>
-#include <tuple>
 #include <unordered_map>
+#include <vector>
 
 #include "fabric/pacer.h"
 #include "fabric/relay/relay.h"
+#include "fabric/tcp/acceptor.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
 
@@ -22,30 +23,30 @@ namespace farlist::fabric {
 namespace tcp {
 namespace {
 
-constexpr size_t kTurnBytes = FrameQueue::kHeaderBytes + kMaxMessageBytes;
+constexpr size_t kTurnBytes = kMaxMessageBytes + 256;  // With the frame's and the records' headers.
 constexpr size_t kMaxConnections = 8192;
-constexpr size_t kAcceptsPerTurn = 16;
-constexpr Nanos kHandshakeLimit = 3 * kSecond;
-constexpr Nanos kSweepPeriod = kSecond;
+constexpr size_t kSpareDescriptors = 32;  // For handshakes, and for the rest of the process.
+constexpr Nanos kLongestSleep = kSecond;
 constexpr std::chrono::milliseconds kCutOffNap{1};
 
-constexpr uint64_t kListenerTag = 0;
+constexpr uint64_t kAcceptorTag = 0;
 constexpr uint64_t kStopTag = 1;
 constexpr uint64_t kFirstConnectionTag = 2;
 
 class TcpServer final : public Server {
  public:
-  TcpServer(std::string endpoint, Descriptor listener, Poller poller, Secret secret,
-            const TcpServerSettings& settings, Memory& memory, ServerCounters& counters)
+  TcpServer(std::string endpoint, bool on_loopback, std::unique_ptr<Acceptor> acceptor,
+            Poller poller, const TlsContext& context, const TcpServerSettings& settings,
+            Memory& memory, ServerCounters& counters)
       : endpoint_(std::move(endpoint)),
-        listener_(std::move(listener)),
+        on_loopback_(on_loopback),
+        acceptor_(std::move(acceptor)),
         poller_(std::move(poller)),
-        secret_(secret),
         cut_off_(settings.cut_off),
         memory_(memory),
         counters_(counters) {
     if (settings.relay.columns != 0) {
-      relay_.emplace(settings.relay, secret_, poller_, memory, counters);
+      relay_.emplace(settings.identity, settings.relay, context, poller_, memory, counters);
     }
   }
 
@@ -58,24 +59,21 @@ class TcpServer final : public Server {
   std::string endpoint() const override { return endpoint_; }
 
   Answer<void> start() {
-    return poller_.watch(listener_, EPOLLIN, kListenerTag)
+    return poller_.watch(acceptor_->bell(), EPOLLIN, kAcceptorTag)
         .and_then([&] { return poller_.watch(stop_, EPOLLIN, kStopTag); })
         .map([&] { thread_ = std::thread([this] { serve(); }); });
   }
 
  private:
   struct Connection {
-    Descriptor socket;
-    NodeSession session;
-    Nanos heard;  // For a stranger, when it came.
+    Line line;
+    Nanos heard;
     uint32_t watched = EPOLLIN;
   };
 
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
 
   void serve() {
-    // Beyond loopback, polling would take cores from the network's own work.
-    const bool on_loopback = Address::of_socket(listener_.get()).map(&Address::is_loopback) == true;
     Pacer pacer;
     while (!stopping_.load(std::memory_order_relaxed)) {
       if (is_cut_off()) {
@@ -84,11 +82,10 @@ class TcpServer final : public Server {
       }
       const bool worked = serve_round();
       now_ = monotonic_now();
-      if (now_ >= next_sweep_) sweep_strangers();
-      const Nanos due = relay_ ? relay_->tick(now_) : next_sweep_;
+      const Nanos due = relay_ ? relay_->tick(now_) : now_ + kLongestSleep;
       if (worked) {
         pacer.note_work(now_);
-      } else if (!on_loopback || pacer.tired(now_)) {
+      } else if (!on_loopback_ || pacer.tired(now_)) {
         poller_.sleep(std::max<Nanos>(0, due - monotonic_now()));
       } else {
         pacer.relax(now_);
@@ -101,7 +98,9 @@ class TcpServer final : public Server {
     for (const epoll_event& event : events) {
       if (is_cut_off()) break;
       const uint64_t tag = event.data.u64;
-      if (tag == kListenerTag) accept_some();
+      if (tag == kAcceptorTag) {
+        for (Admitted& caller : acceptor_->take_admitted()) welcome(std::move(caller));
+      }
       if (relay::Relay::owns(tag)) relay_->attend(tag);
       const auto found = connections_.find(tag);
       if (found != connections_.end() && !take_turn(tag, found->second)) connections_.erase(found);
@@ -109,66 +108,57 @@ class TcpServer final : public Server {
     return !events.empty();
   }
 
-  // False means that the server is done with it.
+  // This and `answer` return false if the server is done with the connection.
   bool take_turn(uint64_t tag, Connection& connection) {
-    auto& [in, out] = connection.session.pipes();
-    bool sound = true;
-    if (out.empty()) {  // T2.
-      sound = receive(connection.socket, in, kTurnBytes) &&
-              connection.session.advance(memory_, counters_);
-      if (connection.session.admitted()) connection.heard = now_;
+    if (connection.line.all_sent()) {  // T2.
+      if (!connection.line.receive(scratch_)) return false;
+      connection.heard = now_;
     }
-    if (connection.session.met_parcel()) {
-      if (relay_) {
-        relay_->adopt({std::move(connection.socket), std::move(connection.session.pipes())});
-      }
+    return answer(tag, connection);
+  }
+
+  bool answer(uint64_t tag, Connection& connection) {
+    Line& line = connection.line;
+    const Served served = serve_frames(line.pipes, memory_, counters_);
+    if (served == Served::kUpToParcel) {
+      poller_.forget(line.channel.socket());
+      if (relay_) relay_->adopt(std::move(line), std::nullopt);
       return false;
     }
-    // Even an unsound connection gets what it is owed, such as the refusal of its secret.
-    if (!transmit(connection.socket, out) || !sound) return false;
-    const uint32_t wanted = out.empty() ? EPOLLIN : EPOLLOUT;
+    // The messages before a malformed one have run, and get their replies.
+    if (!line.transmit() || served == Served::kUpToMalformed) return false;
+    const uint32_t wanted = line.all_sent() ? EPOLLIN : EPOLLOUT;
     return std::exchange(connection.watched, wanted) == wanted ||
-           poller_.rewatch(connection.socket, wanted, tag);
+           poller_.rewatch(line.channel.socket(), wanted, tag);
   }
 
-  void accept_some() {
-    now_ = monotonic_now();
-    for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
-      Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (!socket) {
-        // Only the first try is known to have had a caller: the kernel looks for a descriptor
-        // first.
-        if (i == 0 && (errno == EMFILE || errno == ENFILE)) evict_one();
-        return;
-      }
-      if (connections_.size() == kMaxConnections) evict_one();
-      const uint64_t tag = next_tag_++;
-      Connection connection{std::move(socket), NodeSession(secret_), now_};
-      if (poller_.watch(connection.socket, EPOLLIN, tag) && take_turn(tag, connection)) {
-        connections_.emplace(tag, std::move(connection));
-      }
+  void welcome(Admitted caller) {
+    make_room();
+    if (caller.neighbour) {
+      if (relay_) relay_->adopt(std::move(caller.line), caller.neighbour);
+      return;
+    }
+    const uint64_t tag = next_tag_++;
+    Connection connection{std::move(caller.line), monotonic_now()};
+    if (poller_.watch(connection.line.channel.socket(), EPOLLIN, tag) && answer(tag, connection)) {
+      connections_.emplace(tag, std::move(connection));
     }
   }
 
-  void evict_one() {
-    const auto victim = std::ranges::min_element(connections_, {}, [](const auto& entry) {
-      return std::tuple(entry.second.session.admitted(), entry.second.heard);
-    });
+  // T3
+  void make_room() {
+    const size_t held = connections_.size() + (relay_ ? relay_->links() : 0);
+    if (held < kMaxConnections && held + kSpareDescriptors < descriptor_limit()) return;
+    const auto victim = std::ranges::min_element(
+        connections_, {}, [](const auto& entry) { return entry.second.heard; });
     if (victim != connections_.end()) connections_.erase(victim);
   }
 
-  void sweep_strangers() {
-    next_sweep_ = now_ + kSweepPeriod;
-    std::erase_if(connections_, [&](const auto& entry) {
-      return !entry.second.session.admitted() && now_ - entry.second.heard > kHandshakeLimit;
-    });
-  }
-
   const std::string endpoint_;
-  const Descriptor listener_;
+  const bool on_loopback_;  // Beyond it, polling would take cores from the network's own work.
+  const std::unique_ptr<Acceptor> acceptor_;
   const Descriptor stop_{eventfd(0, EFD_CLOEXEC)};
   Poller poller_;
-  const Secret secret_;
   const std::atomic<bool>* const cut_off_;
   Memory& memory_;
   ServerCounters& counters_;
@@ -178,7 +168,7 @@ class TcpServer final : public Server {
   std::unordered_map<uint64_t, Connection> connections_;
   uint64_t next_tag_ = kFirstConnectionTag;
   Nanos now_ = 0;
-  Nanos next_sweep_ = 0;
+  std::vector<std::byte> scratch_ = std::vector<std::byte>(kTurnBytes);
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
@@ -202,20 +192,23 @@ Answer<Descriptor> listen_as_told(const TcpServerSettings& settings) {
 
 Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
                                                  ServerCounters& counters) {
-  const Answer<tcp::Secret> secret = tcp::Secret::from(settings.secret);
-  FARLIST_TRY(secret);
+  const Answer<tcp::TlsContext> context = tcp::TlsContext::create(settings.secret);
+  FARLIST_TRY(context);
   Answer<Descriptor> listener = tcp::listen_as_told(settings);
   FARLIST_TRY(listener);
   const Answer<tcp::Address> bound = tcp::Address::of_socket(listener->get());
   FARLIST_TRY(bound);
   Answer<tcp::Poller> poller = tcp::Poller::create();
   FARLIST_TRY(poller);
+  auto acceptor =
+      tcp::Acceptor::start(std::move(*listener), *context, settings.identity, settings.cut_off);
+  FARLIST_TRY(acceptor);
 
   const std::string& host =
       settings.advertised_host.empty() ? settings.host : settings.advertised_host;
-  auto server = std::make_unique<tcp::TcpServer>(tcp::make_endpoint(host, bound->port()),
-                                                 std::move(*listener), std::move(*poller), *secret,
-                                                 settings, memory, counters);
+  auto server = std::make_unique<tcp::TcpServer>(
+      tcp::make_endpoint(host, bound->port()), bound->is_loopback(), std::move(*acceptor),
+      std::move(*poller), *context, settings, memory, counters);
   FARLIST_TRY(server->start());
   return server;
 }

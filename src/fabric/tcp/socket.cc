@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include "fabric/pacer.h"
 #include "fabric/wire.h"
@@ -39,9 +40,14 @@ Answer<Descriptor> listen_at(const Address& address) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kGiveUpSeconds * 1000);
   if (bind(socket.get(), address.get(), address.size()) != 0 ||
       listen(socket.get(), SOMAXCONN) != 0) {
-    return system_failure("cannot listen on port {}", address.port());
+    return system_failure("cannot listen on {}", make_endpoint(address.host(), address.port()));
   }
   return socket;
+}
+
+Descriptor accept_from(const Descriptor& listener, Address& caller) {
+  socklen_t size = sizeof(caller.v6_);
+  return Descriptor(accept4(listener.get(), &caller.any_, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
 Answer<Descriptor> connect_to(const Address& address) {
@@ -55,11 +61,16 @@ Answer<Descriptor> connect_to(const Address& address) {
   return socket;
 }
 
-Answer<size_t> receive(const Descriptor& socket, FrameQueue& in, size_t limit) {
-  const ssize_t count = recv(socket.get(), in.reserve(limit), limit, 0);
+size_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
+Answer<size_t> receive(const Descriptor& socket, std::span<std::byte> room) {
+  const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
   if (count == 0) return failure("it closed the connection");
   if (count < 0) return would_block() ? Answer<size_t>(0) : system_failure("cannot reach it");
-  in.commit(count);
   return count;
 }
 
@@ -87,6 +98,8 @@ Answer<void> Poller::watch(const Descriptor& source, uint32_t events, uint64_t t
 Answer<void> Poller::rewatch(const Descriptor& source, uint32_t events, uint64_t tag) {
   return control(EPOLL_CTL_MOD, source, {events, {.u64 = tag}});
 }
+
+void Poller::forget(const Descriptor& source) { std::ignore = control(EPOLL_CTL_DEL, source, {}); }
 
 Answer<void> Poller::control(int operation, const Descriptor& source, epoll_event event) {
   if (epoll_ctl(epoll_.get(), operation, source.get(), &event) != 0) {

@@ -16,11 +16,16 @@ namespace farlist::fabric::tcp {
 
 // Connections that it accepts inherit its options.
 Answer<Descriptor> listen_at(const Address& address);
+// None, with `errno` set, if nobody is waiting or no descriptor is left.
+Descriptor accept_from(const Descriptor& listener, Address& caller);
 // A failure to connect may show only at the first `receive`.
 Answer<Descriptor> connect_to(const Address& address);
 
-// Appends at most `limit` bytes and returns how many. The end of the stream is an error.
-Answer<size_t> receive(const Descriptor& socket, FrameQueue& in, size_t limit);
+// How many descriptors this process may have.
+size_t descriptor_limit();
+
+// Returns how many bytes it has put into `room`. The end of the stream is an error.
+Answer<size_t> receive(const Descriptor& socket, std::span<std::byte> room);
 // Takes from `out` as much as the socket will.
 Answer<void> transmit(const Descriptor& socket, FrameQueue& out);
 
@@ -31,6 +36,7 @@ class Poller {
   // The tag comes back as an event's `data.u64`. Closing the descriptor ends the watch.
   Answer<void> watch(const Descriptor& source, uint32_t events, uint64_t tag);
   Answer<void> rewatch(const Descriptor& source, uint32_t events, uint64_t tag);
+  void forget(const Descriptor& source);
 
   // Valid until the next call.
   std::span<const epoll_event> ready();

@@ -9,6 +9,7 @@
 #include "fabric/connect.h"
 #include "fabric/pacer.h"
 #include "fabric/relay/parcel.h"
+#include "fabric/tcp/handshake.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
 
@@ -22,46 +23,45 @@ constexpr uint32_t kSilentChecksAllowed = 10;
 constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
 // After a failed attempt, so that clients do not hammer a dead node's machine.
 constexpr Nanos kRedialDelay = 5 * kMillisecond;
+// A refusal costs both ends far more than a closed port, and is as lasting. So for this long after
+// one, messages fail at once without another attempt.
+constexpr Nanos kRefusalStands = 100 * kMillisecond;
 constexpr Nanos kStalledCheckPeriod = kMillisecond;
 constexpr size_t kReadBytes = 2 * kMaxReplyBytes;
 constexpr uint32_t kEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 
-// Reads and writes all that the socket allows, as an edge-triggered watch requires.
-Answer<void> exchange(const Descriptor& socket, uint32_t events, ClientSession& session,
-                      NodeId node, Receiver& receiver) {
-  const bool closing = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  for (bool more = closing || (events & EPOLLIN) != 0; more;) {
-    const Answer<size_t> count = receive(socket, session.pipes().in, kReadBytes);
-    FARLIST_TRY(count);
-    FARLIST_TRY(session.advance(node, receiver));
-    more = closing ? *count > 0 : *count == kReadBytes;
-  }
-  return transmit(socket, session.pipes().out);
-}
-
 struct Link {
-  explicit Link(const Secret& secret) : session(secret) {}
-
-  Peer peer;
+  std::string endpoint;
+  Identity wanted;
   std::future<Answer<Address>> address;  // Being looked up, for the next attempt.
-  Descriptor socket;
+  Channel channel;
   ClientSession session;
   uint32_t silent_checks = 0;  // While it was owed a reply.
   Nanos redial_at = 0;
+  Nanos shook_hands_at = 0;
+  std::optional<Refusal> refusal;  // Of the latest attempt that has ended.
+  bool connected = false;          // The channel's socket has had an event.
   bool unflushed = false;
 };
 
 class TcpTransport final : public DirectTransport {
  public:
-  TcpTransport(Secret secret, Poller poller) : secret_(secret), poller_(std::move(poller)) {}
+  TcpTransport(ClusterId cluster, TlsContext context, Poller poller)
+      : cluster_(cluster), context_(std::move(context)), poller_(std::move(poller)) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override {
+    aim(node, peer.endpoint, peer.identity(cluster_, node));
+  }
+
+  void aim(NodeId node, const std::string& endpoint, const Identity& wanted) override {
     Link& link = link_to(node);
-    if (link.peer == peer) return;
-    if (link.socket) hang_up(node);
-    link.peer = peer;
+    if (link.endpoint == endpoint && link.wanted == wanted) return;
+    hang_up(node);
+    link.endpoint = endpoint;
+    link.wanted = wanted;
     link.address = {};
     link.redial_at = 0;
+    link.refusal.reset();
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
@@ -116,10 +116,18 @@ class TcpTransport final : public DirectTransport {
     return node < links_.size() && links_[node].session.awaits_reply();
   }
 
+  Nanos shook_hands_at(NodeId node) const override {
+    return node < links_.size() ? links_[node].shook_hands_at : 0;
+  }
+
+  std::optional<Refusal> refusal(NodeId node) const override {
+    return node < links_.size() ? links_[node].refusal : std::nullopt;
+  }
+
  private:
   Link& link_to(NodeId node) {
     FARLIST_CHECK(node <= kMaxNodes);
-    while (links_.size() <= node) links_.emplace_back(secret_);
+    if (links_.size() <= node) links_.resize(node + 1);
     return links_[node];
   }
 
@@ -127,18 +135,22 @@ class TcpTransport final : public DirectTransport {
   bool try_flush(NodeId node) {
     Link& link = links_[node];
     if (!link.session.awaits_reply() || std::ranges::count(broken_, node) > 0) return true;
-    if (link.socket) {
-      if (!transmit(link.socket, link.session.pipes().out)) hang_up(node);
+    if (link.channel) {
+      if (link.connected && !link.channel.transmit(link.session.pipes().out)) hang_up(node);
       return true;
     }
-    if (now() < link.redial_at) return false;
-    if (!link.address.valid()) link.address = Address::resolve_soon(link.peer.endpoint);
+    if (now() < link.redial_at) {
+      if (link.refusal) broken_.push_back(node);
+      return link.refusal.has_value();
+    }
+    if (!link.address.valid()) link.address = Address::resolve_soon(link.endpoint);
     if (link.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
     const Answer<Address> address = link.address.get();
     beyond_loopback_ |= address && !address->is_loopback();
     Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
-      link.socket = std::move(*socket);
+      link.channel = {std::move(*socket),
+                      std::make_unique<CallerCipher>(context_, Claim::on(link.wanted, context_))};
     } else {
       hang_up(node);
     }
@@ -147,13 +159,31 @@ class TcpTransport final : public DirectTransport {
 
   void attend(NodeId node, uint32_t events, Receiver& receiver) {
     Link& link = links_[node];
-    if (!link.socket) return;
+    if (!link.channel) return;
     const bool was_owed = link.session.awaits_reply();
-    const Answer<void> exchanged = exchange(link.socket, events, link.session, node, receiver);
+    const bool was_connected = std::exchange(link.connected, true);
+    const bool was_established = link.channel.established();
+    const bool sound = exchange(node, events, receiver);
     if (was_owed && !link.session.awaits_reply()) --links_owed_;
-    if ((events & EPOLLIN) != 0) link.silent_checks = 0;
+    if ((events & EPOLLIN) != 0 && link.channel.established()) link.silent_checks = 0;
     worked_ = true;
-    if (!exchanged) hang_up(node);
+    if (!sound) return hang_up(node);
+    if (link.channel.established() != was_established) link.refusal.reset();
+    if (link.channel.established() != was_established || !was_connected)
+      link.shook_hands_at = now();
+  }
+
+  // Reads and writes all that the socket allows, as an edge-triggered watch requires.
+  bool exchange(NodeId node, uint32_t events, Receiver& receiver) {
+    Link& link = links_[node];
+    const bool closing = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    for (bool more = closing || (events & EPOLLIN) != 0; more;) {
+      const Answer<size_t> count =
+          link.channel.receive(link.session.pipes().in, {scratch_.get(), kReadBytes});
+      if (!count || !link.session.deliver(node, receiver)) return false;
+      more = closing ? *count > 0 : *count == kReadBytes;
+    }
+    return link.channel.transmit(link.session.pipes().out).has_value();
   }
 
   void hang_up_silent() {
@@ -167,8 +197,12 @@ class TcpTransport final : public DirectTransport {
   // What is sent from now until the receiver has been told is lost too, as `on_broken` promises.
   void hang_up(NodeId node) {
     Link& link = links_[node];
-    if (!link.session.admitted()) link.redial_at = now() + kRedialDelay;
-    link.socket = Descriptor();
+    link.refusal = link.channel.refusal();
+    if (!link.channel.established()) {
+      link.redial_at = now() + (link.refusal ? kRefusalStands : kRedialDelay);
+    }
+    link.channel = {};
+    link.connected = false;
     if (!link.session.awaits_reply()) {
       forget_messages(link);
     } else if (std::ranges::count(broken_, node) == 0) {
@@ -178,11 +212,14 @@ class TcpTransport final : public DirectTransport {
 
   void forget_messages(Link& link) {
     if (link.session.awaits_reply()) --links_owed_;
-    link.session = ClientSession(secret_);
+    link.session = {};
   }
 
-  const Secret secret_;
+  const ClusterId cluster_;
+  const TlsContext context_;
   Poller poller_;
+  const std::unique_ptr<std::byte[]> scratch_ =
+      std::make_unique_for_overwrite<std::byte[]>(kReadBytes);
   std::vector<Link> links_;  // By node.
   std::vector<NodeId> unflushed_;
   std::vector<NodeId> broken_;  // Hung up with messages unanswered, and not reported yet.
@@ -194,50 +231,26 @@ class TcpTransport final : public DirectTransport {
   bool beyond_loopback_ = false;
 };
 
-Answer<void> shake_hands(const Descriptor& socket, const Secret& secret, Nanos limit) {
-  Answer<Poller> poller = Poller::create();
-  FARLIST_TRY(poller);
-  ClientSession session(secret);
-  NoReceiver nobody;
-  const Nanos deadline = monotonic_now() + limit;
-  Answer<void> outcome = poller->watch(socket, EPOLLIN, 0);
-  while (outcome && !session.admitted()) {
-    const Nanos left = deadline - monotonic_now();
-    if (left <= 0) return failure("it does not answer");
-    poller->sleep(left);
-    outcome = exchange(socket, EPOLLIN, session, 0, nobody);
-  }
-  return outcome;
-}
-
 }  // namespace
 
-Answer<std::unique_ptr<DirectTransport>> make_direct_transport(const std::string& secret) {
-  const Answer<Secret> key = Secret::from(secret);
-  FARLIST_TRY(key);
+Answer<std::unique_ptr<DirectTransport>> make_direct_transport(ClusterId cluster,
+                                                               const std::string& secret) {
+  Answer<TlsContext> context = TlsContext::create(secret);
+  FARLIST_TRY(context);
   Answer<Poller> poller = Poller::create();
   FARLIST_TRY(poller);
-  return std::make_unique<TcpTransport>(*key, std::move(*poller));
+  return std::make_unique<TcpTransport>(cluster, std::move(*context), std::move(*poller));
 }
 
 }  // namespace tcp
 
-Answer<std::unique_ptr<Transport>> make_tcp_transport(const std::string& secret) {
-  return tcp::make_direct_transport(secret);
+Answer<std::unique_ptr<Transport>> make_tcp_transport(ClusterId cluster,
+                                                      const std::string& secret) {
+  return tcp::make_direct_transport(cluster, secret);
 }
 
 bool is_on_this_machine(const std::string& endpoint) {
   return tcp::Address::resolve(endpoint).map(&tcp::Address::is_local) == true;
-}
-
-Answer<void> check_tcp_endpoint(const std::string& endpoint, const std::string& secret,
-                                Nanos limit) {
-  const Answer<tcp::Secret> key = tcp::Secret::from(secret);
-  FARLIST_TRY(key);
-  return tcp::Address::resolve(endpoint)
-      .and_then(tcp::connect_to)
-      .and_then([&](const Descriptor& socket) { return tcp::shake_hands(socket, *key, limit); })
-      .map_error([&](const std::string& why) { return "the node at " + endpoint + ": " + why; });
 }
 
 }  // namespace farlist::fabric

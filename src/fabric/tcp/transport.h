@@ -11,10 +11,13 @@ namespace farlist::fabric::tcp {
 // A connection to each node, and what relaying needs to know of them.
 class DirectTransport : public Transport {
  public:
+  // As `set_endpoint`, but the connection's number need not be the id of the node at its end.
+  virtual void aim(NodeId link, const std::string& endpoint, const Identity& wanted) = 0;
   // Whether something sent is neither answered nor reported broken.
   virtual bool awaits_reply(NodeId node) const = 0;
 };
 
-Answer<std::unique_ptr<DirectTransport>> make_direct_transport(const std::string& secret);
+Answer<std::unique_ptr<DirectTransport>> make_direct_transport(ClusterId cluster,
+                                                               const std::string& secret);
 
 }  // namespace farlist::fabric::tcp

@@ -1,0 +1,178 @@
+#include "fabric/tcp/acceptor.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace farlist::fabric::tcp {
+namespace {
+
+// A true caller sends its ClientHello as soon as it has connected, so it is displaced only if this
+// many strangers arrive in between.
+constexpr size_t kMaxStrangers = 4096;
+constexpr size_t kMaxFinishing = 8192;
+constexpr size_t kAcceptsPerTurn = 16;
+// Left for the rest of the process, which opens the directory and links to relays.
+constexpr size_t kSpareDescriptors = 16;
+
+constexpr Nanos kPromptAfter = 250 * kMillisecond;  // A caller of wire version 1 waits a second.
+constexpr Nanos kHandshakeLimit = 3 * kSecond;
+constexpr std::chrono::milliseconds kNap{1};
+
+constexpr uint64_t kListenerTag = 0;
+constexpr uint64_t kStopTag = 1;
+constexpr uint64_t kFirstCallerTag = 2;
+
+}  // namespace
+
+Acceptor::Acceptor(Descriptor listener, Poller poller, const TlsContext& context,
+                   const Identity& self, const std::atomic<bool>* cut_off)
+    : listener_(std::move(listener)),
+      stop_(eventfd(0, EFD_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      poller_(std::move(poller)),
+      context_(context),
+      own_(Claim::on(self, context)),
+      cut_off_(cut_off),
+      next_tag_(kFirstCallerTag) {}
+
+Answer<std::unique_ptr<Acceptor>> Acceptor::start(Descriptor listener, const TlsContext& context,
+                                                  const Identity& self,
+                                                  const std::atomic<bool>* cut_off) {
+  Answer<Poller> poller = Poller::create();
+  FARLIST_TRY(poller);
+  std::unique_ptr<Acceptor> acceptor(
+      new Acceptor(std::move(listener), std::move(*poller), context, self, cut_off));
+  FARLIST_TRY(acceptor->poller_.watch(acceptor->listener_, EPOLLIN, kListenerTag));
+  FARLIST_TRY(acceptor->poller_.watch(acceptor->stop_, EPOLLIN, kStopTag));
+  acceptor->thread_ = std::thread(&Acceptor::run, acceptor.get());
+  return acceptor;
+}
+
+Acceptor::~Acceptor() {
+  stopping_ = true;
+  eventfd_write(stop_.get(), 1);
+  if (thread_.joinable()) thread_.join();
+}
+
+std::vector<Admitted> Acceptor::take_admitted() {
+  eventfd_t rings = 0;
+  eventfd_read(bell_.get(), &rings);
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(admitted_, {});
+}
+
+void Acceptor::run() {
+  while (!stopping_) {
+    if (is_cut_off()) {
+      std::this_thread::sleep_for(kNap);
+      continue;
+    }
+    const std::span<const epoll_event> events = poller_.ready();
+    for (const epoll_event& event : events) {
+      if (is_cut_off()) break;
+      if (event.data.u64 == kListenerTag) accept_some();
+      const auto found = callers_.find(event.data.u64);
+      if (found != callers_.end()) attend(found->second);
+    }
+    const Nanos idle = expire();
+    if (events.empty()) poller_.sleep(idle);
+  }
+}
+
+void Acceptor::accept_some() {
+  const size_t limit = descriptor_limit();
+  for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
+    Address address;
+    Descriptor socket = accept_from(listener_, address);
+    if (!socket) {
+      // Only the first try is known to have had a caller: the kernel looks for a descriptor first.
+      const bool exhausted = i == 0 && (errno == EMFILE || errno == ENFILE);
+      if (exhausted && !drop_oldest_stranger()) std::this_thread::sleep_for(kNap);
+      return;
+    }
+    // The kernel gives the lowest free descriptor, so a high one shows that few are left.
+    if (arrived_.size() + prompted_.size() >= kMaxStrangers ||
+        socket.get() + kSpareDescriptors >= limit) {
+      drop_oldest_stranger();  // A2
+    }
+    const uint64_t tag = next_tag_++;
+    if (!poller_.watch(socket, EPOLLIN, tag)) continue;
+    auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_);
+    NodeCipher* const handshake = cipher.get();
+    arrived_.push_back({tag,
+                        address,
+                        {Channel(std::move(socket), std::move(cipher))},
+                        handshake,
+                        &arrived_,
+                        monotonic_now()});
+    attend(callers_[tag] = std::prev(arrived_.end()));
+  }
+}
+
+// The node's part of the handshake is far smaller than a socket's buffer, so it is never blocked.
+void Acceptor::attend(Queue::iterator caller) {
+  if (!caller->line.receive(scratch_) || !caller->line.transmit()) {
+    if (const std::optional<Refusal> refusal = caller->cipher->refusal()) {
+      log_.refused("a connection from " + caller->address.host(), *refusal);
+    }
+    drop(caller);
+  } else if (caller->cipher->established()) {
+    admit(caller);
+  } else if (caller->cipher->has_key() && caller->queue != &finishing_) {
+    if (finishing_.size() == kMaxFinishing) drop(finishing_.begin());
+    move(caller, finishing_);
+  }
+}
+
+void Acceptor::admit(Queue::iterator caller) {
+  poller_.forget(caller->line.channel.socket());
+  std::optional<NodeId> neighbour;
+  if (const uint32_t id = caller->cipher->claim().caller; id < Claim::kClient) neighbour = id;
+  {
+    const std::scoped_lock lock(mutex_);
+    admitted_.push_back({std::move(caller->line), neighbour});
+  }
+  eventfd_write(bell_.get(), 1);
+  drop(caller);
+}
+
+void Acceptor::move(Queue::iterator caller, Queue& to) {
+  to.splice(to.end(), *caller->queue, caller);
+  caller->queue = &to;
+  caller->since = monotonic_now();
+}
+
+void Acceptor::drop(Queue::iterator caller) {
+  callers_.erase(caller->tag);
+  caller->queue->erase(caller);
+}
+
+bool Acceptor::drop_oldest_stranger() {
+  Queue& oldest = prompted_.empty() ? arrived_ : prompted_;
+  if (oldest.empty()) return false;
+  drop(oldest.begin());
+  return true;
+}
+
+// A3. Returns how long until it has more to do.
+Nanos Acceptor::expire() {
+  const Nanos now = monotonic_now();
+  const auto left = [now](const Queue& queue, Nanos limit) {
+    return queue.empty() ? kHandshakeLimit : queue.front().since + limit - now;
+  };
+  while (left(arrived_, kPromptAfter) <= 0) {
+    const auto caller = arrived_.begin();
+    move(caller, prompted_);
+    caller->cipher->prompt();
+    attend(caller);
+  }
+  while (left(prompted_, kHandshakeLimit) <= 0) drop(prompted_.begin());
+  while (left(finishing_, kHandshakeLimit) <= 0) drop(finishing_.begin());
+  return std::min({left(arrived_, kPromptAfter), left(prompted_, kHandshakeLimit),
+                   left(finishing_, kHandshakeLimit)});
+}
+
+}  // namespace farlist::fabric::tcp

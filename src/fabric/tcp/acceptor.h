@@ -1,0 +1,90 @@
+// The thread that accepts a node's connections and shakes hands, so that the serving thread never
+// meets a caller who has not proved itself. A *stranger* is a caller who has not yet sent a
+// ClientHello that was made with the secret.
+//
+// A1: A stranger costs constant time, and no cryptography unless it can name this process.
+// A2: A stranger displaces only strangers, the oldest first. They never take the last descriptors.
+// A3: Every caller has a few seconds to finish.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <mutex>
+#include <thread>
+#include <unordered_map>
+#include <vector>
+
+#include "fabric/tcp/handshake.h"
+#include "fabric/tcp/socket.h"
+
+namespace farlist::fabric::tcp {
+
+struct Admitted {
+  Line line;                        // Its first messages may have arrived already.
+  std::optional<NodeId> neighbour;  // If the caller is a node, and not a client.
+};
+
+class Acceptor {
+ public:
+  // Accepts until it is destroyed, but not while `cut_off`, which may be null, is set.
+  static Answer<std::unique_ptr<Acceptor>> start(Descriptor listener, const TlsContext& context,
+                                                 const Identity& self,
+                                                 const std::atomic<bool>* cut_off);
+  ~Acceptor();
+
+  // Readable when `take_admitted` has something.
+  const Descriptor& bell() const { return bell_; }
+  std::vector<Admitted> take_admitted();
+
+ private:
+  struct Caller;
+  using Queue = std::list<Caller>;  // The oldest first.
+
+  struct Caller {
+    uint64_t tag;
+    Address address;
+    Line line;
+    NodeCipher* cipher;  // The line's.
+    Queue* queue;
+    Nanos since;  // In that queue.
+  };
+
+  Acceptor(Descriptor listener, Poller poller, const TlsContext& context, const Identity& self,
+           const std::atomic<bool>* cut_off);
+
+  bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
+  void run();
+  void accept_some();
+  void attend(Queue::iterator caller);
+  void admit(Queue::iterator caller);
+  void move(Queue::iterator caller, Queue& to);
+  void drop(Queue::iterator caller);
+  bool drop_oldest_stranger();
+  Nanos expire();
+
+  const Descriptor listener_;
+  const Descriptor stop_;
+  const Descriptor bell_;
+  Poller poller_;
+  const TlsContext context_;
+  const Claim own_;
+  const std::atomic<bool>* const cut_off_;
+
+  Queue arrived_;    // Strangers who came a moment ago.
+  Queue prompted_;   // Strangers who have been here for longer.
+  Queue finishing_;  // Callers who have only their Finished left to send.
+  // By tags that never repeat, so that a late event cannot be taken for a newer caller's.
+  std::unordered_map<uint64_t, Queue::iterator> callers_;
+  uint64_t next_tag_;
+  RecentHellos recent_hellos_;
+  RefusalLog log_;
+  std::array<std::byte, 4096> scratch_{};
+
+  std::mutex mutex_;
+  std::vector<Admitted> admitted_;  // Guarded by `mutex_`.
+
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace farlist::fabric::tcp

@@ -1,0 +1,81 @@
+// OpenSSL, as farlist uses it: TLS 1.3 with an external pre-shared key and an X25519 exchange
+// (RFC 8446, psk_dhe_ke). There are no certificates, tickets or early data. It works on bytes in
+// memory, so the system calls stay ours. handshake.h says where the key comes from.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <openssl/types.h>
+
+#include "base/answer.h"
+#include "fabric/frames.h"
+
+namespace farlist::fabric::tcp {
+
+using Bytes = std::span<const std::byte>;
+
+using Digest = std::array<uint8_t, 32>;
+
+Digest sha256(std::string_view text);
+
+// The cluster's secret, and OpenSSL's settings. Copies share them, and any thread may use one.
+class TlsContext {
+ public:
+  static Answer<TlsContext> create(const std::string& secret);
+
+  bool has_secret() const;
+
+ private:
+  friend class TlsStream;
+  struct Shared;
+
+  std::shared_ptr<const Shared> shared_;
+};
+
+// One end of one connection. After any call has returned false, the connection must be closed.
+class TlsStream {
+ public:
+  enum class Role : uint8_t { kClient, kServer };
+
+  // `key_name` is the PSK identity, from which the key is derived. Both ends must give the same.
+  TlsStream(TlsContext context, Role role, Bytes key_name);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+  ~TlsStream();
+
+  // Takes the handshake as far as it can. Leaves in `arrived` what follows the handshake.
+  bool shake_hands(Bytes& arrived, FrameQueue& to_send);
+  // Whether the ClientHello was made with the right key. It may still be a replay.
+  bool key_accepted() const;
+  bool established() const { return established_; }
+
+  // Both require `established`, and take all that they are given.
+  bool decrypt(Bytes arrived, FrameQueue& plain);
+  bool encrypt(Bytes plain, FrameQueue& to_send);
+
+ private:
+  friend class TlsContext;
+  struct Callbacks;
+
+  bool usable() const;
+
+  const TlsContext context_;
+  const std::vector<std::byte> key_name_;
+  SSL* ssl_ = nullptr;
+  bool established_ = false;
+  uint32_t records_under_key_ = 0;
+
+  // Where OpenSSL reads and writes during one call.
+  Bytes source_;
+  FrameQueue* sink_ = nullptr;
+  bool starved_ = false;  // It wanted more than `source_` held.
+};
+
+}  // namespace farlist::fabric::tcp

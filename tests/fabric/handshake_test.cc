@@ -1,0 +1,196 @@
+// The two ciphers against each other and against impostors, without sockets.
+#include "fabric/tcp/handshake.h"
+
+#include <gmock/gmock.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509.h>
+
+#include <set>
+
+namespace farlist::fabric::tcp {
+namespace {
+
+const Identity kNode{.cluster = 1, .node = 2, .machine = "m2", .incarnation = 3};
+
+std::vector<std::byte> take(FrameQueue& queue) {
+  std::vector<std::byte> bytes(queue.bytes().begin(), queue.bytes().end());
+  queue.consume(bytes.size());
+  return bytes;
+}
+
+template <typename T>
+Bytes bytes_of(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+template <typename Kind>
+struct End {
+  template <typename... Arguments>
+  explicit End(Arguments&&... arguments) : cipher(std::forward<Arguments>(arguments)...) {}
+
+  bool hear(Bytes bytes) { return cipher.open(bytes, pipes.in, unsent); }
+  std::vector<std::byte> speak() {
+    EXPECT_TRUE(cipher.seal(pipes.out, unsent));
+    return take(unsent);
+  }
+
+  Kind cipher;
+  Pipes pipes;
+  FrameQueue unsent;
+};
+
+class HandshakeTest : public testing::Test {
+ protected:
+  HandshakeTest() { caller_.pipes.out.append(bytes_of(uint64_t{7})); }
+
+  bool shake_hands() {
+    return node_.hear(caller_.speak()) && caller_.hear(node_.speak()) &&
+           node_.hear(caller_.speak());
+  }
+
+  const TlsContext context_ = TlsContext::create("sesame").value();
+  const Claim claim_ = Claim::on(kNode, context_);
+  RecentHellos recent_;
+  End<CallerCipher> caller_{context_, claim_};
+  End<NodeCipher> node_{context_, claim_, recent_};
+};
+
+TEST_F(HandshakeTest, TheFirstMessageRidesWithTheCallersFinished) {
+  ASSERT_TRUE(shake_hands());
+  EXPECT_EQ(node_.pipes.in.front_length(), 7);
+  EXPECT_TRUE(node_.speak().empty()) << "a ticket";
+}
+
+TEST_F(HandshakeTest, BytesMayArriveOneAtATimeAndAfterAPrompt) {
+  node_.cipher.prompt();
+  for (int flight = 0; flight < 2; ++flight) {
+    for (const std::byte byte : node_.speak()) ASSERT_TRUE(caller_.hear(bytes_of(byte)));
+    for (const std::byte byte : caller_.speak()) ASSERT_TRUE(node_.hear(bytes_of(byte)));
+  }
+  EXPECT_EQ(node_.pipes.in.front_length(), 7);
+}
+
+TEST_F(HandshakeTest, ANodeLearnsWhichNodeCalls) {
+  Claim claim = claim_;
+  claim.caller = 9;
+  End<CallerCipher> neighbour(context_, claim);
+  ASSERT_TRUE(node_.hear(neighbour.speak()) && neighbour.hear(node_.speak()) &&
+              node_.hear(neighbour.speak()));
+  EXPECT_EQ(node_.cipher.claim().caller, 9);
+}
+
+TEST_F(HandshakeTest, AHelloForADeadNodeCannotBeReaddressedToALivingOne) {
+  const Claim on_dead = Claim::on({1, 5, "m5", 6}, context_);
+  std::vector<std::byte> hello = End<CallerCipher>(context_, on_dead).speak();
+  std::ranges::copy(bytes_of(claim_), std::ranges::search(hello, bytes_of(on_dead)).begin());
+  EXPECT_FALSE(node_.hear(hello));
+  EXPECT_EQ(node_.cipher.refusal(), Refusal::kWrongSecret);
+}
+
+TEST_F(HandshakeTest, ARecordedConversationIsOfNoUseASecondTime) {
+  const std::vector<std::byte> hello = caller_.speak();
+  ASSERT_TRUE(node_.hear(hello) && caller_.hear(node_.speak()));
+  const std::vector<std::byte> rest = caller_.speak();
+
+  End<NodeCipher> mindful(context_, claim_, recent_);
+  EXPECT_FALSE(mindful.hear(hello));
+
+  RecentHellos none;
+  End<NodeCipher> forgetful(context_, claim_, none);
+  EXPECT_FALSE(forgetful.hear(hello) && forgetful.hear(rest));
+  EXPECT_FALSE(forgetful.cipher.established());
+  EXPECT_TRUE(forgetful.pipes.in.empty());
+}
+
+TEST_F(HandshakeTest, NoByteOfAHelloCanBeChanged) {
+  const std::vector<std::byte> hello = caller_.speak();
+  for (size_t at = 0; at < hello.size(); ++at) {
+    if (at == 1 || at == 2) continue;  // The record's legacy version, which TLS 1.3 ignores.
+    std::vector<std::byte> changed = hello;
+    changed[at] ^= std::byte{4};
+    End<NodeCipher> node(context_, claim_, recent_);
+    node.hear(changed);
+    EXPECT_FALSE(node.cipher.has_key()) << at;
+  }
+  EXPECT_EQ(ERR_peek_error(), 0) << "an application would find it in its own queue";
+}
+
+// OpenSSL's default is to accept any certificate from a server that ignores the key.
+TEST_F(HandshakeTest, ACertificateIsNoSubstituteForTheSecret) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 1000);
+  X509_set_pubkey(certificate.get(), key.get());
+  X509_sign(certificate.get(), key.get(), nullptr);
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_method()),
+                                                                   SSL_CTX_free);
+  const std::unique_ptr<SSL, decltype(&SSL_free)> impostor(SSL_new(settings.get()), SSL_free);
+  ASSERT_EQ(SSL_use_cert_and_key(impostor.get(), certificate.get(), key.get(), nullptr, 0), 1);
+  BIO* in = BIO_new(BIO_s_mem());
+  BIO* out = BIO_new(BIO_s_mem());
+  SSL_set_bio(impostor.get(), in, out);
+
+  const std::vector<std::byte> hello = caller_.speak();
+  BIO_write(in, hello.data(), hello.size());
+  ASSERT_EQ(SSL_get_error(impostor.get(), SSL_accept(impostor.get())), SSL_ERROR_WANT_READ);
+  std::vector<std::byte> answer(BIO_pending(out));
+  BIO_read(out, answer.data(), answer.size());
+  EXPECT_FALSE(caller_.hear(answer));
+  EXPECT_FALSE(caller_.cipher.established());
+  EXPECT_EQ(caller_.cipher.refusal(), Refusal::kBadHandshake);
+}
+
+TEST_F(HandshakeTest, AnotherWireVersionIsToldSoOnBothSides) {
+  Claim claim = claim_;
+  ++claim.wire_version;
+  EXPECT_FALSE(node_.hear(End<CallerCipher>(context_, claim).speak()));
+  EXPECT_EQ(node_.cipher.refusal(), Refusal::kOtherVersion);
+  EXPECT_FALSE(caller_.hear(bytes_of(Notice{.wire_version = kWireVersion + 1, .refusal = 77})));
+  EXPECT_EQ(caller_.cipher.refusal(), Refusal::kOtherVersion);
+}
+
+TEST_F(HandshakeTest, ANodeOfTheFirstWireVersionIsKnownByItsChallenge) {
+  FrameQueue challenge;
+  challenge.push(
+      std::as_bytes(std::span(std::string_view("farltcp1thirty-two bytes of random nonce"))));
+  EXPECT_FALSE(caller_.hear(challenge.bytes()));
+  EXPECT_EQ(caller_.cipher.refusal(), Refusal::kOtherVersion);
+}
+
+TEST_F(HandshakeTest, ALongConversationChangesKeys) {
+  ASSERT_TRUE(shake_hands());
+  take(node_.pipes.in);
+  std::set<size_t> sizes;
+  for (uint64_t number = 0; number < 300'000; ++number) {
+    caller_.pipes.out.append(bytes_of(number));
+    const std::vector<std::byte> records = caller_.speak();
+    sizes.insert(records.size());
+    ASSERT_TRUE(node_.hear(records));
+    ASSERT_EQ(node_.pipes.in.front_length(), number);
+    node_.pipes.in.consume(sizeof number);
+  }
+  EXPECT_EQ(sizes.size(), 2) << "one message must have had a KeyUpdate in front";
+}
+
+// As in an application whose client is a global, and so outlives OpenSSL's own clean-up.
+TEST_F(HandshakeTest, AConnectionMayOutliveOpenSsl) {
+  ASSERT_TRUE(shake_hands());
+  EXPECT_EXIT(
+      {
+        std::optional<End<CallerCipher>> late(std::in_place, context_, claim_);
+        late->speak();
+        OPENSSL_cleanup();
+        caller_.pipes.out.append(bytes_of(1));
+        const bool sealed = caller_.cipher.seal(caller_.pipes.out, caller_.unsent);
+        late.reset();
+        late.emplace(context_, Claim::on(kNode, context_));
+        _exit(sealed || late->cipher.seal(late->pipes.out, late->unsent) ? 1 : 0);
+      },
+      testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace farlist::fabric::tcp
