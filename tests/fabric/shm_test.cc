@@ -82,6 +82,24 @@ TEST(ShmLatency, HoldsBackRepliesWithoutOccupyingTheNode) {
   EXPECT_EQ(rig.counters(0).messages, kMessages);
 }
 
+// No reply is due before a second has passed, so the messages cannot have waited for free blocks.
+TEST(ShmLatency, DoesNotLimitTheMessagesInFlightToTheClientsBlocks) {
+  Rig rig({.latency = kSecond});
+  rig.start(0);
+  Caller caller(rig.connect());
+  const Nanos began = monotonic_now();
+  const size_t messages = Tenancy::blocks() + 1;
+  for (size_t id = 0; id < messages; ++id) caller.send(0, Message(id).chain(0));
+  ASSERT_TRUE(caller.poll_until([&] { return !caller.replies(0).empty(); }));
+  EXPECT_GE(monotonic_now() - began, kSecond);
+  EXPECT_EQ(rig.counters(0).messages, messages);
+
+  ASSERT_TRUE(caller.poll_until([&] { return caller.replies(0).size() == messages; }));
+  for (size_t id = 0; id < messages; ++id) {
+    EXPECT_THAT(caller.replies(0)[id], ElementsAre(id, kServed));
+  }
+}
+
 TEST_F(ShmTest, ThePlaceOfADeadClientIsUsedAgain) {
   for (int i = 0; i < 20; ++i) {
     const Child client([&] {

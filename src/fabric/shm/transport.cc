@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 #include <limits>
 #include <vector>
 
@@ -55,9 +56,15 @@ struct Posted {
   BlockId newer = 0;  // The next message to the same node.
 };
 
+// A reply that has been copied out of its block before it is due.
+struct Parked {
+  Nanos due = 0;
+  std::vector<uint64_t> reply;
+};
+
 // What a client has going with one node. Small, so that hundreds of them stay in the cache.
 struct Link {
-  bool idle() const { return posted == 0 && !backlogged; }
+  bool idle() const { return posted == 0 && !backlogged && !parked; }
 
   Life life;
   uint32_t latency_ns = 0;
@@ -72,6 +79,7 @@ struct Link {
   bool backlogged = false;
   bool meant = false;   // `life` is the process that the client was told of (S5).
   bool failed = false;  // To be reported broken, though `life` may go on.
+  bool parked = false;  // Has replies in `parked_`.
 };
 static_assert(sizeof(Link) == kLineBytes / 2);
 
@@ -234,7 +242,8 @@ class ShmTransport final : public Transport {
   bool try_post(NodeId node, Link& link, std::span<const std::byte> message) {
     if (!has_ticket(link) || link.life.ended()) return false;
     const size_t room = room_for(message);
-    const Tenancy::Loan loan = tenancy_.borrow(room, link.posted);
+    Tenancy::Loan loan = tenancy_.borrow(room, link.posted);
+    while (!loan && park_oldest(node, link)) loan = tenancy_.borrow(room, link.posted);
     if (!loan) return false;
     std::atomic<Ticket>& ticket = place_.ring(node)[link.next];
     prefetch_to_write(&ticket);
@@ -255,6 +264,31 @@ class ShmTransport final : public Transport {
     if (link.tickets++ == 0) link.oldest_ticket = loan.id;
     if (posted_at_ == 0) posted_at_ = now_;
     return true;
+  }
+
+  // Frees the link's oldest block by copying out its reply, if only the injected latency holds that
+  // back. Otherwise a client could send no more messages in a round trip than it has blocks, a
+  // limit that a real network does not have.
+  bool park_oldest(NodeId node, Link& link) {
+    if (link.posted == 0 || link.disowned != 0) return false;
+    Block& block = block_of(posted_[link.oldest]);
+    const uint64_t words = block.outcome.load(std::memory_order_acquire);
+    if (words == Block::kPending || words == Block::kMalformed || block.due <= now_) return false;
+    parked_[node].push_back({block.due, {block.reply(), block.reply() + words}});
+    link.parked = true;
+    take_oldest(link);
+    return true;
+  }
+
+  // Delivers the parked replies that are due. Returns whether none is left.
+  bool deliver_parked(NodeId node, Link& link, Receiver& receiver) {
+    std::deque<Parked>& parked = parked_[node];
+    for (; !parked.empty() && parked.front().due <= now_; parked.pop_front()) {
+      worked_ = true;
+      receiver.on_reply(node, parked.front().reply);
+    }
+    link.parked = !parked.empty();
+    return parked.empty();
   }
 
   void post_backlog(NodeId node, Link& link) {
@@ -290,6 +324,7 @@ class ShmTransport final : public Transport {
   }
 
   void deliver(NodeId node, Link& link, Receiver& receiver) {
+    if (link.parked && !deliver_parked(node, link, receiver)) return;
     for (uint64_t outcome = look(link); outcome != Block::kPending; outcome = look(link)) {
       Block& block = block_of(take_oldest(link));
       worked_ = true;
@@ -307,6 +342,8 @@ class ShmTransport final : public Transport {
   void disown(NodeId node, Link& link, Receiver& receiver) {
     link.disowned = link.posted;
     link.failed = false;
+    link.parked = false;
+    parked_.erase(node);
     backlogs_.erase(node);
     receiver.on_broken(node);
   }
@@ -315,6 +352,7 @@ class ShmTransport final : public Transport {
   void abandon(NodeId node, Link& link) {
     while (link.posted != 0) take_oldest(link);
     backlogs_.erase(node);
+    parked_.erase(node);
     link = {};
   }
 
@@ -325,8 +363,9 @@ class ShmTransport final : public Transport {
       if (look(link) != Block::kPending || link.failed || has_ended(node, link))
         return {.ready = true};
       post_backlog(node, link);
-      if (link.posted == 0) continue;
-      const Nanos due = posted_[link.oldest].due;
+      if (link.posted == 0 && !link.parked) continue;
+      const Nanos due = link.parked ? parked_[node].front().due : posted_[link.oldest].due;
+      if (link.parked && due <= now_) return {.ready = true};
       if (now_ < due && !link.backlogged) {
         outlook.next_due = std::min(outlook.next_due, due);
       } else {
@@ -355,6 +394,7 @@ class ShmTransport final : public Transport {
   std::vector<NodeId> to_ring_;
   // Messages for which there was no ticket or no block.
   absl::flat_hash_map<NodeId, FrameQueue> backlogs_;
+  absl::flat_hash_map<NodeId, std::deque<Parked>> parked_;  // Older than any reply in a block.
   Pacer pacer_;
   const Nanos clock_offset_ = clock_offset();
   bool worked_ = false;  // Since the last `wait`.
