@@ -86,8 +86,15 @@ class Messenger final : private fabric::Receiver {
   friend class Chain;
 
   static constexpr Nanos kNever = INT64_MAX;
-  // A message of this size leaves at once: a node serves one at a time, and others are waiting.
-  static constexpr size_t kFullMessageBytes = 2000;
+  // A full message leaves at once: a node serves one at a time, and others are waiting. Where round
+  // trips are long that wait is of no account, and a transport carries more in fewer messages.
+  static constexpr size_t kFullBytesWhenFast = 2000;
+  static constexpr size_t kFullBytesWhenSlow = 8000;
+  static constexpr Nanos kSlowRoundTrip = kMillisecond;
+  bool is_full(size_t bytes) const {
+    return bytes >= kFullBytesWhenFast &&
+           (bytes >= kFullBytesWhenSlow || pace_.round_trip() < kSlowRoundTrip);
+  }
 
   struct Expected {
     Batch* batch;  // Null: nobody is waiting.
@@ -350,7 +357,7 @@ inline Chain Messenger::post(Copy copy, Era era, Urgency urgency) {
 [[gnu::always_inline]] inline Chain Messenger::open_anyway(Copy copy, Era era, Urgency urgency,
                                                            Batch* batch, void* results) {
   Peer& peer = peers_[copy.site.node];
-  if (peer.open == nullptr || peer.open->used >= kFullMessageBytes) start_message(copy.site.node);
+  if (peer.open == nullptr || is_full(peer.open->used)) start_message(copy.site.node);
   if (peer.due != 0) hasten(copy.site.node, urgency);
   Message& message = *peer.open;
   if (message.chain_count == message.chain_capacity) message.grow_chains();
