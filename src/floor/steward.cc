@@ -16,6 +16,7 @@ constexpr size_t kBatch = 4096;
 // lists that are still short get in each other's way, so all parts together make only so many.
 constexpr size_t kReadsInFlight = 256;
 constexpr size_t kChangesInFlightInAll = 1024;
+constexpr size_t kCancelsInFlightInAll = 2048;
 constexpr int kAttempts = 3;
 constexpr size_t kWholeList = std::numeric_limits<size_t>::max();
 constexpr Nanos kSurveyPeriod = 250 * kMillisecond;
@@ -88,7 +89,8 @@ Answer<void> Steward::prepare_lists() {
     fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
     Random random(stage_.workload().seed);
     shuffle(leftovers_, random);
-    return explained(side_by_side(client, leftovers_.size(), kSideBySide, [&](size_t i) {
+    const size_t cancels = std::max(kSideBySide, kCancelsInFlightInAll / part.count);
+    return explained(side_by_side(client, leftovers_.size(), cancels, [&](size_t i) {
       return remove(client, leftovers_[i].list, leftovers_[i].key);
     }));
   });
