@@ -20,13 +20,16 @@ Task<Swap> Chains::swing(Search& search, Pointer target) {
 
 Task<Chains::Try> Chains::link(Search& search, Draft& draft) {
   search.carry(draft);
-  for (;;) {
+  for (bool has_lost = false;; has_lost = true) {
     if (!co_await search.run()) co_return Try::kInterrupted;
     if (search.found() != nullptr) {
       if (!co_await settle(search)) co_return Try::kInterrupted;
       if (search.found() != nullptr) co_return Try::kRefused;
     }
     if (!co_await write(search.op(), draft, search.next())) co_return Try::kInterrupted;
+    // A swap whose era expires between its two steps ends `unknown`. So an insert that has lost
+    // races until its last era begins a new attempt now, as it soon would have to anyway.
+    if (has_lost && search.op().era + kLag <= memory_.homes().era()) co_return Try::kInterrupted;
     // Linearization point, if this wins. A crash before it leaves a slot that the sweep recovers.
     const Swap swap = co_await swing(search, draft.slot.self);
     if (swap.outcome == Swap::kWon) co_return Try::kDone;
@@ -106,7 +109,7 @@ Task<Chains::Try> Chains::mark(Search& search, std::optional<uint64_t> expected,
     }
     Slot victim = *search.found();
     const Try marked = co_await mark_at(search.op(), victim, replacement);
-    if (marked == Try::kDone) bury(victim, search.op().era);
+    if (marked == Try::kDone) bury({victim, search.op().era});
     if (marked != Try::kRefused) co_return marked;
     search.saw(victim.self, victim.link);
   }

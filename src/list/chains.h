@@ -7,6 +7,8 @@
 // I4: An entry is retired only by one who has seen that the list no longer leads to it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "list/recent.h"
 #include "list/search.h"
 #include "slots/pool.h"
@@ -40,12 +42,18 @@ class Chains {
     kInDoubt,      // It may have been done, or may yet be.
   };
 
-  // `victim` was read in `era`, and says what its slot is only for as long as that is admitted.
+  // An entry that this client has marked, and has yet to unlink and retire.
   struct Burial {
     Slot victim;
-    Era era = 0;
+    Era era = 0;  // `victim` was read in this era, and may be relied on only in an attempt of it.
+    bool was_alone = false;  // It has had a search of its own.
   };
-  static constexpr size_t kLongestRun = 32;
+  // The burials of one list that wait for a worker. It exists only while the list has workers.
+  struct Backlog {
+    std::vector<Burial> waiting;
+    size_t size = 0;  // Those, and the batches that workers have taken and not finished.
+    size_t workers = 0;
+  };
 
   // chains.cc: the algorithm.
   Task<bool> write(Op& op, Draft& draft, Pointer next);
@@ -62,10 +70,12 @@ class Chains {
   Task<Try> mark_by_key(Op& op, List list, Key key);
 
   // chains_burial.cc: what follows a mark.
-  void bury(const Slot& victim, Era era);
-  Task<> bury_run(Burial burial, std::optional<Key>* after);
-  Task<> clear_runs();
-  Task<> brake();
+  void bury(const Burial& burial);
+  bool is_behind(List list) const;
+  Task<> work_off_backlog(Burial first);
+  Task<> bury_batch(std::vector<Burial> batch);
+  Task<> bury_alone(Burial burial);
+  Task<std::optional<Key>> bury_run(const Burial& burial, Op op);
 
   // chains_shortcuts.cc: cancels that need no search.
   void remember(const Search& search, const Slot& entry);
@@ -76,9 +86,7 @@ class Chains {
   Pool& slots_;
   Hints& hints_;
   Recent recent_;
-  size_t burying_ = 0;
-  std::vector<Burial> run_;  // Those that wait to be unlinked together.
-  bool clearing_ = false;
+  absl::flat_hash_map<uint32_t, Backlog> backlogs_;  // By list.
 };
 
 }  // namespace farlist

@@ -1,5 +1,13 @@
-// Unlinking and retiring what this client has marked. Nobody waits for it, and the sweep does
-// whatever is left undone.
+// Burial is what follows a mark: unlinking the entry, and retiring its slot. It happens in the
+// background, and the sweep does whatever is left undone.
+//
+// A run is a stretch of adjacent marked entries. A search for any of them reads the run up to that
+// entry, and one CAS then unlinks all that it has read. So the entries of a run should share one
+// search, while scattered entries should each have their own, side by side. Which of the two a
+// client is cancelling shows only in a search. Hence each list has a backlog: entries wait there
+// while the list's workers are searching, and the next search decides what becomes of them.
+//
+// Lists share no backlog, worker or limit, so a busy or unreachable list delays no other.
 #include <algorithm>
 
 #include "list/chains.h"
@@ -7,72 +15,102 @@
 namespace farlist {
 namespace {
 
-constexpr size_t kBurialsSideBySide = 2;
+// With two, one search that keeps losing to inserts does not stop the list's other unlinks.
+constexpr size_t kWorkersOfAList = 2;
+// A search must end within its era, so a long run is unlinked in pieces of this many entries.
+constexpr size_t kLongestPiece = 512;
+constexpr size_t kLongestBacklog = kLongestPiece / 2;
+// A search for one entry that takes longer than this has probably met a run.
+constexpr Nanos kRoundTripsAlone = 24;
 
 }  // namespace
 
-// In a mass cancel, each of many burials would read the whole run of marked entries.
-void Chains::bury(const Slot& victim, Era era) {
-  if (burying_ < kBurialsSideBySide || !hints_.in_run(victim.owner.list())) {
-    memory_.scheduler().chore(bury_run({victim, era}, nullptr));
-    return;
+void Chains::bury(const Burial& burial) {
+  Backlog& backlog = backlogs_[burial.victim.owner.list().id];
+  if (backlog.workers < kWorkersOfAList) {
+    ++backlog.workers;
+    memory_.scheduler().chore(work_off_backlog(burial));
+  } else {
+    backlog.waiting.push_back(burial);
+    ++backlog.size;
   }
-  run_.push_back({victim, era});
-  if (!std::exchange(clearing_, true)) memory_.scheduler().chore(clear_runs());
 }
 
-// Also unlinks the marked entries just before the victim, and can tell the key that they followed.
-Task<> Chains::bury_run(Burial burial, std::optional<Key>* after) {
-  const Slot& victim = burial.victim;
-  Op op = memory_.begin(Urgency::kSoon);
-  op.era = burial.era;
-  Search search(memory_, hints_, op, victim.owner.list(), victim.key);
-  search.stop_after(victim);
-  ++burying_;
-  Result<void> ready;
-  while (ready) {
-    if (co_await unlink(search)) break;
-    search.reset();
-    ready = co_await memory_.recover(op);
-  }
-  --burying_;
-  if (!ready) co_return;
-  slots_.retire(victim.held());  // I4
-  if (after == nullptr) co_return;
-  *after = search.pred().owner.kind() == Owner::kEntry ? search.pred().key : Key::min();
+// Marking is quicker than unlinking, and every search has to read through a run. So cancels in a
+// list with a long backlog are answered late, which slows a mass cancel to the pace of its unlinks.
+bool Chains::is_behind(List list) const {
+  const auto backlog = backlogs_.find(list.id);
+  return backlog != backlogs_.end() && backlog->second.size >= kLongestBacklog;
 }
 
-// An entry that was marked before a search began, and whose key lies between that search's `pred`
-// and its victim, is no longer linked once the victim is not (I4).
-Task<> Chains::clear_runs() {
-  const auto place = [](const Burial& b) {
-    return std::pair(b.victim.owner.list().id, b.victim.key);
-  };
-  while (!run_.empty()) {
-    std::vector<Burial> burials = std::exchange(run_, {});
-    std::ranges::sort(burials, {}, place);
-    while (!burials.empty()) {
-      const auto last = place(burials.back());
-      std::optional<Key> after;
-      co_await bury_run(burials.back(), &after);
-      burials.pop_back();
-      for (; after && !burials.empty(); burials.pop_back()) {
-        const auto next = place(burials.back());
-        if (next <= std::pair(last.first, *after) || next == last) break;
-        slots_.retire(burials.back().victim.held());
+// One of a list's workers. It buries `first`, and then all that has arrived in the meantime.
+Task<> Chains::work_off_backlog(Burial first) {
+  const uint32_t list = first.victim.owner.list().id;
+  co_await bury_alone(first);
+  // The map may move its values whenever this task waits.
+  while (!backlogs_[list].waiting.empty()) {
+    std::vector<Burial> batch = std::exchange(backlogs_[list].waiting, {});
+    const size_t size = batch.size();
+    co_await bury_batch(std::move(batch));
+    backlogs_[list].size -= size;
+  }
+  const auto backlog = backlogs_.find(list);
+  if (--backlog->second.workers == 0) backlogs_.erase(backlog);
+}
+
+// Takes the batch for one run, and unlinks it piece by piece from its lowest key. As soon as a
+// piece proves not to be one run, every entry that is left gets a search of its own.
+Task<> Chains::bury_batch(std::vector<Burial> batch) {
+  std::ranges::sort(batch, {}, [](const Burial& burial) { return burial.victim.key; });
+  std::span<const Burial> rest = batch;
+  for (bool one_run = true; one_run && !rest.empty();) {
+    const std::span<const Burial> piece = rest.first(std::min(kLongestPiece, rest.size()));
+    rest = rest.subspan(piece.size());
+    const Key last = piece.back().victim.key;
+    const std::optional<Key> before =
+        co_await bury_run(piece.back(), memory_.begin(Urgency::kSoon));
+    for (const Burial& burial : piece.first(piece.size() - 1)) {
+      // These were marked before the search began, so it left none of them linked between its two
+      // ends (I4). An entry with the last key may be a replacement, which lies beyond that end.
+      if (before && *before < burial.victim.key && burial.victim.key < last) {
+        slots_.retire(burial.victim.held());
+      } else {
+        one_run = false;
+        memory_.scheduler().chore(bury_alone(burial));
       }
     }
   }
-  clearing_ = false;
+  for (const Burial& burial : rest) memory_.scheduler().chore(bury_alone(burial));
 }
 
-// Marking is quicker than unlinking, so a mass cancel is held back until its unlinks catch up.
-Task<> Chains::brake() {
-  Scheduler& scheduler = memory_.scheduler();
-  const Nanos until = scheduler.now() + memory_.pace().patience();
-  while (run_.size() >= kLongestRun && scheduler.now() < until) {
-    co_await scheduler.sleep(memory_.pace().round_trip());
+// Scattered entries grow together into runs as a list empties, and then many searches would each
+// read the same run. So a slow search gives its entry back to the backlog, though only once.
+Task<> Chains::bury_alone(Burial burial) {
+  Op op = memory_.begin(Urgency::kSoon);
+  const bool may_return = !std::exchange(burial.was_alone, true);
+  if (may_return) {
+    op.deadline = memory_.scheduler().attended() + kRoundTripsAlone * memory_.pace().round_trip();
   }
+  const std::optional<Key> before = co_await bury_run(burial, op);
+  if (!before && may_return) bury(burial);
+}
+
+// Unlinks the run that ends with the victim, and retires the victim. Returns the key of the entry
+// before that run, or nothing if the operation's deadline passes first.
+Task<std::optional<Key>> Chains::bury_run(const Burial& burial, Op op) {
+  const Slot& victim = burial.victim;
+  op.era = burial.era;
+  Search search(memory_, hints_, op, victim.owner.list(), victim.key);
+  search.stop_after(victim);
+  for (;;) {
+    const bool unlinked = co_await unlink(search);
+    if (unlinked) break;
+    search.reset();
+    const Result<void> ready = co_await memory_.recover(op);
+    if (!ready) co_return std::nullopt;
+  }
+  slots_.retire(victim.held());  // I4
+  co_return search.pred().owner.kind() == Owner::kEntry ? search.pred().key : Key::min();
 }
 
 }  // namespace farlist

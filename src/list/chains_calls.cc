@@ -68,7 +68,9 @@ Task<Result<void>> Chains::cancel(Op& op, Handle hint) {
     marked = co_await mark_without_search(op, hint);
   }
   if (marked == Try::kRefused) marked = co_await mark_by_key(op, hint.list, hint.key);
-  if (marked == Try::kDone && run_.size() >= kLongestRun) co_await brake();
+  while (marked == Try::kDone && is_behind(hint.list) && !memory_.late(op)) {
+    co_await memory_.scheduler().sleep(memory_.pace().round_trip());
+  }
   if (marked == Try::kDone) co_return Result<void>();
   if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
   if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);

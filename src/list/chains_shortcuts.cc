@@ -30,7 +30,7 @@ Task<Chains::Try> Chains::mark_without_search(Op& op, Handle& handle) {
     if (placing->leaf) {
       memory_.scheduler().chore(bury_as_placed(*placing));
     } else {
-      bury(placing->entry, placing->era);
+      bury({placing->entry, placing->era});
     }
     co_return marked;
   }
@@ -44,7 +44,7 @@ Task<Chains::Try> Chains::mark_without_search(Op& op, Handle& handle) {
                     victim.key == handle.key && victim.owner.list() == handle.list;
   if (!same) co_return Try::kRefused;
   const Try marked = co_await mark_at(op, victim, nullptr);
-  if (marked == Try::kDone) bury(victim, op.era);
+  if (marked == Try::kDone) bury({victim, op.era});
   co_return marked;
 }
 
@@ -63,7 +63,7 @@ Task<> Chains::bury_as_placed(Placing placing) {
   if (swap.outcome == Swap::kWon && in_cell[0] == hint.cell.words[0]) {
     slots_.retire(victim.held());  // I4
   } else {
-    bury(victim, placing.era);
+    bury({victim, placing.era});
   }
 }
 

@@ -132,15 +132,8 @@ Task<bool> Hints::approach(Op& op, List list, Key key, Wish wish, Window& window
   co_return co_await back_up(op, key, page, cells_below(page, sketch) & ~cells, window);
 }
 
-void Hints::note_run(Op& op, List list) {
-  constexpr Nanos kRoundTripsRemembered = 32;
-  op.urgency = Urgency::kNow;
-  run_list_ = list;
-  run_until_ = memory_.scheduler().now() + kRoundTripsRemembered * memory_.pace().round_trip();
-}
-
 Task<bool> Hints::read_ahead(Op& op, List list, Key key, Window& window) {
-  note_run(op, list);
+  op.urgency = Urgency::kNow;  // A run of marked entries grows for as long as this takes.
   Page page;
   const Lookup lookup = co_await tree_.fetch(op, list, 0, key, page);
   if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
@@ -152,10 +145,11 @@ Task<bool> Hints::read_ahead(Op& op, List list, Key key, Window& window) {
 Task<bool> Hints::back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window) {
   int tries = 0;
   for (uint32_t width = kWiderTry; last_before(window, key) == nullptr;) {
+    if (memory_.late(op)) co_return false;
     uint64_t cells = 0;
     for (uint32_t i = 0; i < width && untried != 0; ++i) cells |= take_greatest(page, untried);
     // Two tries in vain mean a run of marked entries, which grows for as long as this takes.
-    if (cells != 0 && ++tries > 1) note_run(op, page.list());
+    if (cells != 0 && ++tries > 1) op.urgency = Urgency::kNow;
     width = tries > 1 ? Page::capacity(0) : kWiderTry;
     if (cells != 0) {
       if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window)) {

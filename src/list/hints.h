@@ -53,9 +53,6 @@ class Hints {
   // Adds the hinted entries from `key` to the end of its leaf. Two round trips.
   Task<bool> read_ahead(Op& op, List list, Key key, Window& window);
 
-  // Whether a search of this client is, or just was, in a run of marked entries of `list`.
-  bool in_run(List list) { return list == run_list_ && memory_.scheduler().now() < run_until_; }
-
   // Flags an entry that was just linked, and enters it in the index.
   void publish(const Op& op, const Slot& entry, const Leaf& leaf, Bustle bustle = Bustle::kBusy);
   // Adds to a round the erasing of a hint. It was there if `found[0]` is the cell's first word.
@@ -73,7 +70,6 @@ class Hints {
   bool drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot);
 
  private:
-  void note_run(Op& op, List list);
   Task<bool> back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window);
   Task<bool> try_hints(Op& op, const Page& page, uint64_t cells, uint32_t occupied, Draft* draft,
                        Pointer next, Window& window);
@@ -82,8 +78,6 @@ class Hints {
   Memory& memory_;
   Tree& tree_;
   size_t restoring_ = 0;
-  List run_list_;
-  Nanos run_until_ = 0;
 };
 
 void put_in(Window& window, const Slot& slot);

@@ -42,6 +42,8 @@ Task<bool> Search::run() {
       next_ = {.self = next_.link.target()};
       break;
     }
+    // If somebody else has unlinked that entry, going on could chase a mass cancel to its end.
+    if (only_unlinks_ && next_.link.marked() && next_.key > key_) break;
     at = next_.link.target();
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
     if (next_.key >= key_) {
@@ -176,6 +178,7 @@ void Search::saw(Pointer slot, Link link) {
 
 void Search::stop_after(const Slot& marked) {
   stop_after_ = marked.self;
+  only_unlinks_ = true;
   know(marked);
 }
 

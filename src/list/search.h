@@ -34,6 +34,7 @@ class Search {
     wish_.draft = &draft;
   }
   // The search is only to get past this marked entry. `next` is then its target, which is not read.
+  // If the entry is no longer linked, `next` is the first with a greater key, marked or not.
   void stop_after(const Slot& marked);
   // The search is only for an entry with the key. If it finds one, there may be no `pred`.
   void stop_at_key() { wish_.key_alone = true; }
@@ -76,6 +77,7 @@ class Search {
   Key key_;
   Hints::Wish wish_;
   Pointer stop_after_;
+  bool only_unlinks_ = false;  // Set by `stop_after`, and kept by `reset`.
   Slot pred_;
   Slot next_;
   Pointer resume_;

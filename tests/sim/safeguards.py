@@ -109,7 +109,11 @@ STORIES = {
         Edit("src/mirror/messenger.cc", "timely = false;", "")
     ],
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
-        Edit("src/list/chains_burial.cc", "next <= std::pair(last.first, *after) ||", "")
+        Edit("src/list/chains_burial.cc", "*before < burial.victim.key &&", "")
+    ],
+    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/chains.cc", "has_lost &&", "false &&")],
+    "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
+        Edit("src/list/chains_burial.cc", "backlogs_.find(list.id)", "backlogs_.begin()")
     ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.LastMachineServesReadsPastAHalfMergedPage": [

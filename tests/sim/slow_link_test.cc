@@ -1,0 +1,212 @@
+// Load on a slow network. These tests judge how long calls wait, which is repeatable here because
+// the time is simulated.
+#include <numeric>
+
+#include "floor/draws.h"
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+// One way. Messages queue behind the slower ones, so under load a round trip takes about 5 ms.
+constexpr Nanos kSlowLatency = kMillisecond;
+constexpr Nanos kRoundTrip = 5 * kMillisecond;
+constexpr Shape kRoomy{.slots_per_home = 4096, .pages_per_home = 256};
+constexpr int64_t kRestingOrders = 2000;
+
+// The waits of some calls, and how many of them failed.
+struct Waits {
+  std::vector<Nanos> all;
+  size_t errors = 0;
+
+  Nanos p99() {
+    std::ranges::sort(all);
+    return all.at(all.size() * 99 / 100);
+  }
+};
+
+// One list, and what became of the trades in it.
+struct Book {
+  List list;
+  Waits inserts;
+  Waits cancels;
+};
+
+class SlowLink : public testing::Test {
+ protected:
+  SlowLink() { new_client().process().engine().become_janitor(); }
+
+  Nanos now() { return timeline_.now(); }
+  Caller& new_client() { return story_.new_client({.latency = kSlowLatency}); }
+
+  // Makes a list with the prices 0 to `count` - 1, by a client with a fast link that then leaves.
+  List fill(const std::string& name, int64_t count) {
+    Caller& filler = story_.new_puppet();
+    const List list = story_.run(filler, filler.create(name)).value();
+    for (int64_t price = 0; price < count; ++price) {
+      EXPECT_EQ(answer(story_.run(filler, filler.insert(list, at(price), 0))), "ok");
+    }
+    story_.run(filler, filler.process().client().settle());
+    filler.process().crash();
+    return list;
+  }
+
+  void start(Caller& client, Task<> task) { client.process().spawn(counted(std::move(task))); }
+
+  // Starts a trade about every `gap` until `finish`, however many are still open. This share of
+  // them is at the best price, and the others are anywhere.
+  Task<> keep_trading(Caller& client, Book& book, Nanos gap, uint64_t percent_at_best) {
+    Scheduler& scheduler = client.process().engine().scheduler();
+    for (Nanos due = now(); trading_; due += dice_.between(0, 2 * gap)) {
+      if (due > now()) co_await scheduler.sleep(due - now());
+      const bool at_best = dice_.below(100) < percent_at_best;
+      start(client, trade(client, book, at_best ? 0 : dice_.between(0, kRestingOrders - 1)));
+    }
+  }
+
+  // Cancels from the back of `prices` until none is left. Many of these can share the work.
+  Task<> cancel_all(Caller& client, List list, Prices& prices, Waits& waits) {
+    while (!prices.empty()) {
+      const Key key = at(prices.back());
+      prices.pop_back();
+      std::ignore = co_await timed(client.cancel(list, key), waits);
+    }
+  }
+
+  // Ends the trading, and returns how long the clients then take to finish calls and unlinks.
+  Nanos finish(const std::vector<Caller*>& clients) {
+    const Nanos began = now();
+    trading_ = false;
+    story_.run_until([&] { return running_ == 0; });
+    for (Caller* client : clients) start(*client, client->process().client().settle());
+    story_.run_until([&] { return running_ == 0; });
+    return now() - began;
+  }
+
+  // How many marked entries still hold their slots.
+  size_t unburied() {
+    World& world = story_.world();
+    const Shelf& shelf = world.geometry().slots();
+    size_t count = 0;
+    for (HomeId home = 0; home < world.homes(); ++home) {
+      for (uint32_t index = shelf.first; index < shelf.end; ++index) {
+        const Slot slot = story_.on_primary(Pointer(home, index, 0));
+        count += static_cast<size_t>(slot.claim.held() && slot.owner.written_under(slot.claim) &&
+                                     slot.link.marked());
+      }
+    }
+    return count;
+  }
+
+  // Calls that meet no rival take up to five round trips, and the network has its slow moments.
+  static void expect_undisturbed(Book& book) {
+    EXPECT_EQ(book.inserts.errors + book.cancels.errors, 0);
+    EXPECT_LT(book.inserts.p99(), 12 * kRoundTrip);
+    EXPECT_LT(book.cancels.p99(), 8 * kRoundTrip);
+  }
+
+  Story story_{{}, kRoomy};
+  Timeline& timeline_ = story_.world().timeline();
+  Dice& dice_ = timeline_.dice();
+
+ private:
+  Task<> counted(Task<> task) {
+    ++running_;
+    co_await task;
+    --running_;
+  }
+
+  template <typename T>
+  Task<Result<T>> timed(Task<Result<T>> call, Waits& waits) {
+    const Nanos began = now();
+    const Result<T> result = co_await call;
+    waits.all.push_back(now() - began);
+    waits.errors += static_cast<size_t>(!result);
+    co_return result;
+  }
+
+  // Enters an order at the end of its price. Four in five are cancelled a few round trips later.
+  Task<> trade(Caller& client, Book& book, int64_t price) {
+    const Key key{price, static_cast<uint64_t>(now()), ++orders_};
+    const Result<Handle> order = co_await timed(client.insert(book.list, key, 0), book.inserts);
+    if (!order || dice_.one_in(5)) co_return;
+    co_await client.process().engine().scheduler().sleep(dice_.between(0, 8 * kRoundTrip));
+    std::ignore = co_await timed(client.cancel(*order), book.cancels);
+  }
+
+  bool trading_ = true;
+  size_t running_ = 0;
+  uint64_t orders_ = 0;
+};
+
+// The busy list gets 20 orders in a round trip, of which four race for the end of its best price.
+TEST_F(SlowLink, BusyListHoldsUpNoOtherAndItsUnlinksKeepPace) {
+  constexpr size_t kGateways = 4;
+  Book busy{fill("busy", kRestingOrders)};
+  Book quiet{fill("quiet", kRestingOrders)};
+  std::vector<Caller*> gateways(kGateways);
+  for (Caller*& gateway : gateways) gateway = &new_client();
+  for (Caller* gateway : gateways) {
+    start(*gateway, keep_trading(*gateway, busy, kGateways * kRoundTrip / 20, 20));
+    start(*gateway, keep_trading(*gateway, quiet, kRoundTrip, 0));
+  }
+  timeline_.run_for(400 * kRoundTrip);
+
+  EXPECT_LT(finish(gateways), 200 * kRoundTrip);
+  EXPECT_EQ(unburied(), 0);
+  expect_undisturbed(quiet);
+  EXPECT_EQ(busy.inserts.errors + busy.cancels.errors, 0);
+  EXPECT_LT(busy.cancels.p99(), 16 * kRoundTrip);
+}
+
+enum class Order : uint8_t { kAscending, kDescending, kRandom };
+
+struct MassCancel {
+  Order order;
+  size_t in_flight;
+  size_t least_per_round_trip;  // Entries that are cancelled, unlinked and retired.
+};
+
+std::ostream& operator<<(std::ostream& out, const MassCancel& cancel) {
+  constexpr std::array kNames{"Ascending", "Descending", "Random"};
+  return out << kNames.at(static_cast<size_t>(cancel.order)) << cancel.in_flight;
+}
+
+class SlowMassCancel : public SlowLink, public testing::WithParamInterface<MassCancel> {};
+
+TEST_P(SlowMassCancel, KeepsItsPaceAndHoldsUpNoOtherList) {
+  constexpr int64_t kEntries = 4000;
+  const auto [order, in_flight, least_per_round_trip] = GetParam();
+  const List doomed = fill("doomed", kEntries);
+  Book quiet{fill("quiet", kRestingOrders)};
+  Prices prices(kEntries);
+  std::iota(prices.begin(), prices.end(), 0);
+  if (order == Order::kAscending) std::ranges::reverse(prices);
+  if (order == Order::kRandom) floor::shuffle(prices, dice_);
+
+  Caller& client = new_client();
+  start(client, keep_trading(client, quiet, kRoundTrip, 0));
+  timeline_.run_for(100 * kRoundTrip);  // The client measures the network.
+  const Nanos began = now();
+  Waits cancels;
+  for (size_t i = 0; i < in_flight; ++i) start(client, cancel_all(client, doomed, prices, cancels));
+  story_.run_until([&] { return cancels.all.size() == kEntries; });
+  finish({&client});
+
+  EXPECT_LT(now() - began, kEntries * kRoundTrip / least_per_round_trip);
+  EXPECT_EQ(cancels.errors, 0);
+  // With a quarter of the list in flight, a few searches outlast their eras, and leave their
+  // entries to the sweep.
+  EXPECT_LE(unburied(), in_flight < kEntries / 4 ? 0 : kEntries / 50);
+  expect_undisturbed(quiet);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , SlowMassCancel,
+    testing::Values(MassCancel{Order::kAscending, 64, 3}, MassCancel{Order::kDescending, 64, 5},
+                    MassCancel{Order::kRandom, 64, 8}, MassCancel{Order::kAscending, 1024, 3},
+                    MassCancel{Order::kDescending, 1024, 3}, MassCancel{Order::kRandom, 1024, 4}),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace farlist::sim
