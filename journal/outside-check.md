@@ -92,3 +92,64 @@ rule H3. That race needs a reused slot whose new entry has the same successor as
   up, killed the nodes before the traders, which rightly recorded the loss.
 - Filling the memory by sending as many inserts as there are slots did not end within 100 s. Once memory
   is full, each `full` takes tens to hundreds of milliseconds. The check now stops at the first.
+
+## What it missed at 7bea43d
+
+A review of that commit found three faults in what surrounds the list. Each breaks a promise that this
+check claimed to cover, and 4,516 injected faults had shown none of them. The judge was not to blame:
+given the right fault, it convicts the old program unchanged. The check never set the scene.
+
+**A new node at a dead node's address lost acknowledged entries.** The check always restarted a node
+under its own id, so an address never passed to another node. On the virtual machines, the one machine
+that was replaced also took its predecessor's id. `reuse_addresses` now ends a machine for good and
+starts nodes with new ids at its addresses, and `swap_addresses` brings two machines back at each
+other's. `take_id_of_paused_node` is the converse: one id, and two processes.
+
+**The last machine served nothing.** There were two reasons for missing it. The check demanded updates
+from every trader while a fault lasted, so it used only faults after which two machines were left. The
+one test of a lone survivor was in `tests/system`, where all processes shared their pids, and the client
+learnt of the death from `/proc`. So did the clients in this check, even in its network namespaces. Now
+every node has a pid namespace of its own, and `leave_one_machine` demands walks and a dump of the
+survivor. That old test also only walked, and only a list that had never shrunk, so it could not see that
+`find` tried to finish a half-done merge of index pages, which is a write.
+
+**One cut-off client stripped homes of their mirror.** `cut_one_link` made such a cut, but among four
+machines, where the copy could be rebuilt on another. And the check waited for every mirror before each
+fault, so no crash ever came during a cut. It now also runs on two machines, where
+`cut_client_then_crash` watches the mirrors during the cut and kills the other machine before it heals.
+
+What the three have in common is that the faults were chosen from the documents' happy case: four
+machines, fixed addresses, one host. The smallest cluster that the documents allow, and each operation
+that they offer an operator, deserve faults of their own.
+
+Every new fault and test was run against the program of 7bea43d first:
+
+| fault or test | at 7bea43d |
+| --- | --- |
+| `reuse_addresses` | Traders got `lost` 4 s after the new node started. |
+| `swap_addresses` | Passed, in both of two runs. The system test below is the sharper one. |
+| `leave_one_machine` | No trader walked every list within two minutes. |
+| `cut_client_then_crash` | Homes were without a mirror 1.5 s after the cut. |
+| `test_addresses.py`, reuse and swap | All 10 failed: the dead node showed as up. |
+| `test_addresses.py`, a paused node's id is taken | All 4 failed: the old node never exited. In two of them a janitor aborted on an entry that was not intact. |
+| `test_last_machine.py`, reads and a dump | With shared pids, a `find` was `unavailable` in 4 runs of 5. With nodes apart, a walk or a `find` was in 4 of 5. |
+| `test_last_machine.py`, paused machines and no janitor | Both failed: the walk was `unavailable`. |
+| `test_one_sided_cuts.py` | All 6 with two machines failed, with 1 to 14 of 14 homes unmirrored. All 6 with three passed. |
+
+A half-done merge is rare when one waits for a node's death to cause it. The test instead kills 120
+shells, each at a random point of filling and thinning its own list, while the janitors are stopped.
+
+**How nodes get their own pids.** `up` starts its nodes as ordinary children, and an option for the sake
+of tests would be the wrong thing to add to it. So the tests let `up` found the cluster, and then replace
+its nodes, a machine at a time, with `farlist node` under `unshare`. That costs 2.5 s for three machines.
+Each such node has the pid 1, so the tests find the pid to signal through `unshare`, and not in `status`.
+`floor` injects faults only into processes that it or `up` started, so its tests still share pids.
+
+Running nodes apart showed one more fault at once. On shm, a second `farlist node` under a running node's
+id was refused, but `status` then showed the running node as down for good, with 10 of 14 homes unmirrored.
+With shared pids the refusal came earlier, from `/proc`, and did no harm. 7227924 mends it.
+
+Two of the new tests were wrong at first. One cut off a janitor that had started after two others and sent
+nothing, so the cut dropped no packet; that janitor now starts alone. The other demanded updates with two
+of four machines away, where the two survivors had room for 16 of 21 homes; it now demands every entry
+while they are away, and updates once they are back.

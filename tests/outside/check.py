@@ -43,6 +43,7 @@ def parse_options():
     add("--latency-us", type=float, default=2)
     add("--traders", type=int, default=6)
     add("--calls-per-s", type=int, default=90_000, help="the most that all traders together send")
+    add("--faults", nargs="+", metavar="NAME", help="only these, by their names in faults.py")
     add("--fill", action="store_true", help="once, take all free memory")
     add("--lose", action="store_true", help="end by losing two machines at once")
     return parser.parse_args()

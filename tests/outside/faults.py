@@ -1,14 +1,16 @@
 """The faults, and what must hold while each lasts and once it is over."""
 
 import contextlib
+import itertools
 import operator
 import signal
 import time
 from collections import Counter
 
-from processes import Violation, wait_until
+from processes import Node, Violation, wait_until
 
 PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
+GIVEN_UP_AFTER_S = 4  # About how long a node must be silent before a home goes on with one copy.
 
 
 class Faults:
@@ -16,20 +18,42 @@ class Faults:
         self.cluster, self.random, self.log = cluster, cluster.random, log
         self.counts = Counter()
         self.loss_ns = 0
+        self.new_numbers = itertools.count(cluster.options.nodes)
 
     def deck(self):
         deck = [self.kill_trader, self.pause_trader, self.stutter_trader, self.doze_traders]
-        if self.cluster.machines:
-            deck += [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
-                     self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
-                     self.drain_node, self.pause_two_machines, self.outlast_trader]
+        if len(self.cluster.machines) == 2:
+            deck += self.faults_of_a_pair()
+        elif self.cluster.machines:
+            deck += self.faults_with_a_spare_machine()
+        if self.cluster.options.faults:
+            deck = [getattr(self, name) for name in self.cluster.options.faults]
+        self.random.shuffle(deck)
+        return deck
+
+    def faults_with_a_spare_machine(self):
+        deck = [self.kill_janitors, self.pause_janitors, self.kill_machine, self.pause_machine,
+                self.bounce_node, self.stutter_node, self.kill_machine_and_repairers,
+                self.drain_node, self.pause_two_machines, self.outlast_trader]
+        if len(self.cluster.machines) == 3:
+            deck += [self.leave_one_machine]
         if self.cluster.with_role("etcd"):
             deck += [self.kill_etcd_leader, self.pause_etcd_leader, self.pause_etcd_majority]
         if self.cluster.network:
             deck += [self.cut_both_ways, self.cut_inbound, self.cut_outbound, self.cut_one_link,
                      self.cut_from_etcd, self.lose_packets, self.jump_clock]
-        self.random.shuffle(deck)
-        return deck
+        return deck + self.faults_of_addresses()
+
+    def faults_of_a_pair(self):
+        """With one of two machines away there are no updates, so the other faults do not apply."""
+        deck = [self.kill_janitors, self.pause_janitors, self.bounce_node, self.stutter_node,
+                self.leave_one_machine, self.pause_two_machines]
+        return deck + ([self.cut_client_then_crash] if self.cluster.network else [])
+
+    def faults_of_addresses(self):
+        if not all(getattr(node, "listen", None) for node in self.cluster.with_role("node")):
+            return []
+        return [self.reuse_addresses, self.swap_addresses, self.take_id_of_paused_node]
 
     def inject(self, fault):
         if self.cluster.machines:
@@ -55,6 +79,13 @@ class Faults:
             wait_until(lambda: min(map(operator.sub, trader.progress().steps, before)) >= PROOF_STEPS,
                        f"{trader.name} makes progress on every list")
 
+    def await_walks(self, struck=()):
+        """Every trader that was spared goes on walking every list, though it may not update any."""
+        spared = [trader for trader in self.cluster.with_role("trader") if trader not in struck]
+        for trader, before in [(trader, trader.progress().walks) for trader in spared]:
+            wait_until(lambda: min(map(operator.sub, trader.progress().walks, before)) >= PROOF_STEPS,
+                       f"{trader.name} walks every list")
+
     def await_mirrors(self, away=None):
         running = {node.number for node in self.cluster.with_role("node") if node.machine != away}
 
@@ -68,6 +99,15 @@ class Faults:
 
         # Twice, since `status` is no snapshot.
         wait_until(lambda: mirrored() and mirrored(), "every home is mirrored")
+
+    def await_share(self, nodes):
+        """Until these nodes hold copies, and then until the janitors have visited every node."""
+        def hold_copies():
+            rows = (self.cluster.status() or {}).get("nodes", [])
+            return {node.number for node in nodes} <= {row["id"] for row in rows if row["homes"]}
+
+        wait_until(hold_copies, f"{nodes[0].name} holds copies")
+        time.sleep(3)
 
     def hold(self, struck, machine=None):
         """Ends a fault in the midst of the others' reaction, or shows that they get over it."""
@@ -90,6 +130,9 @@ class Faults:
 
     def processes_on(self, machine):
         return [process for process in self.cluster.processes if process.machine == machine]
+
+    def nodes_on(self, machine):
+        return [node for node in self.cluster.with_role("node") if node.machine == machine]
 
     def strike(self, processes, number):
         self.log(f"  {number.name} {' '.join(process.name for process in processes)}")
@@ -216,11 +259,61 @@ class Faults:
                     raise Violation(f"{name} {number}: insert {inserted}, but cancel {cancelled}")
         self.await_progress()
 
+    def leave_one_machine(self):
+        """All others die, with the mirrors rebuilt while they can be. The last must serve reads."""
+        *doomed, last_doomed, _ = self.random.sample(self.cluster.machines, len(self.cluster.machines))
+        with contextlib.ExitStack() as dead:
+            for machine in doomed:
+                dead.enter_context(self.killed(self.nodes_on(machine)))
+                self.await_mirrors(away=machine)
+            dead.enter_context(self.killed(self.nodes_on(last_doomed)))
+            self.await_walks()
+            self.cluster.farlist("dump", self.cluster.folder / "dump")
+        self.await_progress()
+
+    # Addresses and ids that pass from one node to another.
+
+    def reuse_addresses(self):
+        """A machine dies for good, and a new one, with new node ids, listens where it did."""
+        machine = self.any("node").machine
+        with self.killed(self.nodes_on(machine)) as nodes:
+            self.hold(nodes, machine)
+            for node in nodes:
+                node.number = next(self.new_numbers)
+                node.label = f"heir{nodes[0].number}"
+        self.await_share(nodes)
+        self.await_progress()
+
+    def swap_addresses(self):
+        """Two machines die in turn, and the nodes of each come back where the other's were."""
+        first, second = self.nodes_of_two_machines()
+        if len(first) != len(second):
+            return
+        with self.killed(second):
+            self.await_mirrors(away=second[0].machine)
+            with self.killed(first):
+                for one, other in zip(first, second):
+                    one.number, other.number = other.number, one.number
+                    one.label, other.label = other.label, one.label
+            self.await_share(first)  # Meanwhile the dead nodes' records name their addresses.
+        self.await_progress()
+
+    def take_id_of_paused_node(self):
+        """A second process starts under its id, at another address. When it wakes it must exit."""
+        node = self.any("node")
+        with self.paused([node]):
+            self.hold([node])
+            successor = Node(self.cluster, node.number, node.machine,
+                             self.cluster.new_address(node.machine), node.label)
+            self.cluster.processes[self.cluster.processes.index(node)] = successor
+            self.await_mirrors()
+        wait_until(lambda: not node.is_alive(), f"the first {node.name} exits")
+        self.await_progress()
+
     # Two machines at once, which is beyond the promise of survival.
 
     def nodes_of_two_machines(self):
-        return [[node for node in self.cluster.with_role("node") if node.machine == machine]
-                for machine in self.random.sample(self.cluster.machines, 2)]
+        return map(self.nodes_on, self.random.sample(self.cluster.machines, 2))
 
     def pause_two_machines(self):
         """Nothing is lost, since both wake with their memory."""
@@ -292,6 +385,29 @@ class Faults:
             self.log(f"  from {other}")
             network.drop(host, f"ip saddr {network.address(other)}")
             self.hold(self.processes_on(host) + self.processes_on(other))
+
+    def cut_client_then_crash(self):
+        """A host without nodes cannot reach one of two machines. That must not cost a mirror, so
+        when the other machine dies the first still has everything."""
+        network = self.cluster.network
+        host = self.random.choice(network.hosts[self.cluster.ETCD_MEMBERS:])
+        unreachable, doomed = self.random.sample(self.cluster.machines, 2)
+        self.log(f"  {host} from {unreachable}")
+        for node in self.nodes_on(unreachable):
+            address, port = node.listen.split(":")
+            network.drop(host, f"ip saddr {address} tcp sport {port}")
+        end = time.monotonic() + GIVEN_UP_AFTER_S * 1.5
+        while time.monotonic() < end:
+            status = self.cluster.status()
+            if status and status["homes_without_mirror"] and all(
+                    row["state"] == "up" for row in status["nodes"]):
+                raise Violation("homes lost their mirror, though both machines are well")
+            time.sleep(0.1)
+        self.await_progress(self.processes_on(host))
+        with self.killed(self.nodes_on(doomed)):
+            self.await_walks(self.processes_on(host))
+            network.heal()
+        self.await_progress()
 
     def cut_from_etcd(self):
         with self.cut() as (network, host):

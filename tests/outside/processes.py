@@ -80,8 +80,9 @@ class Node(Process):
     `label`, its --id and --machine. A fault may change any of the last three between two lives.
     """
 
-    def __init__(self, cluster, number, machine, listen):
-        self.cluster, self.number, self.label, self.listen = cluster, number, machine, listen
+    def __init__(self, cluster, number, machine, listen, label=None):
+        self.cluster, self.number, self.listen = cluster, number, listen
+        self.label = label or machine
         super().__init__("node", f"node{number}", machine, self.begin_life)
 
     def begin_life(self):

@@ -6,7 +6,7 @@ from collections import namedtuple
 LANES_OF_BOOK = [1, 1, 1, 1, 1, 1, 4]
 PROGRESS = struct.Struct(f"{2 * len(LANES_OF_BOOK) + 1}Q")
 
-Progress = namedtuple("Progress", ["steps", "inserts"])
+Progress = namedtuple("Progress", ["steps", "walks", "inserts"])
 
 
 def list_names():
@@ -18,4 +18,4 @@ def read_progress(path):
     """All zeros for a trader that has yet to make its file."""
     with open(path if path.exists() else "/dev/zero", "rb") as file:
         *steps, inserts = PROGRESS.unpack(file.read(PROGRESS.size).ljust(PROGRESS.size, b"\0"))
-    return Progress(steps, inserts)
+    return Progress(steps, steps[len(LANES_OF_BOOK):], inserts)
