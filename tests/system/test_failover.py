@@ -5,12 +5,12 @@ import socket
 
 import pytest
 
-from harness import inserts, send, walk_lines
+from harness import inserts, long, send, walk_lines
 from traffic import Traffic
 
 
 @pytest.mark.sanitized
-@pytest.mark.parametrize("directory", ["embedded", "etcd"])
+@pytest.mark.parametrize("directory", ["embedded", long("etcd")])
 def test_every_machine_is_killed_and_restarted_in_turn(up, apart, transport, directory):
     cluster = up(apart=apart, nodes=6, machines=3, transport=transport, directory=directory)
     with Traffic(cluster) as traffic:
