@@ -33,7 +33,7 @@ std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
                                           const std::atomic<bool>& cut_off);
 
 // Sends each of `nodes` an empty message, which opens the connections to them, and returns how many
-// answered. Blocks for `patience` if none does, or twice that through relays. Once one has, it
+// answered. Blocks for `patience` if none does, or twice that through relays. Once half have, it
 // waits only briefly for silent ones. Nothing else may be in flight.
 size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos patience);
 

@@ -5,7 +5,6 @@
 namespace farlist::fabric {
 namespace {
 
-// Once a node has answered, the others get at least this long after the latest answer.
 constexpr Nanos kLeastWaitForStragglers = 100 * kMillisecond;
 
 // A message without chains. A client counts its ids up from zero, so it ignores a late reply.
@@ -17,6 +16,7 @@ class Ping final : private Receiver {
       : transport_(transport),
         awaited_(nodes.begin(), nodes.end()),
         to_ask_(awaited_),
+        asked_(nodes.size()),
         began_(transport.now()) {}
 
   size_t run(Nanos patience) {
@@ -33,24 +33,32 @@ class Ping final : private Receiver {
 
  private:
   void listen(Nanos patience) {
-    for (give_up_at_ = transport_.now() + patience; !awaited_.empty();) {
+    for (progress_at_ = transport_.now(); !awaited_.empty();) {
       for (const NodeId node : std::exchange(to_ask_, {})) {
         transport_.send(node, std::as_bytes(std::span(&kAreYouThere, 1)));
       }
       transport_.flush();
-      const Nanos left = give_up_at_ - transport_.now();
-      transport_.wait(left);
-      const Nanos looked_at = transport_.now();
+      transport_.wait(give_up_at(patience) - transport_.now());
+      const Nanos looked_at = transport_.now();  // Before the poll, in case this process is paused.
       transport_.poll(*this);
-      if (looked_at >= give_up_at_) return;
+      for (const NodeId node : awaited_) {
+        progress_at_ = std::max(progress_at_, transport_.shook_hands_at(node));
+      }
+      if (looked_at >= give_up_at(patience)) return;
     }
   }
 
-  // When many clients start together, a long wait for one answer foretells a long one for the next.
+  // One failed machine silences at most half of the nodes, and should not hold up every new client
+  // for long. But when many clients start together, slow answers foretell more slow ones.
+  Nanos give_up_at(Nanos patience) const {
+    const bool only_stragglers = answered_ != 0 && 2 * awaited_.size() <= asked_;
+    return progress_at_ +
+           (only_stragglers ? std::max(kLeastWaitForStragglers, progress_at_ - began_) : patience);
+  }
+
   void on_reply(NodeId node, std::span<const uint64_t> /*reply*/) override {
     answered_ += std::erase(awaited_, node);
-    const Nanos now = transport_.now();
-    give_up_at_ = now + std::max(kLeastWaitForStragglers, now - began_);
+    progress_at_ = transport_.now();
   }
   void on_broken(NodeId node) override { std::erase(awaited_, node); }
   void on_lost(NodeId node) override { to_ask_.push_back(node); }
@@ -58,8 +66,9 @@ class Ping final : private Receiver {
   Transport& transport_;
   std::vector<NodeId> awaited_;
   std::vector<NodeId> to_ask_;
+  const size_t asked_;
   const Nanos began_;
-  Nanos give_up_at_ = 0;
+  Nanos progress_at_ = 0;  // The latest answer, or step of a handshake.
   size_t answered_ = 0;
 };
 

@@ -166,9 +166,13 @@ void Messenger::on_reply(NodeId node, std::span<const uint64_t> reply) {
   deliver(take_oldest(peer), reply.subspan(1));
 }
 
-void Messenger::on_broken(NodeId node) { broken_.push_back(node); }
+// The transport may report on a ping that it sent before any node was introduced.
+void Messenger::on_broken(NodeId node) {
+  if (node < peers_.size() && peers_[node].known) broken_.push_back(node);
+}
 
 void Messenger::on_lost(NodeId node) {
+  if (node >= peers_.size()) return;
   Peer& peer = peers_[node];
   while (peer.oldest != nullptr) {
     const uint32_t id = peer.oldest_id;

@@ -20,6 +20,9 @@ namespace {
 // TCP retransmits ever more rarely during a partition, so a fresh connection recovers far sooner.
 // Silence is counted in checks, so that a client does not take its own pause for the node's.
 constexpr uint32_t kSilentChecksAllowed = 10;
+// A handshake may be queued behind those of many other clients, and to begin again would only lose
+// its place.
+constexpr uint32_t kSilentChecksInHandshake = 30;
 constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
 // After a failed attempt, so that clients do not hammer a dead node's machine.
 constexpr Nanos kRedialDelay = 5 * kMillisecond;
@@ -190,7 +193,10 @@ class TcpTransport final : public DirectTransport {
     next_silence_check_ = now() + kSilenceCheckPeriod;
     for (size_t node = 0; node < links_.size(); ++node) {
       Link& link = links_[node];
-      if (link.session.awaits_reply() && ++link.silent_checks > kSilentChecksAllowed) hang_up(node);
+      if (!link.session.awaits_reply()) continue;
+      const bool in_handshake = link.connected && !link.channel.established();
+      if (++link.silent_checks > (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed))
+        hang_up(node);
     }
   }
 
