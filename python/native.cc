@@ -8,6 +8,7 @@
 
 #include "base/stat_fields.h"
 #include "farlist/client.h"
+#include "farlist/log.h"
 
 namespace farlist::python {
 namespace {
@@ -117,6 +118,33 @@ py::dict stats(Connection& self) {
   return by_name;
 }
 
+// Sends the library's log to `sink`, which takes a LogLevel's number, a Unix time and a text.
+void start_log(py::function sink) {
+  // The reference is never given back, since the log's sink is destroyed without the GIL.
+  const auto deliver = [sink = sink.release()](const LogLine& line) {
+    const py::gil_scoped_acquire gil;
+    const std::chrono::duration<double> time = line.time.time_since_epoch();
+    try {
+      sink(static_cast<int>(line.level), time.count(), py::bytes(line.text));
+    } catch (py::error_already_set& error) {
+      error.discard_as_unraisable("farlist's log");
+    }
+  };
+  without_gil([&] {
+    set_log_sink(deliver);
+    return true;
+  });
+}
+
+// Must run before the interpreter shuts down, after which the log's thread cannot take the GIL.
+void stop_log() {
+  without_gil([] {
+    flush_log();
+    set_log_sink(nullptr);
+    return true;
+  });
+}
+
 void define_catalogue_calls(py::class_<Connection>& type) {
   type.def("create", [](Connection& self, const std::string& name) {
     return self.ask([&](Client& client) { return client.create(name); });
@@ -154,6 +182,7 @@ PYBIND11_MODULE(_native, module) {
   connection.def(py::init(&connect)).def("close", &Connection::close).def("stats", &stats);
   define_catalogue_calls(connection);
   define_list_calls(connection);
+  module.def("start_log", &start_log).def("stop_log", &stop_log);
 }
 
 }  // namespace farlist::python

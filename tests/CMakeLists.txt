@@ -6,6 +6,7 @@ function(farlist_test name)
   add_test(NAME ${name} COMMAND ${name})
 endfunction()
 
+add_subdirectory(base)
 add_subdirectory(fabric)
 add_subdirectory(directory)
 add_subdirectory(mirror)

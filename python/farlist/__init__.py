@@ -4,8 +4,11 @@
         asks = client.create("ACME.asks", exist_ok=True)
         asks.insert((995, 1, 7), 100)
         print(asks.to_numpy()["value"].sum())
+
+Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
+from . import _log
 from .client import ENTRY_DTYPE, Client, Entry, Key, List, connect
 from .errors import (
     Absent,
@@ -40,3 +43,5 @@ __all__ = [
     "Unknown",
     "connect",
 ]
+
+_log.start()

@@ -1,3 +1,5 @@
+from collections.abc import Callable
+
 from .errors import Error
 
 _Key = tuple[int, int, int]
@@ -22,3 +24,6 @@ class Connection:
     def scan(
         self, of: List, start: _Key, limit: int, /
     ) -> tuple[bytes, _Key | None, Error | None]: ...
+
+def start_log(sink: Callable[[int, float, bytes], None], /) -> None: ...
+def stop_log() -> None: ...

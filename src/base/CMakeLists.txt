@@ -1,5 +1,5 @@
-add_library(farlist_base INTERFACE)
-target_include_directories(farlist_base INTERFACE
+add_library(farlist_base STATIC log.cc)
+target_include_directories(farlist_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-target_link_libraries(farlist_base INTERFACE fmt::fmt tl::expected Threads::Threads)
+target_link_libraries(farlist_base PUBLIC fmt::fmt tl::expected Threads::Threads)

@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
 
 add_executable(farlist_program
   check_command.cc
@@ -11,6 +12,7 @@ add_executable(farlist_program
   init_command.cc
   janitor_command.cc
   line_reader.cc
+  logging.cc
   main.cc
   merge_command.cc
   metrics_command.cc
@@ -35,4 +37,5 @@ target_link_libraries(farlist_program PRIVATE
   farlist_floor
   absl::strings
   CLI11::CLI11
-  nlohmann_json::nlohmann_json)
+  nlohmann_json::nlohmann_json
+  spdlog::spdlog)

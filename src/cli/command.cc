@@ -2,13 +2,17 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cli/logging.h"
+
 namespace farlist::cli {
 
 CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run) {
   CLI::App& command = *program.add_subcommand(help.name, help.summary);
   command.footer(fmt::format("Example:\n  farlist {} {}", help.name, help.example));
-  command.callback([name = help.name, run = std::move(run)] {
-    const Answer<Exit> outcome = run();
+  command.callback([name = help.name, logs = help.logs, run = std::move(run)] {
+    const Answer<Exit> outcome =
+        log_to_stderr(name, logs ? std::optional(LogLevel::kInfo) : std::nullopt).and_then(run);
+    flush_log();
     if (!outcome) fmt::print(stderr, "farlist {}: {}\n", name, outcome.error());
     throw CLI::RuntimeError(static_cast<int>(outcome.value_or(Exit::kRefused)));
   });

@@ -20,6 +20,8 @@ struct Help {
   std::string name;
   std::string summary;
   std::string example;  // What follows `farlist NAME`.
+  // Whether it logs to stderr unless $FARLIST_LOG says otherwise, as a server does.
+  bool logs = false;
 };
 
 // Adds a command, which runs once its options are parsed. An error is printed, and is kRefused.

@@ -26,7 +26,7 @@ void add_janitor(CLI::App& program) {
   CLI::App& command = add_command(
       program,
       {"janitor", "Do a cluster's upkeep, until stopped: reuse memory, repair, rebalance",
-       "--cluster etcd://10.0.0.1:2379/floor --secret-file secret"},
+       "--cluster etcd://10.0.0.1:2379/floor --secret-file secret", /*logs=*/true},
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   command.add_option("--metrics-listen", arguments->options.metrics_listen,

@@ -4,6 +4,7 @@
 #include <climits>
 #include <memory>
 
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cluster/founding.h"
 #include "cluster/node.h"
@@ -50,11 +51,10 @@ void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machi
   for (const Registration& other :
        directory.registrations().value_or(std::vector<Registration>())) {
     if (other.node.machine == machine || other.process.boot_id() != self.boot_id()) continue;
-    fmt::print(
-        stderr,
-        "Warning: this node of machine {} seems to share a kernel with node {} of machine {}, "
+    log::warn(
+        "This node of machine {} seems to share a kernel with node {} of machine {}, "
         "and the two may get both copies of a home. If they fail together, give them the same "
-        "--machine.\n",
+        "--machine.",
         machine, other.node.id, other.node.machine);
     return;
   }
@@ -68,10 +68,7 @@ Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
   FARLIST_TRY(node);
-  const NodeInfo& info = (*node)->info();
-  fmt::print(stderr, "Node {} of machine {} serves {} regions at {}.\n", info.id, info.machine,
-             info.regions, info.endpoint);
-  if (!machine_is_given) warn_of_shared_kernel(**directory, info.machine);
+  if (!machine_is_given) warn_of_shared_kernel(**directory, (*node)->info().machine);
   return (*node)->run(**directory, stop);
 }
 
@@ -82,7 +79,8 @@ void add_node(CLI::App& program) {
   CLI::App& command = add_command(
       program,
       {"node", "Lend this machine's memory to a cluster, until stopped",
-       "--cluster etcd://10.0.0.1:2379/floor --listen 10.0.0.7:7400 --secret-file secret"},
+       "--cluster etcd://10.0.0.1:2379/floor --listen 10.0.0.7:7400 --secret-file secret",
+       /*logs=*/true},
       [options, &program] {
         return to_exit(serve(*options, program.get_subcommand("node")->count("--machine") != 0));
       });

@@ -1,5 +1,6 @@
 #include "cluster/founding.h"
 
+#include "base/log.h"
 #include "client/connect.h"
 #include "cluster/patience.h"
 #include "directory/location.h"
@@ -46,7 +47,7 @@ Answer<void> await_founding(const std::string& cluster, Founding stage) {
     if (!compatible) return true;
     if (settings && (settings->founded || stage == Founding::kProposed)) return true;
     const std::string why = settings ? "`farlist init` has not finished" : settings.error();
-    if (std::exchange(told, why) != why) fmt::print(stderr, "Waiting: {}.\n", why);
+    if (std::exchange(told, why) != why) log::info("Waiting: {}.", why);
     return false;
   };
   std::ignore = wait_until(kForEver, reached, kPause);

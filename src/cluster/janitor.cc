@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/log.h"
 #include "client/connect.h"
 #include "cluster/folder.h"
 #include "cluster/panel.h"
@@ -17,8 +18,10 @@ constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
 void record_ends(ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     const std::optional<Registration> last = directory.registration(node).value_or(std::nullopt);
-    if (last && last->process.fate() == ProcessIdentity::Fate::kEnded) {
-      std::ignore = directory.declare_ended(last->node);
+    if (last && !last->node.ended && last->process.fate() == ProcessIdentity::Fate::kEnded) {
+      if (!directory.declare_ended(last->node)) continue;
+      log::warn("The process of node {}, incarnation {:016x}, has ended.", node,
+                last->node.incarnation);
     }
   }
 }
@@ -53,6 +56,7 @@ Answer<void> serve_as_janitor(const std::string& cluster, const Options& options
       connect_engine(cluster, options, Purpose::kUse, &cut_off);
   FARLIST_TRY(engine);
   (*engine)->become_janitor();
+  log::info("This janitor serves the cluster {}.", cluster);
   if (index) {
     auto directory = open_directory(cluster);
     FARLIST_TRY(directory);

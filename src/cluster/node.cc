@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/host_port.h"
+#include "base/log.h"
 #include "client/connect.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
@@ -141,24 +142,38 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
       return folder.enlist(Role::kNode, *id);
     }));
   }
+  log::info("Node {} of machine {} serves {} regions at {}, as incarnation {:016x}.", info.id,
+            info.machine, info.regions, info.endpoint, info.incarnation);
   return node;
 }
 
 // An error of the directory is no reason to stop: clients go on without it too.
 Answer<void> Node::run(ClusterDirectory& directory, const StopSignals& stop) {
+  log::RateLimit roll_call_lines;
   while (!stop.take_within(RollCall::kAnswerPeriod)) {
     if (panel_.of(info_.id).cut_off) continue;
     const Answer<NodeInfo> record = directory.node(info_.id);
     if (!record) continue;
     if (record->incarnation != info_.incarnation) {
+      log::error("Node {} stops: incarnation {:016x} has superseded it.", info_.id,
+                 record->incarnation);
       return failure("another process, at {}, has taken over as node {}", record->endpoint,
                      info_.id);
     }
-    if (record->ended) return failure("node {} has been retired", info_.id);
-    if (record->missed_calls != 0) std::ignore = directory.answer_roll_call(info_);
+    if (record->ended) {
+      log::error("Node {} stops: the directory says that it is retired.", info_.id);
+      return failure("node {} has been retired", info_.id);
+    }
+    if (record->missed_calls != 0 && directory.answer_roll_call(info_)) {
+      log::warn(roll_call_lines, "Node {} has answered a roll call: a client cannot reach it.",
+                info_.id);
+    }
   }
+  log::info("Node {} stops on a signal.", info_.id);
   server_.reset();
-  std::ignore = directory.declare_ended(info_);
+  if (const Answer<void> recorded = directory.declare_ended(info_); !recorded) {
+    log::warn("Node {} could not record its end: {}.", info_.id, recorded.error());
+  }
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/patience.h"
+#include "farlist/log.h"
 
 namespace farlist {
 namespace {
@@ -88,6 +89,7 @@ Answer<Process> Process::fork(const std::function<int()>& body) {
   std::fflush(nullptr);  // Else both would print what is buffered.
   return start_child(Lifetime::kTied, [&] {
     const int status = body();
+    flush_log();
     std::fflush(nullptr);
     return status;
   });

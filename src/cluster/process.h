@@ -28,7 +28,7 @@ class Process {
                                const std::filesystem::path& log, Lifetime lifetime,
                                int lock_file = -1);
   // Runs `body` in a tied copy of this process, which exits with what it returns and runs no
-  // destructors. Requires that this process has one thread.
+  // destructors. Requires that this process has no other thread than the log's.
   static Answer<Process> fork(const std::function<int()>& body);
 
   Process() = default;  // One that has ended.

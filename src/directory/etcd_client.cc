@@ -6,6 +6,7 @@
 #include <httplib.h>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "directory/files.h"
 
 namespace farlist {
@@ -83,8 +84,14 @@ Answer<json> EtcdClient::call(const std::string& path, const json& request,
   std::string problem;
   // The first member gets a second turn, as perhaps only its connection or token had aged.
   for (size_t turn = 0; turn < std::max(kLeastTurns, members_.size() + 1); ++turn) {
+    const bool is_new_connection = connection_ == nullptr;
     Answer<json> reply = connect(patience).and_then([&] { return post(path, request); });
-    if (reply) return reply;
+    if (reply) {
+      log_success();
+      return reply;
+    }
+    // An old connection that fails may only have been idle for too long.
+    if (is_new_connection) log_failure(reply.error());
     problem = fmt::format("{}: {}", members_[current_], reply.error());
     connection_.reset();
     token_.clear();
@@ -93,6 +100,21 @@ Answer<json> EtcdClient::call(const std::string& path, const json& request,
     current_ = (current_ + 1) % members_.size();
   }
   return failure("no member of etcd would serve (the last tried was {})", problem);
+}
+
+// The limits are shared, since a process may make a client for each call.
+void EtcdClient::log_failure(const std::string& problem) {
+  static log::RateLimit limit;
+  failing_since_.try_emplace(current_, monotonic_now());
+  log::warn(limit, "The etcd member {} does not serve: {}.", members_[current_], problem);
+}
+
+void EtcdClient::log_success() {
+  static log::RateLimit limit;
+  const auto failing = failing_since_.extract(current_);
+  if (!failing) return;
+  log::info(limit, "The etcd member {} serves again, {} after it first failed.", members_[current_],
+            log::Duration{monotonic_now() - failing.mapped()});
 }
 
 Answer<void> EtcdClient::connect(std::chrono::milliseconds patience) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,6 +10,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/answer.h"
+#include "base/time.h"
 
 namespace httplib {
 class Client;
@@ -46,6 +48,8 @@ class EtcdClient {
   Answer<void> connect(std::chrono::milliseconds patience);
   Answer<void> log_in();
   Answer<nlohmann::json> post(const std::string& path, const nlohmann::json& request);
+  void log_failure(const std::string& problem);
+  void log_success();
 
   std::vector<std::string> members_;
   EtcdAccess access_;
@@ -53,6 +57,7 @@ class EtcdClient {
   size_t current_;  // The member that answered last.
   std::unique_ptr<httplib::Client> connection_;
   std::string token_;
+  std::map<size_t, Nanos> failing_since_;  // By member, and only for the log.
 };
 
 }  // namespace farlist

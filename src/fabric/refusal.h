@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/time.h"
+#include "base/log.h"
 
 namespace farlist::fabric {
 
@@ -37,22 +37,15 @@ constexpr bool is_about_secret(Refusal refusal) {
 std::string_view tell_caller(Refusal refusal);
 
 // For a node, which logs whom it refuses and who refuses it. Each kind of refusal is logged at most
-// once in a few seconds, so that a stranger cannot fill a disk. One thread at a time.
+// once in a few seconds, so that a stranger cannot fill a disk.
 class RefusalLog {
  public:
   void refused(const std::string& caller, Refusal refusal);
   void was_refused(const std::string& node, Refusal refusal);
 
  private:
-  struct Kind {
-    Nanos quiet_until = 0;
-    uint64_t left_out = 0;
-  };
-
-  static void log(Kind& kind, const std::string& line);
-
-  std::array<Kind, kRefusalKinds> given_;
-  std::array<Kind, kRefusalKinds> received_;
+  std::array<log::RateLimit, kRefusalKinds> given_;
+  std::array<log::RateLimit, kRefusalKinds> received_;
 };
 
 }  // namespace farlist::fabric

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/host_port.h"
 #include "fabric/segment.h"
+#include "farlist/log.h"
 
 namespace farlist::fabric {
 namespace {
@@ -70,6 +71,7 @@ void Rig::start(NodeId node, uint16_t port) {
   Descriptor log(memfd_create("log", 0));
   auto process = std::make_unique<Child>([&] {
     dup2(log.get(), STDERR_FILENO);
+    set_log_sink([](const LogLine& line) { fmt::print(stderr, "{}\n", line.text); });
     be_node(node, port, board);
   });
   nodes_[node] = {&board, std::move(log), std::move(process)};

@@ -1,0 +1,152 @@
+#include "base/log.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include <fmt/format.h>
+
+namespace farlist {
+namespace {
+
+constexpr size_t kMaxWaitingLines = 1024;
+
+// Carries lines from the threads that log them to the one thread that calls the sink. The mutex is
+// never held during a call of the sink, which is why a slow sink delays nobody.
+class LogQueue {
+ public:
+  // Never destroyed, since its thread may still be inside the sink when the process exits.
+  static LogQueue& instance() {
+    static LogQueue* const queue = [] {
+      pthread_atfork([] { instance().mutex_.lock(); }, [] { instance().mutex_.unlock(); },
+                     [] { instance().reset_in_child(); });
+      return new LogQueue;
+    }();
+    return *queue;
+  }
+
+  void set_sink(LogSink sink, int least_level) {
+    std::unique_lock lock(mutex_);
+    log::detail::least_level = log::detail::kSilent;
+    waiting_.clear();
+    dropped_ = 0;
+    changed_.wait(lock, [this] { return !delivering_; });
+    std::swap(sink_, sink);
+    if (sink_) log::detail::least_level = least_level;
+  }
+
+  void push(LogLine line) {
+    const std::lock_guard lock(mutex_);
+    if (!log::enabled(line.level)) return;  // The sink changed while the line was formatted.
+    if (waiting_.size() < kMaxWaitingLines) {
+      waiting_.push_back(std::move(line));
+    } else {
+      ++dropped_;
+    }
+    if (!has_thread_) has_thread_ = start_thread();
+    changed_.notify_all();
+  }
+
+  void flush(std::chrono::milliseconds limit) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, limit, [this] { return waiting_.empty() && !delivering_; });
+  }
+
+ private:
+  // The thread blocks every signal. So it takes none that the program waits for, and writing to a
+  // closed pipe fails instead of ending the process.
+  static bool start_thread() {
+    sigset_t all;
+    sigset_t before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    pthread_t thread{};
+    const auto body = [](void*) -> void* { instance().deliver_for_ever(); };
+    const bool started = pthread_create(&thread, nullptr, body, nullptr) == 0;
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    if (started) pthread_detach(thread);
+    return started;
+  }
+
+  [[noreturn]] void deliver_for_ever() {
+    for (std::unique_lock lock(mutex_);;) {
+      changed_.wait(lock, [this] { return !waiting_.empty(); });
+      std::vector<LogLine> lines = std::exchange(waiting_, {});
+      if (const uint64_t dropped = std::exchange(dropped_, 0); dropped != 0) {
+        lines.push_back({LogLevel::kWarning, lines.back().time,
+                         fmt::format("The log was too slow, and {} lines were dropped.", dropped)});
+      }
+      delivering_ = true;
+      lock.unlock();
+      for (const LogLine& line : lines) sink_(line);
+      lock.lock();
+      delivering_ = false;
+      changed_.notify_all();
+    }
+  }
+
+  // A child has none of its parent's other threads, and leaves the waiting lines to the parent.
+  void reset_in_child() {
+    waiting_.clear();
+    dropped_ = 0;
+    has_thread_ = delivering_ = false;
+    std::construct_at(&changed_);  // The old one may count the parent's thread as a waiter.
+    mutex_.unlock();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  LogSink sink_;  // Does not change while `delivering_`.
+  std::vector<LogLine> waiting_;
+  uint64_t dropped_ = 0;
+  bool has_thread_ = false;
+  bool delivering_ = false;
+};
+
+}  // namespace
+
+void set_log_sink(LogSink sink, LogLevel least) {
+  LogQueue::instance().set_sink(std::move(sink), static_cast<int>(least));
+}
+
+void flush_log(std::chrono::milliseconds limit) { LogQueue::instance().flush(limit); }
+
+namespace log {
+
+std::atomic<int> detail::least_level = detail::kSilent;
+
+void detail::write(LogLevel level, RateLimit* limit, fmt::string_view format,
+                   fmt::format_args args) {
+  uint64_t left_out = 0;
+  if (limit != nullptr && !limit->admit(monotonic_now(), left_out)) return;
+  std::string text = fmt::vformat(format, args);
+  if (left_out != 0) text += fmt::format(" ({} more like it not shown.)", left_out);
+  LogQueue::instance().push({level, std::chrono::system_clock::now(), std::move(text)});
+}
+
+bool RateLimit::admit(Nanos now, uint64_t& left_out) {
+  Nanos quiet_until = quiet_until_;
+  if (now < quiet_until || !quiet_until_.compare_exchange_strong(quiet_until, now + period_)) {
+    ++left_out_;
+    return false;
+  }
+  left_out = left_out_.exchange(0);
+  return true;
+}
+
+}  // namespace log
+}  // namespace farlist
+
+fmt::format_context::iterator fmt::formatter<farlist::log::Duration>::format(
+    farlist::log::Duration duration, format_context& context) {
+  using farlist::kMicrosecond, farlist::kMillisecond, farlist::kSecond;
+  const auto nanos = static_cast<double>(duration.nanos);
+  if (nanos < kMillisecond) return fmt::format_to(context.out(), "{:.0f} us", nanos / kMicrosecond);
+  if (nanos < kSecond) return fmt::format_to(context.out(), "{:.1f} ms", nanos / kMillisecond);
+  return fmt::format_to(context.out(), "{:.2f} s", nanos / kSecond);
+}

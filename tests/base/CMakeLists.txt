@@ -1,0 +1,1 @@
+farlist_test(log_test SOURCES log_test.cc LIBRARIES farlist_base)
