@@ -17,6 +17,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [names](names.md) | The catalogue of lists |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |
+| [tls](tls.md) | Who is at the other end: identities, encryption, floods and versions |
 | [waiting](waiting.md) | Spinning, yielding and sleeping |
 | [crowded-cores](crowded-cores.md) | 1,200 processes on one machine, and why that target is missed |
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
