@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [hints](hints.md) | The index: four round trips wherever the key falls |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
+| [unlinking](unlinking.md) | Mass cancels and busy lists on a slow link |
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |
 | [names](names.md) | The catalogue of lists |
 | [directory](directory.md) | The embedded directory, and etcd |

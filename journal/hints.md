@@ -63,6 +63,7 @@ wait for a search that could be long, at a busy price too. So we took it out aga
 | **one unlink at a time, which retires all that its swing passed** | 82 | 131 | 235 |
 
 Holding the cancels back was never the point: the unlinks had to stop repeating each other's work.
+That design collapsed on a slow link, and [unlinking.md](unlinking.md) tells what replaced it.
 
 ## Chasing the end of a level
 

@@ -23,6 +23,8 @@ scribbles, and writes the reply over it. A lone read takes 2.56 µs with 2 µs i
   trip between the cores overlaps with it. At first a ticket stayed taken until its reply was due, which
   would have limited a pair to 4,000 messages a second with 2 ms injected. It is now free once it has run.
   That cost 4 to 9% with 3 nodes and 4 clients (9.4M, 8.7M, 8.7M a second before; 8.5M, 8.4M, 8.3M after).
+  A block still stayed taken, which limited a client to 564 messages in a round trip. When blocks run short, such
+  replies are now copied out ([unlinking.md](unlinking.md)).
 
 ## Several messages in a turn
 
@@ -82,4 +84,5 @@ would spend 6.3 ms on its share of copying 60 MB, so single-word verbs do not li
 
 A node serves one message at a time, so an update can queue behind a walk's. With a limit of 2,000 bytes in place of 8,000,
 packed's p99 was 71 and 72 µs against 97 and 97 on an Intel machine. On a noisy AMD one it was 360 and 463 against 934
-and 1,524, and a third pair was lost to the host. A limit of 1,000 was no better.
+and 1,524, and a third pair was lost to the host. A limit of 1,000 was no better. Where a round trip takes a millisecond,
+the limit is 8,000 again ([unlinking.md](unlinking.md)).

@@ -195,8 +195,9 @@ At 54d82df, 700,000 narrow schedules from a fresh seed passed. Some of what they
 ## What it does not show
 
 - The transports, the relays and the real directories. They have tests of their own.
-- A crowded core. Its transport never says so, and the prefetching of waiting tasks is not run. Nor
-  has it been shown that a schedule queues enough unlinks to make a mass cancel brake.
+- A crowded core. Its transport never says so, and the prefetching of waiting tasks is not run.
+- Waits, in the random schedules, which also never queue enough unlinks to make a mass cancel brake. The stories
+  of `slow_link_test.cc` cover both, without faults ([unlinking.md](unlinking.md)).
 - Homes of real size, but for one story, and an index of the shipped pages beyond its first splits.
 - With two machines, a client that is cut off from one for a second leaves homes with the other copy
   alone. If that machine dies before they are mirrored again, they are `lost`. That is two faults, and
