@@ -105,7 +105,7 @@ libsodium stays, for the checksum of a dump.
 
 The simulator enters at `Transport`, where a node is a number. It had no addresses to confuse and no handshake, so it
 *assumed* F4, and nothing tested that the real transports kept it. The outside check restarted a node only under its own id,
-and gave each run a loopback address of its own precisely so that nobody would take a dead node's port. The handshake's tests
+and never put another node at a dead one's address. The handshake's tests
 asked whether a proof could be replayed or reflected, which were the attacks that its author had thought of. The test
 with strangers opened 300 connections and asked only whether a client was still served. And there was only ever one version.
 
