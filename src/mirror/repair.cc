@@ -204,7 +204,7 @@ Task<bool> Repair::go_alone(const Examination& found) {
   const bool gone = co_await is_gone(found.other());
   const NodeId other = found.other().copy.site.node;
   if (!gone && !RollCall::is_absent(*homes_.node(other))) {  // I4
-    scheduler_.spawn(ping_all(other));
+    scheduler_.spawn(call_roll(other));
     co_return false;
   }
   if (!co_await seal(found.route, found.survivor().copy)) co_return false;
@@ -212,7 +212,7 @@ Task<bool> Repair::go_alone(const Examination& found) {
   co_return co_await commit(next);
 }
 
-Task<> Repair::ping_all(NodeId node) {
+Task<> Repair::call_roll(NodeId node) {
   const bool absent = co_await roll_call_.call(node);
   if (absent) deference_ = 0;  // The repairs that failed for want of this can now succeed.
 }

@@ -68,7 +68,7 @@ class Repair {
   Task<bool> renew(const Examination& found);
   Task<bool> remirror(Route route, Copy survivor, std::vector<Copy> spares);
   Task<bool> go_alone(const Examination& found);
-  Task<> ping_all(NodeId node);
+  Task<> call_roll(NodeId node);
   Task<bool> declare_lost(const Examination& found);
   Task<bool> is_gone(const Finding& finding);
   Task<bool> seal(Route route, Copy copy);

@@ -42,6 +42,11 @@ void expect_repair_in_spite_of(Story& story, Caller& hasty) {
   story.world().set_state(story.machine(primary), Node::kFrozen);
   hasty.process().spawn(keep_walking(hasty, story.list()));
   story.world().timeline().run_for(10 * kMillisecond);
+  // A repair gives the home a new mirror. Going on alone after a roll call does not count.
+  const auto mirror_kept = [&](ProcessId, HomeId, const Placement& next) {
+    EXPECT_TRUE(next.mirror.exists());
+  };
+  story.world().registry().watchers.emplace_back(mirror_kept);
   for (int tries = 0; !story.run(slow, slow.walk(story.list())); ++tries) ASSERT_LT(tries, 5);
 }
 

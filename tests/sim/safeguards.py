@@ -102,7 +102,7 @@ STORIES = {
         Edit("src/mirror/repair.cc", "!gone && !RollCall::is_absent(*homes_.node(other))", "gone && !gone")
     ],
     "Repair.R6_LastOfThreeMachinesServesThoughNoDeathIsReported": [
-        Edit("src/mirror/repair.cc", "scheduler_.spawn(ping_all(other));", "")
+        Edit("src/mirror/repair.cc", "scheduler_.spawn(call_roll(other));", "")
     ],
     "Repair.R6_SilenceOfBothCopiesIsNoLoss": [Edit("src/mirror/repair.cc", "co_return node.ended ||", "co_return true ||")],
     "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
