@@ -59,7 +59,7 @@ class ExpiringEras final : public Scheme {
     size_t count = 0;
     for (HomeId home = 0; home < world.homes(); ++home) {
       const Site site = world.route(home).at.primary;
-      const Era floor = world.words(site)[header::kFloor / kWordBytes];
+      const Era floor = world.words(site)[header::kMinEra / kWordBytes];
       for (uint32_t i = world.geometry().slots().first; i < world.geometry().slots().end; ++i) {
         const Slot slot = world.slot(site, Pointer(home, i, 0));
         const bool cancelled = slot.owner.written_under(slot.claim) && slot.link.marked();

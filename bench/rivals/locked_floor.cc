@@ -85,7 +85,7 @@ class LockedBooks : public floor::Books {
     if (lock.turns == 0) co_await acquire(op, list, lock);
     if (lock.turns != 0) result = co_await update;
     cost.round_trips += op.cost.round_trips;
-    memory_.scheduler().chore(pass_on(list, lock));
+    memory_.scheduler().spawn_background(pass_on(list, lock));
     co_return result;
   }
 

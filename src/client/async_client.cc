@@ -74,7 +74,7 @@ Task<Result<Handle>> AsyncClient::insert(List list, Key key, uint64_t value, Cos
   Call call(*engine_, CallKind::kInsert, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   const Entry entry{key, value};
-  co_return call.finish(co_await engine_->chains().insert(call.op(), list, entry));
+  co_return call.finish(co_await engine_->lists().insert(call.op(), list, entry));
 }
 
 Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
@@ -84,7 +84,7 @@ Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
 Task<Result<void>> AsyncClient::cancel(Handle handle, Cost* cost) {
   Call call(*engine_, CallKind::kCancel, cost);
   if (!call.admits(handle.list)) co_return kNoSuchList;
-  co_return call.finish(co_await engine_->chains().cancel(call.op(), handle));
+  co_return call.finish(co_await engine_->lists().cancel(call.op(), handle));
 }
 
 Task<Result<Replaced>> AsyncClient::replace(List list, Key key, uint64_t expected, uint64_t value,
@@ -92,13 +92,13 @@ Task<Result<Replaced>> AsyncClient::replace(List list, Key key, uint64_t expecte
   Call call(*engine_, CallKind::kReplace, cost);
   if (!call.admits(list)) co_return kNoSuchList;
   const Entry entry{key, value};
-  co_return call.finish(co_await engine_->chains().replace(call.op(), list, entry, expected));
+  co_return call.finish(co_await engine_->lists().replace(call.op(), list, entry, expected));
 }
 
 Task<Result<uint64_t>> AsyncClient::find(List list, Key key, Cost* cost) {
   Call call(*engine_, CallKind::kFind, cost);
   if (!call.admits(list)) co_return kNoSuchList;
-  co_return call.finish(co_await engine_->chains().find(call.op(), list, key));
+  co_return call.finish(co_await engine_->lists().find(call.op(), list, key));
 }
 
 Task<Result<Entry>> AsyncClient::first(List list, Cost* cost) {
@@ -124,8 +124,8 @@ Task<Result<std::chrono::nanoseconds>> AsyncClient::ping() {
   const Route route = memory.homes().route(memory.random().below(memory.homes().count()));
   co_await engine_->scheduler().sleep(0);  // Both readings of the clock are then those of a turn.
   const Nanos began = engine_->scheduler().now();
-  Batch batch(memory.messenger());
-  batch.add(route.primary(), kTimeless).read(header::kFloor);
+  Batch batch(memory.batcher());
+  batch.add(route.primary(), kTimeless).read(header::kMinEra);
   co_await batch.run();
   if (!batch[0].answered()) co_return tl::unexpected(Error::kUnavailable);
   co_return std::chrono::nanoseconds(engine_->scheduler().now() - began);

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "client/meter.h"
-#include "client/upkeep.h"
+#include "upkeep/janitor.h"
 
 namespace farlist {
 
@@ -24,9 +24,9 @@ class Engine {
   // Loads the directory. Call it first. On failure `memory().homes().last_error()` says why.
   Task<Result<void>> join();
   // Makes the homes of a new cluster, on the nodes that have registered. kFull: they are too few.
-  Task<Result<void>> found();
+  Task<Result<void>> bootstrap();
   // From now on this client is the first to do the upkeep, for as long as it is polled.
-  void become_janitor() { upkeep_.volunteer(); }
+  void become_janitor() { janitor_duty_.volunteer(); }
   void report_to(std::unique_ptr<Meter> meter) { meter_ = std::move(meter); }
   // Ends once the work that operations have left in the background is done.
   Task<> settle();
@@ -46,15 +46,15 @@ class Engine {
   Scheduler& scheduler() { return scheduler_; }
   Memory& memory() { return memory_; }
   Eras& eras() { return eras_; }
-  Pool& slots() { return slots_; }
+  Allocator& slots() { return slots_; }
   Tree& tree() { return tree_; }
-  Hints& hints() { return hints_; }
-  Chains& chains() { return chains_; }
+  Index& index() { return index_; }
+  HarrisList& lists() { return chains_; }
   Walker& walker() { return walker_; }
   Catalogue& catalogue() { return catalogue_; }
   Sweep& sweep() { return sweep_; }
-  Estate& estate() { return estate_; }
-  Upkeep& upkeep() { return upkeep_; }
+  Balancer& balancer() { return balancer_; }
+  Janitor& janitor() { return janitor_duty_; }
   Meter* meter() { return meter_.get(); }  // Usually null.
 
  private:
@@ -62,19 +62,19 @@ class Engine {
   std::unique_ptr<DirectoryRunner> directory_;
   std::unique_ptr<Meter> meter_;
   Scheduler scheduler_;
-  Messenger messenger_;
+  Batcher batcher_;
   Memory memory_;
-  Estate estate_;
+  Balancer balancer_;
   Eras eras_;
-  Pool slots_;
-  Pool pages_;
+  Allocator slots_;
+  Allocator pages_;
   Tree tree_;
-  Hints hints_;
-  Chains chains_;
+  Index index_;
+  HarrisList chains_;
   Walker walker_;
   Catalogue catalogue_;
   Sweep sweep_;
-  Upkeep upkeep_;
+  Janitor janitor_duty_;
   bool cold_ = false;  // Others have had the core since the last turn.
 };
 

@@ -23,7 +23,7 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
 Answer<void> found_cluster(const std::string& cluster, const std::string& secret_file) {
   const auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kFound);
   FARLIST_TRY(engine);
-  const Result<void> founded = (*engine)->run((*engine)->found());
+  const Result<void> founded = (*engine)->run((*engine)->bootstrap());
   if (!founded && founded.error() == Error::kFull) {
     return failure("the nodes that answer have too little memory for a cluster's first homes");
   }

@@ -35,7 +35,7 @@ Task<> supervise(Memory& memory, std::unique_ptr<ClusterDirectory> directory) {
     if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
     std::vector<NodeId> silent;
     for (const NodeInfo& node : memory.homes().nodes()) {
-      if (!node.ended && memory.messenger().silent(node.id)) silent.push_back(node.id);
+      if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node.id);
     }
     if (silent.empty()) continue;
     recording =

@@ -86,11 +86,11 @@ Answer<void> Observer::take_stock() {
 Task<> Observer::ask_for_keys(std::vector<NodeInfo> nodes) {
   Scheduler& scheduler = engine_->scheduler();
   keys_.assign(Site::kNowhere + 1, {});
-  for (const Nanos until = scheduler.attended() + kPatience;;) {
+  for (const Nanos until = scheduler.active_time() + kPatience;;) {
     std::vector<Inventory> answered = co_await engine_->memory().regions().inventory(nodes);
     for (Inventory& one : answered) keys_[one.node.id] = std::move(one.keys);
     std::erase_if(nodes, [this](const NodeInfo& node) { return answers(node.id); });
-    if (nodes.empty() || scheduler.attended() > until) co_return;
+    if (nodes.empty() || scheduler.active_time() > until) co_return;
     co_await scheduler.sleep(kPauseBetweenAskings);
   }
 }
@@ -104,7 +104,7 @@ Copies Observer::copies(HomeId home) const {
 // restarted since, and then the key is another.
 std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
   if (site.region >= keys_[site.node].size()) return std::nullopt;
-  const RegionKey key = keys_[site.node][site.region];
+  const FenceKey key = keys_[site.node][site.region];
   if (key.spare() || key.home() != route.home || key.epoch() + 1 < route.at.epoch) {
     return std::nullopt;
   }
@@ -112,11 +112,11 @@ std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
 }
 
 Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t step) {
-  const uint32_t count = (shelf().end - first + step - 1) / step;
-  const uint32_t stride = step * shelf().stride;
-  const uint32_t start = first * shelf().stride + Slot::kClaimWord * kWordBytes;
+  const uint32_t count = (range().end - first + step - 1) / step;
+  const uint32_t stride = step * range().stride;
+  const uint32_t start = first * range().stride + Slot::kClaimWord * kWordBytes;
   std::vector<uint64_t> claims(count);
-  Batch batch(engine_->memory().messenger());
+  Batch batch(engine_->memory().batcher());
   for (uint32_t done = 0; done < count; done += kClaimsInChain) {
     batch.add(copy, kTimeless, &claims[done])
         .read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
@@ -143,7 +143,7 @@ Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t 
 
 Task<bool> Observer::fill_in(Copy copy, std::span<Slot> slots) {
   std::vector<uint64_t> words(slots.size() * Slot::kWords);
-  Batch batch(engine_->memory().messenger());
+  Batch batch(engine_->memory().batcher());
   for (size_t done = 0; done < slots.size(); done += kSlotsInChain) {
     Chain chain = batch.add(copy, kTimeless, &words[done * Slot::kWords]);
     for (const Slot& slot : slots.subspan(done, std::min(kSlotsInChain, slots.size() - done))) {

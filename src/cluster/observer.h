@@ -54,7 +54,7 @@ class Observer {
   // Every `step`-th slot from `first` on, in two round trips: the claims, then the slots in use.
   Task<std::optional<Reading>> read(Copy copy, uint32_t first, uint32_t step);
 
-  const Shelf& shelf() const { return engine_->memory().geometry().slots(); }
+  const BlockRange& range() const { return engine_->memory().geometry().slots(); }
   Random& random() const { return engine_->memory().random(); }
 
  private:
@@ -72,7 +72,7 @@ class Observer {
   std::unique_ptr<ClusterDirectory> directory_;
   bool on_this_host_;
   std::vector<Registration> nodes_;
-  std::vector<std::vector<RegionKey>> keys_;  // By node and region. None, of a silent node.
+  std::vector<std::vector<FenceKey>> keys_;  // By node and region. None, of a silent node.
 };
 
 }  // namespace farlist

@@ -39,7 +39,7 @@ Task<bool> Picture::take(HomeId home) {
   std::vector<Reading> readings;
   for (const std::optional<Copy>& copy : std::array{copies.primary, copies.mirror}) {
     if (!copy) continue;
-    std::optional<Reading> reading = co_await observer_.read(*copy, observer_.shelf().first, 1);
+    std::optional<Reading> reading = co_await observer_.read(*copy, observer_.range().first, 1);
     if (!reading) co_return false;
     readings.push_back(std::move(*reading));
   }
@@ -80,7 +80,7 @@ void Picture::trace_catalogue(uint32_t part) {
     // Hints may still lead a client to the names beyond the break.
     diagnosis_.names_lost = true;
     for (const auto& [block, slot] : slots_) {
-      if (slot.vouches_for(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
+      if (slot.is_linked_in(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
     }
   }
   for (const Slot* entry : entries) {

@@ -14,7 +14,7 @@ void count(const Reading& reading, uint64_t weight, SlotCounts& counts) {
   counts.awaiting_reuse += weight * reading.stamped;
   for (const Slot& slot : reading.held) {
     if (is_catalogue_head(slot.self)) continue;
-    if (!slot.intact() || !slot.owner.flagged() || slot.link.marked()) {
+    if (!slot.intact() || !slot.owner.linked() || slot.link.marked()) {
       counts.awaiting_reuse += weight;
     } else if (slot.owner.kind() == Owner::kEntry && !is_catalogue(slot.owner.list())) {
       counts.live += weight;
@@ -27,16 +27,16 @@ class Tally {
  public:
   Tally(Observer& observer, SurveyDepth depth)
       : observer_(observer), live_by_node_(fabric::kMaxNodes) {
-    const uint64_t slots = observer.homes().count() * observer.shelf().size();
+    const uint64_t slots = observer.homes().count() * observer.range().size();
     if (depth == SurveyDepth::kSampled) {
-      step_ = std::clamp<uint64_t>(slots / kSlotsInSample, 1, observer.shelf().size());
+      step_ = std::clamp<uint64_t>(slots / kSlotsInSample, 1, observer.range().size());
     }
   }
 
   Task<bool> visit(HomeId home) {
     const Copies copies = observer_.copies(home);
     const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
-    const uint32_t first = observer_.shelf().first + observer_.random().below(step_);
+    const uint32_t first = observer_.range().first + observer_.random().below(step_);
     const std::optional<Reading> reading = co_await observer_.read(copy, first, step_);
     if (!reading) co_return false;
     const uint64_t live_before = slots_.live;

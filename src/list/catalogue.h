@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "list/chains.h"
+#include "list/harris.h"
 #include "list/walker.h"
 
 namespace farlist {
@@ -33,7 +33,7 @@ struct Name {
 
 class Catalogue {
  public:
-  Catalogue(Memory& memory, Pool& slots, Chains& chains, Walker& walker)
+  Catalogue(Memory& memory, Allocator& slots, HarrisList& chains, Walker& walker)
       : memory_(memory), slots_(slots), chains_(chains), walker_(walker) {}
 
   Task<Result<List>> create(Op& op, Name name);
@@ -44,8 +44,8 @@ class Catalogue {
   Task<Result<List>> try_create(Op& op, Name name, Held block);
 
   Memory& memory_;
-  Pool& slots_;
-  Chains& chains_;
+  Allocator& slots_;
+  HarrisList& chains_;
   Walker& walker_;
 };
 

@@ -12,12 +12,12 @@ constexpr size_t kMostPlacings = 8192;
 
 }  // namespace
 
-Placing& Recent::room_for(List list, const Key& key) {
+RecentInsert& Recent::room_for(List list, const Key& key) {
   const uint64_t hash = mix(mix(key.id + list.id) + key.time + key.price);
   return placings_[hash & (placings_.size() - 1)];
 }
 
-Placing& Recent::note(List list, const Key& key, Era now) {
+RecentInsert& Recent::note(List list, const Key& key, Era now) {
   if (std::exchange(counted_in_, now) != now) noted_ = 0;
   if (++noted_ * kRoomForEachInsertOfAnEra > placings_.size() && placings_.size() < kMostPlacings) {
     placings_.assign(2 * placings_.size(), {});
@@ -25,10 +25,10 @@ Placing& Recent::note(List list, const Key& key, Era now) {
   return room_for(list, key);
 }
 
-std::optional<Placing> Recent::take(List list, const Key& key) {
-  Placing& placing = room_for(list, key);
+std::optional<RecentInsert> Recent::take(List list, const Key& key) {
+  RecentInsert& placing = room_for(list, key);
   if (placing.entry.owner.list() != list || placing.entry.key != key) return std::nullopt;
-  const Placing taken = placing;
+  const RecentInsert taken = placing;
   placing.entry.owner = Owner();
   return taken;
 }

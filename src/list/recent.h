@@ -13,7 +13,7 @@
 
 namespace farlist {
 
-struct Placing {
+struct RecentInsert {
   Slot entry;
   Era era = 0;
   Pointer pred;
@@ -26,18 +26,18 @@ struct Placing {
 class Recent {
  public:
   // The room for an entry's placing, to be filled at once.
-  Placing& note(List list, const Key& key, Era now);
+  RecentInsert& note(List list, const Key& key, Era now);
   // Forgets the placing, and returns it.
-  std::optional<Placing> take(List list, const Key& key);
+  std::optional<RecentInsert> take(List list, const Key& key);
 
   void prefetch(List list, const Key& key) {
-    farlist::prefetch(&room_for(list, key), sizeof(Placing));
+    farlist::prefetch(&room_for(list, key), sizeof(RecentInsert));
   }
 
  private:
-  Placing& room_for(List list, const Key& key);
+  RecentInsert& room_for(List list, const Key& key);
 
-  std::vector<Placing> placings_ = std::vector<Placing>(1);
+  std::vector<RecentInsert> placings_ = std::vector<RecentInsert>(1);
   Era counted_in_ = 0;
   size_t noted_ = 0;  // In that era.
 };

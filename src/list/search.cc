@@ -47,7 +47,7 @@ Task<bool> Search::run() {
     at = next_.link.target();
     if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
     if (next_.key >= key_) {
-      hints_.note_next(op_, leaf_, next_);
+      index_.note_next(op_, leaf_, next_);
       break;
     }
     pred_ = next_;
@@ -67,12 +67,12 @@ Bustle Search::bustle() const {
   if (hops_ != 0 || op_.cost.failed_cas != 0) {
     return next() && next_.key.price == key_.price ? Bustle::kBusy : Bustle::kPressing;
   }
-  return hints_.young(pred_) ? Bustle::kBusy : Bustle::kQuiet;
+  return index_.young(pred_) ? Bustle::kBusy : Bustle::kQuiet;
 }
 
 void Search::restore_hints() {
   if (unhinted_.size() >= (leaf_.indexed ? 1 : kHopsWorthAnIndex)) {
-    hints_.restore(unhinted_in_, std::exchange(unhinted_, {}));
+    index_.restore(unhinted_in_, std::exchange(unhinted_, {}));
   }
 }
 
@@ -94,14 +94,14 @@ bool Search::may_use_hints() const {
 
 Task<bool> Search::approach() {
   if (key_ != Key::min() && may_use_hints()) {
-    if (!co_await hints_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
+    if (!co_await index_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
   }
   if (resume_) {
     Slot slot{.self = std::exchange(resume_, {})};
     Round round(memory_, op_);
     read_hinted(memory_, round, slot);
     if (!co_await round.run()) co_return false;
-    if (slot.vouches_for(list_)) know(slot);
+    if (slot.is_linked_in(list_)) know(slot);
   }
   if (knows_key() || choose_start()) co_return true;
   co_return co_await read_head();
@@ -113,7 +113,7 @@ Task<bool> Search::ask_again() {
   if (!may_use_hints()) co_return true;
   if (!next_.link.marked()) co_return co_await overtake();
   const size_t known_before = window_.size();
-  if (!co_await hints_.read_ahead(op_, list_, next_.key, window_)) co_return false;
+  if (!co_await index_.read_ahead(op_, list_, next_.key, window_)) co_return false;
   if (window_.size() > known_before) hops_allowed_ = hops_ + 1;
   if (choose_start()) co_return true;
   co_return co_await approach();  // The new copies show that the only start has been marked.
@@ -122,7 +122,7 @@ Task<bool> Search::ask_again() {
 // With an empty window, or the hints would stop at the entries that are known, however far behind.
 Task<bool> Search::overtake() {
   Window ahead;
-  if (!co_await hints_.approach(op_, list_, key_, wish_, ahead, leaf_)) co_return false;
+  if (!co_await index_.approach(op_, list_, key_, wish_, ahead, leaf_)) co_return false;
   for (const Slot& slot : ahead) know(slot);
   // Behind the very end entries go on arriving, so hops from a fresh hint arrive soon or never.
   const Slot* fresh = last_before(ahead, key_);
@@ -163,7 +163,7 @@ Task<bool> Search::hop(Pointer to) {
   if (window_.size() >= kLargestWindow) window_.assign(1, pred_);
   window_.push_back(next_);
   const bool passed = !next_.link.marked() && next_.key <= key_;
-  if (passed && unhinted_.size() < kMostToRestore && (!leaf_.indexed || hints_.overdue(next_))) {
+  if (passed && unhinted_.size() < kMostToRestore && (!leaf_.indexed || index_.overdue(next_))) {
     unhinted_.push_back(next_);
     unhinted_in_ = op_.era;
   }
@@ -205,7 +205,7 @@ void Rival::operator()(Round* round, uint64_t on_mirror) const {
 
 void Rival::won_with(Link found) const {
   ++search_.op().cost.failed_cas;
-  const bool linked = found == link_ || entry_.owner.flagged();  // M1
+  const bool linked = found == link_ || entry_.owner.linked();  // M1
   if (linked && entry_.intact() && entry_.owner.list() == search_.list()) search_.know(entry_);
 }
 

@@ -7,14 +7,14 @@
 //     `confirm` on that one word validates the whole position.
 #pragma once
 
-#include "list/hints.h"
+#include "index/index.h"
 
 namespace farlist {
 
 class Search {
  public:
-  Search(Memory& memory, Hints& hints, Op& op, List list, const Key& key)
-      : memory_(memory), hints_(hints), op_(op), list_(list), key_(key) {}
+  Search(Memory& memory, Index& hints, Op& op, List list, const Key& key)
+      : memory_(memory), index_(hints), op_(op), list_(list), key_(key) {}
 
   // Finds the position, or after `saw`, finds it again from where it was. False if interrupted.
   Task<bool> run();
@@ -29,7 +29,7 @@ class Search {
   // A hint, of an entry that may be just before the key.
   void resume_from(Pointer slot) { resume_ = slot; }
   // The search is for the place of `draft`, which it may write on the way.
-  void carry(Draft& draft) {
+  void carry(NewEntry& draft) {
     wish_.next = true;
     wish_.draft = &draft;
   }
@@ -71,11 +71,11 @@ class Search {
   void restore_hints();
 
   Memory& memory_;
-  Hints& hints_;
+  Index& index_;
   Op& op_;
   List list_;
   Key key_;
-  Hints::Wish wish_;
+  Index::Wish wish_;
   Pointer stop_after_;
   bool only_unlinks_ = false;  // Set by `stop_after`, and kept by `reset`.
   Slot pred_;

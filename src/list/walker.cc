@@ -40,7 +40,7 @@ Task<Result<std::optional<Key>>> Walker::scan(Op& op, List list, Key from, size_
   stretch->limit = limit;
 
   const size_t before = out.size();
-  Search search(memory_, hints_, op, list, from);
+  Search search(memory_, index_, op, list, from);
   const Bookmark& bookmark = bookmark_of(list);
   if (bookmark.key.successor() == from) search.resume_from(bookmark.slot);
   End end = co_await attempt(search, *stretch, out);
@@ -81,7 +81,7 @@ Task<Walker::End> Walker::attempt(Search& search, Stretch& stretch, std::vector<
   const End end = co_await follow(op, stretch, search.next(), out);
   if (stretch.last) bookmark_of(stretch.list) = {out.back().key, stretch.last};
   if (stretch.unhinted.size() >= (stretch.leaves.empty() ? kSpareHints : 1)) {
-    hints_.restore(op.era, std::move(stretch.unhinted));
+    index_.restore(op.era, std::move(stretch.unhinted));
   }
   co_return end;
 }
@@ -126,7 +126,7 @@ Task<bool> Walker::read_leaves(Op& op, Stretch& stretch, Key first, size_t limit
 
 Key Walker::choose_hints(Stretch& stretch, const Key& from, size_t limit) {
   stretch.sources.clear();
-  const Sketch first = sketch_of(from);
+  const KeyPrefix first = prefix_of(from);
   Key horizon = Key::max();
   size_t ahead = 0;
   for (size_t i = 0; i < stretch.leaves.size(); ++i) {
@@ -135,7 +135,7 @@ Key Walker::choose_hints(Stretch& stretch, const Key& from, size_t limit) {
     for_each_bit(leaf.occupied(), [&](uint32_t cell) {
       if (!stretch.slots.empty() && stretch.find(leaf.hint(cell).slot()) != nullptr) return;
       stretch.sources.push_back({static_cast<uint16_t>(i), static_cast<uint8_t>(cell)});
-      ahead += static_cast<size_t>(leaf.hint(cell).sketch() >= first);
+      ahead += static_cast<size_t>(leaf.hint(cell).prefix() >= first);
     });
     horizon = leaf.high;
     if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
@@ -157,8 +157,8 @@ Task<bool> Walker::read_hinted_slots(Op& op, Stretch& stretch) {
   size_t kept = first;
   for (size_t i = first; const auto [leaf, cell] : stretch.sources) {
     const Slot& slot = slots[i++];
-    if (!slot.vouches_for(stretch.list) || !slot.claim.held()) {
-      hints_.drop_if_dead(op, stretch.leaves[leaf], cell, slot);
+    if (!slot.is_linked_in(stretch.list) || !slot.claim.held()) {
+      index_.drop_if_dead(op, stretch.leaves[leaf], cell, slot);
     } else if (stretch.trusted.emplace(slot.self.bits(), kept).second) {
       slots[kept++] = slot;
     }
@@ -234,7 +234,7 @@ Task<bool> Walker::fill_gaps(Op& op, Stretch& stretch, Pointer needed, const Key
   ++memory_.stats().hops;
   for (const Slot& slot : std::span(slots).subspan(first)) {
     FARLIST_CHECK(slot.intact() && slot.owner.list() == stretch.list);
-    if (!slot.link.marked() && slot.key <= stretch.horizon && hints_.overdue(slot)) {
+    if (!slot.link.marked() && slot.key <= stretch.horizon && index_.overdue(slot)) {
       stretch.unhinted.push_back(slot);
     }
   }

@@ -19,7 +19,7 @@ namespace farlist {
 
 class Walker {
  public:
-  Walker(Memory& memory, Tree& tree, Hints& hints) : memory_(memory), tree_(tree), hints_(hints) {}
+  Walker(Memory& memory, Tree& tree, Index& hints) : memory_(memory), tree_(tree), index_(hints) {}
 
   // See AsyncClient::scan.
   Task<Result<std::optional<Key>>> scan(Op& op, List list, Key from, size_t limit,
@@ -71,7 +71,7 @@ class Walker {
 
   Memory& memory_;
   Tree& tree_;
-  Hints& hints_;
+  Index& index_;
   std::vector<std::unique_ptr<Stretch>> spare_;
   std::array<Bookmark, 32> bookmarks_;
 };

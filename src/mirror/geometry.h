@@ -37,15 +37,15 @@ struct Address {
 };
 
 namespace header {
-constexpr uint32_t kKey = fabric::kKeyOffset;
-constexpr uint32_t kFloor = fabric::kFloorOffset;
-constexpr uint32_t kEra = 16;      // Mirrored. Only the first home that is not lost uses it.
-constexpr uint32_t kTouched = 24;  // On the mirror: about when a word here was last swapped.
-constexpr uint32_t kIntent = 32;   // Advice: somebody is repairing this home.
+constexpr uint32_t kFenceKey = fabric::kKeyOffset;
+constexpr uint32_t kMinEra = fabric::kFloorOffset;
+constexpr uint32_t kEra = 16;         // Mirrored. Only the first home that is not lost uses it.
+constexpr uint32_t kLastChange = 24;  // On the mirror: about when a word here was last swapped.
+constexpr uint32_t kIntent = 32;      // Advice: somebody is repairing this home.
 }  // namespace header
 
 // The equal blocks of one kind in every home. Those from `first` up to `end` can be claimed.
-struct Shelf {
+struct BlockRange {
   uint32_t stride = 0;
   uint32_t first = 0;
   uint32_t end = 0;
@@ -81,13 +81,13 @@ class Geometry {
         pages_{kPageBytes, region_bytes / kPageBytes - pages, region_bytes / kPageBytes} {}
 
   constexpr uint32_t region_bytes() const { return region_bytes_; }
-  constexpr const Shelf& slots() const { return slots_; }
-  constexpr const Shelf& pages() const { return pages_; }
+  constexpr const BlockRange& slots() const { return slots_; }
+  constexpr const BlockRange& pages() const { return pages_; }
 
  private:
   uint32_t region_bytes_;
-  Shelf slots_;
-  Shelf pages_;
+  BlockRange slots_;
+  BlockRange pages_;
 };
 
 }  // namespace farlist

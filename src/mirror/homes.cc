@@ -10,7 +10,7 @@ bool Homes::all_lost() const {
 
 bool Homes::writable(HomeId home) const {
   const Placement at = route(home).at;
-  return !messenger_.silent(at.primary.node) && !messenger_.silent(at.mirror.node);
+  return !batcher_.suspected(at.primary.node) && !batcher_.suspected(at.mirror.node);
 }
 
 const NodeInfo* Homes::node(NodeId id) const {
@@ -27,8 +27,8 @@ bool Homes::learn(HomeId home, const Placement& at) {
 }
 
 // Only a placement that the directory has accepted is ever opened, so an open key can be believed.
-bool Homes::learn(const Receipt& refusal) {
-  if (refusal.fate != Receipt::kWrongKey) return false;
+bool Homes::learn(const Completion& refusal) {
+  if (refusal.status != Completion::kWrongKey) return false;
   const std::optional<Placement> at = refusal.key().placement(refusal.site);
   return at && learn(refusal.key().home(), *at);
 }
@@ -52,9 +52,9 @@ Task<std::optional<T>> Homes::ask(Question<T> question) {
 void Homes::learn(const NodeInfo& info) {
   const auto known = std::ranges::lower_bound(nodes_, info.id, {}, &NodeInfo::id);
   if (known == nodes_.end() || known->id != info.id) {
-    messenger_.introduce(*nodes_.insert(known, info));
+    batcher_.introduce(*nodes_.insert(known, info));
   } else if (info.revision > known->revision) {
-    if (std::exchange(*known, info).peer() != info.peer()) messenger_.introduce(info);
+    if (std::exchange(*known, info).peer() != info.peer()) batcher_.introduce(info);
   }
 }
 

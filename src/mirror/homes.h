@@ -9,14 +9,14 @@
 #include <vector>
 
 #include "directory/directory.h"
-#include "mirror/messenger.h"
+#include "mirror/batcher.h"
 
 namespace farlist {
 
 class Homes {
  public:
-  Homes(Messenger& messenger, DirectoryRunner& directory)
-      : messenger_(messenger), scheduler_(messenger.scheduler()), directory_(directory) {}
+  Homes(Batcher& batcher, DirectoryRunner& directory)
+      : batcher_(batcher), scheduler_(batcher.scheduler()), directory_(directory) {}
 
   size_t count() const { return homes_.size(); }
   Route route(HomeId home) const {
@@ -49,7 +49,7 @@ class Homes {
 
   // Each returns whether the placement was news.
   bool learn(HomeId home, const Placement& at);
-  bool learn(const Receipt& refusal);
+  bool learn(const Completion& refusal);
   // Counts the placements learned, which tells whether a refusal has been explained already.
   uint32_t news() const { return news_; }
   bool moved_since(HomeId home, uint32_t news) const {
@@ -75,7 +75,7 @@ class Homes {
   size_t visits_open() const { return visits_open_; }
   const std::string& last_error() const { return last_error_; }
 
-  void rewarm() const { prefetch_table(homes_, messenger_.in_flight()); }
+  void rewarm() const { prefetch_table(homes_, batcher_.in_flight()); }
 
   // Lets a round probe a home only once. True the first time.
   bool first_probe(HomeId home, uint64_t round) {
@@ -98,7 +98,7 @@ class Homes {
   void learn(const NodeInfo& info);
   Task<std::optional<Route>> ask_about(HomeId home, Question<Placement> question);
 
-  Messenger& messenger_;
+  Batcher& batcher_;
   Scheduler& scheduler_;
   DirectoryRunner& directory_;
   std::vector<Home> homes_;

@@ -26,26 +26,26 @@ struct MirrorReply {
 
 bool Round::conclude(bool served) {
   Homes& homes = memory_.homes_;
-  if (receipts().empty()) return true;
+  if (completions().empty()) return true;
   ++op_.cost.round_trips;
   if (served) {
     homes.learn_era(batch_[0].floor() + kLag);
     return true;
   }
-  for (const Receipt& receipt : receipts()) {
-    if (receipt.fate == Receipt::kExpired) {
-      homes.learn_era(receipt.floor() + kLag);
-    } else if (!receipt.served()) {
-      homes.learn(receipt);
+  for (const Completion& completion : completions()) {
+    if (completion.status == Completion::kExpired) {
+      homes.learn_era(completion.floor() + kLag);
+    } else if (!completion.served()) {
+      homes.learn(completion);
       // Hints into homes known to be lost are not followed, so a chain that had no site to go to
       // was for something needed. If the loss is only now known, the next attempt will tell.
-      if (homes.lost(receipt.home) && !receipt.site.exists()) op_.hopeless = Error::kLost;
-      if (homes.lost(receipt.home) || homes.moved_since(receipt.home, news_)) continue;
-      memory_.repair_.attend(receipt.home);
-      op_.troubled.push_back(receipt.home);
+      if (homes.lost(completion.home) && !completion.site.exists()) op_.hopeless = Error::kLost;
+      if (homes.lost(completion.home) || homes.moved_since(completion.home, news_)) continue;
+      memory_.repair_.start(completion.home);
+      op_.troubled.push_back(completion.home);
     }
   }
-  if (std::ranges::count(receipts(), Receipt::kExpired, &Receipt::fate) != 0) {
+  if (std::ranges::count(completions(), Completion::kExpired, &Completion::status) != 0) {
     ++memory_.stats().expired;
     ++op_.expiries;
   }
@@ -55,8 +55,8 @@ bool Round::conclude(bool served) {
 Task<Result<void>> Memory::await_repairs(Op& op) {
   if (op.hopeless) co_return tl::unexpected(*op.hopeless);
   for (; !op.troubled.empty(); op.troubled.pop_back()) {
-    while (repair_.attending(op.troubled.back()) && !late(op)) {
-      co_await scheduler_.sleep(std::max(kShortestRepairWait, pace().round_trip()));
+    while (repair_.is_running(op.troubled.back()) && !late(op)) {
+      co_await scheduler_.sleep(std::max(kShortestRepairWait, rtt().round_trip()));
     }
   }
   if (late(op)) co_return tl::unexpected(Error::kUnavailable);
@@ -94,8 +94,8 @@ Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t des
     }
     if (on_loss == OnLoss::kLook) round.primary(route, &on_primary).read(address.offset);
     co_await round.run();
-    const Receipt::Fate first = round.receipts()[0].fate;
-    if (first == Receipt::kServed) {
+    const Completion::Status first = round.completions()[0].status;
+    if (first == Completion::kServed) {
       const bool won = on_mirror == expected || (in_doubt && on_mirror == desired);
       if (in_doubt && !won) co_return Swap{Swap::kOvertaken};
       if (!won && on_loss == OnLoss::kLeave) co_return Swap{Swap::kInterrupted};
@@ -112,11 +112,11 @@ Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t des
       if (rider) (*rider)(&round, on_mirror);
       const bool served = co_await round.run();
       // Linearization point: that CAS, or if it found another value, the helper's before it.
-      if (won && round.receipts()[0].served()) co_return Swap{own ? Swap::kWon : Swap::kUnknown};
+      if (won && round.completions()[0].served()) co_return Swap{own ? Swap::kWon : Swap::kUnknown};
       if (!won && !served) co_return Swap{Swap::kInterrupted};
       if (!won) co_return Swap{Swap::kLost, after_help(expected, on_mirror, on_primary)};
       if (own) reply = std::make_shared<uint64_t>(expected);
-    } else if (!in_doubt && first != Receipt::kUnanswered) {
+    } else if (!in_doubt && first != Completion::kUnanswered) {
       co_return Swap{Swap::kInterrupted};
     }
 
@@ -125,7 +125,7 @@ Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t des
     // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
     // and under the original era (M3).
     if (!std::exchange(in_doubt, true)) ++stats().doubts;
-    if (first == Receipt::kExpired) co_return Swap{Swap::kUnknown};
+    if (first == Completion::kExpired) co_return Swap{Swap::kUnknown};
     const Result<void> ready = co_await await_repairs(op);
     if (!ready) co_return Swap{Swap::kUnknown};
   }
@@ -161,7 +161,7 @@ Task<bool> Memory::swap_all(Op& op, std::span<Change> changes) {
   Round second(*this, op);
   for (size_t r = 0; r < runs.size(); ++r) {
     Chain chain = second.primary(runs[r].route);
-    for (size_t i = runs[r].begin; first.receipts()[r].served() && i < runs[r].end; ++i) {
+    for (size_t i = runs[r].begin; first.completions()[r].served() && i < runs[r].end; ++i) {
       Change& change = changes[i];
       change.won = on_mirror[i] == change.expected;
       chain.cas(change.address.offset, change.expected, change.won ? change.desired : on_mirror[i]);
@@ -170,7 +170,7 @@ Task<bool> Memory::swap_all(Op& op, std::span<Change> changes) {
   served &= co_await second.run();
   for (size_t r = 0; r < runs.size(); ++r) {
     for (size_t i = runs[r].begin; i < runs[r].end; ++i) {
-      changes[i].won &= second.receipts()[r].served();
+      changes[i].won &= second.completions()[r].served();
     }
   }
   co_return served;
@@ -202,13 +202,13 @@ uint64_t Memory::after_help(uint64_t expected, uint64_t on_mirror, uint64_t on_p
 
 void Memory::advise(const Op& op, Address address, std::span<const uint64_t> words) {
   const Route route = homes_.route(address.home);
-  messenger_.post(route.primary(), op.era, op.urgency).write(address.offset, words);
-  messenger_.post(route.mirror(), op.era, Urgency::kLater).write(address.offset, words);
+  batcher_.post(route.primary(), op.era, op.urgency).write(address.offset, words);
+  batcher_.post(route.mirror(), op.era, Urgency::kLater).write(address.offset, words);
 }
 
 // Tells the sweep that this home is not idle. Keeping the era, which is timeless, does not count.
 void Memory::touch(Chain& chain, const Op& op) {
-  if (op.era != kTimeless) chain.write(header::kTouched, homes_.era());
+  if (op.era != kTimeless) chain.write(header::kLastChange, homes_.era());
 }
 
 }  // namespace farlist

@@ -76,19 +76,19 @@ class Memory {
   // Adds chains to the second round trip of a swap, knowing what the first left on the mirror.
   using Rider = absl::FunctionRef<void(Round*, uint64_t)>;
 
-  Memory(Messenger& messenger, DirectoryRunner& directory, const Geometry& geometry, Nanos deadline)
-      : messenger_(messenger),
-        scheduler_(messenger.scheduler()),
+  Memory(Batcher& batcher, DirectoryRunner& directory, const Geometry& geometry, Nanos deadline)
+      : batcher_(batcher),
+        scheduler_(batcher.scheduler()),
         geometry_(geometry),
         deadline_(deadline),
-        homes_(messenger, directory),
-        regions_(messenger, homes_, geometry),
-        repair_(messenger, homes_, regions_) {}
+        homes_(batcher, directory),
+        regions_(batcher, homes_, geometry),
+        repair_(batcher, homes_, regions_) {}
 
   Op begin(Urgency urgency = Urgency::kNow) {
-    return {homes_.era(), scheduler_.attended() + deadline_, urgency};
+    return {homes_.era(), scheduler_.active_time() + deadline_, urgency};
   }
-  bool late(const Op& op) { return scheduler_.attended() > op.deadline; }
+  bool late(const Op& op) { return scheduler_.active_time() > op.deadline; }
   // After an interruption: waits until another attempt makes sense, and gives it a fresh era. The
   // caller must drop every pointer that it holds. Fails once the deadline has passed, or hope has.
   Task<Result<void>> recover(Op& op);
@@ -109,12 +109,12 @@ class Memory {
   void advise(const Op& op, Address address, std::span<const uint64_t> words);
 
   Scheduler& scheduler() { return scheduler_; }
-  Messenger& messenger() { return messenger_; }
+  Batcher& batcher() { return batcher_; }
   Homes& homes() { return homes_; }
   Regions& regions() { return regions_; }
   Repair& repair() { return repair_; }
   const Geometry& geometry() const { return geometry_; }
-  const Pace& pace() const { return messenger_.pace(); }
+  const RttEstimator& rtt() const { return batcher_.rtt(); }
   Random& random() { return scheduler_.random(); }
   Stats& stats() { return scheduler_.stats(); }
 
@@ -125,7 +125,7 @@ class Memory {
   void touch(Chain& chain, const Op& op);
   uint64_t after_help(uint64_t expected, uint64_t on_mirror, uint64_t on_primary);
 
-  Messenger& messenger_;
+  Batcher& batcher_;
   Scheduler& scheduler_;
   Geometry geometry_;
   Nanos deadline_;
@@ -139,10 +139,7 @@ class Memory {
 class [[nodiscard]] Round {
  public:
   Round(Memory& memory, Op& op)
-      : memory_(memory),
-        op_(op),
-        batch_(memory.messenger_, op.urgency),
-        serial_(++memory.rounds_) {}
+      : memory_(memory), op_(op), batch_(memory.batcher_, op.urgency), serial_(++memory.rounds_) {}
 
   Chain primary(const Route& route, void* results = nullptr) {
     return batch_.add(route.primary(), op_.era, results);
@@ -174,7 +171,7 @@ class [[nodiscard]] Round {
   void listen_late(LateResult* late) { batch_.listen_late(late); }
 
   Era era() const { return op_.era; }
-  std::span<const Receipt> receipts() const { return batch_.receipts(); }
+  std::span<const Completion> completions() const { return batch_.completions(); }
 
   struct Wait : Batch::Wait {
     Round& round;

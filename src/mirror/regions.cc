@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kNodesToCompare = 4;
 constexpr size_t kSparesOfANode = 3;  // Other repairers may claim some of them first.
-constexpr uint32_t kChunkWords = Messenger::kMaxReads / 2;
+constexpr uint32_t kChunkWords = Batcher::kMaxReads / 2;
 constexpr uint32_t kRoundWords = 16 * kChunkWords;
 
 void shuffle(std::vector<NodeInfo>& nodes, Random& random) {
@@ -24,24 +24,24 @@ Copy Inventory::draw_spare(Random& random) const {
 
 Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
   // A probe under the pristine key is either served, or refused with the true key.
-  Batch batch(messenger_);
+  Batch batch(batcher_);
   for (const NodeInfo& node : nodes) {
     for (uint32_t region = 0; region < node.regions; ++region) {
-      batch.add({{node.id, static_cast<RegionId>(region)}, RegionKey()}, kTimeless);
+      batch.add({{node.id, static_cast<RegionId>(region)}, FenceKey()}, kTimeless);
     }
   }
   co_await batch.run();
 
   std::vector<Inventory> inventories;
-  std::span<const Receipt> rest = batch.receipts();
+  std::span<const Completion> rest = batch.completions();
   for (NodeInfo& node : nodes) {
-    const std::span<const Receipt> receipts = rest.first(node.regions);
+    const std::span<const Completion> completions = rest.first(node.regions);
     rest = rest.subspan(node.regions);
-    if (!std::ranges::all_of(receipts, &Receipt::answered)) continue;
+    if (!std::ranges::all_of(completions, &Completion::answered)) continue;
     Inventory& inventory = inventories.emplace_back(Inventory{std::move(node), {}});
-    for (const Receipt& receipt : receipts) {
-      homes_.learn(receipt);
-      inventory.keys.push_back(receipt.served() ? RegionKey() : receipt.key());
+    for (const Completion& completion : completions) {
+      homes_.learn(completion);
+      inventory.keys.push_back(completion.served() ? FenceKey() : completion.key());
     }
   }
   co_return inventories;
@@ -59,7 +59,7 @@ Task<> Regions::collect(Inventory& node) {
     const Placement known = homes_.route(copy.key.home()).at;
     const bool named = copy.site == known.primary || copy.site == known.mirror;
     if (copy.key.epoch() > known.epoch || (named && copy.key.epoch() + 1 >= known.epoch)) continue;
-    if (co_await rekey(copy, RegionKey::free())) node.keys[region] = RegionKey::free();
+    if (co_await rekey(copy, FenceKey::free())) node.keys[region] = FenceKey::free();
   }
 }
 
@@ -70,13 +70,13 @@ std::vector<NodeInfo> Regions::candidates(NodeId partner) {
   if (beside == nullptr) return nodes;
   for (const NodeInfo& node : homes_.nodes()) {
     if (node.draining || node.machine == beside->machine) continue;
-    if (messenger_.silent(node.id)) {
-      messenger_.inquire(node.id);
+    if (batcher_.suspected(node.id)) {
+      batcher_.inquire(node.id);
     } else {
       nodes.push_back(node);
     }
   }
-  shuffle(nodes, messenger_.scheduler().random());
+  shuffle(nodes, batcher_.scheduler().random());
   return nodes;
 }
 
@@ -92,21 +92,21 @@ Task<Spares> Regions::find_spares(NodeId partner) {
       // No janitor may be on duty, since duty goes with the era, whose home may be this one.
       if (spares.regions.empty() && node.spare() == 0) co_await collect(node);
       for (size_t i = 0; i < std::min(node.spare(), kSparesOfANode); ++i) {
-        spares.regions.push_back(node.draw_spare(messenger_.scheduler().random()));
+        spares.regions.push_back(node.draw_spare(batcher_.scheduler().random()));
       }
-      for (const RegionKey key : node.keys) {
-        if (key.state() == RegionKey::kClaimed) spares.claimants.push_back(key.home());
+      for (const FenceKey key : node.keys) {
+        if (key.state() == FenceKey::kClaimed) spares.claimants.push_back(key.home());
       }
     }
   }
   co_return spares;
 }
 
-Task<bool> Regions::rekey(Copy copy, RegionKey next) {
-  Batch batch(messenger_);
-  batch.add(copy, kTimeless).cas(header::kKey, copy.key.word(), next.word());
+Task<bool> Regions::rekey(Copy copy, FenceKey next) {
+  Batch batch(batcher_);
+  batch.add(copy, kTimeless).cas(header::kFenceKey, copy.key.word(), next.word());
   if (co_await batch.run()) co_return true;
-  const bool done_already = batch[0].fate == Receipt::kWrongKey && batch[0].key() == next;
+  const bool done_already = batch[0].status == Completion::kWrongKey && batch[0].key() == next;
   co_return done_already;
 }
 
@@ -120,7 +120,7 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
     }
   };
   for (uint32_t written = 1, read = 1; written < end;) {
-    Batch batch(messenger_);
+    Batch batch(batcher_);
     each_chunk(written, read, [&](uint32_t offset, std::span<uint64_t> chunk) {
       batch.add(target, kTimeless).write(offset, chunk);
     });
@@ -130,7 +130,7 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
         batch.add(*source, kTimeless, chunk.data()).read(offset, chunk.size());
       });
       // A sign of life for those who would take over.
-      const uint64_t intent = Intent(source->key.epoch(), messenger_.scheduler().random()).word();
+      const uint64_t intent = Intent(source->key.epoch(), batcher_.scheduler().random()).word();
       batch.add(*source, kTimeless).write(header::kIntent, intent);
     }
     if (!co_await batch.run()) co_return false;
@@ -141,12 +141,13 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
 // A copy is either the fresh region, claimed under the recorded nonce (R3), or was sealed in the
 // epoch before. A node that has restarted is neither, and so never passes for a copy.
 Task<> Regions::open(Route route) {
-  const RegionKey fresh = RegionKey::claimed(route.home, route.at.epoch, route.at.nonce);
-  const RegionKey survivor = RegionKey::sealed(route.home, route.at.epoch - 1);
-  Batch batch(messenger_);
+  const FenceKey fresh = FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  const FenceKey survivor = FenceKey::sealed(route.home, route.at.epoch - 1);
+  Batch batch(batcher_);
   for (const Copy& copy : std::array{route.primary(), route.mirror()}) {
-    for (const RegionKey before : std::array{fresh, survivor}) {
-      batch.add({copy.site, before}, kTimeless).cas(header::kKey, before.word(), copy.key.word());
+    for (const FenceKey before : std::array{fresh, survivor}) {
+      batch.add({copy.site, before}, kTimeless)
+          .cas(header::kFenceKey, before.word(), copy.key.word());
     }
   }
   co_await batch.run();

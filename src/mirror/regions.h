@@ -11,9 +11,9 @@ namespace farlist {
 // The keys of one node's regions, at about one time.
 struct Inventory {
   NodeInfo node;
-  std::vector<RegionKey> keys;
+  std::vector<FenceKey> keys;
 
-  size_t spare() const { return std::ranges::count_if(keys, &RegionKey::spare); }
+  size_t spare() const { return std::ranges::count_if(keys, &FenceKey::spare); }
   // Requires a spare region.
   Copy draw_spare(Random& random) const;
 };
@@ -42,8 +42,8 @@ class Intent {
 
 class Regions {
  public:
-  Regions(Messenger& messenger, Homes& homes, const Geometry& geometry)
-      : messenger_(messenger), homes_(homes), geometry_(geometry) {}
+  Regions(Batcher& batcher, Homes& homes, const Geometry& geometry)
+      : batcher_(batcher), homes_(homes), geometry_(geometry) {}
 
   // Leaves out the nodes that do not answer.
   Task<std::vector<Inventory>> inventory(std::vector<NodeInfo> nodes);
@@ -53,7 +53,7 @@ class Regions {
   Task<Spares> find_spares(NodeId partner);
 
   // Changes the key from exactly that of `copy` (R2). True if it is `next` afterwards.
-  Task<bool> rekey(Copy copy, RegionKey next);
+  Task<bool> rekey(Copy copy, FenceKey next);
   // Copies all but the key, or without a source writes zeros. `source` must be sealed.
   Task<bool> fill(Copy target, std::optional<Copy> source);
   // Gives both copies the keys of the route's epoch. Anyone may, any number of times (R4), but only
@@ -63,7 +63,7 @@ class Regions {
  private:
   std::vector<NodeInfo> candidates(NodeId partner);
 
-  Messenger& messenger_;
+  Batcher& batcher_;
   Homes& homes_;
   Geometry geometry_;
 };

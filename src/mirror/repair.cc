@@ -9,16 +9,16 @@ namespace {
 constexpr size_t kMostAtOnce = 2;
 constexpr Nanos kShortestWatch = 200 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
-constexpr Nanos kMostDeference = 1400 * kMillisecond;  // Longer than anyone watches an intent.
+constexpr Nanos kLongestBackoff = 1400 * kMillisecond;  // Longer than anyone watches an intent.
 constexpr Nanos kReloadPause = 250 * kMillisecond;
 
 }  // namespace
 
-void Repair::attend(HomeId home) {
-  if (attending_.insert(home).second) scheduler_.spawn(see_to(home));
+void Repair::start(HomeId home) {
+  if (running_.insert(home).second) scheduler_.spawn(run(home));
 }
 
-Task<> Repair::see_to(HomeId home) {
+Task<> Repair::run(HomeId home) {
   const Route route = homes_.route(home);
   bool solved = true;
   if (home >= homes_.count()) {
@@ -27,7 +27,7 @@ Task<> Repair::see_to(HomeId home) {
     solved = co_await repair(route);
     --repairing_;
   }
-  deference_ = solved ? 0 : std::clamp(2 * deference_, kRetryPause, kMostDeference);
+  backoff_ = solved ? 0 : std::clamp(2 * backoff_, kRetryPause, kLongestBackoff);
   if (!solved) {
     // Perhaps a node has joined or moved. Either way, failing again at once helps nobody (R5).
     if (scheduler_.now() >= next_reload_) {
@@ -36,7 +36,7 @@ Task<> Repair::see_to(HomeId home) {
     }
     co_await scheduler_.sleep(kRetryPause + scheduler_.random().below(kRetryPause));
   }
-  attending_.erase(home);
+  running_.erase(home);
 }
 
 // Watches the home until it serves again (false), or until this client should repair it (true).
@@ -51,9 +51,8 @@ Task<bool> Repair::await_turn(Route route) {
     if (std::exchange(watched, survivor.intent) != survivor.intent) {
       watched_since = scheduler_.now();
     }
-    const bool in_hand =
-        Intent(watched).epoch() == route.at.epoch &&
-        scheduler_.now() - watched_since < 2 * messenger_.pace().patience() + deference_;
+    const bool in_hand = Intent(watched).epoch() == route.at.epoch &&
+                         scheduler_.now() - watched_since < 2 * batcher_.rtt().timeout() + backoff_;
     if (!in_hand && repairing_ < kMostAtOnce) {
       ++repairing_;
       const bool mistaken = co_await asked_an_old_process(found);
@@ -63,7 +62,7 @@ Task<bool> Repair::await_turn(Route route) {
       }
       --repairing_;
     }
-    co_await scheduler_.sleep(std::max(kShortestWatch, 2 * messenger_.pace().round_trip()));
+    co_await scheduler_.sleep(std::max(kShortestWatch, 2 * batcher_.rtt().round_trip()));
   }
 }
 
@@ -90,7 +89,7 @@ Task<bool> Repair::take_intent(Route route, Finding survivor) {
     co_return false;
   }
   uint64_t before = 0;
-  Batch batch(messenger_);
+  Batch batch(batcher_);
   batch.add(survivor.copy, kTimeless, &before)
       .cas(header::kIntent, survivor.intent, Intent(route.at.epoch, scheduler_.random()).word());
   if (!co_await batch.run()) co_return false;
@@ -98,10 +97,10 @@ Task<bool> Repair::take_intent(Route route, Finding survivor) {
 }
 
 Task<Repair::Examination> Repair::examine(Route route) {
-  const RegionKey sealed = RegionKey::sealed(route.home, route.at.epoch);
+  const FenceKey sealed = FenceKey::sealed(route.home, route.at.epoch);
   Examination found{route, {route.primary()}, {route.mirror()}};
   const std::array findings{&found.primary, &found.mirror};
-  Batch batch(messenger_);
+  Batch batch(batcher_);
   for (Finding* finding : findings) {
     finding->asked = homes_.incarnation(finding->copy.site.node);
     batch.add(finding->copy, kTimeless, &finding->intent).read(header::kIntent);
@@ -111,19 +110,19 @@ Task<Repair::Examination> Repair::examine(Route route) {
 
   for (size_t i = 0; i < findings.size(); ++i) {
     Finding& finding = *findings[i];
-    const Receipt& as_sealed = batch[2 * i + 1];
+    const Completion& as_sealed = batch[2 * i + 1];
     homes_.learn(as_sealed);
     if (as_sealed.served()) {
       finding.state = Finding::kSealed;
       finding.copy.key = sealed;
     } else if (batch[2 * i].served()) {
       finding.state = Finding::kOpen;
-    } else if (as_sealed.fate == Receipt::kWrongKey) {
+    } else if (as_sealed.status == Completion::kWrongKey) {
       // A key of this home may be that of a copy that waits to be opened, which proves no loss.
-      const RegionKey key = as_sealed.key();
+      const FenceKey key = as_sealed.key();
       const bool unopened = key == finding.copy.key ||
-                            key == RegionKey::sealed(route.home, route.at.epoch - 1) ||
-                            key == RegionKey::claimed(route.home, route.at.epoch, route.at.nonce);
+                            key == FenceKey::sealed(route.home, route.at.epoch - 1) ||
+                            key == FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
       if (!unopened) finding.state = Finding::kForeign;
     }
   }
@@ -145,8 +144,8 @@ Task<bool> Repair::repair(Route suspected) {
   }
   const Examination found = co_await examine(*route);
   if (found.sound()) {
-    messenger_.post(route->primary(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
-    messenger_.post(route->mirror(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
+    batcher_.post(route->primary(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
+    batcher_.post(route->mirror(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
     co_return true;
   }
   if (!found.survivor().holds()) co_return co_await declare_lost(found);
@@ -158,7 +157,7 @@ Task<bool> Repair::repair(Route suspected) {
     co_return co_await remirror(*route, survivor, std::move(spares.regions));
   }
   // A claim whose repairer has crashed comes free only when its home's epoch passes.
-  for (const HomeId home : spares.claimants) attend(home);
+  for (const HomeId home : spares.claimants) start(home);
   // A home that is alone already needs a new epoch only to undo a failed try's seal or claim.
   const bool tried = found.survivor().state == Finding::kSealed ||
                      std::ranges::count(spares.claimants, route->home) != 0;
@@ -179,15 +178,15 @@ Task<bool> Repair::renew(const Examination& found) {
 // perhaps a claimed region, which is collected once the epoch has passed.
 Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares) {
   if (!co_await seal(route, survivor)) co_return false;
-  survivor.key = RegionKey::sealed(route.home, route.at.epoch);
+  survivor.key = FenceKey::sealed(route.home, route.at.epoch);
 
   Route next = route;
   ++next.at.epoch;
   for (const Copy& spare : spares) {
     // A nonce for each try. Otherwise an unanswered claim could land after its node has restarted,
     // and make an empty region pass for the one that was filled (R3).
-    next.at.nonce = scheduler_.random().below(RegionKey::kNonces);
-    const RegionKey claim = RegionKey::claimed(next.home, next.at.epoch, next.at.nonce);
+    next.at.nonce = scheduler_.random().below(FenceKey::kNonces);
+    const FenceKey claim = FenceKey::claimed(next.home, next.at.epoch, next.at.nonce);
     if (!co_await regions_.rekey(spare, claim)) continue;
     const Copy fresh{spare.site, claim};
     if (!co_await regions_.fill(fresh, survivor)) break;
@@ -214,7 +213,7 @@ Task<bool> Repair::go_alone(const Examination& found) {
 
 Task<> Repair::call_roll(NodeId node) {
   const bool absent = co_await roll_call_.call(node);
-  if (absent) deference_ = 0;  // The repairs that failed for want of this can now succeed.
+  if (absent) backoff_ = 0;  // The repairs that failed for want of this can now succeed.
 }
 
 // If the copies were collected because the epoch has passed, the directory refuses this.
@@ -236,7 +235,7 @@ Task<bool> Repair::is_gone(const Finding& finding) {
 }
 
 Task<bool> Repair::seal(Route route, Copy copy) {
-  return regions_.rekey(copy, RegionKey::sealed(route.home, route.at.epoch));
+  return regions_.rekey(copy, FenceKey::sealed(route.home, route.at.epoch));
 }
 
 Task<bool> Repair::commit(Route next) {
@@ -261,7 +260,7 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
   const Examination found = co_await examine(*route);
   if (!found.sound()) co_return false;
 
-  Batch batch(messenger_);
+  Batch batch(batcher_);
   const uint64_t intent = Intent(route->at.epoch, scheduler_.random()).word();
   batch.add(route->primary(), kTimeless).write(header::kIntent, intent);
   batch.add(route->mirror(), kTimeless).write(header::kIntent, intent);

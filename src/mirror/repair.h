@@ -18,19 +18,19 @@ namespace farlist {
 
 class Repair {
  public:
-  Repair(Messenger& messenger, Homes& homes, Regions& regions)
-      : messenger_(messenger),
-        scheduler_(messenger.scheduler()),
+  Repair(Batcher& batcher, Homes& homes, Regions& regions)
+      : batcher_(batcher),
+        scheduler_(batcher.scheduler()),
         homes_(homes),
         regions_(regions),
-        roll_call_(messenger, homes) {}
+        roll_call_(batcher, homes) {}
 
   // Starts finding out, in the background, why `home` did not serve, and putting it right.
-  void attend(HomeId home);
-  bool attending(HomeId home) const { return attending_.contains(home); }
+  void start(HomeId home);
+  bool is_running(HomeId home) const { return running_.contains(home); }
 
   // Whether a home needs repair, and this client cannot reach the directory to do it.
-  bool thwarted() const { return directory_failed_ && !attending_.empty(); }
+  bool needs_directory() const { return directory_failed_ && !running_.empty(); }
 
   // Moves the copy at `from` of a sound home to the spare region `to`. True if the home has left
   // its epoch, by this move or by a rival's repair.
@@ -59,7 +59,7 @@ class Repair {
     const Finding& other() const { return mirror.holds() ? primary : mirror; }
   };
 
-  Task<> see_to(HomeId home);
+  Task<> run(HomeId home);
   Task<bool> await_turn(Route route);
   Task<bool> take_intent(Route route, Finding survivor);
   Task<bool> asked_an_old_process(const Examination& found);
@@ -74,18 +74,18 @@ class Repair {
   Task<bool> seal(Route route, Copy copy);
   Task<bool> commit(Route next);
 
-  Messenger& messenger_;
+  Batcher& batcher_;
   Scheduler& scheduler_;
   Homes& homes_;
   Regions& regions_;
   RollCall roll_call_;
-  absl::flat_hash_set<HomeId> attending_;
+  absl::flat_hash_set<HomeId> running_;
   size_t repairing_ = 0;
   bool directory_failed_ = false;
   Nanos next_reload_ = 0;
   // Grows with each failure. A client that is cut off would otherwise take its turn again and
   // again, just ahead of a more patient one that could finish the job.
-  Nanos deference_ = 0;
+  Nanos backoff_ = 0;
 };
 
 }  // namespace farlist

@@ -13,9 +13,9 @@ Task<bool> RollCall::keep_calling(NodeId node) {
   for (;;) {
     const NodeInfo seen = *homes_.node(node);
     if (seen.ended || is_absent(seen)) co_return true;
-    messenger_.inquire(node);
-    co_await messenger_.scheduler().sleep(kCallPeriod);
-    if (!messenger_.silent(node)) co_return false;
+    batcher_.inquire(node);
+    co_await batcher_.scheduler().sleep(kCallPeriod);
+    if (!batcher_.suspected(node)) co_return false;
     const bool reached = co_await homes_.call(seen);
     if (!reached || homes_.node(node)->missed_calls <= seen.missed_calls) co_return false;
   }

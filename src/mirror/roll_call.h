@@ -26,7 +26,7 @@ class RollCall {
 
   static bool is_absent(const NodeInfo& node) { return node.missed_calls >= kCallsUntilAbsent; }
 
-  RollCall(Messenger& messenger, Homes& homes) : messenger_(messenger), homes_(homes) {}
+  RollCall(Batcher& batcher, Homes& homes) : batcher_(batcher), homes_(homes) {}
 
   // Calls a silent node until it answers or is absent. Gives whether this found it absent, and so
   // false at once if this client is calling it already.
@@ -35,7 +35,7 @@ class RollCall {
  private:
   Task<bool> keep_calling(NodeId node);
 
-  Messenger& messenger_;
+  Batcher& batcher_;
   Homes& homes_;
   absl::flat_hash_set<NodeId> calling_;
 };

@@ -66,8 +66,8 @@ Task<Era> Eras::raise_floors(size_t homes, Era floor) {
   for (Attempt& attempt : attempts) {
     Chain chain = attempt.copy == 0 ? round.primary(attempt.route, attempt.found.data())
                                     : round.mirror(attempt.route, attempt.found.data());
-    chain.cas(header::kFloor, floors_[attempt.route.home].known[attempt.copy], floor);
-    chain.read(header::kTouched);
+    chain.cas(header::kMinEra, floors_[attempt.route.home].known[attempt.copy], floor);
+    chain.read(header::kLastChange);
   }
   co_await round.run();
 
@@ -76,7 +76,7 @@ Task<Era> Eras::raise_floors(size_t homes, Era floor) {
     const auto& [route, copy, found] = attempts[i];
     Floors& floors = floors_[route.home];
     Era& known = floors.known[copy];
-    if (round.receipts()[i].served()) known = found[0] == known ? floor : found[0];
+    if (round.completions()[i].served()) known = found[0] == known ? floor : found[0];
     // A home without a mirror takes no writes. Asking for one only keeps its repair alive.
     if (copy == 0 || route.mirrored()) lowest = std::min(lowest, known);
     floors.touched = std::max(floors.touched, found[1]);

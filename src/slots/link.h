@@ -38,7 +38,9 @@ class Pointer {
   constexpr uint32_t index() const { return Index::of(bits_); }
   // Home and index together: the block, whoever uses it.
   constexpr uint32_t block() const { return bits_ >> 10; }
-  constexpr Address address(const Shelf& shelf) const { return {home(), index() * shelf.stride}; }
+  constexpr Address address(const BlockRange& range) const {
+    return {home(), index() * range.stride};
+  }
   constexpr uint64_t bits() const { return bits_; }
 
   explicit constexpr operator bool() const { return bits_ != 0; }

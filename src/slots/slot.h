@@ -31,7 +31,7 @@ class Claim {
   constexpr Claim taken_in(Era era) const {
     return Claim(Generation::put(generation() + 1) | When::put(era) | Held::put(1));
   }
-  constexpr Claim stamped(Era stamp) const {
+  constexpr Claim retired_in(Era stamp) const {
     return Claim(Generation::put(generation()) | When::put(stamp));
   }
 
@@ -61,11 +61,11 @@ class Owner {
 
   constexpr List list() const { return {static_cast<uint32_t>(ListId::of(word_))}; }
   constexpr uint8_t kind() const { return KindBits::of(word_); }
-  constexpr bool flagged() const { return Flag::of(word_) != 0; }
+  constexpr bool linked() const { return Flag::of(word_) != 0; }
   constexpr bool written_under(Claim claim) const {
     return Generation::of(word_) == claim.generation();
   }
-  constexpr Owner with_flag() const { return Owner(word_ | Flag::put(1)); }
+  constexpr Owner as_linked() const { return Owner(word_ | Flag::put(1)); }
   constexpr uint64_t word() const { return word_; }
 
  private:
@@ -109,8 +109,8 @@ struct Slot {
            Pointer::to_block(self.block(), claim.generation()) == self;
   }
   // Whether, moreover, they were read after that use was linked into `list`.
-  constexpr bool vouches_for(List list) const {
-    return intact() && owner.flagged() && owner.kind() == Owner::kEntry && owner.list() == list;
+  constexpr bool is_linked_in(List list) const {
+    return intact() && owner.linked() && owner.kind() == Owner::kEntry && owner.list() == list;
   }
   constexpr Held held() const { return {self, claim}; }
   constexpr Handle handle() const { return {owner.list(), self.block(), key, claim.word()}; }

@@ -89,7 +89,7 @@ class AuditTest : public testing::Test {
 
   Task<> write(Copy copy, Address address, uint64_t value) {
     for (bool written = false; !written;) {
-      Batch batch(engine_->memory().messenger());
+      Batch batch(engine_->memory().batcher());
       batch.add(copy, kTimeless).write(address.offset, value);
       written = co_await batch.run();
       co_await engine_->scheduler().sleep(0);

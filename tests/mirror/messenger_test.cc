@@ -1,4 +1,4 @@
-#include "mirror/messenger.h"
+#include "mirror/batcher.h"
 
 #include <gtest/gtest.h>
 
@@ -20,11 +20,11 @@ class Latecomer final : public fabric::Transport {
   }
 };
 
-TEST(Messenger, IgnoresNewsOfANodeThatIsNotIntroducedYet) {
+TEST(Batcher, IgnoresNewsOfANodeThatIsNotIntroducedYet) {
   Latecomer transport;
   Scheduler scheduler(transport, 1);
-  Messenger messenger(transport, scheduler);
-  messenger.receive();
+  Batcher batcher(transport, scheduler);
+  batcher.receive();
   EXPECT_EQ(scheduler.stats().suspicions, 0);
 }
 
@@ -42,18 +42,18 @@ class SlowToOpen final : public fabric::Transport {
   Nanos time = kSecond;
 };
 
-TEST(Messenger, CountsANodesSilenceFromTheHandshake) {
+TEST(Batcher, CountsANodesSilenceFromTheHandshake) {
   SlowToOpen transport;
   Scheduler scheduler(transport, 1);
-  Messenger messenger(transport, scheduler);
+  Batcher batcher(transport, scheduler);
   const auto is_silent_at = [&](Nanos time) {
     transport.time = time;
-    messenger.receive();
-    return messenger.silent(0);
+    batcher.receive();
+    return batcher.suspected(0);
   };
-  messenger.introduce({.id = 0});
-  messenger.post({{0, 0}, RegionKey()}, 0, Urgency::kNow);
-  messenger.send_due();
+  batcher.introduce({.id = 0});
+  batcher.post({{0, 0}, FenceKey()}, 0, Urgency::kNow);
+  batcher.send_due();
   EXPECT_FALSE(is_silent_at(kSecond));
   EXPECT_FALSE(is_silent_at(10 * kSecond + kMillisecond));
   EXPECT_TRUE(is_silent_at(11 * kSecond));

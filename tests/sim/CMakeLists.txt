@@ -16,7 +16,8 @@ endfunction()
 
 # The same sources once more, with tags that wrap and pages that split all the time.
 add_library(narrow_engine STATIC)
-foreach(layer farlist_mirror farlist_slots farlist_list farlist_engine)
+foreach(layer farlist_runtime farlist_mirror farlist_slots farlist_index farlist_list farlist_upkeep
+              farlist_engine)
   get_target_property(folder ${layer} SOURCE_DIR)
   get_target_property(sources ${layer} SOURCES)
   list(TRANSFORM sources PREPEND ${folder}/)

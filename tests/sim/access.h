@@ -4,7 +4,7 @@
 #include <cstring>
 #include <span>
 
-#include "mirror/region_key.h"
+#include "mirror/fence_key.h"
 #include "slots/slot.h"
 
 namespace farlist::sim {
@@ -12,7 +12,7 @@ namespace farlist::sim {
 // One verb, with the header of its chain.
 struct Access {
   RegionId region = 0;
-  RegionKey key;
+  FenceKey key;
   Era era = 0;
   fabric::Verb verb{0};
   uint64_t expected = 0;  // Of a CAS.
@@ -22,9 +22,9 @@ struct Access {
   bool writes() const { return verb.kind() == fabric::Verb::kWrite; }
   bool swaps() const { return verb.kind() == fabric::Verb::kCas; }
   uint32_t offset() const { return verb.offset(); }
-  bool on_mirror() const { return key.state() == RegionKey::kMirror; }
-  bool on_primary() const { return key.state() == RegionKey::kPrimary; }
-  bool changes_check() const { return !reads() && offset() <= header::kFloor; }
+  bool on_mirror() const { return key.state() == FenceKey::kMirror; }
+  bool on_primary() const { return key.state() == FenceKey::kPrimary; }
+  bool changes_check() const { return !reads() && offset() <= header::kMinEra; }
   bool at_slot_word(const Geometry& geometry, uint32_t word) const {
     const uint32_t slot = offset() / Geometry::kSlotBytes;
     return slot != 0 && slot < geometry.slots().end &&
@@ -45,7 +45,7 @@ class Cursor {
 
   void open_chain() {
     const auto chain = take<fabric::ChainHeader>();
-    access_ = {chain.region, RegionKey(chain.key), chain.era};
+    access_ = {chain.region, FenceKey(chain.key), chain.era};
     verbs_left_ = chain.verbs;
   }
   const Access& next_verb() {

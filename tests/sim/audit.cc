@@ -8,7 +8,7 @@ namespace {
 class Auditor {
  public:
   explicit Auditor(World& world)
-      : world_(world), shelf_(world.geometry().slots()), reached_(world.homes() * shelf_.end) {}
+      : world_(world), range_(world.geometry().slots()), reached_(world.homes() * range_.end) {}
 
   Audit run() {
     for (Name name; name.part < Name::kParts; ++name.part) follow(name.catalogue());
@@ -27,11 +27,11 @@ class Auditor {
     note(finding, "slot {}:{} {}", slot.home(), slot.index(), what);
   }
 
-  auto reached(Pointer slot) { return reached_[slot.home() * shelf_.end + slot.index()]; }
+  auto reached(Pointer slot) { return reached_[slot.home() * range_.end + slot.index()]; }
 
   // Nothing, if it is out of sight or not what a list may lead to.
   std::optional<Slot> visit(List list, Pointer at) {
-    if (at.home() >= world_.homes() || at.index() >= shelf_.end || reached(at)) {
+    if (at.home() >= world_.homes() || at.index() >= range_.end || reached(at)) {
       note(audit_.damage, at, "is linked twice, or does not exist");
       return std::nullopt;
     }
@@ -51,7 +51,7 @@ class Auditor {
       note(audit_.damage, at, "is in a list, and retired or reused");
       return std::nullopt;
     }
-    if (!slot.owner.flagged() && !slot.link.marked()) unflagged_.push_back(slot);
+    if (!slot.owner.linked() && !slot.link.marked()) unflagged_.push_back(slot);
     audit_.live_slots += static_cast<size_t>(!slot.link.marked());
     return slot;
   }
@@ -61,7 +61,7 @@ class Auditor {
         mirror.link.marked() || mirror.link == primary.link.pointing_to(mirror.link.target());
     if (primary.key != mirror.key || primary.value != mirror.value ||
         primary.claim != mirror.claim ||
-        primary.owner.with_flag().word() != mirror.owner.with_flag().word() ||
+        primary.owner.as_linked().word() != mirror.owner.as_linked().word() ||
         (primary.link != mirror.link && (primary.link.marked() || !ahead))) {
       note(audit_.damage, primary.self, "differs between its copies");
     }
@@ -96,18 +96,18 @@ class Auditor {
     const Placement at = world_.route(home).at;
     if (at.lost()) return;
     if (!world_.sound(home)) return note(audit_.litter, "home {} lacks a copy", home);
-    audit_.usable_slots += shelf_.size();
-    for (uint32_t index = shelf_.first; index < shelf_.end; ++index) {
+    audit_.usable_slots += range_.size();
+    for (uint32_t index = range_.first; index < range_.end; ++index) {
       const Slot slot = world_.slot(at.primary, Pointer(home, index, 0));
       if (!slot.claim.held() || reached(slot.self)) continue;
       if (!excused(slot)) note(audit_.litter, slot.self, "has leaked");
       --audit_.usable_slots;
     }
-    const Shelf& pages = world_.geometry().pages();
+    const BlockRange& pages = world_.geometry().pages();
     for (uint32_t index = pages.first; index < pages.end; ++index) {
       const Page page = world_.page(at.primary, Pointer(home, index, 0));
       if (!page.claim.held() || !broken_.empty()) continue;
-      if (!page.owner.written_under(page.claim) || !page.owner.flagged() || page.left.marked()) {
+      if (!page.owner.written_under(page.claim) || !page.owner.linked() || page.left.marked()) {
         note(audit_.litter, "page {}:{} has leaked", home, index);
       }
     }
@@ -130,7 +130,7 @@ class Auditor {
   }
 
   World& world_;
-  Shelf shelf_;
+  BlockRange range_;
   std::vector<bool> reached_;
   std::vector<List> broken_;
   std::vector<Slot> untidy_;

@@ -26,7 +26,7 @@ void wrap_generation(Story& story, Pointer old) {
   Claim claim = story.on_primary(old).claim;
   ASSERT_FALSE(claim.held());
   while (Pointer::to_block(old.block(), claim.generation() + 1) != old) {
-    claim = claim.taken_in(0).stamped(claim.era());
+    claim = claim.taken_in(0).retired_in(claim.era());
   }
   story.forge(slot_word(old, Slot::kClaimWord), claim.word());
 }
@@ -51,7 +51,7 @@ TEST(Eras, E2_FloorOutlivesBothOfItsFirstCopies) {
   Story story({10});
   const Pointer slot = story.slot_of(10);
   const auto floor = [&](Site site) {
-    return story.world().words(site)[header::kFloor / kWordBytes];
+    return story.world().words(site)[header::kMinEra / kWordBytes];
   };
   const Era before = floor(story.placement(slot).primary);
   EXPECT_GT(before, kLag);
@@ -200,8 +200,8 @@ TEST(Full, EndsWithANewNodeEvenForAClientThatHasNotHeardOfIt) {
   client.process().pause();
   const size_t homes = story.world().homes();
   story.world().add_node(story.world().machines());
-  Estate& estate = story.janitor().process().engine().estate();
-  story.run(story.janitor(), estate.grow(/*needs_every_node=*/false));
+  Balancer& balancer = story.janitor().process().engine().balancer();
+  story.run(story.janitor(), balancer.grow(/*needs_every_node=*/false));
   story.pass_eras(1);
   ASSERT_GT(story.world().homes(), homes);
 

@@ -13,7 +13,7 @@ constexpr Nanos kRetryPause = 20 * kMillisecond;
 std::vector<Key> draw_keys(size_t count, Dice& dice) {
   std::vector<Key> keys;
   for (size_t i = 0; i < count; ++i) keys.push_back({static_cast<int64_t>(i / 4) - 1, i / 2, i});
-  if (dice.one_in(4)) {  // Too long for a sketch to tell them apart.
+  if (dice.one_in(4)) {  // Too long for a prefix to tell them apart.
     for (size_t i = 0; i < count; ++i) keys[i] = {INT64_MAX - 1, UINT64_MAX - count + i / 4, i};
   }
   if (dice.one_in(4)) keys.front() = Key::min();
@@ -175,7 +175,7 @@ Task<> Market::run_hasty_janitor(Process& process) {
       continue;
     }
     for (int64_t ticks = dice_.spread(1, 2 * kLag); ticks != 0; --ticks) {
-      co_await engine.upkeep().tick();
+      co_await engine.janitor().tick();
     }
     for (uint64_t passes = dice_.below(3); passes != 0; --passes) co_await engine.sweep().pass(0);
     co_await engine.slots().stamp();

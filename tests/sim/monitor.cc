@@ -17,7 +17,7 @@ std::string show(Claim claim) {
                      claim.held() ? "held in" : "stamped with", claim.era());
 }
 
-std::string show(RegionKey key) {
+std::string show(FenceKey key) {
   constexpr std::array kStates{"pristine", "free", "claimed", "primary", "mirror", "sealed"};
   return fmt::format("{} h{}e{}", kStates.at(key.state()), key.home(), key.epoch());
 }
@@ -25,9 +25,9 @@ std::string show(RegionKey key) {
 // Empty for what would only clutter a trace.
 std::string show_change(const Access& access, const Geometry& geometry) {
   const uint64_t value = access.desired;
-  if (access.offset() == header::kKey) return "key " + show(RegionKey(value));
-  if (access.key.state() == RegionKey::kClaimed) return {};  // A repair's copying.
-  if (access.offset() == header::kFloor && access.on_mirror()) {
+  if (access.offset() == header::kFenceKey) return "key " + show(FenceKey(value));
+  if (access.key.state() == FenceKey::kClaimed) return {};  // A repair's copying.
+  if (access.offset() == header::kMinEra && access.on_mirror()) {
     return fmt::format("floor {}", value);
   }
   if (access.offset() < Geometry::kSlotBytes) return {};
@@ -38,7 +38,7 @@ std::string show_change(const Access& access, const Geometry& geometry) {
                                         access.offset() / stride);
   switch (access.offset() % stride / kWordBytes) {
     case Slot::kOwnerWord:
-      return Owner(value).flagged() ? block + " flagged" : "";
+      return Owner(value).linked() ? block + " flagged" : "";
     case Slot::kLinkWord:
       return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link",
                          show(Link(value)));
@@ -64,8 +64,8 @@ void Monitor::on_effect(const Effect& effect) {
   const bool current = access.key == world_.route(access.key.home()).primary().key;
   if (current && access.writes()) check_writer(effect);
   if (!access.swaps()) return;
-  if (access.offset() == header::kKey) return on_key(effect);
-  if (access.offset() == header::kFloor && access.desired < access.expected) {
+  if (access.offset() == header::kFenceKey) return on_key(effect);
+  if (access.offset() == header::kMinEra && access.desired < access.expected) {
     return world_.timeline().fail("p{} lowered a floor", effect.process);
   }
   if (current) on_primary(access);
@@ -142,15 +142,16 @@ Era Monitor::floor_of(HomeId home) {
   const Placement at = world_.route(home).at;
   Era floor = kTimeless;
   for (const Site site : {at.primary, at.mirror}) {
-    if (holds(site, home)) floor = std::min(floor, world_.words(site)[header::kFloor / kWordBytes]);
+    if (holds(site, home))
+      floor = std::min(floor, world_.words(site)[header::kMinEra / kWordBytes]);
   }
   return floor;
 }
 
 void Monitor::on_key(const Effect& effect) {
-  const RegionKey key(effect.access.desired);
-  if (key.state() == RegionKey::kSealed) sealers_.emplace(key.word(), effect.process);
-  if (key.state() == RegionKey::kFree) ++tally_[Rare::kCollection];
+  const FenceKey key(effect.access.desired);
+  if (key.state() == FenceKey::kSealed) sealers_.emplace(key.word(), effect.process);
+  if (key.state() == FenceKey::kFree) ++tally_[Rare::kCollection];
 }
 
 void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) {
@@ -162,7 +163,7 @@ void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) 
     return world_.timeline().fail("both copies of home {} are on one machine", home);
   }
   if (before.lost()) return world_.timeline().fail("home {} came back from being lost", home);
-  const auto sealer = sealers_.find(RegionKey::sealed(home, before.epoch).word());
+  const auto sealer = sealers_.find(FenceKey::sealed(home, before.epoch).word());
   if (sealer != sealers_.end() && sealer->second != process) ++tally_[Rare::kTakeover];
 
   if (before.epoch == 0) {
@@ -195,9 +196,9 @@ void Monitor::check_loss(HomeId home) {
 bool Monitor::holds(Site site, HomeId home) {
   if (!site.exists()) return false;
   const Placement at = world_.route(home).at;
-  const RegionKey key = world_.node(site).key(site.region);
-  if (key.state() == RegionKey::kClaimed) {
-    return key == RegionKey::claimed(home, at.epoch, at.nonce);
+  const FenceKey key = world_.node(site).key(site.region);
+  if (key.state() == FenceKey::kClaimed) {
+    return key == FenceKey::claimed(home, at.epoch, at.nonce);
   }
   return !key.spare() && key.home() == home;
 }

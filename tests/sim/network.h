@@ -1,8 +1,8 @@
 // Carries messages from processes to nodes, and runs them there a verb at a time.
 //
 // It does all that Transport's contract allows. Answered messages keep their order; any other may
-// be lost, or land at any later time. Chains of different connections interleave between any two
-// verbs, except that an open chain ends before its region's key or floor changes (F1).
+// be lost, or land at any later time. HarrisList of different connections interleave between any
+// two verbs, except that an open chain ends before its region's key or floor changes (F1).
 #pragma once
 
 #include <bitset>

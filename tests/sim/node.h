@@ -4,7 +4,7 @@
 
 #include "directory/directory.h"
 #include "fabric/memory.h"
-#include "mirror/region_key.h"
+#include "mirror/fence_key.h"
 
 namespace farlist::sim {
 
@@ -19,7 +19,7 @@ struct Node {
   ~Node();
 
   void wipe();
-  RegionKey key(RegionId region) const { return RegionKey(memory.region(region)[0]); }
+  FenceKey key(RegionId region) const { return FenceKey(memory.region(region)[0]); }
 
   NodeInfo info;
   size_t machine;

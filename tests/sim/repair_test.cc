@@ -12,7 +12,7 @@ constexpr Shape kTwoMachines{.machines = 2, .pages_per_home = 0};
 Caller& start_repair(Story& story, Pointer slot, const std::function<void(Caller&)>& prepare) {
   Caller& client = story.new_puppet();
   prepare(client);
-  client.process().engine().memory().repair().attend(slot.home());
+  client.process().engine().memory().repair().start(slot.home());
   story.world().timeline().wake(client.process(), 0);
   return client;
 }
@@ -87,7 +87,7 @@ TEST(Repair, R2_LateOpenDoesNotUndoALaterSeal) {
   const Site survivor = story.placement(slot).mirror;
   story.kill(story.placement(slot).primary);
   Caller& opener = start_repair(story, slot, [&](Caller& client) {
-    story.pause_before(client, Story::rekeying_to(RegionKey::kPrimary));
+    story.pause_before(client, Story::rekeying_to(FenceKey::kPrimary));
   });
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -97,10 +97,10 @@ TEST(Repair, R2_LateOpenDoesNotUndoALaterSeal) {
   }
   start_repair(story, slot, [&](Caller& client) {
     cut(story, client, story.placement(slot).primary);
-    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
   });
   story.await_cues();
-  const RegionKey sealed = RegionKey::sealed(slot.home(), story.placement(slot).epoch);
+  const FenceKey sealed = FenceKey::sealed(slot.home(), story.placement(slot).epoch);
   opener.process().resume();
   story.await_cues();
   EXPECT_EQ(story.world().node(survivor).key(survivor.region), sealed);
@@ -111,7 +111,7 @@ TEST(Repair, R3_LoserOfARaceHasItsRegionCollected) {
   const Pointer slot = story.slot_of(10);
   const size_t in_use = regions_in_use(story);
   const auto copying = [](const Access& access) {
-    return access.key.state() == RegionKey::kClaimed;
+    return access.key.state() == FenceKey::kClaimed;
   };
   Caller& loser = start_repair(story, slot, [&](Caller& client) {
     cut(story, client, story.placement(slot).primary);
@@ -133,16 +133,16 @@ TEST(Repair, R3_NoClaimIsSentTwice) {
   story.kill(story.placement(slot).primary);
   std::vector<uint64_t> claims;
   const auto record = [&](const Access& access) {
-    if (Story::rekeying_to(RegionKey::kClaimed)(access)) claims.push_back(access.desired);
+    if (Story::rekeying_to(FenceKey::kClaimed)(access)) claims.push_back(access.desired);
     return claims.size() == 2;
   };
   const auto take_spares = [&] {
-    story.take_spares(RegionKey::free);
+    story.take_spares(FenceKey::free);
     return Fate::kDelivered;
   };
   start_repair(story, slot, [&](Caller& client) {
     story.crash_before(client, record);
-    story.before(client, Story::rekeying_to(RegionKey::kClaimed), take_spares);
+    story.before(client, Story::rekeying_to(FenceKey::kClaimed), take_spares);
   });
   story.await_cues();
   EXPECT_NE(claims[0], claims[1]);
@@ -153,7 +153,7 @@ TEST(Repair, R4_PausedRepairerIsTakenOver) {
   const Pointer slot = story.slot_of(10);
   story.kill(story.placement(slot).primary);
   start_repair(story, slot, [&](Caller& client) {
-    story.pause_before(client, Story::rekeying_to(RegionKey::kClaimed));
+    story.pause_before(client, Story::rekeying_to(FenceKey::kClaimed));
   });
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -180,7 +180,7 @@ TEST(Repair, R4_MoveOfASealedHomeLeavesTheTurnToRepairers) {
   Story story({10});
   const Pointer slot = story.slot_of(10);
   const Placement at = story.placement(slot);
-  story.world().words(at.primary)[0] = RegionKey::sealed(slot.home(), at.epoch).word();
+  story.world().words(at.primary)[0] = FenceKey::sealed(slot.home(), at.epoch).word();
   const Copy anywhere{{static_cast<NodeId>(3 - at.primary.node - at.mirror.node), 0}};
   Repair& repair = story.janitor().process().engine().memory().repair();
   EXPECT_FALSE(story.run(story.janitor(), repair.move(slot.home(), at.mirror, anywhere)));
@@ -193,7 +193,7 @@ TEST(Repair, R4_NullRepairUndoesANeedlessSeal) {
   const Placement before = story.placement(slot);
   start_repair(story, slot, [&](Caller& client) {
     cut(story, client, before.primary);
-    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
   });
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -217,7 +217,7 @@ TEST(Repair, R4_RegionsClaimedByDeadRepairersComeBack) {
   story.kill(dead);
   EXPECT_EQ(story.walk(), Prices{10});
   story.world().set_state(story.machine(dead), Node::kUp);
-  const RegionKey claim = RegionKey::claimed(slot.home(), story.placement(slot).epoch + 1, 0);
+  const FenceKey claim = FenceKey::claimed(slot.home(), story.placement(slot).epoch + 1, 0);
   for (RegionId id = 0; id < story.world().node(dead).info.regions; ++id) {
     story.world().words({dead.node, id})[0] = claim.word();
   }
@@ -248,7 +248,7 @@ TEST(Repair, R5_LoneSurvivorThatWasSealedInVainServesReadsAgain) {
 
   story.world().set_state(0, Node::kUp);
   start_repair(story, story.slot_of(10), [&](Caller& client) {
-    story.crash_before(client, Story::rekeying_to(RegionKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
   });
   story.await_cues();
   story.world().set_state(0, Node::kDead);
@@ -270,7 +270,7 @@ TEST(Repair, R5_WaitingForASilentNodeIsNotTakenForASlowNetwork) {
   client.process().engine().become_janitor();
   client.process().spawn(keep_walking(client, story.list()));
   story.world().timeline().run_for(3 * kSecond);
-  const Pace& pace = client.process().engine().memory().pace();
+  const RttEstimator& pace = client.process().engine().memory().rtt();
 
   story.world().set_state(0, Node::kFrozen);
   Nanos longest = 0;
@@ -292,7 +292,7 @@ TEST(Repair, R6_SilentNodeBesideTheSurvivorDoesNotKeepItFromGoingOnAlone) {
 
   story.world().set_state(story.machine(at.primary), Node::kFrozen);
   story.run_until([&] {
-    memory.repair().attend(slot.home());
+    memory.repair().start(slot.home());
     return !story.placement(slot).mirror.exists();
   });
 }

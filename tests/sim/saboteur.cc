@@ -7,10 +7,12 @@ constexpr uint32_t kAimFactor = 8;
 
 // Floors are left out, or their many CASes would draw all the fire.
 bool is_decisive(const Access& access) {
-  return access.swaps() && access.offset() != header::kFloor && access.offset() != header::kEra;
+  return access.swaps() && access.offset() != header::kMinEra && access.offset() != header::kEra;
 }
 
-bool is_rekeying(const Access& access) { return access.swaps() && access.offset() == header::kKey; }
+bool is_rekeying(const Access& access) {
+  return access.swaps() && access.offset() == header::kFenceKey;
+}
 
 }  // namespace
 

@@ -38,7 +38,7 @@ class Edit(NamedTuple):
 SAFEGUARDS = {
     "version": [Edit("src/slots/link.h", "Version::put(Version::of(word_) + 1)", "0")],
     "generation": [Edit("src/slots/slot.h", "Generation::put(generation() + 1)", "Generation::put(1)")],
-    "flag": [Edit("src/slots/slot.h", "intact() && owner.flagged()", "intact()")],
+    "flag": [Edit("src/slots/slot.h", "intact() && owner.linked()", "intact()")],
     "authorship": [Edit("src/mirror/memory.cc", "own ? Swap::kWon : Swap::kUnknown", "Swap::kWon")],
     "helping": [
         Edit(
@@ -50,7 +50,7 @@ SAFEGUARDS = {
     "doubt": [Edit("src/mirror/memory.cc", "(in_doubt && on_mirror == desired)", "false")],
     "mirror-read-before-absent": [
         Edit(
-            "src/list/chains.cc",
+            "src/list/harris.cc",
             "if (!matches()) { if (!co_await settle(search))",
             "if (!matches()) { if (!co_await search.run())",
         )
@@ -58,21 +58,21 @@ SAFEGUARDS = {
     "floor": [Edit("src/fabric/memory.cc", "chain.era < floor", "false")],
     "fresh-stamp": [
         Edit(
-            "src/slots/pool.cc",
+            "src/slots/allocator.cc",
             "std::optional<EraWord> now = co_await eras_.read(op); while",
             "const Era cached = homes_.era(); std::optional<EraWord> now = co_await eras_.read(op); while",
         ),
-        Edit("src/slots/pool.cc", "stamped(now->era())", "stamped(cached)"),
+        Edit("src/slots/allocator.cc", "retired_in(now->era())", "retired_in(cached)"),
     ],
-    "claim": [Edit("src/slots/pool.cc", "if (!change.won) continue;", "")],
-    "era-of-the-claim": [Edit("src/list/chains_calls.cc", "op.era = block->claim.era();", "")],
-    "sweep-waits-for-floors": [Edit("src/list/sweep.cc", "block.claim.era() < horizon &&", "")],
+    "claim": [Edit("src/slots/allocator.cc", "if (!change.won) continue;", "")],
+    "era-of-the-claim": [Edit("src/list/calls.cc", "op.era = block->claim.era();", "")],
+    "sweep-waits-for-floors": [Edit("src/upkeep/sweep.cc", "block.claim.era() < horizon &&", "")],
     "sweep-reads-mirror": [
-        Edit("src/list/sweep.cc", "if (searched) searched = co_await chains_.settle(search);", "")
+        Edit("src/upkeep/sweep.cc", "if (searched) searched = co_await chains_.settle(search);", "")
     ],
     "seal": [
         Edit("src/mirror/repair.cc", "if (!co_await seal(route, survivor)) co_return false;", ""),
-        Edit("src/mirror/repair.cc", "survivor.key = RegionKey::sealed(route.home, route.at.epoch);", ""),
+        Edit("src/mirror/repair.cc", "survivor.key = FenceKey::sealed(route.home, route.at.epoch);", ""),
         Edit(
             "src/mirror/repair.cc",
             "fill(fresh, survivor)) break;",
@@ -80,7 +80,7 @@ SAFEGUARDS = {
         ),
     ],
     "probe": [Edit("src/mirror/memory.h", "memory_.homes_.first_probe(home, serial_)", "false")],
-    "nonce": [Edit("src/mirror/region_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
+    "nonce": [Edit("src/mirror/fence_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
 }
 
 # By the story that must fail without them.
@@ -91,7 +91,7 @@ STORIES = {
     "Mirror.M3_CancelForgetsAWinThatDiedWithTheMirror": [
         Edit("src/mirror/memory.cc", "now.epoch == at.epoch || mirror_survived", "true")
     ],
-    "Repair.R4_RepairerThatSeesNoSpareMakesWayForASlowerOne": [Edit("src/mirror/repair.cc", "+ deference_", "")],
+    "Repair.R4_RepairerThatSeesNoSpareMakesWayForASlowerOne": [Edit("src/mirror/repair.cc", "+ backoff_", "")],
     "Repair.R4_RepairerWithoutADirectoryMakesWayForASlowerOne": [
         Edit("src/mirror/repair.cc", "directory_failed_ = !route;", "")
     ],
@@ -106,65 +106,65 @@ STORIES = {
     ],
     "Repair.R6_SilenceOfBothCopiesIsNoLoss": [Edit("src/mirror/repair.cc", "co_return node.ended ||", "co_return true ||")],
     "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
-        Edit("src/mirror/messenger.cc", "timely = false;", "")
+        Edit("src/mirror/batcher.cc", "timely = false;", "")
     ],
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
-        Edit("src/list/chains_burial.cc", "*before < burial.victim.key &&", "")
+        Edit("src/list/unlinker.cc", "*before < burial.victim.key &&", "")
     ],
-    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/chains.cc", "has_lost &&", "false &&")],
+    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "has_lost &&", "false &&")],
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
-        Edit("src/list/chains_burial.cc", "backlogs_.find(list.id)", "backlogs_.begin()")
+        Edit("src/list/unlinker.cc", "backlogs_.find(list.id)", "backlogs_.begin()")
     ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
     "Search.LastMachineServesReadsPastAHalfMergedPage": [
-        Edit("src/list/tree.cc", "(left.left.marked() && writable)", "left.left.marked()")
+        Edit("src/index/tree.cc", "(left.left.marked() && writable)", "left.left.marked()")
     ],
-    "Search.LastMachineServesReadsPastAPageOfGarbage": [Edit("src/list/tree.cc", "broken && !writable", "false")],
+    "Search.LastMachineServesReadsPastAPageOfGarbage": [Edit("src/index/tree.cc", "broken && !writable", "false")],
     "Search.LastMachineServesReadsWithoutARoot": [
-        Edit("src/list/tree.cc", "|| !memory_.homes().writable(head_of(list).home())", "")
+        Edit("src/index/tree.cc", "|| !memory_.homes().writable(head_of(list).home())", "")
     ],
-    "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/list/tree.cc", "root = *now;", "")],
+    "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/index/tree.cc", "root = *now;", "")],
     "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [
-        Edit("src/list/chains_shortcuts.cc", "std::exchange(op.era, placing->era)", "op.era")
+        Edit("src/list/shortcuts.cc", "std::exchange(op.era, placing->era)", "op.era")
     ],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
-        Edit("src/list/sweep.cc", "!co_await keeps_its_claim(op, head)", "false")
+        Edit("src/upkeep/sweep.cc", "!co_await keeps_its_claim(op, head)", "false")
     ],
     "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
         Edit(
-            "src/list/tree.cc",
+            "src/index/tree.cc",
             "cas(Page::word(page.self, 0).offset, page.owner.word(),",
             "write(Page::word(page.self, 0).offset,",
         )
     ],
     "Sweep.JudgesASlotThatTakesSeveralErasToReach": [
-        Edit("src/list/sweep.cc", "linked || !op.troubled.empty()", "true")
+        Edit("src/upkeep/sweep.cc", "linked || !op.troubled.empty()", "true")
     ],
-    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/list/sweep.cc", "search.stop_after(entry);", "")],
+    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "search.stop_after(entry);", "")],
     "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
-        Edit("src/client/upkeep.cc", "memory_.repair().thwarted()", "false")
+        Edit("src/upkeep/janitor.cc", "memory_.repair().needs_directory()", "false")
     ],
     "Upkeep.ClientThatRemembersASlowNetworkStillTakesOverTheEra": [
-        Edit("src/client/upkeep.cc", "std::min(period(), kLongestExpectedPeriod)", "period()")
+        Edit("src/upkeep/janitor.cc", "std::min(period(), kLongestExpectedPeriod)", "period()")
     ],
     "Upkeep.SweepThatBeganOnASlowNetworkDoesNotLastForMinutes": [
-        Edit("src/client/upkeep.cc", "kLongestSweep = 4 * kSecond", "kLongestSweep = 4000 * kSecond")
+        Edit("src/upkeep/janitor.cc", "kLongestSweep = 4 * kSecond", "kLongestSweep = 4000 * kSecond")
     ],
     "Upkeep.RegionsClaimedForHomesThatWereNeverMadeComeBack": [
-        Edit("src/mirror/estate.cc", "co_await free_unborn();", "")
+        Edit("src/upkeep/balancer.cc", "co_await free_uncommitted();", "")
     ],
     "Upkeep.RoomIsMadeEvenIfThatFillsANodeUnevenly": [
-        Edit("src/mirror/estate.cc", "make_room_beside(*lone)", "even_out()")
+        Edit("src/upkeep/balancer.cc", "make_room_beside(*lone)", "even_out()")
     ],
     "Upkeep.TwoMachinesAreNotFilledWhileASmallerThirdIsAway": [
-        Edit("src/mirror/estate.cc", "room_on(homes_.nodes())", "kMaxHomes")
+        Edit("src/upkeep/balancer.cc", "room_on(homes_.nodes())", "kMaxHomes")
     ],
     "Upkeep.SlowMakerKeepsBothRegionsWhileNobodyNeedsOne": [
-        Edit("src/mirror/estate.cc", "!lone_machine() &&", "false &&")
+        Edit("src/upkeep/balancer.cc", "!lone_machine() &&", "false &&")
     ],
-    "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/mirror/estate.cc", "robbed_.push_back(copy.key);", "")],
+    "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/upkeep/balancer.cc", "revoked_.push_back(copy.key);", "")],
     "Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound": [
-        Edit("src/mirror/estate.cc", "homes_.count() < kMaxHomes", "false")
+        Edit("src/upkeep/balancer.cc", "homes_.count() < kMaxHomes", "false")
     ],
 }
 REMOVALS = SAFEGUARDS | STORIES

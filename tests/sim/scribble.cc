@@ -21,7 +21,7 @@ void Scribbler::scribble() {
   const Placement at = world_.route(page.self.home()).at;
   // The sweep owes no visit to a home in which, as far as it can know, nothing has changed.
   const std::span<uint64_t> mirror = world_.words(at.mirror);
-  mirror[header::kTouched / kWordBytes] = mirror[header::kFloor / kWordBytes] + kLag;
+  mirror[header::kLastChange / kWordBytes] = mirror[header::kMinEra / kWordBytes] + kLag;
   for (const Site site : {at.primary, at.mirror}) {
     if (dice_.one_in(4)) continue;
     for (uint32_t word = 0; word < Page::kWords; ++word) {
@@ -33,9 +33,9 @@ void Scribbler::scribble() {
 
 std::vector<Page> Scribbler::pages_in_use() {
   std::vector<Page> pages;
-  const Shelf& shelf = world_.geometry().pages();
+  const BlockRange& range = world_.geometry().pages();
   for (HomeId home = 0; home < world_.homes(); ++home) {
-    for (uint32_t index = shelf.first; index < shelf.end && world_.sound(home); ++index) {
+    for (uint32_t index = range.first; index < range.end && world_.sound(home); ++index) {
       const Page page = world_.page(world_.route(home).at.primary, Pointer(home, index, 0));
       if (page.claim.held() && page.owner.written_under(page.claim)) pages.push_back(page);
     }
@@ -62,8 +62,8 @@ void Scribbler::forge_hints(Page& page) {
   for (uint32_t i = 0; page.level() == 0 && i < page.capacity(); ++i) {
     if (dice_.one_in(2)) continue;
     const Slot slot = any_slot();
-    const Sketch sketch = dice_.one_in(2) ? sketch_of(slot.key) : page.hint(i).sketch();
-    page.set(i, Cell::of(Hint{sketch | slot.self.bits()}));
+    const KeyPrefix prefix = dice_.one_in(2) ? prefix_of(slot.key) : page.hint(i).prefix();
+    page.set(i, Cell::of(Hint{prefix | slot.self.bits()}));
   }
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Shape kIndexed{.slots_per_home = 32, .pages_per_home = 4};
 
-// Keys that all have one sketch, so that whoever reads one hint of a leaf reads them all.
+// Keys that all have one prefix, so that whoever reads one hint of a leaf reads them all.
 constexpr Key tied(uint64_t id) { return {int64_t{1} << 62, uint64_t{1} << 63, id}; }
 
 void mark_and_crash(Story& story, const Handle& handle) {
@@ -145,7 +145,7 @@ TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {
 
   Op op = engine.memory().begin();
   op.deadline += 100 * kSecond;
-  Search search(engine.memory(), engine.hints(), op, story.list(), tied(6));
+  Search search(engine.memory(), engine.index(), op, story.list(), tied(6));
   search.know(start);
   for (uint64_t id = 0; id < 6; ++id) mark_and_crash(story, handles[id]);
 

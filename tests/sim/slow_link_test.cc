@@ -86,10 +86,10 @@ class SlowLink : public testing::Test {
   // How many marked entries still hold their slots.
   size_t unburied() {
     World& world = story_.world();
-    const Shelf& shelf = world.geometry().slots();
+    const BlockRange& range = world.geometry().slots();
     size_t count = 0;
     for (HomeId home = 0; home < world.homes(); ++home) {
-      for (uint32_t index = shelf.first; index < shelf.end; ++index) {
+      for (uint32_t index = range.first; index < range.end; ++index) {
         const Slot slot = story_.on_primary(Pointer(home, index, 0));
         count += static_cast<size_t>(slot.claim.held() && slot.owner.written_under(slot.claim) &&
                                      slot.link.marked());

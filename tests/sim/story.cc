@@ -10,7 +10,7 @@ constexpr Nanos kLongestWait = 30 * kSecond;
 // GoogleTest's own seed, so that --gtest_random_seed tells a story with other timings.
 uint64_t seed() { return GTEST_FLAG_GET(random_seed); }
 
-Cue link_swap(const Geometry& geometry, RegionKey::State copy) {
+Cue link_swap(const Geometry& geometry, FenceKey::State copy) {
   return [geometry, copy](const Access& access) {
     return access.swaps() && access.key.state() == copy &&
            access.at_slot_word(geometry, Slot::kLinkWord);
@@ -118,8 +118,8 @@ Fate Story::meddle(Process& process, std::span<const std::byte> message) {
   return fate;
 }
 
-Cue Story::link_on_mirror() const { return link_swap(world_.geometry(), RegionKey::kMirror); }
-Cue Story::link_on_primary() const { return link_swap(world_.geometry(), RegionKey::kPrimary); }
+Cue Story::link_on_mirror() const { return link_swap(world_.geometry(), FenceKey::kMirror); }
+Cue Story::link_on_primary() const { return link_swap(world_.geometry(), FenceKey::kPrimary); }
 
 Cue Story::slot_write() const {
   return [geometry = world_.geometry()](const Access& access) {
@@ -134,16 +134,16 @@ Cue Story::read_of(Pointer slot) {
   };
 }
 
-Cue Story::rekeying_to(RegionKey::State state) {
+Cue Story::rekeying_to(FenceKey::State state) {
   return [state](const Access& access) {
-    return access.swaps() && access.offset() == header::kKey &&
-           RegionKey(access.desired).state() == state;
+    return access.swaps() && access.offset() == header::kFenceKey &&
+           FenceKey(access.desired).state() == state;
   };
 }
 
 void Story::pass_eras(Era count) {
   while (count != 0) {
-    if (run(janitor(), janitor().process().engine().upkeep().tick())) --count;
+    if (run(janitor(), janitor().process().engine().janitor().tick())) --count;
   }
 }
 
@@ -190,7 +190,7 @@ void Story::unflag(Address owner_word) {
   forge(owner_word, Owner(owner.list(), owner.kind(), Claim(block[Slot::kClaimWord])).word());
 }
 
-void Story::take_spares(const std::function<RegionKey()>& key) {
+void Story::take_spares(const std::function<FenceKey()>& key) {
   for (Node& node : world_.network().nodes()) {
     for (RegionId id = 0; id < node.info.regions; ++id) {
       if (node.key(id).spare()) node.memory.region(id)[0] = key().word();
@@ -203,7 +203,7 @@ void Story::lose_and_mend(Site site) {
   world_.set_state(machine(site), Node::kUp);
   Process& mender = new_client().process();
   for (HomeId home = 0; home < world_.homes(); ++home) {
-    mender.engine().memory().repair().attend(home);
+    mender.engine().memory().repair().start(home);
     world_.timeline().wake(mender, 0);
     run_until([&] { return world_.sound(home); });
   }

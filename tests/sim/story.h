@@ -78,7 +78,7 @@ class Story {
   Cue link_on_primary() const;
   Cue slot_write() const;
   static Cue read_of(Pointer slot);
-  static Cue rekeying_to(RegionKey::State state);
+  static Cue rekeying_to(FenceKey::State state);
 
   // By a puppet.
   Caller& janitor() { return *janitor_; }
@@ -99,7 +99,7 @@ class Story {
   // As if the write of its flag had been lost.
   void unflag(Address owner_word);
   // Gives every spare region the key that `key` returns.
-  void take_spares(const std::function<RegionKey()>& key);
+  void take_spares(const std::function<FenceKey()>& key);
 
   size_t machine(Site site) { return world_.node(site).machine; }
   void kill(Site site) { world_.set_state(machine(site), Node::kDead); }

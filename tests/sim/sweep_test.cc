@@ -10,7 +10,7 @@ namespace {
 Caller& start_judging(Story& story, Cue cue) {
   Caller& sweeper = story.new_client();
   Engine& engine = sweeper.process().engine();
-  story.run(sweeper, engine.upkeep().tick());
+  story.run(sweeper, engine.janitor().tick());
   story.run(sweeper, engine.sweep().pass(0));
   story.pause_before(sweeper, std::move(cue));
   sweeper.process().spawn(engine.sweep().pass(0));
@@ -29,7 +29,7 @@ Cue read_of_the_catalogue() { return Story::read_of(head_of(Name::parse("book")-
 // ago on its mirror alone. Returns its new owner word.
 uint64_t reuse(Story& story, Address block, Owner owner, Claim claim) {
   const Claim next = claim.taken_in(claim.era());
-  const uint64_t word = Owner(owner.list(), owner.kind(), next).with_flag().word();
+  const uint64_t word = Owner(owner.list(), owner.kind(), next).as_linked().word();
   story.forge(block.word(Slot::kClaimWord), next.word());
   story.forge(block.word(Slot::kOwnerWord), word);
   return word;
@@ -56,7 +56,7 @@ TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
   story.pass_eras(kLag + 1);  // The slot could now be another head of the same name.
   finish_judging(story, sweeper);
   EXPECT_GE(stats(sweeper).expired, 1U);
-  EXPECT_FALSE(story.on_primary(head).owner.flagged());
+  EXPECT_FALSE(story.on_primary(head).owner.linked());
 }
 
 TEST(Sweep, FlagsNoHeadWhoseSlotWasReusedWithinItsEra) {
@@ -92,7 +92,7 @@ TEST(Sweep, JudgesASlotThatTakesSeveralErasToReach) {
   story.unflag(slot_word(last, Slot::kOwnerWord));
   Caller& janitor = story.new_client({.latency = 10 * kMillisecond, .deadline = 10 * kSecond});
   janitor.process().engine().become_janitor();
-  story.run_until([&] { return story.on_primary(last).owner.flagged(); });
+  story.run_until([&] { return story.on_primary(last).owner.linked(); });
 }
 
 TEST(Sweep, UnlinksAMarkedEntryJustBeforeALostOne) {

@@ -5,7 +5,7 @@ namespace farlist::sim {
 namespace {
 
 // A claim that nobody will ever use or free.
-RegionKey taken_for_good() { return RegionKey::claimed(99, 2, 0); }
+FenceKey taken_for_good() { return FenceKey::claimed(99, 2, 0); }
 
 Process& new_janitor(Story& story) {
   Process& janitor = story.new_client().process();
@@ -38,7 +38,7 @@ Placement claim_the_last_spares(Story& story) {
   const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(world.network().nodes()[1])};
   story.take_spares(taken_for_good);
   for (const Site site : {at.primary, at.mirror}) {
-    world.words(site)[0] = RegionKey::claimed(world.homes(), at.epoch, at.nonce).word();
+    world.words(site)[0] = FenceKey::claimed(world.homes(), at.epoch, at.nonce).word();
   }
   return at;
 }
@@ -103,7 +103,7 @@ TEST(Upkeep, RoomIsMadeEvenIfThatFillsANodeUnevenly) {
   const Site only_spare = spare_on(world.node(first.mirror));
   story.take_spares(taken_for_good);
   world.words(first.primary)[0] = taken_for_good().word();
-  world.words(only_spare)[0] = RegionKey::free().word();
+  world.words(only_spare)[0] = FenceKey::free().word();
   story.await_tidiness();
 }
 
@@ -123,7 +123,7 @@ TEST(Upkeep, TwoMachinesAreNotFilledWhileASmallerThirdIsAway) {
 TEST(Upkeep, RegionsClaimedForHomesThatWereNeverMadeComeBack) {
   Story story({10});
   uint32_t nonce = 0;
-  story.take_spares([&] { return RegionKey::claimed(story.world().homes(), 1, ++nonce); });
+  story.take_spares([&] { return FenceKey::claimed(story.world().homes(), 1, ++nonce); });
   story.world().set_state(0, Node::kDead);
   story.await_tidiness();
 }

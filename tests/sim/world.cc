@@ -10,7 +10,7 @@ constexpr size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
 
 Task<> found_cluster(Engine& engine, std::optional<bool>& founded) {
   Result<void> outcome = co_await engine.join();
-  if (outcome) outcome = co_await engine.found();
+  if (outcome) outcome = co_await engine.bootstrap();
   founded = outcome.has_value();
 }
 

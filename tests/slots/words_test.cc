@@ -44,35 +44,35 @@ TEST(Claim, IsFreeOnlyOnceTheFloorHasPassedItsStamp) {
   EXPECT_TRUE(Claim().free(1));
   const Claim held = Claim().taken_in(10);
   EXPECT_FALSE(held.free(kTimeless));
-  EXPECT_FALSE(held.stamped(12).free(12));
-  EXPECT_TRUE(held.stamped(12).free(13));
+  EXPECT_FALSE(held.retired_in(12).free(12));
+  EXPECT_TRUE(held.retired_in(12).free(13));
 }
 
 TEST(Claim, EachUseHasANewGeneration) {
   constexpr Era kLatest = (Era{kMaxHomes} << 32) - 1;
   const Claim first = Claim().taken_in(kLatest);
   EXPECT_EQ(first.era(), kLatest);
-  EXPECT_EQ(first.stamped(kLatest).generation(), first.generation());
-  EXPECT_EQ(first.stamped(kLatest).taken_in(kLatest).generation(), first.generation() + 1);
+  EXPECT_EQ(first.retired_in(kLatest).generation(), first.generation());
+  EXPECT_EQ(first.retired_in(kLatest).taken_in(kLatest).generation(), first.generation() + 1);
 }
 
 TEST(Slot, VouchesForItselfOnlyIfFlaggedWholeAndOfTheRightUse) {
   const List list{42};
   const Claim claim = Claim().taken_in(7);
   const Owner owner(list, Owner::kEntry, claim);
-  const Slot slot{.owner = owner.with_flag(), .claim = claim, .self = Pointer(1, 2, 1)};
-  EXPECT_TRUE(slot.vouches_for(list));
-  EXPECT_FALSE(slot.vouches_for(List{43}));
+  const Slot slot{.owner = owner.as_linked(), .claim = claim, .self = Pointer(1, 2, 1)};
+  EXPECT_TRUE(slot.is_linked_in(list));
+  EXPECT_FALSE(slot.is_linked_in(List{43}));
 
   Slot draft = slot;
   draft.owner = owner;
-  EXPECT_FALSE(draft.vouches_for(list));
+  EXPECT_FALSE(draft.is_linked_in(list));
   Slot torn = slot;
-  torn.claim = claim.stamped(8).taken_in(20);
-  EXPECT_FALSE(torn.vouches_for(list));
+  torn.claim = claim.retired_in(8).taken_in(20);
+  EXPECT_FALSE(torn.is_linked_in(list));
   Slot older = slot;
   older.self = Pointer(1, 2, 0);
-  EXPECT_FALSE(older.vouches_for(list));
+  EXPECT_FALSE(older.is_linked_in(list));
 }
 
 }  // namespace

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "index/page.h"
+
+namespace farlist {
+
+// The word in a list's head that leads to its index. Mirrored, like a link.
+//
+//   High to low: | the top page, or null 40 | its level 4 | version 20 |
+class Root {
+ public:
+  static constexpr uint8_t kHighestLevel = 15;
+
+  constexpr Root() = default;
+  explicit constexpr Root(uint64_t word) : word_(word) {}
+
+  constexpr Pointer page() const { return Pointer(Top::of(word_)); }
+  constexpr uint8_t level() const { return Level::of(word_); }
+  constexpr uint64_t word() const { return word_; }
+  constexpr Root changed_to(Pointer page, uint8_t level) const {
+    return Root(Top::put(page.bits()) | Level::put(level) | Version::put(Version::of(word_) + 1));
+  }
+
+ private:
+  using Top = Field<24, Pointer::kBits>;
+  using Level = Field<20, 4>;
+  using Version = Field<0, 20>;
+
+  uint64_t word_ = 0;
+};
+
+// One client's copies of roots and branches, so that it can go straight to a leaf. A branch stands
+// for some hundreds of entries, so the default size covers tens of millions.
+//
+// A lookup is a cache miss or two for each level and little else, so a list's top is one line, and
+// holds all that most lists need.
+class TreeCache {
+ public:
+  explicit TreeCache(size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  Root root(List list) const;
+  void remember(List list, Root root);
+  void remember(const Page& branch);
+  // The page of `level` that covered `key` when last seen, or null. Can also tell its `high`.
+  Pointer guess(List list, uint8_t level, Key key, Key* high = nullptr);
+  // Starts to fetch what `guess` will read first.
+  void prefetch(List list) const {
+    for (const size_t probe : {0, 1})
+      __builtin_prefetch(&tops_[(home_row(list) + probe) & (tops_.size() - 1)]);
+  }
+
+ private:
+  // A child of a branch.   High to low: | prefix of its `high` 64 | its copy's row 24 | page 40 |
+  struct Step {
+    uint64_t prefix = 0;
+    uint64_t page : Pointer::kBits = 0;
+    uint64_t row : 24 = 0;  // Zero until somebody has looked for the copy.
+  };
+  struct Branch {
+    std::vector<Step> steps;  // By rising key.
+    std::vector<Key> highs;   // Of the steps, and then the branch's own.
+  };
+  struct alignas(kLineBytes) Top {
+    static constexpr size_t kLeaves = 3;
+
+    uint32_t list = 0;
+    uint32_t row = 0;  // Of the root's copy.
+    Root root;
+    std::array<Step, kLeaves> leaves{};  // Its steps again, if they are leaves and so few.
+  };
+  static_assert(sizeof(Top) == kLineBytes);
+
+  size_t home_row(List list) const { return mix(list.id) & (tops_.size() - 1); }
+  size_t row_of(List list) const;
+  uint32_t copy_of(Pointer page) const;
+  void lift_leaves(Top& top);
+  void make_room();
+
+  size_t most_bytes_;
+  std::vector<Top> tops_ = std::vector<Top>(1);  // Open addressing, at most two thirds full.
+  size_t lists_ = 0;
+  std::vector<Branch> branches_ = std::vector<Branch>(1);  // The first is empty: none.
+  absl::flat_hash_map<uint64_t, uint32_t> rows_;           // By page.
+};
+
+}  // namespace farlist

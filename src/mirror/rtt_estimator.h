@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace farlist {
+
+// What this client has measured of the network. Every timeout and period derives from it (R5), and
+// none of them bears on safety.
+class RttEstimator {
+ public:
+  // The typical time from sending a message to reading its reply.
+  Nanos round_trip() const { return round_trip_; }
+
+  // How long a node may be silent before it is suspected: a multiple of the slowest recent reply,
+  // so that an overloaded machine is given longer instead of being repaired. A network's rare
+  // stalls are too rare for that to remember, but grow with its round trip.
+  Nanos timeout() const {
+    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), kLeastPatience, kMostPatience);
+  }
+
+  void replied(Nanos took) {
+    // One stall should not pass for the network's speed.
+    round_trip_ += (std::min(took, 4 * round_trip_) - round_trip_) / 16;
+    round_trip_ = std::max(round_trip_, kMicrosecond);
+    slowest_ = std::max(slowest_, std::min(took, kMostPatience / 4));
+  }
+
+  // A suspected node answered after all.
+  void misjudged() { slowest_ = std::max(slowest_, timeout() / 2); }
+
+  // Forgets slow replies, by half in half a second of traffic.
+  void age(Nanos now) {
+    if (now < next_aging_) return;
+    next_aging_ = now + 50 * kMillisecond;
+    slowest_ -= slowest_ / 15;
+  }
+
+ private:
+  static constexpr Nanos kLeastPatience = 15 * kMillisecond;
+  static constexpr Nanos kMostPatience = 600 * kMillisecond;
+
+  Nanos round_trip_ = 20 * kMicrosecond;
+  Nanos slowest_ = 30 * kMillisecond;  // Until connections are made and measured.
+  Nanos next_aging_ = 0;
+};
+
+}  // namespace farlist

@@ -1,0 +1,151 @@
+#pragma once
+
+#include <coroutine>
+#include <queue>
+#include <vector>
+
+#include "base/random.h"
+#include "fabric/transport.h"
+#include "farlist/task.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+// Runs one client's coroutines on the thread that polls it, and is their only source of time and
+// of chance.
+class Scheduler {
+ public:
+  Scheduler(fabric::Transport& clock, uint64_t seed);
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+  ~Scheduler() { drop_tasks(); }
+
+  // Starts `task` now, and owns it until it ends.
+  void spawn(Task<> task);
+  // The same for work that is finite and that nobody waits for, such as an unlink.
+  void spawn_background(Task<> task);
+  size_t background_tasks() const { return background_tasks_; }
+  // Destroys every unfinished task where it stands. Nothing may be polled afterwards.
+  void drop_tasks();
+
+  void wake(std::coroutine_handle<> waiter) { ready_.push_back(waiter); }
+
+  struct [[nodiscard]] Sleep : std::suspend_always {
+    Scheduler& scheduler;
+    Nanos until;
+    void await_suspend(std::coroutine_handle<> waiter) const {
+      scheduler.timers_.push({until, waiter});
+    }
+  };
+  Sleep sleep(Nanos duration) { return {{}, *this, now() + std::max<Nanos>(duration, 1)}; }
+
+  struct [[nodiscard]] Pass : std::suspend_always {
+    Scheduler& scheduler;
+    void await_suspend(std::coroutine_handle<> waiter) const { scheduler.wake(waiter); }
+  };
+  // Lets the tasks that are ready run first.
+  Pass pass() { return {{}, *this}; }
+
+  // A poll is one turn. The clock is read once, as it begins.
+  void begin_turn();
+  bool run_ready();
+  void end_turn() { in_turn_ = false; }
+  // How long until some task is due.
+  Nanos idle_for();
+
+  Nanos now() {
+    if (!in_turn_) read_clock();
+    return now_;
+  }
+  // Like `now`, less the times when this process was stopped or not polling. Deadlines run on it,
+  // so that a reader who was paused for an hour carries on, and does not blame the cluster.
+  Nanos active_time() { return now() - absent_; }
+
+  Random& random() { return random_; }
+  Stats& stats() { return stats_; }
+
+ private:
+  struct Root;
+  struct Timer {
+    Nanos due;
+    std::coroutine_handle<> waiter;
+    bool operator<(const Timer& other) const { return due > other.due; }
+  };
+  // The spawned tasks form a ring, so that those still waiting can be destroyed.
+  struct Member {
+    Member* previous = this;
+    Member* next = this;
+    std::coroutine_handle<> frame;
+  };
+
+  Root adopt(Task<> task, size_t* count);
+  void read_clock();
+
+  fabric::Transport& clock_;
+  Nanos now_;
+  Nanos absent_ = 0;
+  bool in_turn_ = false;
+  std::vector<std::coroutine_handle<>> ready_;
+  std::priority_queue<Timer> timers_;
+  Member tasks_;
+  size_t background_tasks_ = 0;
+  Random random_;
+  Stats stats_;
+};
+
+struct Scheduler::Root {
+  struct promise_type : detail::PromiseBase, Member {
+    promise_type(Scheduler& scheduler, Task<>& task, size_t* count);
+    promise_type(const promise_type&) = delete;
+    ~promise_type();
+
+    Root get_return_object() const { return {}; }
+    std::suspend_never initial_suspend() const noexcept { return {}; }
+    std::suspend_never final_suspend() const noexcept { return {}; }
+    void return_void() const {}
+  };
+};
+
+// Lets tasks of one client wait for another of its tasks.
+class Signal {
+ public:
+  struct [[nodiscard]] Wait : std::suspend_always {
+    Signal& signal;
+    void await_suspend(std::coroutine_handle<> waiter) const { signal.waiters_.push_back(waiter); }
+  };
+  Wait wait() { return {{}, *this}; }
+  size_t waiters() const { return waiters_.size(); }
+
+  void notify_all(Scheduler& scheduler) {
+    for (const auto waiter : waiters_) scheduler.wake(waiter);
+    waiters_.clear();
+  }
+
+ private:
+  std::vector<std::coroutine_handle<>> waiters_;
+};
+
+// Tasks that run side by side. Once it has one, a group must be joined.
+class Group {
+ public:
+  explicit Group(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void spawn(Task<> task) { scheduler_.spawn(count(std::move(task))); }
+  size_t size() const { return running_; }
+  Task<> join() {
+    if (running_ != 0) co_await finished_.wait();
+  }
+
+ private:
+  Task<> count(Task<> task) {
+    ++running_;
+    co_await task;
+    if (--running_ == 0) finished_.notify_all(scheduler_);
+  }
+
+  Scheduler& scheduler_;
+  size_t running_ = 0;
+  Signal finished_;
+};
+
+}  // namespace farlist

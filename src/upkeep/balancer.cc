@@ -1,0 +1,266 @@
+#include "upkeep/balancer.h"
+
+#include <algorithm>
+#include <map>
+
+namespace farlist {
+namespace {
+
+// A node is given copies only once it has answered this often, so that a flapping one is left be.
+constexpr int kAnswersToTrust = 3;
+// A move stops its home for the time of a copy, so moves are spaced out.
+constexpr int kMovesAtOnce = 8;
+constexpr Nanos kPauseBetweenMoves = 10 * kMillisecond;
+
+// Stands in an inventory for a region that this round of tending has put to use.
+constexpr FenceKey kTaken = FenceKey::claimed(0, 0, 0);
+constexpr double kFull = 1;
+constexpr double kDraining = 2;  // Fuller than full.
+
+// The share of its regions that a node would use with `extra` more.
+double load(const Inventory& node, int extra = 0) {
+  const auto regions = static_cast<double>(node.keys.size());
+  return (regions - static_cast<double>(node.spare()) + extra) / regions;
+}
+
+// Far less than any one region adds to a load.
+double tie_breaker(Random& random) { return 1e-9 * static_cast<double>(random.below(1000)); }
+
+// How many homes would still have two copies after the loss of any machine.
+size_t room_on(const std::vector<NodeInfo>& nodes) {
+  std::map<std::string, size_t> machines;
+  size_t regions = 0;
+  for (const NodeInfo& node : nodes) {
+    if (node.draining) continue;
+    machines[node.machine] += node.regions;
+    regions += node.regions;
+  }
+  std::vector<size_t> sizes;
+  for (const auto& [name, size] : machines) sizes.push_back(size);
+  if (sizes.size() < 2) return 0;
+  std::ranges::sort(sizes, std::greater{});
+  // Two machines have no third to rebuild on, so they need keep no room for it.
+  if (sizes.size() > 2) {
+    regions -= sizes.front();
+    sizes.erase(sizes.begin());
+  }
+  const size_t pairs = std::min(regions / 2, regions - sizes.front());
+  return std::min(kMaxHomes, pairs - pairs / 8);  // The margin is for racing repairers.
+}
+
+void record(std::vector<Inventory>& nodes, Site site, FenceKey key) {
+  const auto id_of = [](const Inventory& inventory) { return inventory.node.id; };
+  std::ranges::find(nodes, site.node, id_of)->keys[site.region] = key;
+}
+
+}  // namespace
+
+Task<bool> Balancer::run_once() {
+  if (!co_await homes_.reload_nodes()) co_return false;
+  // A home whose maker never heard that it was accepted may have left no other trace.
+  if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
+  nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  co_await free_uncommitted();
+  std::vector<int> answered(fabric::kMaxNodes);
+  for (const Inventory& node : nodes_) {
+    answered[node.node.id] = answered_.empty() ? 1 : answered_[node.node.id] + 1;
+  }
+  answered_ = std::move(answered);
+
+  for (Inventory& node : nodes_) co_await memory_.regions().collect(node);
+  if (co_await rebalance()) co_return true;
+  // A cluster is founded on purpose, once all its first nodes are there.
+  if (homes_.count() != 0) co_await make_homes();
+  co_return false;
+}
+
+Task<bool> Balancer::grow(bool needs_every_node) {
+  const bool loaded = co_await homes_.reload();
+  if (!loaded) co_return false;
+  nodes_ = co_await memory_.regions().inventory(homes_.nodes());
+  if (needs_every_node && nodes_.size() < homes_.nodes().size()) co_return false;
+  co_return co_await make_homes();
+}
+
+// While a copy waits for a place, a node that has no spare region takes back one that was claimed
+// for a new home, and still is a round later. The maker may be only slow, so it is left its other
+// region to be repaired from.
+Task<> Balancer::free_uncommitted() {
+  const std::vector<FenceKey> before = std::exchange(uncommitted_, {});
+  std::erase_if(revoked_, [&](FenceKey claim) { return claim.home() < homes_.count(); });
+  if (!lone_machine() && std::ranges::none_of(homes_.nodes(), &NodeInfo::draining)) co_return;
+  for (Inventory& node : nodes_) {
+    for (size_t region = 0; region < node.keys.size() && node.spare() == 0; ++region) {
+      const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
+      if (copy.key.state() != FenceKey::kClaimed || copy.key.epoch() != 1) continue;
+      if (copy.key.home() < homes_.count() || std::ranges::count(revoked_, copy.key) != 0) continue;
+      uncommitted_.push_back(copy.key);
+      if (std::ranges::count(before, copy.key) == 0) continue;
+      revoked_.push_back(copy.key);
+      const bool freed = co_await memory_.regions().rekey(copy, FenceKey::free());
+      if (freed) node.keys[region] = FenceKey::free();
+    }
+  }
+}
+
+// A machine that is away counts too. Otherwise the other two of three would be filled as if they
+// were all, and once it was back, it might be too small to stand in for either.
+size_t Balancer::room_for_homes() const {
+  std::vector<NodeInfo> answering(nodes_.size());
+  std::ranges::transform(nodes_, answering.begin(), &Inventory::node);
+  return std::min(room_on(answering), room_on(homes_.nodes()));
+}
+
+// The two emptiest nodes on different machines, with ties broken by chance so that every node has
+// many partners to be rebuilt from.
+std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries) {
+  const auto emptiest = [&](const Inventory* partner) {
+    Inventory* best = nullptr;
+    double least = kFull;
+    for (Inventory& node : nodes_) {
+      const double used = load(node) + tie_breaker(memory_.random());
+      if (used >= least || node.node.draining) continue;
+      if (partner != nullptr && partner->node.machine == node.node.machine) continue;
+      best = &node;
+      least = used;
+    }
+    return best;
+  };
+  Inventory* first = emptiest(nullptr);
+  Inventory* second = first == nullptr ? nullptr : emptiest(first);
+  if (second == nullptr) return std::nullopt;
+  if (primaries[first->node.id] > primaries[second->node.id]) std::swap(first, second);
+  ++primaries[first->node.id];
+  const Plan plan{first->draw_spare(memory_.random()), second->draw_spare(memory_.random())};
+  for (const Copy& copy : {plan.primary, plan.mirror}) record(nodes_, copy.site, kTaken);
+  return plan;
+}
+
+Task<bool> Balancer::prepare(Route route, Plan plan) {
+  const FenceKey claim = FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  for (const Copy& spare : std::array{plan.primary, plan.mirror}) {
+    if (!co_await memory_.regions().rekey(spare, claim)) co_return false;
+    if (spare.key.state() == FenceKey::kPristine) continue;
+    const Copy used{spare.site, claim};
+    if (!co_await memory_.regions().fill(used, std::nullopt)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Balancer::make_homes() {
+  std::vector<size_t> primaries(fabric::kMaxNodes + 1);
+  size_t lost = 0;
+  for (size_t home = 0; home < homes_.count(); ++home) {
+    ++primaries[homes_.route(home).at.primary.node];
+    lost += static_cast<size_t>(homes_.lost(home));
+    // Mending comes before growing.
+    if (!homes_.lost(home) && !homes_.writable(home)) co_return false;
+  }
+  const size_t wanted = std::min(kMaxHomes, room_for_homes() + lost);
+  while (homes_.count() < wanted) {
+    const std::optional<Plan> plan = plan_home(primaries);
+    if (!plan) break;
+    const auto nonce = static_cast<uint32_t>(memory_.random().below(FenceKey::kNonces));
+    const Route route{static_cast<HomeId>(homes_.count()),
+                      {1, plan->primary.site, plan->mirror.site, nonce}};
+    if (!co_await prepare(route, *plan)) co_return false;
+    const std::optional<Route> accepted = co_await homes_.advance(route);
+    if (!accepted) co_return false;
+    co_await memory_.regions().open(*accepted);
+    if (accepted->at != route.at) co_return co_await homes_.reload();  // Another is at it.
+  }
+  co_return true;
+}
+
+// Some copy on `from` whose partner is not on the machine of `to`.
+std::optional<Balancer::Move> Balancer::choose_copy(const Inventory& from, const Inventory& to) {
+  const size_t start = memory_.random().below(from.keys.size());
+  for (size_t i = 0; i < from.keys.size(); ++i) {
+    const Site site{from.node.id, static_cast<RegionId>((start + i) % from.keys.size())};
+    const Route route = homes_.route(from.keys[site.region].home());
+    if (!homes_.writable(route.home)) continue;
+    if (site != route.at.primary && site != route.at.mirror) continue;
+    const Site stays = site == route.at.primary ? route.at.mirror : route.at.primary;
+    const NodeInfo* partner = homes_.node(stays.node);
+    if (partner == nullptr || partner->machine == to.node.machine) continue;
+    return Move{route.home, site, to.draw_spare(memory_.random())};
+  }
+  return std::nullopt;
+}
+
+bool Balancer::can_take_a_copy(const Inventory& node) const {
+  return !node.node.draining && node.spare() != 0 && answered_[node.node.id] >= kAnswersToTrust;
+}
+
+// The machine of some home's only copy that answers.
+std::optional<std::string> Balancer::lone_machine() const {
+  const Batcher& batcher = memory_.batcher();
+  for (size_t home = 0; home < homes_.count(); ++home) {
+    const Placement at = homes_.route(home).at;
+    if (batcher.suspected(at.primary.node) == batcher.suspected(at.mirror.node)) continue;
+    const Site answers = batcher.suspected(at.mirror.node) ? at.primary : at.mirror;
+    if (const NodeInfo* node = homes_.node(answers.node)) return node->machine;
+  }
+  return std::nullopt;
+}
+
+// If all spare regions are on `machine`, a home that is alone there can use none of them. Another
+// home can, and leaves a region elsewhere.
+std::optional<Balancer::Move> Balancer::make_room_beside(const std::string& machine) {
+  const auto elsewhere = [&](const Inventory& node) {
+    return node.node.machine != machine && !node.node.draining;
+  };
+  for (const Inventory& node : nodes_) {
+    if (elsewhere(node) && node.spare() != 0) return std::nullopt;
+  }
+  for (const Inventory& to : nodes_) {
+    for (const Inventory& from : nodes_) {
+      if (!can_take_a_copy(to) || !elsewhere(from)) continue;
+      if (const std::optional<Move> move = choose_copy(from, to)) return move;
+    }
+  }
+  return std::nullopt;
+}
+
+// Mending comes before balancing, which could use up the room that was made for it.
+std::optional<Balancer::Move> Balancer::choose_move() {
+  const std::optional<std::string> lone = lone_machine();
+  return lone ? make_room_beside(*lone) : even_out();
+}
+
+std::optional<Balancer::Move> Balancer::even_out() {
+  struct Rank {
+    double load;
+    const Inventory* node;
+  };
+  std::vector<Rank> ranks;
+  for (const Inventory& node : nodes_) {
+    ranks.push_back({node.node.draining ? kDraining : load(node), &node});
+  }
+  std::ranges::stable_sort(ranks, {}, &Rank::load);
+  for (auto from = ranks.rbegin(); from != ranks.rend(); ++from) {
+    const double after = from->node->node.draining ? kFull : load(*from->node, -1);
+    for (const Rank& to : ranks) {
+      if (to.node->node.draining || load(*to.node, 1) > after) break;
+      if (!can_take_a_copy(*to.node)) continue;
+      if (const std::optional<Move> move = choose_copy(*from->node, *to.node)) return move;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns whether it moved anything.
+Task<bool> Balancer::rebalance() {
+  int moves = 0;
+  for (; moves < kMovesAtOnce; ++moves) {
+    const std::optional<Move> move = choose_move();
+    if (!move) break;
+    if (!co_await memory_.repair().move(move->home, move->from, move->to)) break;
+    record(nodes_, move->to.site, kTaken);
+    record(nodes_, move->from, FenceKey::free());  // As it will be once collected.
+    co_await memory_.scheduler().sleep(kPauseBetweenMoves);
+  }
+  co_return moves != 0;
+}
+
+}  // namespace farlist

@@ -1,0 +1,51 @@
+#include "mirror/fence_key.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace farlist {
+namespace {
+
+constexpr Placement kAt{7, {1, 2}, {3, 4}};
+
+TEST(FenceKey, NodeThatHasJustStartedIsSpare) {
+  EXPECT_EQ(FenceKey(0).state(), FenceKey::kPristine);
+  EXPECT_TRUE(FenceKey(0).spare());
+  EXPECT_TRUE(FenceKey::free().spare());
+  EXPECT_FALSE(FenceKey::claimed(0, 1, 0).spare());
+}
+
+TEST(FenceKey, EitherOpenKeyTellsThePlacement) {
+  constexpr Placement kLargest{
+      (1 << 23) - 1, {fabric::kMaxNodes - 1, fabric::kMaxRegions - 1}, {0, 0}};
+  for (const Placement& at : {kAt, kLargest, Placement{2, {5, 6}}}) {
+    const FenceKey key = FenceKey::primary(kMaxHomes - 1, at);
+    EXPECT_EQ(key.home(), kMaxHomes - 1);
+    EXPECT_EQ(key.placement(at.primary), at);
+    EXPECT_EQ(FenceKey::mirror(0, at).placement(at.mirror), at);
+  }
+}
+
+TEST(FenceKey, OtherKeysTellNone) {
+  EXPECT_FALSE(FenceKey::sealed(1, 7).placement(kAt.primary));
+  EXPECT_FALSE(FenceKey::claimed(1, 7, 9).placement(kAt.primary));
+  EXPECT_FALSE(FenceKey::free().placement(kAt.primary));
+}
+
+TEST(FenceKey, NeverRepeatsAcrossStatesHomesEpochsAndNonces) {
+  std::set<uint64_t> words{FenceKey().word(), FenceKey::free().word()};
+  for (const HomeId home : {0, 1}) {
+    for (Placement at = kAt; at.epoch < kAt.epoch + 2; ++at.epoch) {
+      for (const FenceKey key :
+           {FenceKey::primary(home, at), FenceKey::mirror(home, at),
+            FenceKey::sealed(home, at.epoch), FenceKey::claimed(home, at.epoch, 0),
+            FenceKey::claimed(home, at.epoch, FenceKey::kNonces - 1)}) {
+        EXPECT_TRUE(words.insert(key.word()).second);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace farlist
