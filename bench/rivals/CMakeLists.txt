@@ -5,7 +5,7 @@ pkg_check_modules(hiredis REQUIRED IMPORTED_TARGET hiredis)
 
 add_library(rival_main STATIC rival_main.cc)
 target_compile_options(rival_main PRIVATE -O1)
-target_link_libraries(rival_main PUBLIC farlist_floor PRIVATE CLI11::CLI11)
+target_link_libraries(rival_main PUBLIC floor_run PRIVATE CLI11::CLI11)
 
 add_executable(locked_floor locked_floor.cc)
 target_link_libraries(locked_floor PRIVATE rival_main)

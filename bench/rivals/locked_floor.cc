@@ -9,8 +9,8 @@
 #include <unordered_map>
 
 #include "client/engine.h"
-#include "floor/floor.h"
-#include "floor/report.h"
+#include "floor/report/report.h"
+#include "floor/run/floor.h"
 #include "rival_main.h"
 
 namespace farlist::bench {

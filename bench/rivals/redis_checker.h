@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "floor/tally.h"
+#include "floor/report/tally.h"
 #include "redis_link.h"
 #include "shards.h"
 

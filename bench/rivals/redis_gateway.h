@@ -3,8 +3,8 @@
 #include <deque>
 #include <queue>
 
-#include "floor/blotter.h"
-#include "floor/tally.h"
+#include "floor/report/tally.h"
+#include "floor/workers/blotter.h"
 #include "redis_link.h"
 #include "shards.h"
 

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "floor/workload.h"
+#include "floor/workload/workload.h"
 
 namespace farlist::bench {
 

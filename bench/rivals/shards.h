@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "floor/order_flow.h"
+#include "floor/workload/order_flow.h"
 
 namespace farlist::bench {
 

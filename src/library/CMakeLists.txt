@@ -21,7 +21,6 @@ set_target_properties(farlist_library PROPERTIES
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/farlist)
 write_basic_package_version_file(farlist-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(TARGETS farlist_library EXPORT farlist-targets)
-install(TARGETS farlist_program)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 install(EXPORT farlist-targets NAMESPACE farlist:: DESTINATION ${package_folder})
 install(FILES farlist-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/farlist-config-version.cmake

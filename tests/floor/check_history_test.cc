@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "floor/check.h"
+#include "floor/check/check.h"
 
 namespace farlist::floor {
 namespace {

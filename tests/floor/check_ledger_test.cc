@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "floor/check.h"
+#include "floor/check/check.h"
 
 namespace farlist::floor {
 namespace {

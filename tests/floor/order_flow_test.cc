@@ -1,4 +1,4 @@
-#include "floor/order_flow.h"
+#include "floor/workload/order_flow.h"
 
 #include <map>
 #include <set>

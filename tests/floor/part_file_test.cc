@@ -1,4 +1,4 @@
-#include "floor/part_file.h"
+#include "floor/report/part_file.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "floor/tally.h"
+#include "floor/report/tally.h"
 
 #include <memory>
 

@@ -1,4 +1,4 @@
-#include "floor/trace.h"
+#include "floor/replay/trace.h"
 
 #include <sstream>
 

@@ -1,4 +1,4 @@
-#include "floor/workload.h"
+#include "floor/workload/workload.h"
 
 #include <filesystem>
 

@@ -2,7 +2,7 @@
 // the time is simulated.
 #include <numeric>
 
-#include "floor/draws.h"
+#include "floor/workload/draws.h"
 #include "sim/story.h"
 
 namespace farlist::sim {

@@ -1,0 +1,43 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+
+add_executable(farlist_program
+  check_command.cc
+  command.cc
+  down_command.cc
+  drain_command.cc
+  dump_command.cc
+  floor_command.cc
+  init_command.cc
+  janitor_command.cc
+  line_reader.cc
+  logging.cc
+  main.cc
+  merge_command.cc
+  metrics_command.cc
+  node_command.cc
+  outputs.cc
+  replay_command.cc
+  request.cc
+  restart_command.cc
+  restore_command.cc
+  retire_command.cc
+  shell.cc
+  shell_command.cc
+  status_command.cc
+  up_command.cc)
+set_target_properties(farlist_program PROPERTIES OUTPUT_NAME farlist)
+target_compile_definitions(farlist_program PRIVATE FARLIST_VERSION="${PROJECT_VERSION}")
+# Parsing arguments needs no speed, and optimising the parser anew for each command doubles the build.
+target_compile_options(farlist_program PRIVATE -O1)
+target_link_libraries(farlist_program PRIVATE
+  farlist_cluster
+  farlist_dump
+  floor_replay
+  floor_run
+  absl::strings
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json
+  spdlog::spdlog)
+install(TARGETS farlist_program)

@@ -1,0 +1,92 @@
+#include <sstream>
+
+#include "cli/commands.h"
+#include "cli/outputs.h"
+#include "floor/report/part_file.h"
+#include "floor/run/floor.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string workload;
+  floor::Address address;
+  std::string transport;
+  std::string seed;
+  std::vector<std::string> overrides;
+  Outputs outputs;
+  std::string part;
+  std::string part_file;
+};
+
+Answer<floor::Part> parse_part(const std::string& text) {
+  constexpr uint32_t kMostParts = 10'000;
+  floor::Part part;
+  if (text.empty()) return part;
+  std::istringstream in(text);
+  char slash = 0;
+  in >> part.index >> slash >> part.count;
+  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts) {
+    return part;
+  }
+  return failure("--part must be I/N, with I from 0 to N - 1, not `{}`", text);
+}
+
+Answer<Exit> run(Arguments arguments) {
+  if (!arguments.seed.empty()) arguments.overrides.push_back("seed=" + arguments.seed);
+  const Answer<floor::Workload> workload =
+      floor::load_workload(arguments.workload, arguments.overrides);
+  FARLIST_TRY(workload);
+  const Answer<floor::Part> part = parse_part(arguments.part);
+  FARLIST_TRY(part);
+  FARLIST_TRY(arguments.outputs.check());
+  FARLIST_TRY(check_writable(arguments.part_file));
+
+  floor::FloorOptions options = {.address = arguments.address, .part = *part};
+  if (!arguments.transport.empty()) {
+    options.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
+  }
+  Answer<floor::Findings> findings = floor::run_floor(*workload, options);
+  FARLIST_TRY(findings);
+  if (arguments.part.empty()) {
+    fmt::print(stderr, "Checking the history.\n");
+    findings->judge(0);
+    return arguments.outputs.publish(*findings);
+  }
+  const Answer<std::string> bytes = floor::encode_part(std::move(*findings));
+  FARLIST_TRY(bytes);
+  FARLIST_TRY(write_output(arguments.part_file, *bytes));
+  fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);
+  return Exit::kOk;
+}
+
+}  // namespace
+
+void add_floor(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command(
+      program,
+      {"floor", "Trade a workload while things fail, measure the waits, and check the answers",
+       "workloads/faults.toml --set gateways.rate=200000 --html floor.html"},
+      [arguments] { return run(*arguments); });
+  command.add_option("WORKLOAD", arguments->workload, "A file like workloads/harlow.toml")
+      ->required();
+  CLI::Option* const cluster =
+      add_cluster_option(command, arguments->address.cluster)->required(false);
+  add_secret_option(command, arguments->address.secret_file);
+  command.add_option("--transport", arguments->transport, "Of its own cluster; shm by default")
+      ->check(CLI::IsMember({"shm", "tcp"}));
+  command.add_option("--seed", arguments->seed, "Takes the place of the workload's");
+  command
+      .add_option("--set", arguments->overrides, "Overrides one key, such as books.deepest=1000")
+      ->allow_extra_args(false);
+  arguments->outputs.add_options(command);
+  CLI::Option* const part = command.add_option("--part", arguments->part,
+                                               "I/N: runs one of N machines' shares, I from 0");
+  CLI::Option* const part_file =
+      command.add_option("--out", arguments->part_file, "Where a part leaves its file for `merge`");
+  part->needs(cluster, part_file)->excludes("--report", "--html");
+  part_file->needs(part);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,46 @@
+#include "cli/outputs.h"
+
+#include <filesystem>
+
+#include "directory/files.h"
+#include "directory/trust.h"
+#include "floor/report/report.h"
+
+namespace farlist::cli {
+
+Answer<void> check_writable(const std::string& path) {
+  if (path.empty()) return {};
+  if (const Answer<void> checked = check_output(path); !checked) {
+    return failure("cannot write {}: {}", path, checked.error());
+  }
+  return {};
+}
+
+Answer<void> write_output(const std::string& path, std::string_view contents) {
+  const Answer<fabric::Descriptor> file = open_output(path);
+  if (!file) return failure("cannot write {}: {}", path, file.error());
+  return write_all(file->get(), contents, path);
+}
+
+void Outputs::add_options(CLI::App& command) {
+  command.add_option("--report", report, "Writes every figure to this file, as JSON");
+  command.add_option("--html", html, "Writes a page of charts and verdicts to this file");
+}
+
+Answer<void> Outputs::check() const {
+  FARLIST_TRY(check_writable(report));
+  return check_writable(html);
+}
+
+Answer<Exit> Outputs::publish(const floor::Findings& findings) const {
+  const floor::Report figures = floor::make_report(findings);
+  fmt::print("{}", floor::summarize(figures));
+  if (!report.empty()) FARLIST_TRY(write_output(report, floor::to_text(figures)));
+  if (!html.empty()) {
+    FARLIST_TRY(write_output(html, floor::make_page(figures)));
+    fmt::print("Charts: file://{}\n", std::filesystem::absolute(html).string());
+  }
+  return findings.verdict.violations() == 0 ? Exit::kOk : Exit::kFoundFault;
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,60 @@
+#include <fstream>
+
+#include "cli/commands.h"
+#include "cli/outputs.h"
+#include "floor/replay/replay.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string trace;
+  floor::ReplayOptions options;
+  Outputs outputs;
+};
+
+Answer<Exit> run(const Arguments& arguments) {
+  if (!(arguments.options.speed >= 0)) return failure("--speed must be 0 or more");
+  std::ifstream file(arguments.trace);
+  if (!file) return system_failure("cannot read {}", arguments.trace);
+  const Answer<floor::Trace> trace = floor::parse_trace(file, arguments.trace);
+  FARLIST_TRY(trace);
+  FARLIST_TRY(arguments.outputs.check());
+  const Answer<floor::Findings> findings = floor::run_replay(*trace, arguments.options);
+  FARLIST_TRY(findings);
+  FARLIST_TRY(arguments.outputs.publish(*findings));
+
+  const floor::UpdateTally& tally = findings->updates;
+  const auto met = [&](Error error) { return tally.answers.at(static_cast<size_t>(error)); };
+  fmt::print("Of {} rows, {} met `exists` and {} met `absent`.\n", trace->rows.size(),
+             met(Error::kExists), met(Error::kAbsent));
+  if (tally.errors == 0) return Exit::kOk;
+  return failure("{} rows failed, {} of them because the cluster is full", tally.errors,
+                 met(Error::kFull));
+}
+
+}  // namespace
+
+void add_replay(CLI::App& program) {
+  constexpr uint32_t kMostGateways = 10'000;
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      add_command(program,
+                  {"replay", "Send recorded order flow to a cluster, and measure the waits",
+                   "trace.csv --cluster /tmp/books --gateways 4 --speed 10"},
+                  [arguments] { return run(*arguments); });
+  floor::ReplayOptions& options = arguments->options;
+  command
+      .add_option("TRACE", arguments->trace, "Columns: at_ns,gateway,list,op,price,time,id,value")
+      ->required();
+  add_cluster_option(command, options.address.cluster);
+  add_secret_option(command, options.address.secret_file);
+  add_number(command, "--gateways", options.gateways, "Processes; gateway g runs in number g % N",
+             1, kMostGateways)
+      ->capture_default_str();
+  command.add_option("--speed", options.speed, "Times the recorded pace; 0 is as fast as possible")
+      ->capture_default_str();
+  arguments->outputs.add_options(command);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,60 @@
+#include "floor/check/lifetime.h"
+
+#include <algorithm>
+
+namespace farlist::floor {
+
+using Outcome = Operation::Outcome;
+
+void Lifetime::note_update(const Operation& operation) {
+  const bool ok = operation.outcome == Outcome::kOk;
+  const bool in_doubt = operation.outcome == Outcome::kInDoubt;
+  if (operation.kind == Operation::Kind::kInsert) {
+    told_exists_ |= operation.outcome == Outcome::kExists;
+    ever_in_doubt_ |= in_doubt;
+    if (ok || operation.outcome == Outcome::kExists) {
+      must_from_ = std::min(must_from_, operation.ended);
+    }
+    if (!ok && !in_doubt) return;
+    ++lives_;
+    may_from_ = std::min(may_from_, operation.began);
+    inserts_ended_ = std::max(inserts_ended_, operation.ended);
+    return;
+  }
+  if (ok || in_doubt) first_cancel_began_ = std::min(first_cancel_began_, operation.began);
+  if (!ok) return;
+  ++cancels_;
+  must_from_ = std::min(must_from_, operation.ended);
+  seen_until_ = std::max(seen_until_, operation.began);
+  may_until_ = std::min(may_until_, operation.ended);
+}
+
+Nanos Lifetime::must_until() const { return std::max(first_cancel_began_, seen_until_); }
+
+std::optional<Lifetime::Objection> Lifetime::objection() const {
+  if (told_exists_ && !ever_in_doubt_) {
+    return Objection{Breach::kWrongAnswer, "was new, but its insert said `exists`"};
+  }
+  if (cancels_ > (tangled() ? lives_ : std::min<uint16_t>(lives_, 1))) {
+    return Objection{Breach::kGhost, "was cancelled more often than it was inserted"};
+  }
+  if (may_until_ < may_from_) return Objection{Breach::kGhost, "was cancelled before its insert"};
+  return std::nullopt;
+}
+
+void Lifetime::note_sighting(Nanos began, Nanos ended) {
+  if (!may_overlap(began, ended)) return;  // The check of walks will object.
+  must_from_ = std::min(must_from_, ended);
+  seen_until_ = std::max(seen_until_, began);
+}
+
+std::optional<Lifetime::Objection> Lifetime::note_absence(Nanos began, Nanos ended) {
+  if (began <= must_from()) return std::nullopt;
+  if (ended < must_until()) {
+    return Objection{Breach::kLost, "was in its list, but a cancel said `absent`"};
+  }
+  may_until_ = std::min(may_until_, ended);
+  return std::nullopt;
+}
+
+}  // namespace farlist::floor

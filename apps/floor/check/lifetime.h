@@ -1,0 +1,62 @@
+// When one order may have been in its list, and when it must have been, by the answers about it.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string_view>
+
+#include "floor/check/history.h"
+#include "floor/check/verdict.h"
+
+namespace farlist::floor {
+
+// An order enters its list once and leaves it at most once, so linearizability needs no search:
+// each answer is a bound on one of those two moments.
+//
+//   ----[ enters ]=================[ leaves ]---->
+//   may_from    must_from    must_until    may_until
+//
+// The calls are to be made in three passes over the operations: every `note_update`, then every
+// `note_sighting`, then every `note_absence`.
+class Lifetime {
+ public:
+  struct Objection {
+    Breach breach;
+    std::string_view why;
+  };
+
+  void note_update(const Operation& operation);
+  // The order was in its list at some moment of this span.
+  void note_sighting(Nanos began, Nanos ended);
+  // The order was not in its list at some moment of this span.
+  std::optional<Objection> note_absence(Nanos began, Nanos ended);
+  // What the updates alone contradict.
+  std::optional<Objection> objection() const;
+
+  // An insert in doubt was repeated while a cancel was about, so the order may have come, gone and
+  // come again. Then only the number of its cancels and the first insert's start bind it.
+  bool tangled() const { return lives_ > 1 && first_cancel_began_ <= inserts_ended_; }
+
+  bool may_overlap(Nanos began, Nanos ended) const {
+    return may_from_ <= ended && (began <= may_until_ || tangled());
+  }
+  Nanos must_from() const { return tangled() ? kNever : must_from_; }
+  Nanos must_until() const;
+
+ private:
+  static constexpr Nanos kAlways = std::numeric_limits<Nanos>::min();
+
+  Nanos may_from_ = kNever;
+  Nanos must_from_ = kNever;
+  Nanos may_until_ = kNever;
+  Nanos seen_until_ = kAlways;
+  Nanos first_cancel_began_ = kNever;
+  Nanos inserts_ended_ = kAlways;
+  uint16_t lives_ = 0;
+  uint16_t cancels_ = 0;
+  bool told_exists_ = false;
+  bool ever_in_doubt_ = false;
+};
+
+}  // namespace farlist::floor

@@ -1,0 +1,220 @@
+#include "floor/report/part_file.h"
+
+#include <lzma.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <tuple>
+
+#include "directory/files.h"
+#include "floor/report/archive.h"
+
+namespace farlist::floor {
+namespace {
+
+// | magic | the archive's size 8 | the archive as an xz stream, which carries a checksum |
+constexpr std::string_view kMagic = "farlist part 1\n";
+constexpr uint32_t kXzPreset = 4;
+constexpr uint64_t kMostArchiveBytes = uint64_t{16} << 30;
+
+// `field` gives a reference to one field of a row.
+template <typename Archive, typename Rows, typename Field>
+void column(Archive& archive, Rows& rows, Field field) {
+  archive.column(
+      rows, [&](const auto& row) { return std::invoke(field, row); },
+      [&](auto& row, uint64_t value) {
+        auto& place = std::invoke(field, row);
+        place = static_cast<std::remove_reference_t<decltype(place)>>(value);
+      });
+}
+
+// Sorted IDs change gateway seldom and serial number little, if the two are kept apart.
+template <typename Archive, typename Rows, typename Field>
+void id_columns(Archive& archive, Rows& rows, Field id) {
+  constexpr OrderId kSerialMask = (OrderId{1} << kSerialBits) - 1;
+  archive.column(
+      rows, [&](const auto& row) { return std::invoke(id, row) >> kSerialBits; },
+      [&](auto& row, uint64_t gateway) { std::invoke(id, row) = gateway << kSerialBits; });
+  archive.column(
+      rows, [&](const auto& row) { return std::invoke(id, row) & kSerialMask; },
+      [&](auto& row, uint64_t serial) { std::invoke(id, row) |= serial; });
+}
+
+template <typename Archive, typename Rows>
+void span_columns(Archive& archive, Rows& rows) {
+  // Shifts round down, also below zero. This one makes a step of 1.024 µs.
+  constexpr int kShift = 10;
+  archive.column(
+      rows, [](const auto& row) { return row.began >> kShift; },
+      [](auto& row, Nanos steps) { row.began = steps << kShift; });
+  archive.column(
+      rows,
+      [](const auto& row) {
+        return row.ended == kNever ? 0 : (row.ended >> kShift) + 1 - (row.began >> kShift);
+      },
+      [](auto& row, Nanos steps) {
+        row.ended = steps == 0 ? kNever : row.began + (steps << kShift);
+      });
+}
+
+template <typename Archive>
+void describe_history(Archive& archive, History& history) {
+  std::vector<Operation>& operations = history.operations;
+  archive.plain(history.complete_until);
+  archive.size(operations);
+  id_columns(archive, operations, [](auto& row) -> auto& { return row.key.id; });
+  column(archive, operations, [](auto& row) -> auto& { return row.key.price; });
+  column(archive, operations, [](auto& row) -> auto& { return row.key.time; });
+  column(archive, operations, &Operation::book);
+  column(archive, operations, &Operation::kind);
+  column(archive, operations, &Operation::outcome);
+  span_columns(archive, operations);
+
+  archive.size(history.walks);
+  for (const auto field : {&Walk::book, &Walk::walker, &Walk::added, &Walk::removed}) {
+    column(archive, history.walks, field);
+  }
+  column(archive, history.walks, &Walk::whole);
+  span_columns(archive, history.walks);
+  archive.size(history.changes);
+  id_columns(archive, history.changes, std::identity());
+}
+
+template <typename Archive>
+void describe_findings(Archive& archive, Findings& findings) {
+  Setting& setting = findings.setting;
+  archive.text(setting.workload);
+  archive.text(setting.transport);
+  archive.plain(setting.seed, setting.nodes, setting.memory_mib, setting.gateways, setting.checkers,
+                setting.lists, setting.lanes, setting.parts, setting.run, setting.warmup,
+                setting.measured, setting.moment);
+  archive.plain(findings.hosts.front(), findings.updates, findings.walks, findings.memory,
+                findings.verdict.breaches);
+  archive.size(findings.verdict.examples);
+  for (std::string& example : findings.verdict.examples) archive.text(example);
+  archive.size(findings.acked_by_gateway);
+  column(archive, findings.acked_by_gateway, std::identity());
+  archive.size(findings.nodes);
+  for (NodeLoad& node : findings.nodes) {
+    archive.text(node.machine);
+    archive.plain(node.id, node.messages, node.verbs);
+  }
+  archive.size(findings.incidents);
+  for (Incident& incident : findings.incidents) {
+    archive.text(incident.kind);
+    archive.text(incident.target);
+    archive.plain(incident.of_machine, incident.from, incident.until);
+  }
+  archive.size(findings.ledger);
+  column(archive, findings.ledger, &LedgerLine::kind);
+  column(archive, findings.ledger, &LedgerLine::book);
+  id_columns(archive, findings.ledger, &LedgerLine::order);
+  describe_history(archive, findings.history);
+}
+
+// The check does not mind the order of any of these, and the compressor does.
+void sort_for_compression(Findings& findings) {
+  History& history = findings.history;
+  std::ranges::sort(findings.ledger, {}, [](const LedgerLine& line) {
+    return std::tuple(line.kind, line.book, line.order);
+  });
+  std::ranges::sort(history.operations, {}, [](const Operation& operation) {
+    return std::tuple(operation.book, operation.key.id, operation.began);
+  });
+  auto next = history.changes.begin();
+  for (const Walk& walk : history.walks) {
+    for (const uint32_t count : {walk.added, walk.removed}) {
+      std::sort(next, next + count);
+      next += count;
+    }
+  }
+}
+
+const uint8_t* octets(std::string_view bytes) {
+  return reinterpret_cast<const uint8_t*>(bytes.data());
+}
+
+Answer<std::string> decompress(std::string_view bytes) {
+  uint64_t size = 0;
+  size_t read = kMagic.size() + sizeof(size);
+  if (!bytes.starts_with(kMagic) || bytes.size() < read) return failure("is not a part's file");
+  ArchiveReader(bytes.substr(kMagic.size())).plain(size);
+  if (size > kMostArchiveBytes) return failure("is damaged");
+  std::string archive(size, '\0');
+  uint64_t memory_limit = kMostArchiveBytes;
+  size_t written = 0;
+  const lzma_ret outcome =
+      lzma_stream_buffer_decode(&memory_limit, 0, nullptr, octets(bytes), &read, bytes.size(),
+                                reinterpret_cast<uint8_t*>(archive.data()), &written, size);
+  if (outcome != LZMA_OK || written != size) return failure("is damaged");
+  return archive;
+}
+
+}  // namespace
+
+Answer<std::string> encode_part(Findings findings) {
+  sort_for_compression(findings);
+  ArchiveWriter archive;
+  describe_findings(archive, findings);
+  const uint64_t size = archive.bytes().size();
+  ArchiveWriter header;
+  header.plain(size);
+  std::string bytes = std::string(kMagic) + header.bytes();
+  size_t written = bytes.size();
+  bytes.resize(written + lzma_stream_buffer_bound(size));
+  if (lzma_easy_buffer_encode(kXzPreset, LZMA_CHECK_CRC64, nullptr, octets(archive.bytes()), size,
+                              reinterpret_cast<uint8_t*>(bytes.data()), &written,
+                              bytes.size()) != LZMA_OK) {
+    return failure("cannot compress the part's findings");
+  }
+  bytes.resize(written);
+  return bytes;
+}
+
+Answer<Findings> decode_part(std::string_view bytes) {
+  const Answer<std::string> plain = decompress(bytes);
+  FARLIST_TRY(plain);
+  Findings findings;
+  findings.hosts.resize(1);
+  ArchiveReader archive(*plain);
+  try {
+    describe_findings(archive, findings);
+  } catch (const std::out_of_range&) {
+    return failure("is from another version of farlist");
+  }
+  if (!archive.at_end()) return failure("is from another version of farlist");
+  return findings;
+}
+
+Answer<Findings> merge_part_files(const std::vector<std::string>& paths) {
+  std::map<uint32_t, Findings> parts;
+  for (const std::string& path : paths) {
+    const Answer<std::string> bytes = read_file(path);
+    FARLIST_TRY(bytes);
+    Answer<Findings> part = decode_part(*bytes);
+    if (!part) return failure("{} {}", path, part.error());
+    if (!parts.empty() && part->setting != parts.begin()->second.setting) {
+      return failure("{} and {} are from different runs", paths.front(), path);
+    }
+    const uint32_t index = part->hosts.front().part;
+    if (!parts.emplace(index, std::move(*part)).second) {
+      return failure("part {} is there twice", index);
+    }
+  }
+  for (uint32_t index = 0; index < parts.begin()->second.setting.parts; ++index) {
+    if (!parts.contains(index)) return failure("part {} is missing", index);
+  }
+  Findings all = std::move(parts.extract(0).mapped());
+  for (auto& [index, part] : parts) all.merge(std::move(part));
+  return all;
+}
+
+Nanos measured_clock_error(const Findings& findings) {
+  std::vector<Nanos> errors = {0, 0};
+  for (const Host& host : findings.hosts) errors.push_back(host.clock_error);
+  std::ranges::sort(errors, std::greater());
+  return errors[0] + errors[1];
+}
+
+}  // namespace farlist::floor

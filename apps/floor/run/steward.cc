@@ -1,0 +1,220 @@
+#include "floor/run/steward.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "client/open_or_create.h"
+#include "client/side_by_side.h"
+#include "cluster/survey.h"
+#include "floor/workers/walker.h"
+
+namespace farlist::floor {
+namespace {
+
+constexpr size_t kBatch = 4096;
+// On a slow network, setting up takes as long as its round trips do, divided by these. Changes to
+// lists that are still short get in each other's way, so all parts together make only so many.
+constexpr size_t kReadsInFlight = 256;
+constexpr size_t kChangesInFlightInAll = 1024;
+constexpr size_t kCancelsInFlightInAll = 2048;
+constexpr int kAttempts = 3;
+constexpr size_t kWholeList = std::numeric_limits<size_t>::max();
+constexpr Nanos kSurveyPeriod = 250 * kMillisecond;
+// Eras and sweeps slow down with the network, and a slot that was left behind takes two sweeps.
+constexpr Nanos kTimeToDrain = 10 * kSecond;
+constexpr Nanos kRoundTripsToDrain = 5000;
+
+// Runs `job` for each number below `count` that falls to this part.
+template <typename Job>
+Answer<void> for_share(AsyncClient& client, Part part, uint32_t count, size_t width, Job job) {
+  return explained(side_by_side(client, part.share_of(count), width,
+                                [&](size_t i) { return job(part.index + i * part.count); }));
+}
+
+Task<Result<void>> remove(AsyncClient& client, List list, Key key) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<void> removed = co_await client.cancel(list, key);
+    if (removed || removed.error() == Error::kAbsent) co_return Result<void>();
+    if (!is_passing(removed.error()) || attempt == kAttempts) co_return removed;
+  }
+}
+
+}  // namespace
+
+Nanos measure_round_trip(AsyncClient& client) {
+  constexpr size_t kMostPings = 5001;
+  const Nanos until = monotonic_now() + kSecond / 2;
+  std::vector<Nanos> times;
+  while (times.size() < kMostPings && monotonic_now() < until) {
+    if (const auto time = client.run(client.ping())) times.push_back(time->count());
+  }
+  std::ranges::sort(times);
+  return times.empty() ? 0 : times[times.size() / 2];
+}
+
+Answer<Nanos> measure_round_trip(const Address& address) {
+  Arena arena;
+  auto& median = arena.make<Nanos>();
+  const auto measure = [&](AsyncClient& client) {
+    median = measure_round_trip(client);
+    return Answer<void>();
+  };
+  FARLIST_TRY(run_to_end(Worker("timing a round trip", arena.make<Seat>(), address, measure)));
+  return median;
+}
+
+Steward::Steward(Stage& stage, Address address)
+    : stage_(stage),
+      address_(std::move(address)),
+      seat_(stage.arena().make<StewardSeat>(
+          Log(stage.arena().array<LedgerLine>(stage.most_orders() + stage.market().books())))) {}
+
+Answer<void> Steward::in_process(std::string name, Worker::Body body) {
+  return run_to_end(Worker(std::move(name), seat_.seat, address_, std::move(body)));
+}
+
+std::string Steward::name_of_list(uint32_t number) const {
+  const Market& market = stage_.market();
+  const BookId book = market.book_of_list(number);
+  return lane_name(market.name(book), number - market.first_list(book), market.lanes(book));
+}
+
+Answer<void> Steward::prepare_lists() {
+  return in_process("preparing the lists", [this](AsyncClient& client) -> Answer<void> {
+    const Part part = stage_.part();
+    const size_t width = std::clamp<size_t>(kChangesInFlightInAll / part.count, 1, kReadsInFlight);
+    FARLIST_TRY(for_share(client, part, stage_.market().lists(), width,
+                          [&](uint32_t number) { return prepare(client, number); }));
+    if (leftovers_.empty()) return {};
+    fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
+    Random random(stage_.workload().seed);
+    shuffle(leftovers_, random);
+    const size_t cancels = std::max(kSideBySide, kCancelsInFlightInAll / part.count);
+    return explained(side_by_side(client, leftovers_.size(), cancels, [&](size_t i) {
+      return remove(client, leftovers_[i].list, leftovers_[i].key);
+    }));
+  });
+}
+
+Task<Result<void>> Steward::prepare(AsyncClient& client, uint32_t number) {
+  const Result<List> list = co_await open_or_create(client, name_of_list(number));
+  if (!list) co_return tl::unexpected(list.error());
+  stage_.list(number) = *list;
+  std::vector<Entry> entries;
+  for (MergedWalk walk(client, {&*list, 1}); !walk.at_end();) {
+    const Result<void> outcome = co_await walk.advance(kBatch, entries);
+    if (!outcome) co_return outcome;
+  }
+  for (const Entry& entry : entries) leftovers_.push_back({.list = *list, .key = entry.key});
+  co_return Result<void>();
+}
+
+Answer<void> Steward::open_lists() {
+  return in_process("opening the lists", [this](AsyncClient& client) -> Answer<void> {
+    FARLIST_TRY(explained(side_by_side(client, stage_.market().lists(), kReadsInFlight,
+                                       [&](size_t number) { return open(client, number); })));
+    client.run(client.settle());
+    seat_.round_trip = measure_round_trip(client);
+    if (stage_.part().index != 0) return {};
+    Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
+    FARLIST_TRY(surveyor);
+    return surveyor->survey(SurveyDepth::kFull).map([this](const Survey& survey) {
+      seat_.strangers = survey.slots.live;
+      seat_.memory.slots = survey.slots.total;
+    });
+  });
+}
+
+Task<Result<void>> Steward::open(AsyncClient& client, uint32_t number) {
+  if (stage_.part().has(number)) co_return Result<void>();
+  for (int attempt = 1;; ++attempt) {
+    const Result<List> list = co_await client.open(name_of_list(number));
+    if (list) stage_.list(number) = *list;
+    if (list) co_return Result<void>();
+    if (!is_passing(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
+  }
+}
+
+Worker Steward::memory_watcher(const Schedule& schedule) {
+  const auto watch = [this, schedule](AsyncClient&) -> Answer<void> {
+    Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
+    FARLIST_TRY(surveyor);
+    uint64_t& peak = seat_.memory.awaiting_reuse_peak;
+    for (Nanos next = schedule.start; next < schedule.until;
+         next = monotonic_now() + kSurveyPeriod) {
+      FARLIST_TRY(nap_until(next));
+      const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
+      if (survey && monotonic_now() >= schedule.from) {
+        peak = std::max(peak, survey->slots.awaiting_reuse);
+      }
+    }
+    return {};
+  };
+  return {"the watcher of memory", seat_.seat, address_, watch};
+}
+
+Answer<void> Steward::audit() {
+  return in_process("reading the lists", [this](AsyncClient& client) -> Answer<void> {
+    FARLIST_TRY(read_books(client));
+    return stage_.part().index == 0 ? count_leaks(client) : Answer<void>();
+  });
+}
+
+// May be repeated. The ledger then has every order that any of the readings showed, once.
+Answer<void> Steward::read_books(AsyncClient& client) {
+  for (const LedgerLine& line : seat_.ledger.items()) {
+    noted_before_.emplace(line.order, line.book, line.kind);
+  }
+  entries_read_ = 0;
+  FARLIST_TRY(for_share(client, stage_.part(), stage_.market().books(), kSideBySide,
+                        [&](BookId book) { return read_book(client, book); }));
+  client.run(client.settle());
+  return {};
+}
+
+Task<Result<void>> Steward::read_book(AsyncClient& client, BookId book) {
+  const auto note = [&](OrderId order, LedgerLine::Kind kind) {
+    if (!noted_before_.contains({order, book, kind})) seat_.ledger.append({order, book, kind});
+  };
+  std::vector<Entry> buffer;
+  Walker walker(stage_, seat_.seat, client, book, buffer);
+  for (int failures = 0; !walker.at_end() && walker.is_sound();) {
+    const Result<void> outcome = co_await walker.advance(kWholeList, nullptr);
+    for (const Entry& entry : walker.batch()) note(entry.key.id, LedgerLine::Kind::kPresent);
+    if (!outcome && (!is_passing(outcome.error()) || ++failures == kAttempts)) break;
+  }
+  if (!walker.at_end()) note(0, LedgerLine::Kind::kUnread);
+  entries_read_ += walker.delivered();
+  co_return Result<void>();
+}
+
+// A slot is leaked if, after time to drain, it is neither free nor an entry of a list.
+Answer<void> Steward::count_leaks(AsyncClient& client) {
+  Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
+  FARLIST_TRY(surveyor);
+  const Nanos until =
+      monotonic_now() + std::max(kTimeToDrain, kRoundTripsToDrain * seat_.round_trip);
+  for (;;) {
+    const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
+    FARLIST_TRY(survey);
+    // One part of several has read only its own lists, so it must take the survey's word for them.
+    uint64_t entries = survey->slots.live;
+    if (stage_.part().count == 1) {
+      // The sweep may since have completed a dead gateway's insert. The ledger judges if it may.
+      if (seat_.strangers + entries_read_ < entries) FARLIST_TRY(read_books(client));
+      entries = std::min(entries, seat_.strangers + entries_read_);
+    }
+    seat_.memory.leaked_slots = survey->slots.total - survey->slots.free - entries;
+    if (seat_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};
+    FARLIST_TRY(nap_until(monotonic_now() + kSurveyPeriod));
+  }
+}
+
+void Steward::report(Findings& findings) const {
+  findings.memory = seat_.memory;
+  const std::span<const LedgerLine> lines = seat_.ledger.items();
+  findings.ledger.insert(findings.ledger.end(), lines.begin(), lines.end());
+  hear(seat_.seat, "the last walk", findings.verdict);
+}
+
+}  // namespace farlist::floor

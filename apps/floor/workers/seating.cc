@@ -1,0 +1,63 @@
+#include "floor/workers/seating.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <string>
+
+namespace farlist::floor {
+namespace {
+
+constexpr size_t kFewestCores = 8;
+constexpr size_t kNodesThatCrowdACore = 2;
+
+std::vector<int> allowed_cores() {
+  cpu_set_t set;
+  std::vector<int> cores;
+  if (sched_getaffinity(0, sizeof set, &set) != 0) return cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void bind(pid_t thread, int core) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  CPU_SET(core, &set);
+  sched_setaffinity(thread, sizeof set, &set);
+}
+
+}  // namespace
+
+// Every update waits for several nodes, so they share no core with a client, whose turns are long.
+Seating::Seating(const std::array<size_t, kRoles>& processes) {
+  std::vector<int> cores = allowed_cores();
+  if (cores.size() < kFewestCores || processes[kNode] < kNodesThatCrowdACore * cores.size()) return;
+  const auto give = [&](Role role, size_t most) {
+    const size_t count = std::min(processes[role], most);
+    cores_[role].assign(cores.end() - static_cast<ptrdiff_t>(count), cores.end());
+    cores.resize(cores.size() - count);
+  };
+  const size_t total = cores.size();
+  // Nodes spend most of their time taking turns, so their need follows their number, not the load.
+  give(kNode, total * (processes[kNode] > processes[kGateway] * 2 ? 14 : 10) / 32);
+  give(kChecker, total * 5 / 32);
+  give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
+}
+
+void Seating::seat(Role role, size_t index, pid_t process) const {
+  if (cores_[role].empty()) return;
+  std::error_code gone;
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone)) {
+    bind(std::stoi(thread.path().filename()), cores_[role][index % cores_[role].size()]);
+  }
+}
+
+void Seating::move_self(Role role, Random& random) const {
+  if (!cores_[role].empty()) bind(0, cores_[role][random.below(cores_[role].size())]);
+}
+
+}  // namespace farlist::floor

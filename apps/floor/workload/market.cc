@@ -1,0 +1,144 @@
+#include "floor/workload/market.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include <fmt/format.h>
+
+#include "floor/workload/draws.h"
+
+namespace farlist::floor {
+
+Market::Market(const Workload& workload)
+    : workload_(workload), rerank_period_(from_seconds(workload.books.rerank_every_s)) {
+  const Workload::Books& books = workload.books;
+  for (uint32_t rank = 1; rank <= books.instruments; ++rank) {
+    const double weight = std::pow(rank, -books.zipf);
+    const auto depth = static_cast<uint32_t>(std::lround(books.deepest * weight));
+    shares_.push_back(weight);
+    depths_.push_back(std::max(depth, books.shallowest));
+    resting_orders_ += uint64_t{depths_.back()} * books.sides;
+    const auto lanes = std::max(static_cast<uint32_t>(std::ceil(books.lanes * weight)), 1U);
+    for (uint32_t side = 0; side < books.sides; ++side) first_lists_.push_back(lists() + lanes);
+  }
+  const double total = std::accumulate(shares_.begin(), shares_.end(), 0.0);
+  for (double& share : shares_) share /= total;
+  build_alias_table();
+
+  Random random(workload.seed);
+  shuffled_.resize(books.instruments);
+  std::iota(shuffled_.begin(), shuffled_.end(), 0);
+  shuffle(shuffled_, random);
+}
+
+void Market::build_alias_table() {
+  std::vector<double> height;
+  std::vector<uint32_t> low;
+  std::vector<uint32_t> high;
+  for (uint32_t rank = 0; rank < shares_.size(); ++rank) {
+    height.push_back(shares_[rank] * static_cast<double>(shares_.size()));
+    (height.back() < 1 ? low : high).push_back(rank);
+    columns_.push_back({.threshold = 0, .alias = rank});
+  }
+  while (!low.empty() && !high.empty()) {
+    const uint32_t taker = low.back();
+    const uint32_t giver = high.back();
+    low.pop_back();
+    columns_[taker] = {static_cast<uint32_t>(std::max(height[taker], 0.0) * 0x1p32), giver};
+    height[giver] -= 1 - height[taker];
+    if (height[giver] >= 1) continue;
+    high.pop_back();
+    low.push_back(giver);
+  }
+}
+
+std::string Market::name(BookId book) const {
+  return fmt::format("floor.{}.{}", instrument_of(book) + 1, is_bid(book) ? "bid" : "ask");
+}
+
+BookId Market::book_of_list(uint32_t list) const {
+  return std::ranges::upper_bound(first_lists_, list) - first_lists_.begin() - 1;
+}
+
+uint32_t Market::dealt_to(uint32_t gateway, BookId book) const {
+  // Each book's deal starts with another gateway, so that the remainders even out.
+  const uint64_t turn = (gateway + mix(book) % dealers()) % dealers();
+  return depth(book) / dealers() + (turn < depth(book) % dealers() ? 1 : 0);
+}
+
+BookId Market::draw(Random& random, Nanos elapsed) const {
+  const auto index = static_cast<uint32_t>(random.below(columns_.size()));
+  const uint64_t bits = random.next();
+  const Column& column = columns_[index];
+  const uint32_t rank = (bits >> 32) < column.threshold ? index : column.alias;
+  return ranked(rank, bits & (sides() - 1), elapsed);
+}
+
+// Each period after the first reads one fixed shuffle from a fresh starting point, so that dealing
+// anew costs a gateway nothing.
+BookId Market::ranked(uint32_t rank, uint32_t side, Nanos elapsed) const {
+  if (rerank_period_ == 0 || elapsed < rerank_period_) return rank * sides() + side;
+  const uint64_t start = mix(mix(workload_.seed) + elapsed / rerank_period_) >> 1;
+  return shuffled_[(start + rank) % shuffled_.size()] * sides() + side;
+}
+
+double expected_rate(const Workload& workload) {
+  constexpr double kMostInAll = 6e6;
+  constexpr double kMostPerGateway = 1e6;
+  constexpr double kMostPerOpenOperation = 1e5;
+  const Workload::Gateways& gateways = workload.gateways;
+  const double each = std::min(kMostPerGateway, gateways.in_flight * kMostPerOpenOperation);
+  const double flat_out = std::min(kMostInAll, gateways.count * each);
+  if (gateways.rate == 0) return flat_out;
+  const double bursts = std::max(gateways.burst_factor - 1, 0.0) * gateways.burst_ms / 1000;
+  return std::min(flat_out, gateways.rate * (1 + bursts));
+}
+
+// No more than is needed, since the time to repair a machine grows with its memory.
+uint32_t enough_memory_mib(const Market& market) {
+  constexpr double kSecondsAwaitingReuse = 1;
+  constexpr double kOccupancy = 0.6;
+  constexpr double kSlotsPerList = 4;
+  constexpr double kSlotsInStock = 128;
+  constexpr double kSlotsPerPage = 32;
+  // Two copies of each slot, a third of each home for hints, and a margin for repairs.
+  constexpr double kSlotsPerSurvivingMib = 4700;
+  constexpr uint32_t kLeastMib = 4;
+
+  const Workload& workload = market.workload();
+  const double open_seconds =
+      std::min(workload.gateways.cancel_after_ms / 1000, workload.total_seconds());
+  const double in_passing = expected_rate(workload) / 2 * (kSecondsAwaitingReuse + open_seconds);
+  const double at_rest = static_cast<double>(market.resting_orders()) +
+                         market.lists() * kSlotsPerList + market.dealers() * kSlotsInStock;
+  // Very many short lists run out of pages for their hints before they run out of slots.
+  const double slots = std::max(at_rest + in_passing, market.lists() * kSlotsPerPage);
+  const uint32_t nodes = workload.cluster.nodes;
+  const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
+  const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
+  const auto mib = static_cast<uint32_t>(std::ceil(surviving_mib / (nodes - largest_machine)));
+  return std::max(mib, kLeastMib);
+}
+
+// Orders at the best price all want one link. Each changes it up to three times, as it is linked,
+// marked and unlinked, and any change within two round trips defeats a rival.
+uint32_t enough_lanes(const Market& market, Nanos round_trip) {
+  constexpr double kLanesPerArrival = 16;
+  constexpr double kRoundTripsPerUpdate = 4;
+  // On a faster network a lost CAS costs less than reading every lane does.
+  constexpr Nanos kLeastSlowRoundTrip = 500 * kMicrosecond;
+  if (round_trip < kLeastSlowRoundTrip) return 1;
+
+  const Workload& workload = market.workload();
+  const double open = static_cast<double>(workload.gateways.count) * workload.gateways.in_flight;
+  const double updates =
+      std::min(expected_rate(workload) * to_seconds(round_trip), open / kRoundTripsPerUpdate);
+  const double arrivals = updates / 2 * market.share_of_rank(0) * workload.books.at_best;
+  const double lanes = std::min<double>(kLanesPerArrival * arrivals, kMaxLanes);
+  // A power of two, so that the next floor on this cluster most likely finds the same lists.
+  return std::bit_ceil(static_cast<uint32_t>(lanes));
+}
+
+}  // namespace farlist::floor

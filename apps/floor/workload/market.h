@@ -1,0 +1,87 @@
+// What every process of a floor agrees on: the lists, how deep and how busy each is, and what a
+// genuine order looks like. It is a function of the workload alone.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "farlist/types.h"
+#include "floor/workload/workload.h"
+
+namespace farlist::floor {
+
+// One side of one instrument, which is one list. Instrument i has the books from i * sides on, and
+// the instruments are numbered from the deepest.
+using BookId = uint32_t;
+
+// An order's ID, high to low: | gateway 24 | serial number 40 |
+using OrderId = uint64_t;
+constexpr int kSerialBits = 40;
+constexpr OrderId order_id(uint32_t gateway, uint64_t serial) {
+  return (uint64_t{gateway} << kSerialBits) | serial;
+}
+
+// Every order's value is a checksum, so that any reader can tell a torn or misplaced entry.
+constexpr uint64_t value_of(BookId book, const Key& key) {
+  return mix(mix(key.id + 0x9e3779b97f4a7c15 * (book + 1ULL)) ^
+             (key.time + 0xd1b54a32d192ed03 * static_cast<uint64_t>(key.price)));
+}
+
+class Market {
+ public:
+  explicit Market(const Workload& workload);
+
+  const Workload& workload() const { return workload_; }
+  uint32_t books() const { return workload_.books.instruments * sides(); }
+  uint32_t instrument_of(BookId book) const { return book >> (sides() - 1); }
+  bool is_bid(BookId book) const { return (book & (sides() - 1)) == 0; }
+  std::string name(BookId book) const;
+
+  uint32_t depth(BookId book) const { return depths_[instrument_of(book)]; }
+  // A book is kept in one list for each of its lanes. All books' lists are numbered in turn.
+  uint32_t lanes(BookId book) const { return first_lists_[book + 1] - first_lists_[book]; }
+  uint32_t first_list(BookId book) const { return first_lists_[book]; }
+  BookId book_of_list(uint32_t list) const;
+  uint32_t lists() const { return first_lists_.back(); }
+  uint64_t resting_orders() const { return resting_orders_; }
+  // Somebody must fill the lists, even if the workload has no gateways.
+  uint32_t dealers() const { return std::max(workload_.gateways.count, 1U); }
+  // How many of a book's resting orders belong to this gateway.
+  uint32_t dealt_to(uint32_t gateway, BookId book) const;
+
+  // A book, as likely as it is busy at `elapsed` since trading began.
+  BookId draw(Random& random, Nanos elapsed) const;
+  // The book that has this rank in traffic (0 is the busiest) at `elapsed`.
+  BookId ranked(uint32_t rank, uint32_t side, Nanos elapsed) const;
+  double share_of_rank(uint32_t rank) const { return shares_[rank] / sides(); }
+
+ private:
+  // One column of Walker's alias table, which makes a draw cost the same for any distribution.
+  struct Column {
+    uint32_t threshold;
+    uint32_t alias;
+  };
+
+  uint32_t sides() const { return workload_.books.sides; }
+  void build_alias_table();
+
+  Workload workload_;
+  std::vector<uint32_t> depths_;
+  std::vector<uint32_t> first_lists_ = {0};
+  std::vector<double> shares_;
+  std::vector<Column> columns_;
+  std::vector<uint32_t> shuffled_;
+  uint64_t resting_orders_ = 0;
+  Nanos rerank_period_;
+};
+
+// The updates a second to prepare for: the workload's rate, or what its gateways can do flat out.
+double expected_rate(const Workload& workload);
+// What `memory_mib = 0` stands for.
+uint32_t enough_memory_mib(const Market& market);
+// What `lanes = 0` stands for, on a cluster whose idle round trip is this long.
+uint32_t enough_lanes(const Market& market, Nanos round_trip);
+
+}  // namespace farlist::floor

@@ -1,0 +1,79 @@
+// One gateway's order flow: when orders arrive, where they fall, and how they end. It knows nothing
+// of what stores them, so a benchmark can offer the same flow to another system.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "floor/workload/draws.h"
+#include "floor/workload/market.h"
+
+namespace farlist::floor {
+
+constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
+
+struct Order {
+  BookId book = 0;
+  Key key;
+};
+
+std::string describe(const Order& order);
+
+// Which order a cancel takes.
+enum class Victim : uint8_t {
+  kFirst,  // The list's first, whoever entered it: a fill.
+  kYoung,  // The one whose insert this cancel follows.
+  kAny,    // Any of this gateway's on the list.
+};
+
+// Every time here is counted from when trading began. No call but `resting_orders` allocates.
+class OrderFlow {
+ public:
+  // `life` tells a restarted gateway's draws from those of its earlier lives.
+  OrderFlow(const Market& market, uint32_t gateway, uint32_t life = 0);
+
+  // This gateway's share of the orders that rest at the start, with serial numbers from 0. They are
+  // shuffled, so that inserts in flight together seldom meet.
+  std::vector<Order> resting_orders();
+
+  bool flat_out() const { return settings_.rate == 0; }
+  // When the insert after one due at `previous` is due. Not for a flow that is flat out.
+  Nanos next_arrival(Nanos previous);
+  Order next_order(Nanos due, uint64_t serial);
+
+  // Where most orders will go when trading begins.
+  Key end_of_best_level(BookId book);
+
+  // From an insert's acknowledgement to its cancel.
+  Nanos next_lifetime() { return static_cast<Nanos>(exponential(random_, mean_lifetime_)); }
+  Victim next_victim();
+  bool next_is_by_key() { return chance(random_, settings_.cancel_by_key); }
+  uint32_t pick(uint32_t among) { return static_cast<uint32_t>(random_.below(among)); }
+
+ private:
+  // How far an instrument's best price had walked after some whole blocks of 64 steps.
+  struct Drift {
+    uint32_t blocks = 0;
+    int32_t ticks = 0;
+  };
+
+  int64_t best_price(BookId book, Nanos when);
+  int64_t next_price(BookId book, Nanos when);
+  uint32_t next_ticks_behind();
+  int64_t best_bid(uint32_t instrument, Nanos when);
+
+  const Market& market_;
+  const Workload::Books& books_;
+  const Workload::Gateways& settings_;
+  uint32_t gateway_;
+  Random random_;
+  Nanos skew_;
+  double mean_gap_;
+  double mean_lifetime_;
+  double near_scale_;
+  std::vector<Drift> drifts_;
+};
+
+}  // namespace farlist::floor
