@@ -89,7 +89,8 @@ class Model : public Scheme {
   Task<> churn(Process& writer) override {
     const Pointer old = first_.target();
     const Link link(co_await read(writer, link_of(old)));
-    co_await swap(writer, link_of(old), link.word(), Link::mark(link.target(), 0).word());
+    co_await swap(writer, link_of(old), link.word(),
+                  Link().pointing_to(link.target(), Link::kAnonymous).word());
     co_await put_first(writer, link.target());
     retired_.push_back({old, epoch_});
     if (++cancels_ % kRetiredPerScan == 0) co_await scan(writer);
@@ -108,20 +109,25 @@ class Model : public Scheme {
   // Mirrored, since an announcement that died with a machine would no longer protect anything.
   static constexpr Address shared_word(uint32_t i) { return slot_word(kHead, 2 + i); }
 
+  // Nothing fails here, so no attempt is interrupted.
   static Task<uint64_t> read(Process& process, Address address) {
-    Op op{kTimeless};
-    const std::optional<uint64_t> word = co_await process.engine().memory().read(op, address);
-    co_return word.value();
+    Operation operation = begin(process);
+    co_return co_await process.engine().memory().read({operation, kTimeless}, address);
   }
   static Task<> write(Process& process, Address address, uint64_t word) {
-    Op op{kTimeless};
-    Round round(process.engine().memory(), op);
+    Operation operation = begin(process);
+    Round round({operation, kTimeless});
     round.write(address, std::span(&word, 1));
     co_await round.run();
   }
   static Task<> swap(Process& process, Address address, uint64_t expected, uint64_t desired) {
-    Op op{kTimeless};
-    co_await process.engine().memory().swap(op, address, expected, desired);
+    Operation operation = begin(process);
+    CasRequest request{address, expected, desired};
+    std::ignore =
+        co_await process.engine().memory().cas_all({operation, kTimeless}, std::span(&request, 1));
+  }
+  static Operation begin(Process& process) {
+    return {process.engine().memory(), kNever, Urgency::kNow};
   }
 
   // Frees what the reader's announcement allows.
@@ -185,10 +191,10 @@ class HazardPointers final : public Model {
       co_await write(reader, shared_word(hops % 2), link.target().bits());
       Link again;
       Link next;
-      Op op{kTimeless};
-      Round round(reader.engine().memory(), op);
-      round.probed(at.home(), &again).read(link_of(at).offset);
-      round.probed(link.target().home(), &next).read(link_of(link.target()).offset);
+      Operation operation = begin(reader);
+      Round round({operation, kTimeless});
+      round.read(link_of(at), 1, &again);
+      round.read(link_of(link.target()), 1, &next);
       co_await round.run();
       if (again != link || next.marked()) co_return co_await walk(reader);
       at = std::exchange(link, next).target();

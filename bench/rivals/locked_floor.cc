@@ -79,7 +79,7 @@ class LockedBooks : public floor::Books {
   template <typename T>
   Task<Result<T>> locked(List list, Task<Result<T>> update, Cost& cost) {
     Lock& lock = locks_[list.id];
-    Op op = memory_.begin();
+    Operation op = memory_.begin();
     co_await Turn{{}, lock};
     Result<T> result = tl::unexpected(Error::kUnavailable);
     if (lock.turns == 0) co_await acquire(op, list, lock);
@@ -89,7 +89,7 @@ class LockedBooks : public floor::Books {
     co_return result;
   }
 
-  Task<> acquire(Op& op, List list, Lock& lock) {
+  Task<> acquire(Operation& op, List list, Lock& lock) {
     while (!memory_.late(op)) {
       const Nanos now = memory_.scheduler().now();
       // A lease that has run out is taken over from the value that its holder left.
@@ -121,13 +121,15 @@ class LockedBooks : public floor::Books {
 
   Task<std::optional<uint64_t>> cas(List list, LockWord expected, LockWord desired) {
     const Address address = slot_word(head_of(list), kValueWord);
-    Op op = memory_.begin();
     uint64_t found = 0;
-    Round round(memory_, op);
-    round.primary(memory_.homes().route(address.home), &found)
+    Batch batch(memory_.batcher());
+    batch.add(memory_.homes().route(address.home).primary(), kTimeless, &found)
         .cas(address.offset, expected.word(), desired.word());
-    if (co_await round.run()) co_return found;
-    co_await memory_.recover(op);
+    const bool served = co_await batch.run();
+    if (served) co_return found;
+    memory_.repair().start(address.home);
+    Operation op = memory_.begin();
+    std::ignore = co_await memory_.recover(op, {.home_count = 1, .homes = {address.home}});
     co_return std::nullopt;
   }
 

@@ -9,7 +9,6 @@
 #include <exception>
 #include <new>
 #include <optional>
-#include <type_traits>
 #include <utility>
 
 namespace farlist {
@@ -36,11 +35,7 @@ class FramePool {
     }
   }
 
-  void* take(size_t bytes) {
-    newest_bytes_ = bytes;
-    return newest_ = find(bytes);
-  }
-  size_t newest_bytes() const { return newest_bytes_; }
+  void* take(size_t bytes) { return newest_ = find(bytes); }
 
   // g++ 12 lays out wrongly the frame of a coroutine that has no variable and awaits in a
   // condition (its bug 106188). Such a task would silently never run.
@@ -83,7 +78,6 @@ class FramePool {
 
   std::array<Spare*, kShelves> shelves_{};
   void* newest_ = nullptr;
-  size_t newest_bytes_ = 0;
 };
 
 struct PromiseBase {
@@ -103,9 +97,6 @@ struct PromiseBase {
   [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
 
   std::coroutine_handle<> waiter = std::noop_coroutine();
-  // So that a whole stack of waiting frames can be prefetched.
-  const PromiseBase* caller = nullptr;
-  size_t frame_bytes = FramePool::of_this_thread().newest_bytes();
 };
 
 template <typename T>
@@ -150,19 +141,19 @@ class [[nodiscard]] Task {
   void start() { frame_.resume(); }
   bool done() const { return frame_.done(); }
   T take() { return frame_.promise().take(); }
+  // For an awaiter that starts the task itself: resuming the result starts it, and its end resumes
+  // `waiter`.
+  std::coroutine_handle<> followed_by(std::coroutine_handle<> waiter) {
+    await_suspend(waiter);
+    return frame_;
+  }
 
   // A task that never has to wait returns like a function, so loops over such tasks use no stack.
   bool await_ready() {
     start();
     return done();
   }
-  template <typename Promise>
-  void await_suspend(std::coroutine_handle<Promise> waiter) {
-    frame_.promise().waiter = waiter;
-    if constexpr (std::is_base_of_v<detail::PromiseBase, Promise>) {
-      frame_.promise().caller = &waiter.promise();
-    }
-  }
+  void await_suspend(std::coroutine_handle<> waiter) { frame_.promise().waiter = waiter; }
   T await_resume() { return take(); }
 
  private:

@@ -92,7 +92,8 @@ struct Cost {
 struct Stats {
   uint64_t round_trips = 0;
   uint64_t messages = 0;
-  uint64_t verbs = 0;
+  uint64_t verbs = 0;            // Every word that is read counts, however it was encoded.
+  uint64_t bytes = 0;            // Of the messages and of their replies.
   uint64_t failed_cas = 0;       // Changes of a link that lost to a rival's.
   uint64_t helps = 0;            // Others' half-done changes that this client completed.
   uint64_t doubts = 0;           // Changes whose outcome had to be found out after a fault.

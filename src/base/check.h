@@ -12,6 +12,13 @@ namespace farlist {
 
 }  // namespace farlist
 
+// The same as FARLIST_CHECK below, for checks that are too dear for a release build.
+#ifdef NDEBUG
+#define FARLIST_DEBUG_CHECK(condition) void(sizeof(!(condition)))
+#else
+#define FARLIST_DEBUG_CHECK(condition) FARLIST_CHECK(condition)
+#endif
+
 // For our own bugs only, and on in every build. A dead machine or bad input is not a bug.
 #define FARLIST_CHECK(condition)               \
   (__builtin_expect(!!(condition), 1) ? void() \

@@ -17,6 +17,7 @@ inline constexpr std::array kStatFields = {
     StatField{"round_trips", &Stats::round_trips},
     StatField{"messages", &Stats::messages},
     StatField{"verbs", &Stats::verbs},
+    StatField{"bytes", &Stats::bytes},
     StatField{"failed_cas", &Stats::failed_cas},
     StatField{"helps", &Stats::helps},
     StatField{"doubts", &Stats::doubts},

@@ -5,47 +5,52 @@
 namespace farlist {
 namespace {
 
-// One public call: its operation, and the accounting at its end.
-class Call {
+// The operation of one public call, which also does its accounting. Memory::retry starts and ends it.
+class Call : public Operation {
  public:
-  Call(Engine& engine, CallKind kind, Cost* cost)
-      : engine_(engine),
-        op_(engine.memory().begin()),
-        cost_(cost),
-        kind_(kind),
-        began_(engine.meter() != nullptr ? engine.scheduler().now() : 0) {}
+  Call(Engine& engine, CallKind kind, Cost* report)
+      : Operation(engine.memory(), 0, Urgency::kNow), meter_(engine.meter()), report_(report), kind_(kind) {}
 
-  Op& op() { return op_; }
-
-  // Whether `list` could have come from this cluster's catalogue.
-  bool admits(List list) const {
-    const bool fits_a_pointer = list.id == head_of(list).block();
-    return fits_a_pointer && engine_.memory().geometry().slots().has(head_of(list).index());
+  void start() {
+    deadline = memory->begin().deadline;
+    if (meter_ != nullptr) began_ = memory->scheduler().now();
   }
 
   template <typename T>
-  T finish(T result) {
-    engine_.scheduler().stats().failed_cas += op_.cost.failed_cas;
-    if (cost_ != nullptr) {
-      cost_->round_trips += op_.cost.round_trips;
-      cost_->failed_cas += op_.cost.failed_cas;
+  void end(const Result<T>& result) {
+    memory->stats().failed_cas += cost.failed_cas;
+    if (report_ != nullptr) {
+      report_->round_trips += cost.round_trips;
+      report_->failed_cas += cost.failed_cas;
     }
-    if (Meter* const meter = engine_.meter()) {
-      meter->count(kind_, engine_.scheduler().now() - began_,
-                   result ? std::nullopt : std::optional(result.error()));
+    if (meter_ != nullptr) {
+      meter_->count(kind_, memory->scheduler().now() - began_,
+                    result ? std::nullopt : std::optional(result.error()));
     }
-    return result;
   }
 
  private:
-  Engine& engine_;
-  Op op_;
-  Cost* cost_;
+  Meter* meter_;
+  Cost* report_;
   CallKind kind_;
-  Nanos began_;
+  Nanos began_ = 0;
 };
 
-constexpr auto kNoSuchList = tl::unexpected(Error::kNoSuchList);
+template <typename T>
+Task<Result<T>> refusal(Error error) {
+  co_return tl::unexpected(error);
+}
+
+// Makes attempts by `body`, unless `list` cannot have come from this cluster's catalogue.
+template <typename Body>
+auto call_on(List list, Engine& engine, CallKind kind, Cost* cost, Body body) {
+  using Outcome = decltype(body(std::declval<Attempt>()).take());
+  const bool fits_a_pointer = list.id == head_of(list).block();
+  if (!fits_a_pointer || !engine.memory().geometry().slots().has(head_of(list).index())) {
+    return refusal<typename Outcome::value_type>(Error::kNoSuchList);
+  }
+  return engine.memory().retry(Call(engine, kind, cost), std::move(body));
+}
 
 }  // namespace
 
@@ -56,25 +61,26 @@ AsyncClient::~AsyncClient() = default;
 
 Task<Result<List>> AsyncClient::create(std::string name) {
   const std::optional<Name> parsed = Name::parse(name);
-  if (!parsed) co_return tl::unexpected(Error::kInvalid);
-  Call call(*engine_, CallKind::kCreate, nullptr);
-  co_return call.finish(co_await engine_->catalogue().create(call.op(), *parsed));
+  if (!parsed) return refusal<List>(Error::kInvalid);
+  return engine_->memory().retry(Call(*engine_, CallKind::kCreate, nullptr),
+      [&catalogue = engine_->catalogue(), parsed](Attempt attempt) { return catalogue.create(attempt, *parsed); });
 }
 
 Task<Result<List>> AsyncClient::open(std::string name) {
   const std::optional<Name> parsed = Name::parse(name);
-  if (!parsed) co_return tl::unexpected(Error::kInvalid);
-  Call call(*engine_, CallKind::kOpen, nullptr);
-  co_return call.finish(co_await engine_->catalogue().open(call.op(), *parsed));
+  if (!parsed) return refusal<List>(Error::kInvalid);
+  return engine_->memory().retry(Call(*engine_, CallKind::kOpen, nullptr),
+      [&catalogue = engine_->catalogue(), parsed](Attempt attempt) { return catalogue.open(attempt, *parsed); });
 }
 
 Task<Result<std::vector<std::string>>> AsyncClient::names() { return engine_->catalogue().names(); }
 
 Task<Result<Handle>> AsyncClient::insert(List list, Key key, uint64_t value, Cost* cost) {
-  Call call(*engine_, CallKind::kInsert, cost);
-  if (!call.admits(list)) co_return kNoSuchList;
-  const Entry entry{key, value};
-  co_return call.finish(co_await engine_->lists().insert(call.op(), list, entry));
+  engine_->calls().prefetch(list, key);
+  return call_on(list, *engine_, CallKind::kInsert, cost,
+                 [&calls = engine_->calls(), list, entry = Entry{key, value}](Attempt attempt) {
+                   return calls.insert(attempt, list, entry);
+                 });
 }
 
 Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
@@ -82,23 +88,22 @@ Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
 }
 
 Task<Result<void>> AsyncClient::cancel(Handle handle, Cost* cost) {
-  Call call(*engine_, CallKind::kCancel, cost);
-  if (!call.admits(handle.list)) co_return kNoSuchList;
-  co_return call.finish(co_await engine_->lists().cancel(call.op(), handle));
+  engine_->calls().prefetch(handle.list, handle.key);
+  return call_on(handle.list, *engine_, CallKind::kCancel, cost,
+                 [&calls = engine_->calls(), handle](Attempt attempt) { return calls.cancel(attempt, handle); });
 }
 
 Task<Result<Replaced>> AsyncClient::replace(List list, Key key, uint64_t expected, uint64_t value,
                                             Cost* cost) {
-  Call call(*engine_, CallKind::kReplace, cost);
-  if (!call.admits(list)) co_return kNoSuchList;
-  const Entry entry{key, value};
-  co_return call.finish(co_await engine_->lists().replace(call.op(), list, entry, expected));
+  return call_on(list, *engine_, CallKind::kReplace, cost,
+                 [&calls = engine_->calls(), list, entry = Entry{key, value}, expected](Attempt attempt) {
+                   return calls.replace(attempt, list, entry, expected);
+                 });
 }
 
 Task<Result<uint64_t>> AsyncClient::find(List list, Key key, Cost* cost) {
-  Call call(*engine_, CallKind::kFind, cost);
-  if (!call.admits(list)) co_return kNoSuchList;
-  co_return call.finish(co_await engine_->lists().find(call.op(), list, key));
+  return call_on(list, *engine_, CallKind::kFind, cost,
+                 [&calls = engine_->calls(), list, key](Attempt attempt) { return calls.find(attempt, list, key); });
 }
 
 Task<Result<Entry>> AsyncClient::first(List list, Cost* cost) {
@@ -114,9 +119,10 @@ Task<Result<Entry>> AsyncClient::first(List list, Cost* cost) {
 
 Task<Result<std::optional<Key>>> AsyncClient::scan(List list, Key from, size_t limit,
                                                    std::vector<Entry>& out, Cost* cost) {
-  Call call(*engine_, CallKind::kScan, cost);
-  if (!call.admits(list)) co_return kNoSuchList;
-  co_return call.finish(co_await engine_->walker().scan(call.op(), list, from, limit, out));
+  return call_on(list, *engine_, CallKind::kScan, cost,
+                 [&walker = engine_->walker(), list, from, limit, &out](Attempt attempt) {
+                   return walker.scan(attempt, list, from, limit, out);
+                 });
 }
 
 Task<Result<std::chrono::nanoseconds>> AsyncClient::ping() {

@@ -29,46 +29,45 @@ Engine::Engine(std::unique_ptr<fabric::Transport> transport,
       eras_(memory_),
       slots_(memory_, eras_, settings.geometry.slots(), kLeastSlotBatch),
       pages_(memory_, eras_, settings.geometry.pages(), kLeastPageBatch),
-      tree_(memory_, pages_, settings.cache_bytes),
+      locality_(memory_),
+      tree_(memory_, pages_, locality_, settings.cache_bytes),
       index_(memory_, tree_),
-      chains_(memory_, slots_, index_),
-      walker_(memory_, tree_, index_),
-      catalogue_(memory_, slots_, chains_, walker_),
-      sweep_(memory_, eras_, slots_, tree_, index_, chains_),
-      janitor_duty_(memory_, eras_, slots_, sweep_, balancer_) {}
+      search_(memory_, index_),
+      list_(memory_, eras_, search_),
+      calls_(memory_, slots_, locality_, index_, search_, list_),
+      walker_(memory_, index_, search_, list_),
+      catalogue_(memory_, slots_, calls_, walker_),
+      sweep_(memory_, eras_, slots_, index_, list_, calls_),
+      janitor_(memory_, eras_, slots_, sweep_, balancer_) {}
 
 Engine::~Engine() { scheduler_.drop_tasks(); }
 
 Task<Result<void>> Engine::join() {
   const bool loaded = co_await memory_.homes().reload();
   if (!loaded) co_return tl::unexpected(Error::kUnavailable);
-  scheduler_.spawn(janitor_duty_.run());
+  scheduler_.spawn(janitor_.run());
   co_return Result<void>();
 }
 
 Task<Result<void>> Engine::bootstrap() {
   for (int i = 0; i < kFoundingTries; ++i) {
     if (i != 0) co_await scheduler_.sleep(kFoundingPause);
-    if (!co_await balancer_.grow(i < kTriesForEveryNode)) continue;
+    if (const bool grown = co_await balancer_.grow(i < kTriesForEveryNode); !grown) continue;
     if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
-    if (co_await janitor_duty_.tick()) co_return Result<void>();  // Nothing is free below floor 1.
+    if (const bool advanced = co_await janitor_.tick(); advanced)
+      co_return Result<void>();  // Nothing is free below floor 1.
   }
   co_return tl::unexpected(Error::kUnavailable);
 }
 
 Task<> Engine::settle() {
   while (scheduler_.background_tasks() != 0) co_await scheduler_.sleep(memory_.rtt().round_trip());
-  co_await slots_.stamp();
+  co_await slots_.flush_retired();
   batcher_.send_all();
   co_await scheduler_.sleep(0);
 }
 
 bool Engine::poll() {
-  if (std::exchange(cold_, false)) {
-    prefetch(this, sizeof *this);
-    memory_.homes().rewarm();
-    batcher_.rewarm();
-  }
   scheduler_.begin_turn();
   bool busy = batcher_.receive();
   if (memory_.homes().visits_open() != 0) directory_->poll();
@@ -84,7 +83,6 @@ void Engine::wait(Nanos limit) {
   limit = std::min({limit, batcher_.idle_for(), scheduler_.idle_for()});
   if (limit <= 0) return;
   transport_->wait(limit);
-  cold_ = transport_->crowded();
 }
 
 }  // namespace farlist

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/meter.h"
+#include "list/catalogue.h"
 #include "upkeep/janitor.h"
 
 namespace farlist {
@@ -26,7 +27,7 @@ class Engine {
   // Makes the homes of a new cluster, on the nodes that have registered. kFull: they are too few.
   Task<Result<void>> bootstrap();
   // From now on this client is the first to do the upkeep, for as long as it is polled.
-  void become_janitor() { janitor_duty_.volunteer(); }
+  void become_janitor() { janitor_.volunteer(); }
   void report_to(std::unique_ptr<Meter> meter) { meter_ = std::move(meter); }
   // Ends once the work that operations have left in the background is done.
   Task<> settle();
@@ -49,12 +50,13 @@ class Engine {
   Allocator& slots() { return slots_; }
   Tree& tree() { return tree_; }
   Index& index() { return index_; }
-  HarrisList& lists() { return chains_; }
+  HarrisList& list() { return list_; }
+  Calls& calls() { return calls_; }
   Walker& walker() { return walker_; }
   Catalogue& catalogue() { return catalogue_; }
   Sweep& sweep() { return sweep_; }
   Balancer& balancer() { return balancer_; }
-  Janitor& janitor() { return janitor_duty_; }
+  Janitor& janitor() { return janitor_; }
   Meter* meter() { return meter_.get(); }  // Usually null.
 
  private:
@@ -68,14 +70,16 @@ class Engine {
   Eras eras_;
   Allocator slots_;
   Allocator pages_;
+  Locality locality_;
   Tree tree_;
   Index index_;
-  HarrisList chains_;
+  Search search_;
+  HarrisList list_;
+  Calls calls_;
   Walker walker_;
   Catalogue catalogue_;
   Sweep sweep_;
-  Janitor janitor_duty_;
-  bool cold_ = false;  // Others have had the core since the last turn.
+  Janitor janitor_;
 };
 
 }  // namespace farlist

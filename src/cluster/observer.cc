@@ -133,7 +133,7 @@ Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t 
       reading.held.push_back(
           {.self = Pointer(copy.key.home(), first + i * step, claim.generation())});
     } else {
-      ++(claim.free(batch[0].floor()) ? reading.free : reading.stamped);
+      ++(claim.free(batch.min_era()) ? reading.free : reading.stamped);
     }
   }
   served = co_await fill_in(copy, reading.held);

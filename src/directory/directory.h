@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <fmt/core.h>
 #include <tl/expected.hpp>
 
 #include "fabric/identity.h"
@@ -78,6 +79,19 @@ class Directory {
   // holds. After an error it may or may not be installed.
   virtual Answer<Placement> advance(HomeId home, const Placement& next) = 0;
 };
+
+}  // namespace farlist
+
+// Prints the node, or "none".
+template <>
+struct fmt::formatter<farlist::Site> : fmt::formatter<fmt::string_view> {
+  auto format(farlist::Site site, fmt::format_context& context) const {
+    if (!site.exists()) return fmt::format_to(context.out(), "none");
+    return fmt::format_to(context.out(), "{}", site.node);
+  }
+};
+
+namespace farlist {
 
 // Runs jobs on a directory without blocking a client's thread: the simulator's second seam.
 class DirectoryRunner {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 namespace farlist::fabric {
 namespace {
@@ -22,64 +23,37 @@ T take(const std::byte*& from) {
   return value;
 }
 
-// A read is followed by no word, a write by one and a CAS by two.
-constexpr size_t operand_bytes(Verb verb) { return verb.kind() * kWordBytes; }
-
 uint64_t& word_at(std::byte* region, uint32_t offset) {
   return *reinterpret_cast<uint64_t*>(region + offset);
 }
 
-// Most verbs come in chains that read one word after another. They are still a verb for each word,
-// but once recognised they can be fetched a line at a time. Gives the offset of the first.
-inline std::optional<uint32_t> run_of_reads(const std::byte* verbs, size_t count) {
-  constexpr size_t kShortestRun = 4;
-  if (count < kShortestRun) return std::nullopt;
-  const auto first = take<uint32_t>(verbs);
-  if (Verb(first).kind() != Verb::kRead) return std::nullopt;
-  uint32_t differences = 0;
-  uint32_t expected = first;
-  for (size_t i = 1; i < count; ++i) {
-    differences |= take<uint32_t>(verbs) ^ (expected += kWordBytes);
-  }
-  return differences == 0 ? std::optional(first) : std::nullopt;
-}
+struct ChainSize {
+  size_t words = 0;    // That its verbs address.
+  size_t fetched = 0;  // That go into the reply.
+};
 
-// Moves `next` past a chain's verbs and says how many words they fetch, or nothing if one is bad.
-std::optional<size_t> check_verbs(const std::byte*& next, const std::byte* end, size_t count,
-                                  const std::byte* region, size_t region_bytes) {
+// Moves `next` past a chain's verbs. Gives nothing if one of them is bad.
+std::optional<ChainSize> check_verbs(const std::byte*& next, const std::byte* end, size_t count,
+                                     const std::byte* region, size_t region_bytes) {
   // What is left for operands once every verb has its own four bytes.
   ptrdiff_t spare = (end - next) - static_cast<ptrdiff_t>(count * sizeof(Verb));
   if (spare < 0) return std::nullopt;
-  if (const std::optional<uint32_t> first = run_of_reads(next, count)) {
-    const size_t bytes = count * kWordBytes;
-    if (*first % kWordBytes != 0 || *first + bytes > region_bytes) return std::nullopt;
-    for (size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kLineBytes) {
-      __builtin_prefetch(region + *first + at);
-    }
-    next += count * sizeof(Verb);
-    return count;
-  }
-  size_t fetched = count;
-  uint32_t all_bits = 0;
+  ChainSize size;
   for (; count > 0; --count) {
     const Verb verb(take<uint32_t>(next));
-    all_bits |= verb.bits();
-    if (verb.bits() < region_bytes) [[likely]] {  // Only a read can be, since its kind is zero.
-      __builtin_prefetch(region + verb.bits());
-      continue;
+    const size_t bytes = verb.words() * kWordBytes;
+    spare -= verb.operand_bytes();
+    if (spare < 0 || verb.offset() % kWordBytes != 0 || verb.offset() + bytes > region_bytes) {
+      return std::nullopt;
     }
-    spare -= static_cast<ptrdiff_t>(operand_bytes(verb));
-    if (verb.kind() > Verb::kCas || verb.offset() >= region_bytes || spare < 0) return std::nullopt;
-    __builtin_prefetch(region + verb.offset());
-    if (verb.kind() == Verb::kWrite) {
-      --fetched;
-      next += kWordBytes;
-    } else {
-      next += 2 * kWordBytes;
+    for (size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kLineBytes) {
+      __builtin_prefetch(region + verb.offset() + at);
     }
+    next += verb.operand_bytes();
+    size.words += verb.words();
+    if (verb.kind() != Verb::kWrite) size.fetched += verb.words();
   }
-  if (all_bits % kWordBytes != 0) return std::nullopt;
-  return fetched;
+  return size;
 }
 
 }  // namespace
@@ -110,13 +84,14 @@ std::optional<CheckedMessage> Memory::check(std::span<const std::byte> message) 
     const auto chain = take<ChainHeader>(next);
     const std::byte* region = start_of(chain.region < regions_ ? chain.region : 0);
     __builtin_prefetch(region + kKeyOffset);
-    const std::optional<size_t> fetched =
-        check_verbs(next, end, chain.verbs, region, region_bytes_);
-    if (!fetched) return std::nullopt;
-    checked.reply_words += 1 + std::max<size_t>(*fetched, 1);  // A refusal may carry the key.
-    checked.verbs += chain.verbs;
+    const std::optional<ChainSize> size = check_verbs(next, end, chain.verbs, region, region_bytes_);
+    if (!size) return std::nullopt;
+    checked.reply_words += 1 + std::max<size_t>(size->fetched, 1);  // A refusal may carry the key.
+    checked.verbs += size->words;
   }
-  if (checked.reply_words * kWordBytes > header.reply_bytes) return std::nullopt;
+  if (checked.reply_words * kWordBytes > std::min<size_t>(header.reply_bytes, kMaxReplyBytes)) {
+    return std::nullopt;
+  }
   return checked;
 }
 
@@ -143,7 +118,7 @@ Execution::Execution(Memory& memory, const CheckedMessage& message, uint64_t* re
 inline void Execution::skip_verbs(size_t count) {
   for (; count > 0; --count) {
     const Verb verb(take<uint32_t>(next_));
-    next_ += operand_bytes(verb);
+    next_ += verb.operand_bytes();
   }
 }
 
@@ -171,16 +146,13 @@ inline void Execution::open_chain() {
 
 inline void Execution::run_verbs(size_t count) {
   verbs_left_ -= count;
-  if (const std::optional<uint32_t> first = run_of_reads(next_, count)) {
-    std::memcpy(out_, region_ + *first, count * kWordBytes);
-    out_ += count;
-    next_ += count * sizeof(Verb);
-    return;
-  }
   for (; count > 0; --count) {
     const Verb verb(take<uint32_t>(next_));
     uint64_t& word = word_at(region_, verb.offset());
-    if (verb.kind() == Verb::kRead) [[likely]] {
+    if (verb.kind() == Verb::kRun) {
+      const uint32_t skipped = std::exchange(run_words_done_, 0);
+      out_ = std::copy(&word + skipped, &word + verb.words(), out_);
+    } else if (verb.kind() == Verb::kRead) {
       *out_++ = word;
     } else if (verb.kind() == Verb::kWrite) {
       word = take<uint64_t>(next_);
@@ -195,11 +167,11 @@ inline void Execution::run_verbs(size_t count) {
 }
 
 void Execution::step() {
-  if (between_chains()) {
-    open_chain();
-  } else {
-    run_verbs(1);
-  }
+  if (between_chains()) return open_chain();
+  const std::byte* peek = next_;
+  const Verb verb(take<uint32_t>(peek));
+  if (run_words_done_ + 1 == verb.words()) return run_verbs(1);
+  *out_++ = word_at(region_, verb.offset() + run_words_done_++ * kWordBytes);
 }
 
 void Execution::finish() {

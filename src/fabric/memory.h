@@ -18,7 +18,7 @@ namespace farlist::fabric {
 struct CheckedMessage {
   std::span<const std::byte> bytes;
   size_t reply_words;  // The most that its reply can take.
-  size_t verbs;
+  size_t verbs;        // Each word of a run counts.
 };
 
 class Memory {
@@ -70,7 +70,7 @@ class Execution {
 
   bool done() const { return next_ == end_; }
   bool between_chains() const { return verbs_left_ == 0; }
-  // Makes one access check, or runs one verb.
+  // Makes one access check, or runs one verb, or reads one word of a run.
   void step();
   // Takes all the remaining steps.
   void finish();
@@ -89,6 +89,7 @@ class Execution {
   uint64_t* out_;
   std::byte* region_ = nullptr;
   size_t verbs_left_ = 0;
+  uint32_t run_words_done_ = 0;
 };
 
 }  // namespace farlist::fabric

@@ -45,7 +45,6 @@ class Severable final : public Transport {
     }
   }
 
-  bool crowded() const override { return inner_->crowded(); }
   bool try_another_way(NodeId node) override { return inner_->try_another_way(node); }
   Nanos shook_hands_at(NodeId node) const override { return inner_->shook_hands_at(node); }
   std::optional<Refusal> refusal(NodeId node) const override { return inner_->refusal(node); }

@@ -46,9 +46,6 @@ class Transport {
   // Gives up the processor until `poll` may find something, for at most `limit`. May return early.
   virtual void wait(Nanos limit) = 0;
 
-  // Whether a `wait` is likely to leave the core to others for long enough to empty its caches.
-  virtual bool crowded() const { return false; }
-
   // To be asked before an overdue node is suspected. True: the fault may have been on the way, and
   // later messages take another. Nothing sent so far will then be answered.
   virtual bool try_another_way(NodeId /*node*/) { return false; }

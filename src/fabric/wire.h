@@ -24,7 +24,7 @@ namespace farlist::fabric {
 
 // Raise it with any change to this file, to the handshake, to parcels or to the shm segment.
 // Processes of different versions refuse each other.
-constexpr uint32_t kWireVersion = 2;
+constexpr uint32_t kWireVersion = 3;
 
 using NodeId = uint16_t;
 using RegionId = uint16_t;
@@ -32,7 +32,7 @@ using RegionId = uint16_t;
 constexpr size_t kMaxNodes = 4095;
 constexpr size_t kMaxRegions = 4096;  // Of one node.
 constexpr size_t kMaxMessageBytes = size_t{32} << 10;
-constexpr size_t kMaxReplyBytes = 2 * kMaxMessageBytes;  // A 4-byte read fetches 8.
+constexpr size_t kMaxReplyBytes = 2 * kMaxMessageBytes;
 
 // The access check: a chain runs only if its key equals the region's first word, and its era is at
 // least the second. Both are ordinary words to the verbs, and zero in a node that has just started.
@@ -49,23 +49,43 @@ struct [[gnu::packed]] ChainHeader {
   uint64_t key;
   uint64_t era;
   RegionId region;
-  uint16_t verbs;  // May be zero: such a *probe* only asks whether the check passes.
+  uint16_t verbs;  // A run counts as one. May be zero: such a *probe* only asks whether the check
+                   // passes.
 };
 static_assert(sizeof(ChainHeader) == 20);
 
-// High to low: | kind 2 | byte offset in the region 30 |
+// A verb:         | kind 2 | byte offset in the region 30 |
+// A run of reads: | kRun 2 | words, less one 8 | index of the first word 22 |
+//
+// A run is only a short way to write reads of adjacent words. They are still not atomic together.
 class Verb {
  public:
-  enum Kind : uint8_t { kRead, kWrite, kCas };
+  enum Kind : uint8_t { kRead, kWrite, kCas, kRun };
+  static constexpr uint32_t kLongestRun = 256;
 
   explicit constexpr Verb(uint32_t bits) : bits_(bits) {}
   constexpr Verb(Kind kind, uint32_t offset) : bits_(uint32_t{kind} << 30 | offset) {}
+  static constexpr Verb run(uint32_t offset, uint32_t words) {
+    return {kRun, (words - 1) << kRunIndexBits | offset / kWordBytes};
+  }
 
   constexpr Kind kind() const { return static_cast<Kind>(bits_ >> 30); }
-  constexpr uint32_t offset() const { return bits_ & ((1U << 30) - 1); }
+  // Of the first word that it addresses.
+  constexpr uint32_t offset() const {
+    return kind() == kRun ? (bits_ & ((1U << kRunIndexBits) - 1)) * kWordBytes
+                          : bits_ & ((1U << 30) - 1);
+  }
+  constexpr uint32_t words() const {
+    return kind() == kRun ? (bits_ >> kRunIndexBits) % kLongestRun + 1 : 1;
+  }
+  // A write is followed by one word, and a CAS by two.
+  constexpr uint32_t operand_bytes() const { return kind() == kRun ? 0 : kind() * kWordBytes; }
   constexpr uint32_t bits() const { return bits_; }
 
  private:
+  static constexpr uint32_t kWordBytes = 8;
+  static constexpr uint32_t kRunIndexBits = 22;
+
   uint32_t bits_;
 };
 static_assert(sizeof(Verb) == 4);

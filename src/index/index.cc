@@ -3,44 +3,23 @@
 #include <algorithm>
 #include <bit>
 
+#include "index/page_access.h"
+#include "index/tuning.h"
+#include "slots/slot_access.h"
+
 namespace farlist {
 namespace {
 
-// A page costs as much as 16 slots, so a list gets its first after about this many inserts.
-constexpr uint64_t kInsertsBeforeIndex = 4;
-constexpr size_t kMostRestoring = 8;
-constexpr uint32_t kWiderTry = 6;
+// Whether a slot that a hint led to can go into the read set, once its link is decided. If the mark
+// is not decided yet, nothing keeps the slot from being reused, so it must not be touched.
+bool is_usable(const Slot& slot, List list) {
+  return slot.is_linked_in(list) && slot.witnessed() && (slot.decided() || !slot.link.marked());
+}
 
-// The cells of a leaf that are nearest to a prefix. Every update comes through here, so the passes
-// over all cells look at prefixes only, and have no branches.
-struct Nearest {
-  uint64_t filled = 0;
-  uint64_t below = 0;  // Those that share the greatest prefix below it.
-  uint64_t tied = 0;
-  uint64_t above = 0;  // One, with the least prefix above it.
-
-  Nearest(const Page& page, KeyPrefix prefix) {
-    // The distances to the nearest prefix on each side, less one. They wrap round, which makes an
-    // equal prefix the farthest of all.
-    const uint64_t high = high_word(prefix);
-    uint64_t down = ~uint64_t{0};
-    uint64_t up = ~uint64_t{0};
-    for (uint32_t i = 0; i < Page::capacity(0); ++i) {
-      down = std::min(down, high - page.high_word_at(i) - 1);
-      up = std::min(up, page.high_word_at(i) - high - 1);
-    }
-    // Nothing lies strictly between the two nearest prefixes but the prefix's own.
-    uint64_t near = 0;
-    for (uint32_t i = Page::capacity(0); i-- > 0;) {
-      filled = 2 * filled + uint64_t{page.cells[2 * i] != 0};
-      near = 2 * near + uint64_t{page.high_word_at(i) - (high - down - 1) <= down + up + 2};
-    }
-    if (down + up + 2 <= down) near = filled;  // They are one and the same, all the way round.
-    choose(page, near & filled, prefix);
-  }
-
-  void choose(const Page& page, uint64_t cells, KeyPrefix prefix);
-};
+bool satisfies(const Slot& slot, const Query& query) {
+  return precedes(slot, query.key) ||
+         (!query.wants_pred && slot.key == query.key && !slot.link.marked());
+}
 
 // Removes from `cells` those with the greatest prefix, and returns them.
 uint64_t take_greatest(const Page& page, uint64_t& cells) {
@@ -55,20 +34,6 @@ uint64_t take_greatest(const Page& page, uint64_t& cells) {
   return taken;
 }
 
-void Nearest::choose(const Page& page, uint64_t cells, KeyPrefix prefix) {
-  uint64_t lesser = 0;
-  KeyPrefix least = ~KeyPrefix{0};
-  for_each_bit(cells, [&](uint32_t i) {
-    const KeyPrefix other = page.hint(i).prefix();
-    lesser |= uint64_t{other < prefix} << i;
-    tied |= uint64_t{other == prefix} << i;
-    if (other <= prefix || other >= least) return;
-    least = other;
-    above = uint64_t{1} << i;
-  });
-  below = take_greatest(page, lesser);
-}
-
 uint64_t cells_below(const Page& page, KeyPrefix prefix) {
   uint64_t cells = 0;
   for_each_bit(page.occupied(),
@@ -78,188 +43,189 @@ uint64_t cells_below(const Page& page, KeyPrefix prefix) {
 
 }  // namespace
 
-void put_in(Window& window, const Slot& slot) {
-  const auto older = std::ranges::find(window, slot.self, &Slot::self);
-  if (older == window.end()) {
-    window.push_back(slot);
-  } else {
-    *older = slot;
+Task<> Index::propose(Attempt attempt, Query& query) {
+  // The first round trip reads the leaf that the cache names.
+  LeafScan scan(query.list, query.key, query.leaf, memory_.random().next());
+  Round round(attempt);
+  query.leaf = {.page = tree_.guess_leaf(query.list, query.key)};
+  if (could_be_page(memory_, query.leaf.page)) {
+    const Address page = Page::word(query.leaf.page, 0);
+    round.read_hints(page.home, {&scan, LeafScan::scan_reply}).read(page.offset, Page::kWords);
+    if (query.entry != nullptr) query.entry->add_claim(round, page.home);
+    co_await round.run();
   }
-}
-
-const Slot* last_before(std::span<const Slot> slots, const Key& key) {
-  const Slot* best = nullptr;
-  for (const Slot& slot : slots) {
-    if (slot.link.marked() || slot.key >= key) continue;
-    if (best == nullptr || slot.key >= best->key) best = &slot;
+  if (!scan.covers || query.leaf.left.marked()) [[unlikely]] {
+    co_await scan_slowly(attempt, scan);
+    if (!scan.covers) co_return;
   }
-  return best;
-}
 
-const Slot* entry_with(std::span<const Slot> slots, List list, const Key& key) {
-  for (const Slot& slot : slots) {
-    if (slot.key == key && slot.is_linked_in(list) && !slot.link.marked()) return &slot;
+  // The second reads the entries that its nearest hints lead to, straight into the read set.
+  ReadSet& seen = query.seen;
+  const size_t known = seen.size();
+  const Slot* const at_key = copy_of(seen, scan.hints[LeafScan::kAt].slot());
+  const bool is_victim = at_key != nullptr && at_key->link.marked();
+  const Hint victim = is_victim ? std::exchange(scan.hints[LeafScan::kAt], {}) : Hint();
+  for (const Hint& hint : scan.hints) {
+    if (hint.bits != 0) seen.emplace_back().self = hint.slot();
   }
-  return nullptr;
-}
+  if (query.entry != nullptr && scan.next) seen.emplace_back().self = scan.next;
+  read_hinted(round, std::span(seen).subspan(known));
+  if (query.entry != nullptr) query.entry->add_step(round, query.leaf.page.home(), scan.next);
+  co_await round.run();
 
-Task<bool> Index::approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf) {
-  Page page;
-  Lookup lookup = co_await tree_.fetch(op, list, 0, key, page);
-  leaf = {.indexed = lookup == Lookup::kFound};
-  if (!leaf.indexed) co_return lookup == Lookup::kNoIndex;
-
-  const KeyPrefix prefix = prefix_of(key);
-  const Nearest nearest(page, prefix);
-  leaf.occupied = std::popcount(nearest.filled);
-  Pointer next;
-  if (wish.next) {
-    if (const auto index = page.vacancy(nearest.filled, memory_.random())) {
-      leaf.vacant = page.spot(*index);
+  bool satisfied = false;
+  bool in_run = false;
+  size_t kept = known;
+  for (size_t i = known, candidate = 0; i < seen.size(); ++i, ++candidate) {
+    while (candidate < LeafScan::kCandidates && scan.hints[candidate].bits == 0) ++candidate;
+    if (candidate < LeafScan::kCandidates && !seen[i].is_linked_in(query.list)) {
+      query.leaf.occupied -= erase_if_dead(attempt, query.list, scan.cell_ref(candidate), seen[i]);
     }
-    if (nearest.above != 0) {
-      next = page.hint(std::countr_zero(nearest.above)).slot();
-    } else if (page.high != Key::max()) {
-      next = Pointer(page.beyond.bits());
-      leaf.edge = {page.self, page.high, next};
+    if (!is_usable(seen[i], query.list)) continue;
+    if (!seen[i].decided()) {
+      if (satisfied && candidate == LeafScan::kSecondBelow) continue;
+      co_await finish_link(round, seen[i]);
     }
+    satisfied |= satisfies(seen[i], query);
+    in_run |= candidate == LeafScan::kBelow && seen[i].link.marked();
+    Slot* const older = copy_of(std::span(seen).first(kept), seen[i].self);
+    if (older != nullptr || kept++ != i) (older != nullptr ? *older : seen[kept - 1]) = seen[i];
   }
-  NewEntry* draft = next || page.high == Key::max() ? wish.draft : nullptr;
-  const uint64_t cells = nearest.below | nearest.tied;
-  if (!co_await try_hints(op, page, cells, leaf.occupied, draft, next, window)) co_return false;
-  if (last_before(window, key) != nullptr) co_return true;
-  if (wish.key_alone && entry_with(window, list, key) != nullptr) co_return true;
-  co_return co_await back_up(op, key, page, cells_below(page, prefix) & ~cells, window);
-}
+  seen.resize(kept);
 
-Task<bool> Index::read_ahead(Op& op, List list, Key key, Window& window) {
-  op.urgency = Urgency::kNow;  // A run of marked entries grows for as long as this takes.
-  Page page;
-  const Lookup lookup = co_await tree_.fetch(op, list, 0, key, page);
-  if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
-  const uint64_t cells = page.occupied() & ~cells_below(page, prefix_of(key));
-  co_return co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window);
-}
-
-// The nearest hints were dead, or there were none: tries the `untried`, then leaf after leaf.
-Task<bool> Index::back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window) {
-  int tries = 0;
-  for (uint32_t width = kWiderTry; last_before(window, key) == nullptr;) {
-    if (memory_.late(op)) co_return false;
-    uint64_t cells = 0;
-    for (uint32_t i = 0; i < width && untried != 0; ++i) cells |= take_greatest(page, untried);
-    // Two tries in vain mean a run of marked entries, which grows for as long as this takes.
-    if (cells != 0 && ++tries > 1) op.urgency = Urgency::kNow;
-    width = tries > 1 ? Page::capacity(0) : kWiderTry;
-    if (cells != 0) {
-      if (!co_await try_hints(op, page, cells, page.count(), nullptr, Pointer(), window)) {
-        co_return false;
-      }
-      continue;
-    }
-    if (page.leftmost()) break;
-    const Key low = page.low;
-    const Lookup lookup = co_await tree_.fetch(op, page.list(), 0, low, page);
-    if (lookup != Lookup::kFound) co_return lookup == Lookup::kNoIndex;
-    untried = page.occupied();
-    if (untried == 0) tree_.thinned(page, 0);
-    if (tries == 0) width = 1;
-  }
-  co_return true;
-}
-
-// Reads the entries that `cells` hint at, and the likely `next`, in one round trip.
-Task<bool> Index::try_hints(Op& op, const Page& page, uint64_t cells, uint32_t occupied,
-                            NewEntry* draft, Pointer next, Window& window) {
-  Window slots(std::popcount(cells));
-  Round round(memory_, op);
-  uint64_t victims = 0;
-  Slot* slot = slots.data();
-  for_each_bit(cells, [&](uint32_t i) {
-    slot->self = page.hint(i).slot();
-    const auto known = std::ranges::find(window, slot->self, &Slot::self);
-    if (known != window.end() && known->link.marked()) {
-      *slot = *known;
-      victims |= uint64_t{std::popcount(cells) <= 2} << i;
-    } else {
-      read_hinted(memory_, round, *slot);
-    }
-    ++slot;
-  });
-  Slot following{.self = next};
-  read_hinted(memory_, round, following);
-  if (draft != nullptr) draft->write(round, next);
-  if (!co_await round.run()) co_return false;
-
-  if (following.is_linked_in(page.list())) put_in(window, following);
   // An entry that this search came to unlink loses its hint now, unless it is in a run of marked
   // ones. Their hints are all that lets anybody get past such a run faster than a hop at a time.
-  const bool in_run =
-      std::ranges::count_if(slots, [](const Slot& s) { return s.link.marked(); }) > 1;
-  uint32_t dropped = 0;
-  slot = slots.data();
-  for_each_bit(cells, [&](uint32_t i) {
-    const bool leaving = (victims >> i & 1) != 0 && !in_run;
-    if (leaving) tree_.erase(op, page.spot(i));
-    dropped += static_cast<uint32_t>(leaving || drop_if_dead(op, page, i, *slot));
-    // A hint that a split left behind leads to a real entry, but one that may be far away.
-    if (slot->is_linked_in(page.list()) && page.covers(slot->key)) put_in(window, *slot);
-    ++slot;
-  });
-  if (dropped != 0) tree_.thinned(page, occupied - dropped);
-  co_return true;
+  if (is_victim && !in_run) {
+    erase_cell(attempt, {query.leaf.page, 0, scan.cells[LeafScan::kAt], Cell::of(victim)});
+    if (!scan.leftmost)
+      tree_.merge_if_sparse(query.list, 0, query.leaf.page, --query.leaf.occupied);
+  }
+  const bool exhausted = scan.leftmost && scan.hints[LeafScan::kSecondBelow].bits == 0;
+  if (!scan.tied && (satisfied || exhausted)) co_return;
+  const bool leaf_used_up = !scan.tied && scan.hints[LeafScan::kSecondBelow].bits == 0;
+  co_await propose_widely(attempt, query, leaf_used_up ? scan.low : query.key);
 }
 
-bool Index::drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot) {
-  const bool alive = slot.intact() && slot.claim.held() && slot.owner.list() == leaf.list() &&
-                     slot.owner.kind() == Owner::kEntry && leaf.covers(slot.key);
-  if (!alive) tree_.erase(op, leaf.spot(index));
+// The cache was wrong or empty, so the leaf is found from the levels above.
+Task<> Index::scan_slowly(Attempt attempt, LeafScan& scan) {
+  Page page;
+  const bool found = co_await tree_.descend_to(attempt, scan.list, 0, scan.key, page);
+  scan.leaf = {.page = found ? page.self : Pointer(), .indexed = found};
+  scan.covers = false;
+  if (found) scan.scan(page);
+}
+
+// The nearest hints were dead, or tied, or there were none. Tries some more from `key` down, then
+// the rest of its leaf, and then the leaves to its left.
+Task<> Index::propose_widely(Attempt attempt, Query& query, Key key) {
+  Page page;
+  for (int tries = 0;; key = page.low) {
+    const bool found = co_await tree_.fetch(attempt, query.list, 0, key, page);
+    if (!found) co_return;
+    uint64_t untried = page.occupied() & cells_below(page, prefix_of(key) + kPrefixStep);
+    if (page.occupied() == 0 && !page.leftmost())
+      tree_.merge_if_sparse(query.list, 0, page.self, 0);
+    while (untried != 0) {
+      // Two tries in vain mean a run of marked entries, which grows for as long as this takes.
+      if (++tries > 1) attempt.operation().urgency = Urgency::kNow;
+      uint64_t cells = tries > 1 ? std::exchange(untried, 0) : 0;
+      for (uint32_t i = 0; i < tuning::kHintsInWiderTry; ++i) cells |= take_greatest(page, untried);
+      const bool satisfied = co_await read_cells(attempt, query, page, cells);
+      if (satisfied) co_return;
+    }
+    if (page.leftmost()) co_return;
+  }
+}
+
+Task<> Index::read_ahead(Attempt attempt, Query& query, Key from) {
+  attempt.operation().urgency = Urgency::kNow;  // A run of marked entries grows meanwhile.
+  Page page;
+  const bool found = co_await tree_.fetch(attempt, query.list, 0, from, page);
+  if (!found) co_return;
+  co_await read_cells(attempt, query, page, page.occupied() & ~cells_below(page, prefix_of(from)));
+}
+
+// Reads the entries that `cells` hint at, in one round trip. Gives whether one satisfies the query.
+Task<bool> Index::read_cells(Attempt attempt, Query& query, const Page& page, uint64_t cells) {
+  std::vector<Slot> slots;
+  std::vector<uint32_t> indexes;
+  for_each_bit(cells, [&](uint32_t i) {
+    slots.push_back({.self = page.hint(i).slot()});
+    indexes.push_back(i);
+  });
+  Round round(attempt);
+  read_hinted(round, slots);
+  co_await round.run();
+
+  bool satisfied = false;
+  uint32_t erased = 0;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    Slot& slot = slots[i];
+    erased +=
+        static_cast<uint32_t>(erase_if_dead(attempt, query.list, page.cell_ref(indexes[i]), slot));
+    if (!is_usable(slot, query.list)) continue;
+    if (!slot.decided()) co_await finish_link(round, slot);
+    satisfied |= satisfies(slot, query);
+    put_in(query.seen, slot);
+  }
+  if (erased != 0 && !page.leftmost()) {
+    tree_.merge_if_sparse(query.list, 0, page.self, page.count() - erased);
+  }
+  co_return satisfied;
+}
+
+bool Index::erase_if_dead(Attempt attempt, List list, const CellRef& hint, const Slot& slot) {
+  const bool alive = slot.intact() && slot.claim.held() && slot.owner.list() == list &&
+                     slot.owner.kind() == Owner::kEntry;
+  if (!alive) erase_cell(attempt, hint);
   return !alive;
 }
 
-void Index::note_next(const Op& op, const Leaf& leaf, const Slot& next) {
-  if (!leaf.edge || next.self == leaf.edge->beyond || next.key <= leaf.edge->high) return;
-  const Address word = Page::word(leaf.edge->page, Page::kBeyondWord);
-  memory_.batcher()
-      .post(memory_.homes().route(word.home).primary(), op.era, Urgency::kSoon)
-      .write(word.offset, next.self.bits());
+void Index::remove(Round& round, const CellRef& hint, std::span<uint64_t, 2> found) {
+  round.change_hints(hint.page.home(), found.data(),
+                     [&](Chain&& chain) { change_cell(chain, hint, Cell()); });
 }
 
-void Index::publish(const Op& op, const Slot& entry, const Leaf& leaf, Bustle bustle) {
-  const bool pressing = bustle == Bustle::kPressing;
-  Op later = memory_.begin(pressing ? Urgency::kNow : Urgency::kSoon);
-  later.era = op.era;
-  flag(memory_, later, slot_word(entry.self, Slot::kOwnerWord), entry.owner);
-  const List list = entry.owner.list();
-  if (leaf.vacant && bustle == Bustle::kQuiet &&
-      tree_.post_at(later, *leaf.vacant, Cell::of(entry), leaf.occupied)) {
-    return;
+void Index::note_next(Attempt attempt, const Leaf& leaf, const Slot& next) {
+  if (next.self == leaf.beyond || leaf.edge == ~uint64_t{0}) return;
+  if (high_word(prefix_of(next.key)) < leaf.edge) return;
+  const Address word = Page::word(leaf.page, Page::kBeyondWord);
+  memory_.post_hints(attempt.era(), Urgency::kSoon, word.home,
+                     [&](Chain&& chain) { chain.write(word.offset, next.self.bits()); });
+}
+
+bool Index::add(Era era, const Slot& entry, const Leaf& leaf, Contention contention) {
+  const bool urgent = contention == Contention::kAtEnd;
+  set_linked_bit(memory_, era, urgent ? Urgency::kNow : Urgency::kSoon, entry.address(),
+                 entry.owner);
+  const Tree::Put put{entry.owner.list(), 0, urgent, entry.key, Cell::of(entry)};
+  if (!leaf.has_vacancy()) {
+    if (leaf.indexed || memory_.random().one_in(tuning::kInsertsBeforeIndex)) tree_.put(put);
+    return false;
   }
-  // After a struggle, what the search saw of the leaf is too old to be worth a try.
-  if (leaf.vacant && (pressing || op.cost.failed_cas == 0)) {
-    memory_.scheduler().spawn_background(tree_.put_at(later, list, entry.key, Cell::of(entry),
-                                                      pressing, *leaf.vacant, leaf.occupied));
-  } else if (leaf.indexed || memory_.random().one_in(kInsertsBeforeIndex)) {
-    memory_.scheduler().spawn_background(
-        tree_.put(later, list, 0, entry.key, Cell::of(entry), pressing));
+  if (contention == Contention::kNone && leaf.occupied + 1U < tuning::split_at(0)) {
+    post_cell(memory_, era, leaf.vacancy(), put.cell);
+  } else {
+    tree_.put_at(era, put, leaf);
   }
+  return true;
 }
 
 void Index::restore(Era era, std::vector<Slot> entries) {
-  if (entries.empty() || restoring_ >= kMostRestoring) return;
-  Op op = memory_.begin(Urgency::kSoon);
-  op.era = era;
+  if (entries.empty() || restoring_ >= tuning::kMostRestoring) return;
   for (const Slot& entry : entries) {
     if (entry.owner.linked()) continue;
-    flag(memory_, op, slot_word(entry.self, Slot::kOwnerWord), entry.owner);
+    set_linked_bit(memory_, era, Urgency::kSoon, entry.address(), entry.owner);
   }
   memory_.scheduler().spawn_background(put_all(std::move(entries)));
 }
 
+// Whatever interrupts this, the next search that has to follow these entries' links tries again.
 Task<> Index::put_all(std::vector<Slot> entries) {
   ++restoring_;
   std::ranges::sort(entries, {}, &Slot::key);
-  co_await tree_.put_all(std::move(entries));
+  const auto put = [&](Attempt attempt) { return tree_.put_all(attempt, entries); };
+  std::ignore = co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), put);
   --restoring_;
 }
 

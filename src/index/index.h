@@ -1,90 +1,76 @@
-// Between entries and the index: which hints to try for a key, and keeping them up to date.
+// The index as the list uses it. It *proposes* entries near a key, from which a search starts, and is
+// told of entries that were linked or unlinked. A *hint* is a key's prefix and a pointer to its slot.
+//
+// The chain of links is the only truth. A hint may be missing, stale or garbage, which costs time and
+// nothing else: an entry is proposed only if its own slot shows that it is in the list (H1).
 #pragma once
 
 #include <vector>
 
+#include "index/leaf_scan.h"
+#include "index/read_set.h"
 #include "index/tree.h"
-#include "slots/slot_access.h"
+#include "slots/new_entry.h"
 
 namespace farlist {
 
-// Entries that were read during one attempt, each after it had been linked.
-using Window = absl::InlinedVector<Slot, 6>;
-
-// What a search learned of its key's leaf, which spares the insert another look.
-struct Leaf {
-  bool indexed = true;
-  std::optional<Spot> vacant;
-  uint32_t occupied = 0;
-
-  // Set if no hint in the leaf is above the key, so that the next entry is the one `beyond` it.
-  struct Edge {
-    Pointer page;
-    Key high;
-    Pointer beyond;
-  };
-  std::optional<Edge> edge;
+// A search, as far as the index is concerned.
+struct Query {
+  List list;
+  bool wants_pred = true;  // False if a live entry with the key will do by itself.
+  Key key;
+  NewEntry* entry = nullptr;  // If it is for an insert. Its steps then share the search's rounds.
+  Leaf leaf;
+  ReadSet seen;
 };
 
-// How busy an insert found its place to be.
-enum class Bustle : uint8_t {
-  kQuiet,  // The entry before it is old, and it met no rival.
-  kBusy,
-  kPressing,  // The next insert is likely to come right behind it.
+// How busy an insert found its place to be, which decides how carefully its hint is stored.
+enum class Contention : uint8_t {
+  kNone,   // The entry before it is old, and it met no rival.
+  kSome,
+  kAtEnd,  // It met rivals at the end of a price level, so the next insert is close behind.
 };
 
 class Index {
  public:
-  // What a search wants besides the entry before the key.
-  struct Wish {
-    bool next = false;
-    bool key_alone = false;  // An entry with the key will do, without any before it.
-    NewEntry* draft =
-        nullptr;  // Is written in the same round trip, to lead to the likely next entry.
-  };
-
   Index(Memory& memory, Tree& tree) : memory_(memory), tree_(tree) {}
 
-  // Adds to `window` the entries around `key` that vouch for themselves, until one is unmarked and
-  // before it, or the hints run out. Usually two round trips. False if interrupted.
-  Task<bool> approach(Op& op, List list, Key key, Wish wish, Window& window, Leaf& leaf);
+  // Adds to the query's read set the entries around its key, until one is unmarked and before it, or
+  // the hints run out. Usually two round trips.
+  Task<> propose(Attempt attempt, Query& query);
+  // Adds the hinted entries from `from` to the end of its leaf. Two round trips.
+  Task<> read_ahead(Attempt attempt, Query& query, Key from);
 
-  void prefetch(List list) const { tree_.prefetch(list); }
+  // These work in the background.
 
-  // Adds the hinted entries from `key` to the end of its leaf. Two round trips.
-  Task<bool> read_ahead(Op& op, List list, Key key, Window& window);
-
-  // Flags an entry that was just linked, and enters it in the index.
-  void publish(const Op& op, const Slot& entry, const Leaf& leaf, Bustle bustle = Bustle::kBusy);
-  // Adds to a round the erasing of a hint. It was there if `found[0]` is the cell's first word.
-  void withdraw(Round& round, const Spot& spot, std::span<uint64_t, 2> found) {
-    tree_.erase(round, spot, found);
-  }
-  // Tells the leaf which entry a search found next, if that lies beyond it.
-  void note_next(const Op& op, const Leaf& leaf, const Slot& next);
-  bool young(const Slot& entry) { return entry.claim.era() + 1 >= memory_.homes().era(); }
-  // Whether an entry that was found without a hint has had time enough to get one.
-  bool overdue(const Slot& entry) { return entry.claim.era() + kLag <= memory_.homes().era(); }
-  // Publishes entries that were reached by their links in `era`, if the client has time for it.
+  // Sets the linked bit of an entry that was linked in `era`, and stores a hint to it. Returns
+  // whether that is meant for the leaf's vacant cell.
+  bool add(Era era, const Slot& entry, const Leaf& leaf, Contention contention);
+  // The same for entries that a search found without hints, if the client has time for it.
   void restore(Era era, std::vector<Slot> entries);
-  // Erases the hint if `slot`, which was read by it, shows that it will never be of use.
-  bool drop_if_dead(const Op& op, const Page& leaf, uint32_t index, const Slot& slot);
+  // Tells the leaf which entry a search found next, if that lies beyond it.
+  void note_next(Attempt attempt, const Leaf& leaf, const Slot& next);
+  // Erases a hint if `slot`, which was read by it, shows that it will never be of use.
+  static bool erase_if_dead(Attempt attempt, List list, const CellRef& hint, const Slot& slot);
+
+  // Adds the erasing of a hint to a round. It was there if `found[0]` is the cell's first word.
+  static void remove(Round& round, const CellRef& hint, std::span<uint64_t, 2> found);
+
+  // Whether an entry that has no hint has had time enough to get one.
+  bool lacks_hint_for_long(const Slot& entry) const {
+    return entry.claim.era() + kLag <= memory_.homes().era();
+  }
+  Tree& tree() { return tree_; }
 
  private:
-  Task<bool> back_up(Op& op, Key key, Page& page, uint64_t untried, Window& window);
-  Task<bool> try_hints(Op& op, const Page& page, uint64_t cells, uint32_t occupied, NewEntry* draft,
-                       Pointer next, Window& window);
+  Task<> scan_slowly(Attempt attempt, LeafScan& scan);
+  Task<> propose_widely(Attempt attempt, Query& query, Key key);
+  Task<bool> read_cells(Attempt attempt, Query& query, const Page& page, uint64_t cells);
   Task<> put_all(std::vector<Slot> entries);
 
   Memory& memory_;
   Tree& tree_;
   size_t restoring_ = 0;
 };
-
-void put_in(Window& window, const Slot& slot);
-// The last unmarked entry before `key`, or null.
-const Slot* last_before(std::span<const Slot> slots, const Key& key);
-// The entry with `key` that is in `list` by its own word, or null.
-const Slot* entry_with(std::span<const Slot> slots, List list, const Key& key);
 
 }  // namespace farlist

@@ -6,7 +6,7 @@
 namespace farlist {
 namespace {
 
-class SketchWriter {
+class PrefixWriter {
  public:
   // A number as its length, and then its bits after the leading one.
   void append(uint64_t length_code, uint64_t bits, unsigned length) {
@@ -33,7 +33,7 @@ uint64_t hash_of(const Key& key) {
 }  // namespace
 
 KeyPrefix prefix_of(const Key& key) {
-  SketchWriter writer;
+  PrefixWriter writer;
   const auto price = static_cast<uint64_t>(key.price);
   const unsigned length = std::bit_width(key.price < 0 ? ~price : price);
   writer.append(key.price < 0 ? 63 - length : 64 + length, price, length);
@@ -54,7 +54,7 @@ Cell Cell::of(const Child& child) {
   return {{first, static_cast<uint64_t>(key.price) ^ first, key.time ^ first, key.id ^ first}};
 }
 
-std::optional<Child> Page::child(uint32_t index) const {
+std::optional<Child> PageWords::child(uint32_t index) const {
   const auto [first, price, time, id] = cell(index).words;
   if (first == 0) return std::nullopt;
   const Child child{{static_cast<int64_t>(price ^ first), time ^ first, id ^ first},
@@ -63,7 +63,7 @@ std::optional<Child> Page::child(uint32_t index) const {
   return child;
 }
 
-std::optional<uint32_t> Page::child_for(const Key& key) const {
+std::optional<uint32_t> PageWords::child_for(const Key& key) const {
   std::optional<uint32_t> best;
   Key least = high;
   for (uint32_t i = 0; i < capacity(1); ++i) {
@@ -75,30 +75,30 @@ std::optional<uint32_t> Page::child_for(const Key& key) const {
   return best;
 }
 
-bool Page::holds(const Cell& wanted) const {
+bool PageWords::holds(const Cell& wanted) const {
   for (uint32_t i = 0; i < capacity(); ++i) {
     if (cells[i * width(level())] == wanted.words[0] && cell(i) == wanted) return true;
   }
   return false;
 }
 
-bool Page::is(List list, uint8_t level) const {
+bool PageWords::is(Pointer pointer, List list, uint8_t level) const {
   return claim.held() && owner.written_under(claim) && owner.list() == list &&
-         owner.kind() == level && Pointer::to_block(self.block(), claim.generation()) == self;
+         owner.kind() == level && Pointer::to_block(pointer.block(), claim.generation()) == pointer;
 }
 
-uint64_t Page::check_of(const Key& low, Pointer left) { return hash_of(low) ^ left.bits(); }
+uint64_t PageWords::check_of(const Key& low, Pointer left) { return hash_of(low) ^ left.bits(); }
 
-Cell Page::cell(uint32_t index) const {
+Cell PageWords::cell(uint32_t index) const {
   const uint64_t* at = &cells[index * width(level())];
   return level() == 0 ? Cell{{at[0], at[1]}} : Cell{{at[0], at[1], at[2], at[3]}};
 }
 
-void Page::set(uint32_t index, const Cell& cell) {
+void PageWords::set(uint32_t index, const Cell& cell) {
   std::copy_n(cell.words.begin(), width(level()), &cells[index * width(level())]);
 }
 
-uint64_t Page::occupied() const {
+uint64_t PageWords::occupied() const {
   const bool bounded = !leftmost() && low_known();
   uint64_t bits = 0;
   if (level() == 0) {
@@ -114,23 +114,22 @@ uint64_t Page::occupied() const {
   return bits;
 }
 
-// Drawn at random, so that rivals seldom want the same one.
-std::optional<uint32_t> Page::vacancy(uint64_t occupied, Random& random) const {
-  uint64_t vacant = ~occupied & ((uint64_t{1} << capacity()) - 1);
+std::optional<uint32_t> PageWords::vacancy(uint64_t occupied, uint64_t chance) const {
+  const uint64_t vacant = ~occupied & ((uint64_t{1} << capacity()) - 1);
   if (vacant == 0) return std::nullopt;
-  for (uint64_t skip = random.below(std::popcount(vacant)); skip != 0; --skip) vacant &= vacant - 1;
-  return std::countr_zero(vacant);
+  const auto start = static_cast<int>(chance % capacity());
+  return (start + std::countr_zero(std::rotr(vacant, start))) % 64;
 }
 
-bool Page::add(const Cell& cell, uint64_t& occupied, Random& random) {
-  const std::optional<uint32_t> index = vacancy(occupied, random);
+bool PageWords::add(const Cell& cell, uint64_t& occupied, Random& random) {
+  const std::optional<uint32_t> index = vacancy(occupied, random.next());
   if (!index) return false;
   set(*index, cell);
   occupied |= uint64_t{1} << *index;
   return true;
 }
 
-Page::Indexes Page::sorted() const {
+PageWords::Indexes PageWords::sorted() const {
   Indexes indexes;
   for_each_bit(occupied(), [&](uint32_t i) { indexes.push_back(i); });
   if (level() == 0) {

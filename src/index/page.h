@@ -53,24 +53,24 @@ struct Cell {
 };
 
 // One cell of one page, as it was read.
-struct Spot {
+struct CellRef {
   Pointer page;
-  Link left;
   uint8_t level = 0;
   uint32_t index = 0;
   Cell cell;
-  uint64_t split = 0;
 };
 
-//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 claim | 7-9 low | 10 beyond |
+//   word: | 0 owner | 1 left | 2-4 high | 5 check of low | 6 beyond | 7 claim | 8-10 low |
 //         | 11 split | 12 and on: cells |
 //
 // A page covers the keys above `low`, up to `high`. Only `left` decides the range: it is a link
 // like an entry's, and `low` is just a copy of its target's `high`. A page's `high` never changes.
-struct Page {
+//
+// These are the words as they lie in memory, or in a reply.
+struct PageWords {
   static constexpr uint32_t kLowCheckWord = 5;
-  static constexpr uint32_t kLowWord = 7;
-  static constexpr uint32_t kBeyondWord = 10;
+  static constexpr uint32_t kBeyondWord = 6;
+  static constexpr uint32_t kLowWord = 8;
   static constexpr uint32_t kSplitWord = 11;
   static constexpr uint32_t kFirstCellWord = 12;
   static constexpr uint32_t kWords = kFirstCellWord + FARLIST_PAGE_CELL_WORDS;
@@ -80,14 +80,13 @@ struct Page {
   Link left;
   Key high;
   uint64_t low_check = 0;
-  Claim claim;
-  Key low;
   // The first entry past this leaf. An order joins the end of its price level, and the start of the
   // next level, to which it must lead, is in the next leaf about half the time.
   Pointer beyond;
-  uint64_t split = 0;  // Advice: `split_token`, once somebody has undertaken to split the page.
+  Claim claim;
+  Key low;
+  uint64_t split = 0;  // `split_token`, once somebody has undertaken to split the page.
   std::array<uint64_t, FARLIST_PAGE_CELL_WORDS> cells;
-  Pointer self;
 
   static constexpr uint32_t width(uint8_t level) { return level == 0 ? 2 : 4; }
   static constexpr uint32_t capacity(uint8_t level) {
@@ -100,13 +99,12 @@ struct Page {
   uint8_t level() const { return owner.kind(); }
   uint32_t capacity() const { return capacity(level()); }
   List list() const { return owner.list(); }
-  Held held() const { return {self, claim}; }
   std::span<const uint64_t> words() const {
     return {reinterpret_cast<const uint64_t*>(this), kWords};
   }
 
-  bool is(List list, uint8_t level) const;
-  bool serves(List list, uint8_t level) const { return is(list, level) && !left.marked(); }
+  // Whether these words are the page `pointer`, of this list and level.
+  bool is(Pointer pointer, List list, uint8_t level) const;
   bool leftmost() const { return !left.target(); }
   bool low_known() const { return low_check == check_of(low, left.target()); }
   bool covers(const Key& key) const {
@@ -124,7 +122,6 @@ struct Page {
 
   Cell cell(uint32_t index) const;
   void set(uint32_t index, const Cell& cell);
-  Spot spot(uint32_t index) const { return {self, left, level(), index, cell(index), split}; }
   Hint hint(uint32_t index) const {
     return {static_cast<__uint128_t>(high_word_at(index)) << 64 | cells[2 * index]};
   }
@@ -137,15 +134,26 @@ struct Page {
   // Bit i: cell i holds something within the page's range. All other cells count as vacant.
   uint64_t occupied() const;
   uint32_t count() const { return std::popcount(occupied()); }
-  std::optional<uint32_t> vacancy(uint64_t occupied, Random& random) const;
+  // A cell that is not `occupied`. It is drawn by `chance`, so that rivals seldom want the same one.
+  std::optional<uint32_t> vacancy(uint64_t occupied, uint64_t chance) const;
   // Puts `cell` into some cell that is not `occupied`, and notes that there. False if none is left.
   bool add(const Cell& cell, uint64_t& occupied, Random& random);
   // The occupied cells, by rising key.
   Indexes sorted() const;
 };
-static_assert(offsetof(Page, claim) == Slot::kClaimWord * kWordBytes);
-static_assert(offsetof(Page, cells) == Page::kFirstCellWord * kWordBytes);
-static_assert(Page::kWords * kWordBytes <= Geometry::kPageBytes && Page::capacity(0) < 64);
+static_assert(offsetof(PageWords, claim) == Slot::kClaimWord * kWordBytes);
+static_assert(offsetof(PageWords, cells) == PageWords::kFirstCellWord * kWordBytes);
+static_assert(sizeof(PageWords) <= Geometry::kPageBytes && PageWords::capacity(0) < 64);
+
+// A copy of a page as it was read, and where from.
+struct Page : PageWords {
+  Pointer self;
+
+  bool is(List list, uint8_t level) const { return PageWords::is(self, list, level); }
+  bool serves(List list, uint8_t level) const { return is(list, level) && !left.marked(); }
+  Held held() const { return {self, claim}; }
+  CellRef cell_ref(uint32_t index) const { return {self, level(), index, cell(index)}; }
+};
 
 // Calls `visit` with the index of each set bit.
 template <typename Visit>

@@ -1,52 +1,43 @@
-// Finding a page. tree_put.cc, tree_split.cc and tree_merge.cc change them.
+// Finding a page.
 #include "index/tree.h"
 
+#include "index/page_access.h"
+#include "index/tuning.h"
 #include "slots/slot_access.h"
 
 namespace farlist {
-namespace {
 
-constexpr uint64_t kCrawlsForAnAdoption = 8;
-
-}  // namespace
-
-void Tree::read_page(Round& round, Page& page) {
-  page.claim = Claim();
-  if (!pages_.range().has(page.self.index())) return;
-  if (!memory_.homes().worth_trying(page.self.home())) return;
-  // No probe: a deposed primary's page is merely stale.
-  round.primary(memory_.homes().route(page.self.home()), &page)
-      .read(Page::word(page.self, 0).offset, Page::kWords);
-}
-
-Task<bool> Tree::read(Op& op, Page& page) {
-  if (memory_.late(op)) co_return false;
-  Round round(memory_, op);
+Task<> Tree::read(Attempt attempt, Page& page) {
+  Round round(attempt);
   read_page(round, page);
-  co_return co_await round.run();
+  co_await round.run();
 }
 
-Task<std::optional<Root>> Tree::read_root(Op& op, List list) {
-  const auto word = co_await memory_.read(op, slot_word(head_of(list), Slot::kRootWord));
-  if (!word) co_return std::nullopt;
-  cache_.remember(list, Root(*word));
-  co_return Root(*word);
+Task<Root> Tree::read_root(Attempt attempt, List list) {
+  const uint64_t word = co_await memory_.read(attempt, slot_word(head_of(list), Slot::kRootWord));
+  cache_.remember(list, Root(word));
+  co_return Root(word);
 }
 
-Task<Lookup> Tree::fetch(Op& op, List list, uint8_t level, Key key, Page& page) {
-  std::optional<Lookup> lookup;
+Task<bool> Tree::fetch(Attempt attempt, List list, uint8_t level, Key key, Page& page) {
   page.self = cache_.guess(list, level, key);
-  if (page.self) {
-    if (!co_await read(op, page)) co_return Lookup::kInterrupted;
-    if (page.serves(list, level) && page.covers(key)) lookup = Lookup::kFound;
+  co_await read(attempt, page);
+  if (!page.serves(list, level) || !page.covers(key)) {
+    co_return co_await descend_to(attempt, list, level, key, page);
   }
-  while (!lookup) lookup = co_await descend(op, list, level, key, page);
-  if (lookup == Lookup::kFound && level != 0) cache_.remember(page);
-  co_return *lookup;
+  if (level != 0) cache_.remember(page);
+  co_return true;
 }
 
-Task<bool> Tree::fetch_branches(Op& op, List list, Key key, size_t most,
-                                std::vector<Page>& branches) {
+Task<bool> Tree::descend_to(Attempt attempt, List list, uint8_t level, Key key, Page& page) {
+  std::optional<bool> found;
+  while (!found) found = co_await ask_level_above(attempt, list, level, key, page);
+  if (*found && level != 0) cache_.remember(page);
+  co_return *found;
+}
+
+Task<> Tree::fetch_branches(Attempt attempt, List list, Key key, size_t most,
+                            std::vector<Page>& branches) {
   branches.clear();
   for (std::optional<Key> from = key; from && branches.size() < most;) {
     Key high;
@@ -55,9 +46,9 @@ Task<bool> Tree::fetch_branches(Op& op, List list, Key key, size_t most,
     branches.emplace_back().self = guess;
     from = high.successor();
   }
-  Round round(memory_, op);
+  Round round(attempt);
   for (Page& branch : branches) read_page(round, branch);
-  if (!co_await round.run()) co_return false;
+  co_await round.run();
 
   size_t adjacent = 0;
   for (std::optional<Key> from = key; from && adjacent < branches.size(); ++adjacent) {
@@ -66,141 +57,157 @@ Task<bool> Tree::fetch_branches(Op& op, List list, Key key, size_t most,
     from = branch.high.successor();
   }
   branches.resize(adjacent);
-  if (adjacent != 0) co_return true;
-  const Lookup lookup = co_await fetch(op, list, 1, key, branches.emplace_back());
-  if (lookup != Lookup::kFound) branches.clear();
-  co_return lookup != Lookup::kInterrupted;
+  if (adjacent != 0) co_return;
+  const bool found = co_await descend_to(attempt, list, 1, key, branches.emplace_back());
+  if (!found) branches.clear();
 }
 
-// Asks the level above afresh.
-Task<std::optional<Lookup>> Tree::descend(Op& op, List list, uint8_t level, Key key, Page& page) {
+Task<std::optional<bool>> Tree::ask_level_above(Attempt attempt, List list, uint8_t level, Key key,
+                                                Page& page) {
   if (cache_.root(list).level() <= level) {
-    const std::optional<Root> root = co_await read_root(op, list);
-    if (!root) co_return Lookup::kInterrupted;
-    if (!root->page() || root->level() < level) co_return Lookup::kNoIndex;
-    if (root->level() == level) {
-      page.self = root->page();
-      if (!co_await read(op, page)) co_return Lookup::kInterrupted;
-      if (!page.serves(list, level) || page.high != Key::max()) co_return co_await uproot(op, list);
-      co_return co_await crawl(op, key, page);
+    const Root root = co_await read_root(attempt, list);
+    if (!root.page() || root.level() < level) co_return false;
+    if (root.level() == level) {
+      page.self = root.page();
+      co_await read(attempt, page);
+      if (!page.serves(list, level) || page.high != Key::max()) {
+        co_return co_await drop_index(attempt, list);
+      }
+      co_return co_await move_left(attempt, key, page);
     }
   }
   Page parent;
   for (std::optional<Key> from = key; from; from = parent.high.successor()) {
-    const Lookup above = co_await fetch(op, list, level + 1, *from, parent);
-    if (above != Lookup::kFound) co_return above;
+    const bool found = co_await fetch(attempt, list, level + 1, *from, parent);
+    if (!found) co_return false;
     while (const std::optional<uint32_t> index = parent.child_for(key)) {
       const Child child = *parent.child(*index);
       page.self = child.page;
-      if (!co_await read(op, page)) co_return Lookup::kInterrupted;
+      co_await read(attempt, page);
       if (page.serves(list, level) && page.high == child.high) {
-        co_return co_await crawl(op, key, page);
+        co_return co_await move_left(attempt, key, page);
       }
-      erase(op, parent.spot(*index));
+      erase_cell(attempt, parent.cell_ref(*index));
       parent.set(*index, Cell());
     }
   }
-  co_return co_await uproot(op, list);
+  co_return co_await drop_index(attempt, list);
 }
 
-// Goes left from a page at or beyond the key's, as far as that page has split since its parent
-// heard.
-Task<std::optional<Lookup>> Tree::crawl(Op& op, Key key, Page& page) {
+// Goes left from a page at or beyond the key's, as far as that page has split since its parent was
+// told. This is a B-link tree's "move right", mirrored.
+Task<std::optional<bool>> Tree::move_left(Attempt attempt, Key key, Page& page) {
   const List list = page.list();
   const uint8_t level = page.level();
   const Pointer start = page.self;
   while (!page.covers(key)) {
     Page left;
     left.self = page.left.target();
-    if (!co_await read(op, left)) co_return Lookup::kInterrupted;
+    co_await read(attempt, left);
     const bool broken = !left.is(list, level) || left.high >= page.high;
-    // A lookup must end even if the page cannot be changed, as on a home's last copy. A marked page
-    // still holds its hints and its link, so it can be used as it is.
+    // A marked page still holds its hints and its link, so if it cannot be unlinked it is used
+    // (I3).
     const bool writable = memory_.homes().writable(page.self.home()) && !page.left.marked();
-    if (broken && !writable) co_return Lookup::kNoIndex;
+    if (broken && !writable) co_return false;
     if (broken || (left.left.marked() && writable)) {
-      bool served = false;
-      if (broken) served = co_await mend(op, page);
-      if (!broken) served = co_await bypass(op, page, left);
-      if (served) served = co_await read(op, page);
-      if (!served) co_return Lookup::kInterrupted;
+      if (broken) co_await repair_link(attempt, page);
+      if (!broken) co_await unlink_page(attempt, page, left);
+      co_await read(attempt, page);
       if (!page.serves(list, level) || key > page.high) co_return std::nullopt;
     } else if (key <= left.high) {
       page = left;
     } else {
       page.set_left(page.left, left.high);
-      memory_.advise(op, Page::word(page.self, Page::kLowCheckWord), std::span(&page.low_check, 1));
-      memory_.advise(op, Page::word(page.self, Page::kLowWord), page.low_words());
+      memory_.post_hints(attempt.era(), attempt.operation().urgency, page.self.home(),
+                         [&](Chain&& chain) { write_low(chain, page); });
     }
   }
-  // Usually whoever split it is about to tell the parent.
-  if (page.self != start && memory_.random().one_in(kCrawlsForAnAdoption)) adopt(page);
-  co_return Lookup::kFound;
+  // Usually whoever split the page is about to tell the parent.
+  if (page.self != start && memory_.random().one_in(tuning::kMovesLeftBeforeTellingParent)) {
+    add_to_parent(page);
+  }
+  co_return true;
 }
 
 // The left neighbour is lost or garbage. The next one that the level above knows takes its place.
-Task<bool> Tree::mend(Op& op, Page& page) {
+Task<> Tree::repair_link(Attempt attempt, Page& page) {
   const Key bound = page.low_known() ? std::min(page.low, page.high) : page.high;
   Page parent;
-  const Lookup above = co_await fetch(op, page.list(), page.level() + 1, bound, parent);
-  if (above == Lookup::kInterrupted) co_return false;
+  const bool found = co_await fetch(attempt, page.list(), page.level() + 1, bound, parent);
   Child next{};
-  if (above == Lookup::kFound) {
+  if (found) {
     for (const uint32_t index : parent.sorted()) {
       if (parent.child(index)->high < bound) next = *parent.child(index);
     }
   }
   Page after = page;
   after.set_left(page.left.pointing_to(next.page), next.high);
-  const Swap swap = co_await relink(op, page, after);
-  co_return swap.decided();
+  Round round(attempt);
+  co_await relink(round, page, after);
 }
 
-// The last page of some level is lost or garbage. The list starts a new index, which searches and
-// walks fill again, and the sweep frees the old one.
-Task<Lookup> Tree::uproot(Op& op, List list) {
+// Changes a page's link, and with it its range. The new `low` goes just ahead of the CAS, so that
+// no reader finds the two apart. If the CAS loses, the next lookup that needs `low` writes it
+// again.
+Task<CasResult> Tree::relink(Round& round, const Page& before, const Page& after) {
+  round.change_hints(before.self.home(), {}, [&](Chain&& chain) { write_low(chain, after); });
+  return memory_.cas(
+      round, {Page::word(before.self, Slot::kLinkWord), before.left.word(), after.left.word()});
+}
+
+// The cached root may be undecided, so it is read again.
+Task<bool> Tree::replace_root(Attempt attempt, List list, Root before, Root after) {
+  const Root now = co_await read_root(attempt, list);
+  if (now.word() != before.word()) co_return false;
+  CasRequest request{slot_word(head_of(list), Slot::kRootWord), before.word(), after.word()};
+  const Step<void> step = co_await memory_.cas_all(attempt, std::span(&request, 1));
+  if (!step) co_await attempt.interrupt(step.error());
+  if (request.won) cache_.remember(list, after);
+  co_return request.won;
+}
+
+// The list starts a new index, which searches and walks fill again, and the sweep frees the old
+// one. Always gives false, as a lookup does that finds no index.
+Task<bool> Tree::drop_index(Attempt attempt, List list) {
   Root root = cache_.root(list);
-  if (!root.page()) {  // The cache has been emptied since.
-    const std::optional<Root> now = co_await read_root(op, list);
-    if (!now) co_return Lookup::kInterrupted;
-    root = *now;
+  if (!root.page()) root = co_await read_root(attempt, list);  // The cache has been emptied since.
+  if (root.page() && memory_.homes().writable(head_of(list).home())) {
+    co_await replace_root(attempt, list, root, root.changed_to(Pointer(), 0));
   }
   cache_.remember(list, Root());
-  if (!root.page() || !memory_.homes().writable(head_of(list).home())) co_return Lookup::kNoIndex;
-  const Swap swap = co_await memory_.swap(op, slot_word(head_of(list), Slot::kRootWord),
-                                          root.word(), root.changed_to(Pointer(), 0).word());
-  co_return swap.decided() ? Lookup::kNoIndex : Lookup::kInterrupted;
+  co_return false;
 }
 
-Task<> Tree::judge(Held block) {
-  Op op = memory_.begin();
+Task<> Tree::check_reachable(Attempt attempt, Held block, bool pages_are_short) {
+  if (!could_be_page(memory_, block.pointer)) co_return;
   Page page;
   page.self = block.pointer;
-  const bool served = co_await read(op, page);
-  if (!served || page.claim != block.claim) co_return;
+  co_await read(attempt, page);
+  // If somebody has retired it already, this completes that in case it is half done.
+  if (page.claim != block.claim) co_return pages_.retire(block);
 
   const List list = page.list();
-  if (page.is(list, page.level()) && page.level() <= Root::kHighestLevel &&
-      could_be_list(memory_, list)) {
-    // From the list's head, since this client too may remember an index that has been uprooted.
-    const std::optional<Root> root = co_await read_root(op, list);
-    if (!root) co_return;
+  bool reachable = page.is(list, page.level()) && page.level() <= Root::kHighestLevel &&
+                   could_be_list(memory_, list);
+  if (reachable) {
+    // From the list's head, since this client too may remember an index that has been dropped.
+    const Root root = co_await read_root(attempt, list);
     Page covering;
-    const Lookup lookup = co_await fetch(op, list, page.level(), page.high, covering);
-    if (lookup == Lookup::kInterrupted) co_return;
-    if (lookup == Lookup::kFound && covering.self == page.self) {
-      if (page.owner.linked()) co_return;
-      // By CAS, because a page can be retired by mistake while the index still leads to it.
-      const Route route = memory_.homes().route(page.self.home());
-      for (const Copy& copy : std::array{route.primary(), route.mirror()}) {
-        memory_.batcher()
-            .post(copy, op.era, Urgency::kSoon)
-            .cas(Page::word(page.self, 0).offset, page.owner.word(), page.owner.as_linked().word());
-      }
-      co_return;
+    reachable = co_await fetch(attempt, list, page.level(), page.high, covering);
+    reachable = reachable && covering.self == page.self;
+    const bool only_leaf = page.level() == 0 && page.leftmost() && page.high == Key::max();
+    if (reachable && pages_are_short && only_leaf && page.count() <= tuning::kFewestWorthAPage) {
+      const bool dropped =
+          co_await replace_root(attempt, list, root, root.changed_to(Pointer(), 0));
+      reachable = !dropped;
     }
   }
-  pages_.retire(block);
+  if (!reachable) co_return pages_.retire(block);
+  // By CAS, because a page can be retired by mistake while the index still leads to it.
+  const Owner owner(list, page.level(), page.claim);
+  memory_.post_hints(attempt.era(), Urgency::kSoon, page.self.home(), [&](Chain&& chain) {
+    chain.cas(Page::word(page.self, 0).offset, owner.word(), owner.as_linked().word());
+  });
 }
 
 }  // namespace farlist

@@ -1,101 +1,110 @@
-// The index of a list: a B-link tree of pages whose leaves hold hints to entries. The chain of
-// links is the only truth, so the tree may drop or duplicate a hint; it has only to stay useful.
+// The pages of a list's index form a B-link tree (Lehman and Yao, 1981) whose leaves hold hints.
+// The tree may drop or duplicate a hint; it has only to stay useful. So all that changes it runs in
+// the background and may stop at any step: a lookup completes what it meets half done, and the
+// sweep frees what is left over.
 //
 // I1: Each level is a Harris list of pages, linked leftwards. The level above holds hints to it.
 // I2: A split moves the *lower* half away, and a merge absorbs the *left* neighbour. So a page
 //     keeps its `high` for life, and the busy end of a price level stays where clients remember it.
-// I3: Pages are on both copies of their homes, so a failover does not send searches to the head.
+// I3: A lookup needs no write to succeed, so it works on a home's last copy too.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/leaf_scan.h"
 #include "index/tree_cache.h"
 #include "slots/allocator.h"
+#include "slots/locality.h"
 
 namespace farlist {
 
-enum class Lookup : uint8_t { kFound, kNoIndex, kInterrupted };
-
 class Tree {
  public:
-  Tree(Memory& memory, Allocator& pages, size_t cache_bytes)
-      : memory_(memory), pages_(pages), cache_(cache_bytes) {}
+  // A cell that is to be stored under a key.
+  struct Put {
+    List list;
+    uint8_t level = 0;
+    bool urgent = false;  // It may take the room that a page keeps for the time of its split.
+    Key key;
+    Cell cell;
+  };
+
+  Tree(Memory& memory, Allocator& pages, Locality& locality, size_t cache_bytes)
+      : memory_(memory), pages_(pages), locality_(locality), cache_(cache_bytes) {}
+
+  // What this client remembers.
+
+  Root root(List list) const { return cache_.root(list); }
+  void note_root(List list, Root root) { cache_.remember(list, root); }
+  Pointer guess_leaf(List list, const Key& key) { return cache_.guess(list, 0, key); }
+  void prefetch(List list) const { cache_.prefetch(list); }
+
+  // Lookups (tree.cc). They give false if the list has no index that reaches that level.
 
   // Reads the page of `level` that covers `key`: one round trip if the cache is right, and
-  // otherwise one more for each level that is not. Mends what it finds broken.
-  Task<Lookup> fetch(Op& op, List list, uint8_t level, Key key, Page& page);
+  // otherwise one more for each level that is not. Repairs what it finds broken.
+  Task<bool> fetch(Attempt attempt, List list, uint8_t level, Key key, Page& page);
+  // The same, for a caller who has found the cache wrong already.
+  Task<bool> descend_to(Attempt attempt, List list, uint8_t level, Key key, Page& page);
   // Reads the lowest branch that covers `key`, and in the same round trip as many of those after it
   // as the cache knows, up to `most`. Leaves `branches` empty if the list has none.
-  Task<bool> fetch_branches(Op& op, List list, Key key, size_t most, std::vector<Page>& branches);
-  void prefetch(List list) const { cache_.prefetch(list); }
-  // Whether the list's index was a single page when this client last looked.
-  bool is_one_leaf(List list) const {
-    const Root root = cache_.root(list);
-    return root.page() && root.level() == 0;
-  }
-  // Adds the reading of `page.self` to a round, if it could be a page at all.
-  void read_page(Round& round, Page& page);
+  Task<> fetch_branches(Attempt attempt, List list, Key key, size_t most,
+                        std::vector<Page>& branches);
+  // For the sweep. Sets the page's linked bit if the index leads to it, and retires it if not. If
+  // `pages_are_short`, also takes it from a list that is too small to need it.
+  Task<> check_reachable(Attempt attempt, Held block, bool pages_are_short);
 
-  // Stores a cell under `key`, giving the list an index or another level if need be.
-  // A `pressing` cell may take the room that a page keeps for the time of its split.
-  Task<> put(Op op, List list, uint8_t level, Key key, Cell cell, bool pressing);
-  // The same, in one round trip if `vacant`, one of `occupied` cells in the key's leaf, still is.
-  Task<> put_at(Op op, List list, Key key, Cell cell, bool pressing, Spot vacant,
-                uint32_t occupied);
-  // The same without waiting, or looking whether it worked. False if the leaf is too full for that.
-  bool post_at(const Op& op, const Spot& vacant, const Cell& cell, uint32_t occupied);
-  // Stores hints for entries of one list, given by rising key, a leaf at a time.
-  Task<> put_all(std::vector<Slot> entries);
-  // Vacates a cell, without waiting.
-  void erase(const Op& op, const Spot& spot);
-  // The same as part of a round, which tells what the cell held.
-  void erase(Round& round, const Spot& spot, std::span<uint64_t> found);
-  // Says how many cells `page` has left, so that it can be merged if they are few.
-  void thinned(const Page& page, uint32_t occupied);
+  // Changes (tree_put.cc, tree_split.cc and tree_merge.cc).
 
-  // For the sweep: flags the page if the index leads to it, and retires it if not.
-  Task<> judge(Held block);
+  // Stores a cell, and gives the list an index or another level if need be.
+  void put(const Put& put);
+  // The same, in one round trip if the cell that was vacant in `leaf` still is.
+  void put_at(Era era, const Put& put, const Leaf& leaf);
+  // Stores hints for entries of one list, given by rising key.
+  Task<> put_all(Attempt attempt, std::span<const Slot> entries);
+  // Says how many cells a page has left that is not the leftmost.
+  void merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied);
 
  private:
-  struct Stored {
-    bool in_place = false;  // The cell was vacant, and the page's range is as it was.
-    bool must_split = false;
-  };
   struct Cut {
-    Key fence;
+    Key high;  // Of the lower part.
     Page::Indexes moved;
   };
 
-  Task<bool> read(Op& op, Page& page);
-  Task<std::optional<Root>> read_root(Op& op, List list);
+  static Task<> read(Attempt attempt, Page& page);
+  Task<Root> read_root(Attempt attempt, List list);
   // Nothing, from these two, means that the tree changed under them.
-  Task<std::optional<Lookup>> descend(Op& op, List list, uint8_t level, Key key, Page& page);
-  Task<std::optional<Lookup>> crawl(Op& op, Key key, Page& page);
-  Task<Lookup> uproot(Op& op, List list);
-  Task<bool> mend(Op& op, Page& page);
-  Task<Swap> relink(Op& op, const Page& before, Page& after);
+  Task<std::optional<bool>> ask_level_above(Attempt attempt, List list, uint8_t level, Key key,
+                                            Page& page);
+  Task<std::optional<bool>> move_left(Attempt attempt, Key key, Page& page);
+  Task<> repair_link(Attempt attempt, Page& page);
+  Task<CasResult> relink(Round& round, const Page& before, const Page& after);
+  Task<bool> replace_root(Attempt attempt, List list, Root before, Root after);
+  Task<bool> drop_index(Attempt attempt, List list);
 
-  void post(const Op& op, const Spot& spot, const Cell& cell);
-  Task<Stored> store(Op& op, Spot spot, Cell cell, uint32_t occupied);
-  Task<bool> store_all(Op& op, const Page& before, const Page& after);
-  Task<> forward_strays(Op& op, const Page& upper, const Page& lower);
-  Task<bool> plant(Op& op, List list, uint8_t level);
-  Task<std::optional<Page>> new_page(Op& op, List list, uint8_t level);
-  Task<bool> write(Op& op, const Page& page);
-  bool conclude(const Op& op, const Page& fresh, Swap::Outcome outcome);
-  Task<> relieve(List list, uint8_t level, Key key);
-  Task<bool> split(Op& op, const Page& page, Key key);
-  Task<bool> move_lower_part(Op& op, const Page& page, Key key);
-  Task<std::optional<Cut>> cut_leaf(Op& op, const Page& page, Key key);
+  Task<Result<void>> try_put(Attempt attempt, const Put& put);
+  Task<> store_or_put(Era era, Put put, Leaf leaf);
+  Task<bool> store(Attempt attempt, const Put& put, const Leaf& page, Cell before);
+
+  Task<std::optional<Page>> new_page(Attempt attempt, List list, uint8_t level);
+  static Task<> write(Attempt attempt, const Page& page);
+  Task<bool> add_root(Attempt attempt, List list, uint8_t level);
+  Task<> split_if_full(Attempt attempt, List list, uint8_t level, Key key);
+  Task<bool> split(Attempt attempt, const Page& page, Key key);
+  Task<bool> move_lower_part(Attempt attempt, const Page& page, Key key);
+  static Task<std::optional<Cut>> cut_leaf(Attempt attempt, const Page& page, Key key);
   static Cut cut_branch(const Page& page, Key key);
-  Task<> merge(List list, uint8_t level, Pointer thin);
-  Task<> absorb_left(Op& op, List list, uint8_t level, Pointer thin);
-  Task<bool> bypass(Op& op, const Page& page, const Page& dead);
-  void adopt(const Page& page);
-  Task<> disown(List list, uint8_t level, Child child);
+  Task<> forward_strays(Attempt attempt, const Page& upper, const Page& lower);
+  void add_to_parent(const Page& page);
+
+  Task<> merge(List list, uint8_t level, Pointer sparse);
+  Task<> absorb_left(Attempt attempt, List list, uint8_t level, Pointer sparse);
+  Task<> unlink_page(Attempt attempt, const Page& page, const Page& marked);
+  Task<> remove_from_parent(Attempt attempt, List list, uint8_t level, Child child);
 
   Memory& memory_;
   Allocator& pages_;
+  Locality& locality_;
   TreeCache cache_;
   absl::flat_hash_set<uint64_t> reshaping_;  // The pages that this client is splitting or merging.
 };

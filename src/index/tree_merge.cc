@@ -1,80 +1,85 @@
-// Merging pages. Like a split, it runs in the background, and may be dropped at any step.
+// Merging pages.
 #include "index/page_access.h"
 #include "index/tree.h"
+#include "index/tuning.h"
 
 namespace farlist {
 
-void Tree::thinned(const Page& page, uint32_t occupied) {
-  if (page.leftmost() || occupied > sparse(page.level())) return;
+void Tree::merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied) {
+  if (occupied > tuning::sparse_at(level)) return;
   // The neighbour may be too full, so not every cancel should go and look.
   if (occupied != 0 && !memory_.random().one_in(4)) return;
-  if (!reshaping_.insert(page.self.bits()).second) return;
-  memory_.scheduler().spawn_background(merge(page.list(), page.level(), page.self));
+  if (!reshaping_.insert(page.bits()).second) return;
+  memory_.scheduler().spawn_background(merge(list, level, page));
 }
 
-Task<> Tree::merge(List list, uint8_t level, Pointer thin) {
-  Op op = memory_.begin(Urgency::kSoon);
-  co_await absorb_left(op, list, level, thin);
-  reshaping_.erase(thin.bits());
+Task<> Tree::merge(List list, uint8_t level, Pointer sparse) {
+  Operation operation = memory_.begin(Urgency::kSoon);
+  const Attempt attempt(operation, memory_.homes().era());
+  std::ignore = co_await attempt.run(absorb_left(attempt, list, level, sparse));
+  reshaping_.erase(sparse.bits());
 }
 
-// Mark, then unlink, as for an entry.
-Task<> Tree::absorb_left(Op& op, List list, uint8_t level, Pointer thin) {
+// Marks the left neighbour and then unlinks it, as for an entry.
+Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer sparse) {
   Page page;
   Page left;
-  page.self = thin;
-  bool served = co_await read(op, page);
-  if (!served || !page.serves(list, level)) co_return;
+  page.self = sparse;
+  co_await read(attempt, page);
+  if (!page.serves(list, level)) co_return;
   left.self = page.left.target();
-  served = co_await read(op, left);
-  if (!served || !left.is(list, level)) co_return;
+  co_await read(attempt, left);
+  if (!left.is(list, level)) co_return;
 
-  op.urgency = Urgency::kNow;
+  attempt.operation().urgency = Urgency::kNow;
   if (!left.left.marked()) {
-    if (page.count() != 0 && page.count() + left.count() > mergeable(level)) co_return;
-    const Link marked = Link::mark(left.left.target(), memory_.random().next());
-    const auto read_again = [&](Round* round, uint64_t /*on_mirror*/) { read_page(*round, left); };
-    const Swap swap =
-        co_await memory_.swap(op, Page::word(left.self, Slot::kLinkWord), left.left.word(),
-                              marked.word(), Memory::Rider(read_again));
-    if (swap.outcome != Swap::kWon || !left.is(list, level)) co_return;
-    left.left = marked;
+    if (page.count() != 0 && page.count() + left.count() > tuning::most_after_merge(level)) co_return;
+    const VersionedCas mark{Page::word(left.self, Slot::kLinkWord), left.left.word(),
+                            left.left.pointing_to(left.left.target(), Link::kAnonymous).word()};
+    Round round(attempt);
+    read_page(round, left);  // For the cells that have arrived since.
+    const CasResult cas = co_await memory_.cas(round, mark);
+    if (cas.outcome != CasResult::kWon || !left.is(list, level)) co_return;
+    left.left = Link(mark.desired);
   }
-  co_await bypass(op, page, left);
+  co_await unlink_page(attempt, page, left);
 }
 
-// Gives `page` the range and the cells of its marked neighbour. False if interrupted.
-Task<bool> Tree::bypass(Op& op, const Page& page, const Page& dead) {
+// Gives `page` the range and the cells of its marked neighbour.
+Task<> Tree::unlink_page(Attempt attempt, const Page& page, const Page& marked) {
   Page after = page;
-  after.left = page.left.pointing_to(dead.left.target());
-  after.low = dead.low;
-  after.low_check = dead.low_check;
+  after.left = page.left.pointing_to(marked.left.target());
+  after.low = marked.low;
+  after.low_check = marked.low_check;
   uint64_t occupied = page.occupied();
-  for_each_bit(dead.occupied(),
-               [&](uint32_t i) { after.add(dead.cell(i), occupied, memory_.random()); });
-  const Swap swap = co_await relink(op, page, after);
-  if (swap.outcome == Swap::kWon) {
-    ++memory_.stats().page_merges;
-    pages_.retire(dead.held());
-    memory_.scheduler().spawn_background(
-        disown(dead.list(), dead.level() + 1, Child{dead.high, dead.self}));
-    if (after.serves(page.list(), page.level())) thinned(after, after.count());
-  }
-  co_return swap.decided();
+  for_each_bit(marked.occupied(),
+               [&](uint32_t i) { after.add(marked.cell(i), occupied, memory_.random()); });
+  Round round(attempt);
+  change_cells(round, page, after);  // Until the CAS wins, these lie outside the page's range.
+  const CasResult cas = co_await relink(round, page, after);
+  if (cas.outcome != CasResult::kWon) co_return;
+
+  ++memory_.stats().page_merges;
+  pages_.retire(marked.held());
+  const auto remove = [this, list = page.list(), level = page.level() + 1,
+                       child = Child{marked.high, marked.self}](Attempt attempt) {
+    return remove_from_parent(attempt, list, level, child);
+  };
+  memory_.try_in_background(Urgency::kSoon, memory_.homes().era(), remove);
+  if (!after.leftmost()) merge_if_sparse(page.list(), page.level(), page.self, after.count());
 }
 
-Task<> Tree::disown(List list, uint8_t level, Child child) {
-  Op op = memory_.begin(Urgency::kSoon);
+Task<> Tree::remove_from_parent(Attempt attempt, List list, uint8_t level, Child child) {
   Page parent;
-  const Lookup lookup = co_await fetch(op, list, level, child.high, parent);
-  if (lookup != Lookup::kFound) co_return;
+  const bool found = co_await fetch(attempt, list, level, child.high, parent);
+  if (!found) co_return;
   for (uint32_t i = 0; i < parent.capacity(); ++i) {
     if (parent.cell(i) != Cell::of(child)) continue;
-    erase(op, parent.spot(i));
+    erase_cell(attempt, parent.cell_ref(i));
     parent.set(i, Cell());
   }
   cache_.remember(parent);
-  thinned(parent, parent.count());
+  if (!parent.leftmost()) merge_if_sparse(list, level, parent.self, parent.count());
 }
 
 }  // namespace farlist

@@ -1,149 +1,209 @@
-// The calls: each claims what it needs, and repeats its attempt until there is an answer.
-#include "list/harris.h"
+#include "list/calls.h"
 
 namespace farlist {
-namespace {
 
-constexpr Nanos kGraceWhenFull = kSecond;
-
-}  // namespace
-
-// The link has moved on, so the swap is over, and looking does settle it: the draft was linked if
-// it is in the list, or else if it is marked. kInterrupted: it was not.
-Task<HarrisList::Try> HarrisList::was_linked(Search& search, const NewEntry& draft) {
-  Op& op = search.op();
-  for (;;) {
-    search.reset();
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return Try::kInDoubt;
-    if (!co_await search.run()) continue;
-    if (search.next() == draft.slot.self && search.next_slot().claim == draft.slot.claim) {
-      co_return Try::kDone;
-    }
-    Slot slot{.self = draft.slot.self};
-    Round round(memory_, op);
-    read_slot(round, slot);
-    if (!co_await round.run()) continue;
-    if (slot.claim.generation() != draft.slot.claim.generation()) co_return Try::kInDoubt;
-    co_return slot.link.marked() ? Try::kDone : Try::kInterrupted;
-  }
-}
-
-Task<Result<Handle>> HarrisList::insert(Op& op, List list, Entry entry, Era latest) {
-  co_await warm_up(list, entry.key);
-  for (Search search(memory_, index_, op, list, entry.key);; search.reset()) {
-    Result<NewEntry> drafted = co_await draft(op, list, entry);
-    if (!drafted && drafted.error() == Error::kFull) {
-      const Result<uint64_t> present = co_await find_when_full(op, list, entry.key);
+Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entry, Era latest) {
+  std::optional<Held> block;
+  if (takes_from_stock(list)) [[unlikely]] {
+    const Result<Held> taken = co_await slots_.take(attempt.operation());
+    if (!taken && taken.error() == Error::kFull) {
+      const Result<uint64_t> present = co_await find_when_full(attempt.operation(), list, entry.key);
       if (present) co_return tl::unexpected(Error::kExists);
     }
-    if (!drafted) co_return tl::unexpected(drafted.error());
-    op.era = std::min(op.era, latest);
-
-    const Era era = op.era;
-    Try linked = co_await link(search, *drafted);
-    if (linked == Try::kDone) remember(search, drafted->slot);
-    if (linked == Try::kOvertaken) linked = co_await was_linked(search, *drafted);
-    if (linked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
-    if (linked == Try::kDone) {
-      op.era = era;
-      index_.publish(op, drafted->slot, search.leaf(), search.bustle());
-      co_return drafted->slot.handle();
-    }
-    // Never used again, since a write to it may still be on its way (M4).
-    slots_.retire(drafted->slot.held());
-    if (linked == Try::kRefused) co_return tl::unexpected(Error::kExists);
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return tl::unexpected(ready.error());
-    if (latest < op.era - kLag) co_return tl::unexpected(Error::kUnavailable);
+    if (!taken) co_return tl::unexpected(taken.error());
+    block = *taken;
   }
+  const Attempt own = attempt.in_era(std::min(latest, block ? block->claim.era() : attempt.era()));
+  NewEntry new_entry(own, locality_, list, entry, block);
+  Position at(list, entry.key, Position::Goal::kGap);
+  at.entry = &new_entry;
+
+  Step<void> begun = co_await own.run(search_.begin(own, at));
+  Step<Change> step = tl::unexpected(begun ? Interruption() : begun.error());
+  if (begun) step = co_await own.run(list_.insert(own, at, new_entry));
+  if (step == Change::kDone) [[likely]] {
+    publish(own, at, new_entry.slot());
+    co_return new_entry.slot().handle();
+  }
+  const Change change = co_await conclude_unlinked(own, new_entry, step);
+  if (change == Change::kDone) co_return new_entry.slot().handle();
+  co_return tl::unexpected(change == Change::kRefused ? Error::kExists : Error::kUnknown);
 }
 
-Task<Result<void>> HarrisList::cancel(Op& op, Handle hint) {
-  co_await warm_up(hint.list, hint.key);
-  Try marked = co_await mark_without_search(op, hint);
-  while (marked == Try::kInterrupted) {
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return ready;
-    marked = co_await mark_without_search(op, hint);
-  }
-  if (marked == Try::kRefused) marked = co_await mark_by_key(op, hint.list, hint.key);
-  while (marked == Try::kDone && is_behind(hint.list) && !memory_.late(op)) {
-    co_await memory_.scheduler().sleep(memory_.rtt().round_trip());
-  }
-  if (marked == Try::kDone) co_return Result<void>();
-  if (marked == Try::kRefused) co_return tl::unexpected(Error::kAbsent);
-  if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
-  co_return tl::unexpected(op.hopeless.value_or(Error::kUnavailable));
-}
-
-// kInterrupted: and there is no time or hope for another attempt.
-Task<HarrisList::Try> HarrisList::mark_by_key(Op& op, List list, Key key) {
-  for (Search search(memory_, index_, op, list, key);; search.reset()) {
-    const Try marked = co_await mark(search, std::nullopt, nullptr);
-    if (marked != Try::kInterrupted) co_return marked;
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return marked;
-  }
-}
-
-Task<Result<Replaced>> HarrisList::replace(Op& op, List list, Entry entry, uint64_t expected) {
-  for (Search search(memory_, index_, op, list, entry.key);; search.reset()) {
-    Result<NewEntry> drafted = co_await draft(op, list, entry);
-    if (!drafted && drafted.error() == Error::kFull) {
-      const Result<uint64_t> value = co_await find_when_full(op, list, entry.key);
-      if (!value) co_return tl::unexpected(value.error());
-      if (*value != expected) co_return Replaced{false, *value};
-    }
-    if (!drafted) co_return tl::unexpected(drafted.error());
-
-    const Try marked = co_await mark(search, expected, &*drafted);
-    if (marked == Try::kInDoubt) co_return tl::unexpected(Error::kUnknown);
-    if (marked == Try::kDone) {
-      index_.publish(op, drafted->slot, search.leaf());
-      co_return Replaced{true, entry.value};
-    }
-    slots_.retire(drafted->slot.held());
-    if (marked == Try::kRefused) {
-      if (search.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
-      co_return Replaced{false, search.found()->value};
-    }
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return tl::unexpected(ready.error());
-  }
-}
-
-Task<Result<uint64_t>> HarrisList::find(Op& op, List list, Key key) {
-  Search search(memory_, index_, op, list, key);
-  search.stop_at_key();
-  while (!co_await settle(search)) {
-    search.reset();
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return tl::unexpected(ready.error());
-  }
-  if (search.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
-  co_return search.found()->value;
+// When memory is nearly full, the stock is the surer way to a slot. The catalogue is too quiet to
+// gain from any other.
+bool Calls::takes_from_stock(List list) {
+  if (inserts_from_stock_ == 0) return is_catalogue(list);
+  --inserts_from_stock_;
+  return true;
 }
 
 // Finding memory full can use up the deadline, and the call may have an answer that needs no slot.
-Task<Result<uint64_t>> HarrisList::find_when_full(Op& op, List list, Key key) {
-  op.deadline += kGraceWhenFull;
-  return find(op, list, key);
+Task<Result<uint64_t>> Calls::find_when_full(Operation& operation, List list, const Key& key) {
+  operation.deadline += kSecond;
+  return memory_.retry<Operation&>(
+      operation, [this, list, &key](Attempt attempt) { return find(attempt, list, key); });
 }
 
-// What the client knows of one list among thousands is seldom in the processor's cache.
-Scheduler::Pass HarrisList::warm_up(List list, const Key& key) {
-  index_.prefetch(list);
-  recent_.prefetch(list, key);
-  return memory_.scheduler().pass();
+// Deals with a new entry that is not known to be linked. Gives kDone, kRefused or kUnknown, or else
+// interrupts the attempt.
+Task<Change> Calls::conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Change> step) {
+  if (step == Change::kUnknown) co_return Change::kUnknown;
+  if (step == Change::kUnknownButOver) {
+    const auto look = [&](Attempt next) { return was_linked(next, entry.slot()); };
+    const Result<bool> linked = co_await memory_.retry<Operation&>(attempt.operation(), look);
+    if (!linked) co_return Change::kUnknown;
+    if (*linked) {
+      index_.add(attempt.era(), entry.slot(), Leaf(), Contention::kSome);
+      co_return Change::kDone;
+    }
+  }
+  entry.discard(slots_, step.has_value());
+  if (step == Change::kNoSlot) inserts_from_stock_ = tuning::kInsertsFromStock;
+  if (step != Change::kRefused) co_await attempt.interrupt(step ? Interruption() : step.error());
+  co_return Change::kRefused;
 }
 
-Task<Result<NewEntry>> HarrisList::draft(Op& op, List list, Entry entry) {
-  const Result<Held> block = co_await slots_.take(op);
-  if (!block) co_return tl::unexpected(block.error());
-  op.era = block->claim.era();  // E3
-  const Owner owner(list, Owner::kEntry, block->claim);
-  co_return NewEntry{{owner, Link(), entry.key, entry.value, block->claim, block->pointer}};
+// The link has moved on, so the CAS is over, and looking does settle it: the entry was linked if it
+// is in the list, or else if it is marked. Fails if its slot has been reused since.
+Task<Result<bool>> Calls::was_linked(Attempt attempt, const Slot& entry) {
+  Position at(entry.owner.list(), entry.key, Position::Goal::kEntry);
+  const bool present = co_await list_.find(attempt, at);
+  if (present && at.found()->self == entry.self && at.found()->claim == entry.claim) co_return true;
+  Slot now{.self = entry.self};
+  Round round(attempt);
+  read_slot(round, now);
+  co_await round.run();
+  if (!now.claim.is_same_use(entry.claim)) co_return tl::unexpected(Error::kUnknown);
+  co_return now.link.marked();
+}
+
+// Requires that `entry` has just been linked at the position.
+void Calls::publish(Attempt attempt, Position& at, const Slot& entry) {
+  const Slot* const next = at.copy_of(at.next());
+  const bool met_rivals = at.hops != 0 || attempt.operation().cost.failed_cas != 0;
+  Contention contention = Contention::kNone;
+  if (met_rivals) {
+    const bool inside_level = next != nullptr && next->key.price == entry.key.price;
+    contention = inside_level ? Contention::kSome : Contention::kAtEnd;
+  } else if (at.pred().claim.era() + 1 >= attempt.era()) {
+    contention = Contention::kSome;
+  }
+  const bool in_vacant_cell = index_.add(attempt.era(), entry, at.leaf, contention);
+  if (next != nullptr) index_.note_next(attempt, at.leaf, *next);
+  search_.end(attempt, at);
+
+  if (attempt.era() != entry.claim.era() || is_catalogue(at.list)) return;
+  RecentInsert& recent = recent_.add(at.list, entry.key, attempt.era());
+  recent.list = at.list;
+  recent.cell = at.leaf.vacant;
+  recent.key = entry.key;
+  recent.self = entry.self;
+  recent.link = entry.link;
+  recent.claim = entry.claim;
+  recent.pred = at.pred().self;
+  recent.pred_link = at.pred().link.pointing_to(entry.self);
+  recent.leaf = in_vacant_cell ? at.leaf.page : Pointer();
+}
+
+// One round trip for an entry that this client has just inserted, two with a handle, three by key.
+Task<Result<void>> Calls::cancel(Attempt attempt, const Handle& handle) {
+  Change change = Change::kRefused;
+  const std::optional<RecentInsert> recent = recent_.take(handle.list, handle.key);
+  if (recent && leaves_time(recent->claim.era(), attempt.era())) {
+    Slot victim = recent->entry();
+    const Attempt as_inserted = attempt.in_era(recent->claim.era());  // H3
+    change = co_await list_.mark(as_inserted, victim, Link::kByInserter, nullptr);
+    if (change == Change::kDone) unlinker_.unlink_later(*recent, victim.link);
+  } else if (recent) {
+    change = co_await cancel_by_handle(attempt, recent->entry().handle(), Link::kByInserter);
+  } else if (handle.slot != 0) {
+    change = co_await cancel_by_handle(attempt, handle, Link::kAnonymous);
+  }
+  // The key may still be present in another entry, which replaced that one or came after it.
+  if (change == Change::kRefused) change = co_await cancel_by_key(attempt, handle.list, handle.key);
+  if (change == Change::kRefused) co_return tl::unexpected(Error::kAbsent);
+  if (change == Change::kUnknown) co_return tl::unexpected(Error::kUnknown);
+
+  while (unlinker_.is_behind(handle.list) && !memory_.late(attempt.operation())) {
+    co_await memory_.scheduler().sleep(memory_.rtt().round_trip());
+  }
+  co_return Result<void>();
+}
+
+Task<Change> Calls::cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark) {
+  Slot victim{.self = Pointer::to_block(handle.slot, Claim(handle.claim).generation())};
+  Round round(attempt);
+  read_hinted(round, std::span(&victim, 1));
+  co_await round.run();
+  // A handle exists only once its entry is linked, so it stands in for the linked bit.
+  const bool same = victim.claim.held() && victim.claim == Claim(handle.claim) &&
+                    victim.key == handle.key && victim.owner.list() == handle.list;
+  if (!same || !victim.witnessed() || victim.link.marked()) co_return Change::kRefused;
+  if (!victim.decided()) co_await finish_link(round, victim);
+  const Change change = co_await list_.mark(attempt, victim, mark, nullptr);
+  if (change == Change::kDone) unlinker_.unlink_later(victim, attempt.era());
+  co_return change;
+}
+
+Task<Change> Calls::cancel_by_key(Attempt attempt, List list, const Key& key) {
+  Position at(list, key, Position::Goal::kEntry);
+  co_await search_.begin(attempt, at);
+  co_return co_await mark_if(attempt, at, std::nullopt, nullptr);
+}
+
+// Marks the entry with the key, if it has the expected value. After kRefused the position says why.
+Task<Change> Calls::mark_if(Attempt attempt, Position& at, std::optional<uint64_t> expected,
+                            NewEntry* replacement) {
+  const auto matches = [&] {
+    return at.found() != nullptr && (!expected || at.found()->value == *expected);
+  };
+  for (;;) {
+    co_await list_.find(attempt, at);
+    if (!matches()) co_await list_.find_settled(attempt, at);
+    search_.end(attempt, at);
+    if (!matches()) co_return Change::kRefused;
+    const Change change = co_await list_.mark(attempt, *at.found(), Link::kAnonymous, replacement);
+    if (change == Change::kDone) unlinker_.unlink_later(*at.found(), attempt.era());
+    if (change != Change::kRefused) co_return change;
+  }
+}
+
+Task<Result<Replaced>> Calls::replace(Attempt attempt, List list, const Entry& entry,
+                                      uint64_t expected) {
+  std::optional<Held> block;
+  if (takes_from_stock(list)) {
+    const Result<Held> taken = co_await slots_.take(attempt.operation());
+    if (!taken && taken.error() == Error::kFull) {
+      const Result<uint64_t> value = co_await find_when_full(attempt.operation(), list, entry.key);
+      if (!value) co_return tl::unexpected(value.error());
+      if (*value != expected) co_return Replaced{false, *value};
+    }
+    if (!taken) co_return tl::unexpected(taken.error());
+    block = *taken;
+  }
+  const Attempt own = attempt.in_era(block ? block->claim.era() : attempt.era());
+  NewEntry new_entry(own, locality_, list, entry, block);
+  Position at(list, entry.key, Position::Goal::kEntry);
+  at.entry = &new_entry;
+
+  const Step<Change> step = co_await own.run(mark_if(own, at, expected, &new_entry));
+  if (step == Change::kDone) {
+    index_.add(own.era(), new_entry.slot(), at.leaf, Contention::kSome);
+    co_return Replaced{true, entry.value};
+  }
+  const Change change = co_await conclude_unlinked(own, new_entry, step);
+  if (change == Change::kUnknown) co_return tl::unexpected(Error::kUnknown);
+  if (at.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
+  co_return Replaced{false, at.found()->value};
+}
+
+Task<Result<uint64_t>> Calls::find(Attempt attempt, List list, const Key& key) {
+  Position at(list, key, Position::Goal::kEntry);
+  const bool present = co_await list_.find_settled(attempt, at);
+  search_.end(attempt, at);
+  if (!present) co_return tl::unexpected(Error::kAbsent);
+  co_return at.found()->value;
 }
 
 }  // namespace farlist

@@ -61,44 +61,39 @@ std::string Name::text() const {
   return text;
 }
 
-Task<Result<List>> Catalogue::open(Op& op, Name name) {
-  const Result<uint64_t> head = co_await chains_.find(op, name.catalogue(), name.key);
-  if (head) co_return List{static_cast<uint32_t>(*head)};
-  co_return tl::unexpected(head.error() == Error::kAbsent ? Error::kNoSuchList : head.error());
+Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
+  const Result<uint64_t> head = co_await calls_.find(attempt, name.catalogue(), name.key);
+  if (!head) co_return tl::unexpected(Error::kNoSuchList);
+  co_return List{static_cast<uint32_t>(*head)};
 }
 
-Task<Result<List>> Catalogue::create(Op& op, Name name) {
-  const Result<List> before = co_await open(op, name);
+Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
+  const Result<List> before = co_await open(attempt, name);
   if (before) co_return tl::unexpected(Error::kExists);
-  if (before.error() != Error::kNoSuchList) co_return before;
-  for (;;) {
-    const Result<Held> block = co_await slots_.take(op);
-    if (!block) co_return tl::unexpected(block.error());
-    const Result<List> list = co_await try_create(op, name, *block);
-    if (list || list.error() == Error::kUnknown) co_return list;
-    slots_.retire(*block);
-    if (list.error() != Error::kUnavailable) co_return list;
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return tl::unexpected(ready.error());
-  }
+  const Result<Held> block = co_await slots_.take(attempt.operation());
+  if (!block) co_return tl::unexpected(block.error());
+  const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3
+  const Step<Result<List>> list = co_await attempt.run(create_in(as_claimed, name, *block));
+  if (!list || (!*list && list->error() != Error::kUnknown)) slots_.retire(*block);
+  if (!list) co_await attempt.interrupt(list.error());
+  co_return *list;
 }
 
 // The catalogue entry is to the head what a link is to an entry, so the same rules apply to it.
-Task<Result<List>> Catalogue::try_create(Op& op, Name name, Held block) {
+Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) {
   const List list{block.pointer.block()};
-  const Owner owner(list, Owner::kHead, block.claim);
-  op.era = block.claim.era();
-  Round round(memory_, op);
-  write_slot(round, {owner, Link(), name.key, name.part, block.claim, block.pointer});
-  const uint64_t no_index = 0;
-  round.write(slot_word(block.pointer, Slot::kRootWord), std::span(&no_index, 1));
-  if (!co_await round.run()) co_return tl::unexpected(Error::kUnavailable);
+  const Slot head{.owner = Owner(list, Owner::kHead, block.claim),
+                  .key = name.key,
+                  .value = name.part,
+                  .self = block.pointer};
+  Round round(attempt);
+  round.write_block(head.address(), user_words(head));
+  co_await round.run();
 
   const Entry entry{name.key, list.id};
-  const Result<Handle> entered =
-      co_await chains_.insert(op, name.catalogue(), entry, block.claim.era());
+  const Result<Handle> entered = co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
   if (!entered) co_return tl::unexpected(entered.error());
-  flag(memory_, op, slot_word(block.pointer, Slot::kOwnerWord), owner);
+  set_linked_bit(memory_, attempt.era(), Urgency::kNow, head.address(), head.owner);
   co_return list;
 }
 
@@ -107,8 +102,10 @@ Task<Result<std::vector<std::string>>> Catalogue::names() {
   for (Name name; name.part < Name::kParts; ++name.part) {
     std::vector<Entry> entries;
     for (std::optional<Key> from = Key::min(); from;) {
-      Op op = memory_.begin();
-      const auto next = co_await walker_.scan(op, name.catalogue(), *from, SIZE_MAX, entries);
+      const auto scan = [&](Attempt attempt) {
+        return walker_.scan(attempt, name.catalogue(), *from, SIZE_MAX, entries);
+      };
+      const auto next = co_await memory_.retry(memory_.begin(), scan);
       if (!next) co_return tl::unexpected(next.error());
       from = *next;
     }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "list/harris.h"
+#include "list/calls.h"
 #include "list/walker.h"
 
 namespace farlist {
@@ -33,19 +33,20 @@ struct Name {
 
 class Catalogue {
  public:
-  Catalogue(Memory& memory, Allocator& slots, HarrisList& chains, Walker& walker)
-      : memory_(memory), slots_(slots), chains_(chains), walker_(walker) {}
+  Catalogue(Memory& memory, Allocator& slots, Calls& calls, Walker& walker)
+      : memory_(memory), slots_(slots), calls_(calls), walker_(walker) {}
 
-  Task<Result<List>> create(Op& op, Name name);
-  Task<Result<List>> open(Op& op, Name name);
+  // These two are one attempt each.
+  Task<Result<List>> create(Attempt attempt, Name name);
+  Task<Result<List>> open(Attempt attempt, Name name);
   Task<Result<std::vector<std::string>>> names();
 
  private:
-  Task<Result<List>> try_create(Op& op, Name name, Held block);
+  Task<Result<List>> create_in(Attempt attempt, Name name, Held block);
 
   Memory& memory_;
   Allocator& slots_;
-  HarrisList& chains_;
+  Calls& calls_;
   Walker& walker_;
 };
 

@@ -1,127 +1,115 @@
-// The algorithm: one attempt at each step. chains_calls.cc sees a call through faults.
 #include "list/harris.h"
 
 namespace farlist {
 
-// Points the predecessor's link at `target`, which also unlinks the marked entries that the search
-// passed. After a loss the search goes on from the winner, never from the head.
-Task<Swap> HarrisList::swing(Search& search, Pointer target) {
-  const Slot& pred = search.pred();
-  const Link desired = pred.link.pointing_to(target);
-  Rival rival(search, desired);
-  const Swap swap = co_await memory_.swap(search.op(), link_of(pred.self), pred.link.word(),
-                                          desired.word(), Memory::Rider(rival));
-  if (swap.outcome == Swap::kLost) rival.won_with(Link(swap.found));
-  if (swap.decided()) {
-    search.saw(pred.self, swap.outcome == Swap::kWon ? desired : Link(swap.found));
-  }
-  co_return swap;
-}
+Task<bool> HarrisList::find(Attempt attempt, Position& at) {
+  if (!at.has_entry() && !at.choose_start()) co_await search_.find_start(attempt, at);
+  if (at.has_entry()) co_return true;
 
-Task<HarrisList::Try> HarrisList::link(Search& search, NewEntry& draft) {
-  search.carry(draft);
-  for (bool has_lost = false;; has_lost = true) {
-    if (!co_await search.run()) co_return Try::kInterrupted;
-    if (search.found() != nullptr) {
-      if (!co_await settle(search)) co_return Try::kInterrupted;
-      if (search.found() != nullptr) co_return Try::kRefused;
+  for (Pointer current = at.pred().link.target(); current;) {
+    const Slot* const entry = at.copy_of(current);
+    if (entry == nullptr) {
+      // This may find a better start instead, and says where to go on.
+      current = co_await search_.fetch(attempt, at, current);
+      if (at.has_entry()) co_return true;
+      continue;
     }
-    if (!co_await write(search.op(), draft, search.next())) co_return Try::kInterrupted;
-    // A swap whose era expires between its two steps ends `unknown`. So an insert that has lost
-    // races until its last era begins a new attempt now, as it soon would have to anyway.
-    if (has_lost && search.op().era + kLag <= memory_.homes().era()) co_return Try::kInterrupted;
-    // Linearization point, if this wins. A crash before it leaves a slot that the sweep recovers.
-    const Swap swap = co_await swing(search, draft.slot.self);
-    if (swap.outcome == Swap::kWon) co_return Try::kDone;
-    if (swap.outcome == Swap::kInterrupted) co_return Try::kInterrupted;
-    if (swap.outcome == Swap::kOvertaken) co_return Try::kOvertaken;
-    if (swap.outcome == Swap::kUnknown) co_return Try::kInDoubt;
+    if (current == at.victim) co_return at.stop_at(entry->link.target(), nullptr);
+    if (!entry->link.marked()) {
+      if (entry->key >= at.key) co_return at.stop_at(current, entry);
+      at.set_pred(*entry);
+    } else if (entry->key > at.key && at.goal != Position::Goal::kFirstLive) {
+      co_return at.stop_at(current, entry);
+    }
+    // A marked entry is gone, though its link may lead to a replacement with its key (M5).
+    current = entry->link.target();
+  }
+  co_return at.stop_at(Pointer(), nullptr);
+}
+
+// One look is enough. A change that was left half done before this attempt began has blocked its link
+// ever since, so that link is the deciding one. Later changes are concurrent with this call.
+Task<bool> HarrisList::find_settled(Attempt attempt, Position& at) {
+  const bool present = co_await find(attempt, at);
+  if (at.deciding_entry().settled()) co_return present;
+  const uint64_t link = co_await memory_.settle(attempt, link_of(at.deciding_entry().self));
+  at.deciding_entry().set_link(Link(link), /*is_settled=*/true);
+  co_return co_await find(attempt, at);
+}
+
+Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) {
+  for (Round round(attempt);;) {
+    bool present = co_await find(attempt, at);
+    if (present) present = co_await find_settled(attempt, at);
+    if (present) co_return Change::kRefused;
+    if (!entry.leads_to(at.next())) {  // Usually the search has seen to it (I1).
+      const bool written = co_await entry.write(at.home_for_entry(), at.next());
+      if (!written) co_return Change::kNoSlot;
+    }
+
+    // The linearization point, if it wins. It also unlinks the marked entries that `find` passed.
+    // A crash before it leaves a slot that the sweep recovers.
+    const Link desired = at.pred().link.pointing_to(entry.slot().self);
+    const CasResult cas = co_await cas_link(round, at.pred(), desired);
+    if (cas.outcome == CasResult::kWon) co_return Change::kDone;
+    if (cas.outcome == CasResult::kUnknownButOver) co_return Change::kUnknownButOver;
+    if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
+    ++attempt.operation().cost.failed_cas;
+    at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
+    // A CAS that one copy refuses for its age ends unknown, so an old attempt makes way for a new.
+    if (attempt.era() + kLag <= memory_.homes().era()) co_await attempt.interrupt();
   }
 }
 
-// Marks `victim`. Its link keeps its target, or leads to the replacement. kRefused: another did.
-Task<HarrisList::Try> HarrisList::mark_at(Op& op, Slot& victim, NewEntry* replacement,
-                                          OnLoss on_loss) {
-  while (!victim.link.marked()) {
+Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark, NewEntry* replacement) {
+  for (Round round(attempt); !victim.link.marked();) {
     Pointer target = victim.link.target();
     if (replacement != nullptr) {
-      if (!co_await write(op, *replacement, target)) co_return Try::kInterrupted;
-      target = replacement->slot.self;
+      const bool written = co_await replacement->write(victim.self.home(), target);
+      if (!written) co_return Change::kNoSlot;
+      target = replacement->slot().self;
     }
-    const Link marked = Link::mark(target, memory_.random().next());
-    // Only a replacement makes the word unique: two cancels may draw the same signature.
-    const auto authorship = replacement != nullptr ? Authorship::kByValue : Authorship::kByReply;
-    const Swap swap = co_await memory_.swap(op, link_of(victim.self), victim.link.word(),
-                                            marked.word(), std::nullopt, on_loss, authorship);
-    switch (swap.outcome) {
-      case Swap::kWon:
-        // The linearization point was in the swap. A crash here leaves a marked entry, which every
-        // search passes over, and which an insert beside it or the sweep unlinks.
-        victim.link = marked;
-        co_return Try::kDone;
-      case Swap::kLost:
-        // A link that was only remembered has lost no race.
-        if (std::exchange(on_loss, OnLoss::kHelp) == OnLoss::kHelp) ++op.cost.failed_cas;
-        victim.link = Link(swap.found);
-        break;
-      case Swap::kInterrupted:
-      case Swap::kOvertaken:  // Had this mark been set, it would still be there (I3).
-        co_return Try::kInterrupted;
-      case Swap::kUnknown:
-        co_return Try::kInDoubt;
-    }
+
+    // The linearization point, if it wins. A crash after it leaves a marked entry, which every search
+    // passes over, and which an insert beside it or the sweep unlinks.
+    const Link marked = victim.link.pointing_to(target, mark);
+    const bool anonymous = mark == Link::kAnonymous && replacement == nullptr;
+    const CasResult cas = co_await cas_link(round, victim, marked, anonymous);
+    if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
+    // Had this mark been set, it would still be there (I3).
+    if (cas.outcome == CasResult::kUnknownButOver) co_await attempt.interrupt();
+    victim.set_link(cas.outcome == CasResult::kWon ? marked : Link(cas.found));
+    if (cas.outcome == CasResult::kWon) co_return Change::kDone;
+    ++attempt.operation().cost.failed_cas;
   }
-  co_return Try::kRefused;
+  co_return Change::kRefused;
 }
 
-Task<bool> HarrisList::unlink(Search& search) {
-  for (;;) {
-    if (!co_await search.run()) co_return false;
-    if (!search.passed_marked()) co_return true;
-    const Swap swap = co_await swing(search, search.next());
-    if (swap.outcome != Swap::kLost) co_return swap.outcome == Swap::kWon;
+Task<> HarrisList::unlink(Attempt attempt, Position& at) {
+  for (Round round(attempt);;) {
+    co_await find(attempt, at);
+    if (!at.passed_marked()) co_return;
+    const Link desired = at.pred().link.pointing_to(at.next());
+    const CasResult cas = co_await cas_link(round, at.pred(), desired);
+    if (cas.outcome > CasResult::kLost) co_await attempt.interrupt();  // Another search will tell.
+    at.pred().set_link(cas.outcome == CasResult::kWon ? desired : Link(cas.found));
+    if (cas.outcome == CasResult::kWon) co_return;
   }
 }
 
-// A change at the key that was half done before this attempt has held its link still ever since, so
-// that link is the first decider. Waiting for a busy link to stand still could take for ever.
-Task<bool> HarrisList::settle(Search& search) {
-  if (!co_await search.run()) co_return false;
-  const Slot& decider = search.decider();
-  const std::optional<uint64_t> now =
-      co_await memory_.confirm(search.op(), link_of(decider.self), decider.link.word());
-  if (!now) co_return false;
-  search.saw(decider.self, Link(*now));
-  co_return co_await search.run();
-}
-
-// Marks the entry with the key, if it has the expected value. After kRefused the search says why.
-Task<HarrisList::Try> HarrisList::mark(Search& search, std::optional<uint64_t> expected,
-                                       NewEntry* replacement) {
-  search.stop_at_key();
-  const auto matches = [&] {
-    return search.found() != nullptr && (!expected || search.found()->value == *expected);
-  };
-  for (;;) {
-    if (!co_await search.run()) co_return Try::kInterrupted;
-    if (!matches()) {
-      if (!co_await settle(search)) co_return Try::kInterrupted;
-      if (!matches()) co_return Try::kRefused;
-    }
-    Slot victim = *search.found();
-    const Try marked = co_await mark_at(search.op(), victim, replacement);
-    if (marked == Try::kDone) bury({victim, search.op().era});
-    if (marked != Try::kRefused) co_return marked;
-    search.saw(victim.self, victim.link);
+Task<CasResult> HarrisList::cas_link(Round& round, const Slot& from, Link desired, bool anonymous) {
+  FARLIST_CHECK(!from.link.marked() && from.decided());  // I3, and M1
+  const VersionedCas request{link_of(from.self), from.link.word(), desired.word(), anonymous};
+  if (Eras::begins_segment(desired) && !desired.marked()) [[unlikely]] {
+    return cas_into_new_segment(round, from.self, request);
   }
+  return memory_.cas(round, request);
 }
 
-// Puts the draft on both machines, leading to `next` (I1).
-Task<bool> HarrisList::write(Op& op, NewEntry& draft, Pointer next) {
-  if (draft.leads_to(next)) co_return true;
-  Round round(memory_, op);
-  draft.write(round, next);
-  co_return co_await round.run();
+Task<CasResult> HarrisList::cas_into_new_segment(Round& round, Pointer slot, VersionedCas request) {
+  co_await round.run();  // What is in it must not be left waiting if the guard is interrupted.
+  co_await eras_.guard_against_wrap(round.attempt(), slot, Link(request.desired));
+  co_return co_await memory_.cas(round, request);
 }
 
 }  // namespace farlist

@@ -1,92 +1,52 @@
-// The Harris/Michael list, over mirrored words.
+// The lock-free sorted list of Harris (2001) and Michael (2002), over mirrored words. Each function
+// is one attempt. calls.h makes whole calls of them, and search.h fetches the entries that they read.
 //
 // I1: An entry is on two machines before any link leads to it.
 // I2: An entry is in the list from the CAS that links it until the CAS that marks its own link.
-//     Each is one swap, so a crash leaves it wholly present or wholly absent.
+//     Each is one CAS, so a crash leaves the entry wholly present or wholly absent.
 // I3: A marked link never changes. Any CAS on the link before it may unlink it.
 // I4: An entry is retired only by one who has seen that the list no longer leads to it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "list/recent.h"
 #include "list/search.h"
-#include "slots/allocator.h"
+#include "slots/eras.h"
 
 namespace farlist {
 
+// What an attempt to change a list came to, if it was not interrupted.
+enum class Change : uint8_t {
+  kDone,
+  kRefused,         // Nothing changed: the key is present, or the entry is marked already.
+  kNoSlot,          // Nothing changed: the new entry found no slot.
+  kUnknownButOver,  // It may have been done. The link has moved on, so a search can tell.
+  kUnknown,         // It may have been done, or may yet be.
+};
+
 class HarrisList {
  public:
-  HarrisList(Memory& memory, Allocator& slots, Index& hints)
-      : memory_(memory), slots_(slots), index_(hints) {}
+  HarrisList(Memory& memory, Eras& eras, Search& search)
+      : memory_(memory), eras_(eras), search_(search) {}
 
-  // No chain that links the entry is newer than `latest`; once that era has expired, kUnavailable.
-  Task<Result<Handle>> insert(Op& op, List list, Entry entry, Era latest = kTimeless);
-  // `hint`, if its slot is not null, says where the entry was put.
-  Task<Result<void>> cancel(Op& op, Handle hint);
-  Task<Result<Replaced>> replace(Op& op, List list, Entry entry, uint64_t expected);
-  Task<Result<uint64_t>> find(Op& op, List list, Key key);
+  // Finds the position, or finds it again after a lost CAS. Gives whether the key is present.
+  Task<bool> find(Attempt attempt, Position& at);
+  // The same, and makes sure that no change which was left half done can overturn that (M6).
+  Task<bool> find_settled(Attempt attempt, Position& at);
 
-  // Searches, and completes any change that was left half done where the key belongs (M6).
-  Task<bool> settle(Search& search);
+  Task<Change> insert(Attempt attempt, Position& at, NewEntry& entry);
+  // Marks `victim`, whose link then keeps its target, or leads to the replacement.
+  Task<Change> mark(Attempt attempt, Slot& victim, Link::Mark mark, NewEntry* replacement);
   // Unlinks the marked entries at the key.
-  Task<bool> unlink(Search& search);
+  Task<> unlink(Attempt attempt, Position& at);
+
+  // Changes the link of `from` to `desired`, in `round`.
+  Task<CasResult> cas_link(Round& round, const Slot& from, Link desired, bool anonymous = false);
 
  private:
-  // What one attempt at an update came to.
-  enum class Try : uint8_t {
-    kDone,
-    kRefused,      // Nothing changed, and the list says why.
-    kInterrupted,  // Nothing changed, and another attempt may do.
-    kOvertaken,    // It may have been done. The link has moved on, so looking can tell.
-    kInDoubt,      // It may have been done, or may yet be.
-  };
-
-  // An entry that this client has marked, and has yet to unlink and retire.
-  struct Burial {
-    Slot victim;
-    Era era = 0;  // `victim` was read in this era, and may be relied on only in an attempt of it.
-    bool was_alone = false;  // It has had a search of its own.
-  };
-  // The burials of one list that wait for a worker. It exists only while the list has workers.
-  struct Backlog {
-    std::vector<Burial> waiting;
-    size_t size = 0;  // Those, and the batches that workers have taken and not finished.
-    size_t workers = 0;
-  };
-
-  // chains.cc: the algorithm.
-  Task<bool> write(Op& op, NewEntry& draft, Pointer next);
-  Task<Swap> swing(Search& search, Pointer target);
-  Task<Try> link(Search& search, NewEntry& draft);
-  Task<Try> mark(Search& search, std::optional<uint64_t> expected, NewEntry* replacement);
-  Task<Try> mark_at(Op& op, Slot& victim, NewEntry* replacement, OnLoss on_loss = OnLoss::kHelp);
-
-  // chains_calls.cc: seeing a call through faults.
-  Scheduler::Pass warm_up(List list, const Key& key);
-  Task<Result<NewEntry>> draft(Op& op, List list, Entry entry);
-  Task<Result<uint64_t>> find_when_full(Op& op, List list, Key key);
-  Task<Try> was_linked(Search& search, const NewEntry& draft);
-  Task<Try> mark_by_key(Op& op, List list, Key key);
-
-  // chains_burial.cc: what follows a mark.
-  void bury(const Burial& burial);
-  bool is_behind(List list) const;
-  Task<> work_off_backlog(Burial first);
-  Task<> bury_batch(std::vector<Burial> batch);
-  Task<> bury_alone(Burial burial);
-  Task<std::optional<Key>> bury_run(const Burial& burial, Op op);
-
-  // chains_shortcuts.cc: cancels that need no search.
-  void remember(const Search& search, const Slot& entry);
-  Task<Try> mark_without_search(Op& op, Handle& handle);
-  Task<> bury_as_placed(RecentInsert placing);
+  Task<CasResult> cas_into_new_segment(Round& round, Pointer slot, VersionedCas request);
 
   Memory& memory_;
-  Allocator& slots_;
-  Index& index_;
-  Recent recent_;
-  absl::flat_hash_map<uint32_t, Backlog> backlogs_;  // By list.
+  Eras& eras_;
+  Search& search_;
 };
 
 }  // namespace farlist

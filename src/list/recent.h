@@ -1,8 +1,9 @@
 // Where this client has just put its entries. Most orders are cancelled within milliseconds by
-// whoever entered them, and in a quiet part of a list nothing has changed around them by then.
+// whoever entered them, and in a quiet part of a list nothing has changed around them by then. So such
+// a cancel needs no search, and neither does its unlink.
 //
-// I1: A placing's pointers and links were those of an attempt in `era`. They may be compared and
-//     swapped, without another look, by chains of that era and no other (H3).
+// I1: A RecentInsert's pointers and links are those of an attempt in the era of its claim. Without
+//     another look they may be used only in that era (H3).
 #pragma once
 
 #include <optional>
@@ -14,20 +15,30 @@
 namespace farlist {
 
 struct RecentInsert {
-  Slot entry;
-  Era era = 0;
+  List list;
+  uint32_t cell = 0;  // Of its hint.
+  Key key;
+  Pointer self;
+  Link link;
+  Claim claim;
   Pointer pred;
   Link pred_link;
-  Pointer leaf;  // Where its hint went, or null.
-  uint32_t cell = 0;
+  Pointer leaf;  // Of its hint, or null.
+
+  // The entry as it was inserted, but for its value.
+  Slot entry() const {
+    Slot slot{.owner = Owner(list, Owner::kEntry, claim), .key = key, .claim = claim, .self = self};
+    slot.set_link(link);
+    return slot;
+  }
 };
 
-// Forgets whatever is in the way, and grows with the rate of inserts.
-class Recent {
+// A cache that forgets whatever is in the way, and grows with the rate of inserts.
+class RecentInserts {
  public:
-  // The room for an entry's placing, to be filled at once.
-  RecentInsert& note(List list, const Key& key, Era now);
-  // Forgets the placing, and returns it.
+  // The room for an insert, to be filled at once.
+  RecentInsert& add(List list, const Key& key, Era now);
+  // Forgets the insert, and returns it. So only one cancel ever has it.
   std::optional<RecentInsert> take(List list, const Key& key);
 
   void prefetch(List list, const Key& key) {
@@ -37,9 +48,9 @@ class Recent {
  private:
   RecentInsert& room_for(List list, const Key& key);
 
-  std::vector<RecentInsert> placings_ = std::vector<RecentInsert>(1);
+  std::vector<RecentInsert> inserts_ = std::vector<RecentInsert>(1);
   Era counted_in_ = 0;
-  size_t noted_ = 0;  // In that era.
+  size_t added_ = 0;  // In that era.
 };
 
 }  // namespace farlist

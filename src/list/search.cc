@@ -2,211 +2,130 @@
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "list/tuning.h"
 
 namespace farlist {
-namespace {
 
-constexpr size_t kLargestWindow = 512;    // It is searched at every hop.
-constexpr uint32_t kMostHopsInARow = 12;  // Asking the hints again costs as much as two.
-constexpr uint32_t kHopsFromAFreshHint = 2;
-constexpr size_t kMostToRestore = 1024;  // The next search restores the next so many.
-constexpr size_t kHopsWorthAnIndex = 6;  // A shorter list is searched as fast without one.
+bool Search::may_use_index(Attempt attempt, List list) const {
+  const uint8_t expiries = attempt.operation().expiries;
+  if (expiries >= tuning::kExpiriesUntilNoIndex && expiries % 2 == 1) return false;
+  return !memory_.homes().lost(head_of(list).home());
+}
 
-}  // namespace
-
-Task<bool> Search::run() {
-  if (!knows_key() && !choose_start()) {
-    if (!co_await approach()) co_return false;
+Task<> Search::begin(Attempt attempt, Position& at) {
+  at.just_begun = true;
+  const bool has_index = index_.tree().root(at.list).page() && may_use_index(attempt, at.list);
+  if (has_index && at.key != Key::min() && attempt.operation().progress == 0) [[likely]] {
+    return index_.propose(attempt, at);
   }
-  if (knows_key()) co_return true;
-  FARLIST_CHECK(choose_start());
-  for (Pointer at = pred_.link.target();;) {
-    if (!at) {
-      next_ = {};
-      break;
+  return begin_at_head(attempt, at);
+}
+
+// The head also tells whether the list has an index by now.
+Task<> Search::begin_at_head(Attempt attempt, Position& at) {
+  if (!index_.tree().root(at.list).page() && may_use_index(attempt, at.list)) {
+    co_await read_head(attempt, at);
+    at.leaf.indexed = static_cast<bool>(index_.tree().root(at.list).page());
+  }
+  if (at.leaf.indexed && at.key != Key::min() && may_use_index(attempt, at.list)) {
+    co_await index_.propose(attempt, at);
+  }
+  // An earlier attempt may have come a long way by links.
+  Slot reached{.self = Pointer(attempt.operation().progress)};
+  Round round(attempt);
+  read_hinted(round, std::span(&reached, 1));
+  co_await round.run();
+  if (reached.is_linked_in(at.list) && reached.witnessed() && reached.decided()) {
+    put_in(at.seen, reached);
+  }
+}
+
+Task<> Search::find_start(Attempt attempt, Position& at) {
+  // Right after `begin`, asking the index again would bring nothing new.
+  if (!std::exchange(at.just_begun, false)) co_await begin(attempt, at);
+  at.just_begun = false;
+  if (at.has_entry() || at.choose_start()) co_return;
+  co_await read_head(attempt, at);
+  FARLIST_CHECK(at.choose_start());
+}
+
+Task<> Search::read_head(Attempt attempt, Position& at) {
+  Slot head{.self = head_of(at.list)};
+  Round round(attempt);
+  read_slot(round, head);
+  if (at.entry != nullptr) at.entry->add_claim(round, at.home_for_entry());
+  co_await round.run();
+  const bool is_head = head.owner.kind() == Owner::kHead && head.owner.list() == at.list;
+  if (!is_head && !is_catalogue(at.list)) co_await attempt.fail(Error::kNoSuchList);
+  if (!head.decided()) co_await finish_link(round, head);
+  index_.tree().note_root(at.list, Root(head.extra));
+  head.key = Key::max();  // So that it is never chosen for its key.
+  put_in(at.seen, head);
+}
+
+Task<Pointer> Search::fetch(Attempt attempt, Position& at, Pointer wanted) {
+  return at.hops == at.hops_until_seek ? seek_again(attempt, at, wanted) : hop(attempt, at, wanted);
+}
+
+Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
+  if (at.seen.size() >= tuning::kLargestReadSet) {
+    at.seen.assign(1, Slot(at.pred()));
+    at.set_pred(at.seen[0]);
+  }
+  Slot& slot = at.seen.emplace_back();
+  slot.self = to;
+  Round round(attempt);
+  read_slot(round, slot);
+  // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
+  const bool first = at.hops++ == 0 && attempt.operation().cost.failed_cas == 0;
+  if (at.entry != nullptr && (first || !at.entry->written())) {
+    at.entry->add_step(round, at.home_for_entry(), to);
+  }
+  co_await round.run();
+  // The attempt was admitted, so nothing that it can reach has been reused.
+  FARLIST_CHECK(slot.intact() && slot.witnessed() && slot.owner.list() == at.list);
+  if (!slot.decided()) co_await finish_link(round, slot);
+  ++memory_.stats().hops;
+
+  if (!slot.link.marked() && slot.key <= at.key &&
+      (!at.leaf.indexed || index_.lacks_hint_for_long(slot))) {
+    at.unhinted.push_back(slot);
+    if (at.hops >= tuning::kHopsWorthAnIndex) attempt.operation().progress = at.pred().self.bits();
+    if (at.unhinted.size() == tuning::kHintsRestoredAtOnce) {
+      index_.restore(attempt.era(), std::exchange(at.unhinted, {}));
     }
-    if (const Slot* slot = known(at)) {
-      next_ = *slot;
-    } else if (hops_ == hops_allowed_) {
-      const Slot before = pred_;
-      if (!co_await ask_again()) co_return false;
-      if (knows_key()) break;
-      FARLIST_CHECK(choose_start());
-      if (pred_.self != before.self || pred_.link != before.link) at = pred_.link.target();
-      continue;
-    } else if (!co_await hop(at)) {
-      co_return false;
-    }
-    if (at == stop_after_) {
-      next_ = {.self = next_.link.target()};
-      break;
-    }
-    // If somebody else has unlinked that entry, going on could chase a mass cancel to its end.
-    if (only_unlinks_ && next_.link.marked() && next_.key > key_) break;
-    at = next_.link.target();
-    if (next_.link.marked()) continue;  // Gone, unless its link leads to its replacement (M5).
-    if (next_.key >= key_) {
-      index_.note_next(op_, leaf_, next_);
-      break;
-    }
-    pred_ = next_;
   }
-  restore_hints();
-  co_return true;
-}
-
-// The way to an entry may lead through the growing end of a price level, and need not be gone.
-bool Search::knows_key() {
-  const Slot* found = wish_.key_alone ? entry_with(window_, list_, key_) : nullptr;
-  if (found != nullptr) next_ = *found;
-  return found != nullptr;
-}
-
-Bustle Search::bustle() const {
-  if (hops_ != 0 || op_.cost.failed_cas != 0) {
-    return next() && next_.key.price == key_.price ? Bustle::kBusy : Bustle::kPressing;
-  }
-  return index_.young(pred_) ? Bustle::kBusy : Bustle::kQuiet;
-}
-
-void Search::restore_hints() {
-  if (unhinted_.size() >= (leaf_.indexed ? 1 : kHopsWorthAnIndex)) {
-    index_.restore(unhinted_in_, std::exchange(unhinted_, {}));
-  }
-}
-
-const Slot* Search::known(Pointer slot) const {
-  const auto found = std::ranges::find(window_, slot, &Slot::self);
-  return found != window_.end() ? &*found : nullptr;
-}
-
-bool Search::choose_start() {
-  const Slot* best = last_before(window_, key_);
-  if (best == nullptr) best = known(head_of(list_));
-  if (best != nullptr) pred_ = *best;
-  return best != nullptr;
-}
-
-bool Search::may_use_hints() const {
-  return !op_.shuns_hints() && !memory_.homes().lost(head_of(list_).home());
-}
-
-Task<bool> Search::approach() {
-  if (key_ != Key::min() && may_use_hints()) {
-    if (!co_await index_.approach(op_, list_, key_, wish_, window_, leaf_)) co_return false;
-  }
-  if (resume_) {
-    Slot slot{.self = std::exchange(resume_, {})};
-    Round round(memory_, op_);
-    read_hinted(memory_, round, slot);
-    if (!co_await round.run()) co_return false;
-    if (slot.is_linked_in(list_)) know(slot);
-  }
-  if (knows_key() || choose_start()) co_return true;
-  co_return co_await read_head();
+  co_return to;
 }
 
 // A busy list can grow ahead of a search faster than it hops, and so can a run of marked entries.
-Task<bool> Search::ask_again() {
-  hops_allowed_ += std::min(hops_allowed_, kMostHopsInARow);
-  if (!may_use_hints()) co_return true;
-  if (!next_.link.marked()) co_return co_await overtake();
-  const size_t known_before = window_.size();
-  if (!co_await index_.read_ahead(op_, list_, next_.key, window_)) co_return false;
-  if (window_.size() > known_before) hops_allowed_ = hops_ + 1;
-  if (choose_start()) co_return true;
-  co_return co_await approach();  // The new copies show that the only start has been marked.
-}
-
-// With an empty window, or the hints would stop at the entries that are known, however far behind.
-Task<bool> Search::overtake() {
-  Window ahead;
-  if (!co_await index_.approach(op_, list_, key_, wish_, ahead, leaf_)) co_return false;
-  for (const Slot& slot : ahead) know(slot);
-  // Behind the very end entries go on arriving, so hops from a fresh hint arrive soon or never.
-  const Slot* fresh = last_before(ahead, key_);
-  if (fresh != nullptr && fresh->key > pred_.key) hops_allowed_ = hops_ + kHopsFromAFreshHint;
-  if (knows_key() || choose_start()) co_return true;
-  co_return co_await approach();
-}
-
-Task<bool> Search::read_head() {
-  Slot head{.self = head_of(list_)};
-  Round round(memory_, op_);
-  read_slot(round, head);
-  if (!co_await round.run()) co_return false;
-  if (!is_catalogue(list_) && (head.owner.kind() != Owner::kHead || head.owner.list() != list_)) {
-    op_.hopeless = Error::kNoSuchList;
-    co_return false;
+Task<Pointer> Search::seek_again(Attempt attempt, Position& at, Pointer wanted) {
+  at.hops_until_seek += std::min(at.hops_until_seek, tuning::kMostHopsInARow);
+  if (!may_use_index(attempt, at.list)) co_return wanted;
+  const Slot pred = at.pred();
+  const auto leads_to_wanted = [&](const Slot& slot) { return slot.link.target() == wanted; };
+  const auto last = std::find_if(at.seen.rbegin(), at.seen.rend(), leads_to_wanted);
+  if (last != at.seen.rend() && last->link.marked()) {
+    const size_t copies = at.seen.size();
+    co_await index_.read_ahead(attempt, at, last->key);
+    if (at.seen.size() > copies) at.hops_until_seek = at.hops + 1;
+  } else {
+    NewEntry* const entry = std::exchange(at.entry, nullptr);  // Another guess would cost a rewrite.
+    co_await index_.propose(attempt, at);
+    at.entry = entry;
   }
-  head.key = Key::max();  // Never chosen for its key.
-  know(head);
-  co_return true;
+  if (at.has_entry()) co_return wanted;
+  if (!at.choose_start()) co_await find_start(attempt, at);
+  if (at.has_entry() || (at.pred().self == pred.self && at.pred().link == pred.link)) co_return wanted;
+  // Entries go on arriving behind the very end, so hops from a fresh hint arrive soon or never.
+  if (at.pred().self != pred.self) at.hops_until_seek = at.hops + tuning::kHopsFromAFreshHint;
+  co_return at.pred().link.target();
 }
 
-// Reads the target of a link into `next_`.
-Task<bool> Search::hop(Pointer to) {
-  if (memory_.late(op_)) co_return false;
-  next_.self = to;
-  Round round(memory_, op_);
-  read_slot(round, next_);
-  // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
-  if (hops_++ == 0 && wish_.draft != nullptr && !wish_.draft->leads_to(to)) {
-    wish_.draft->write(round, to);
+void Search::end(Attempt attempt, Position& at) {
+  if (at.unhinted.size() >= (at.leaf.indexed ? 1 : tuning::kHopsWorthAnIndex)) {
+    index_.restore(attempt.era(), std::exchange(at.unhinted, {}));
   }
-  if (!co_await round.run()) co_return false;
-  // The floor admitted this attempt, so nothing that it can reach has been reused.
-  FARLIST_CHECK(next_.intact() && next_.owner.list() == list_);
-  ++memory_.stats().hops;
-
-  if (window_.size() >= kLargestWindow) window_.assign(1, pred_);
-  window_.push_back(next_);
-  const bool passed = !next_.link.marked() && next_.key <= key_;
-  if (passed && unhinted_.size() < kMostToRestore && (!leaf_.indexed || index_.overdue(next_))) {
-    unhinted_.push_back(next_);
-    unhinted_in_ = op_.era;
-  }
-  co_return true;
-}
-
-void Search::saw(Pointer slot, Link link) {
-  for (Slot& image : window_) {
-    if (image.self == slot) image.link = link;
-  }
-}
-
-void Search::stop_after(const Slot& marked) {
-  stop_after_ = marked.self;
-  only_unlinks_ = true;
-  know(marked);
-}
-
-// Only a search that has come a long way by links needs to remember it.
-void Search::reset() {
-  if (unhinted_.size() >= kHopsWorthAnIndex) resume_ = pred_.self;
-  restore_hints();
-  unhinted_.clear();
-  pred_ = next_ = {};
-  stop_after_ = {};
-  wish_.draft = nullptr;
-  hops_ = 0;
-  hops_allowed_ = kFirstHops;
-  leaf_ = {};
-  window_.clear();
-}
-
-void Rival::operator()(Round* round, uint64_t on_mirror) const {
-  if (std::exchange(link_, Link(on_mirror)) == Link(on_mirror) || link_.marked()) return;
-  if (search_.known(link_.target()) != nullptr) return;
-  entry_.self = link_.target();
-  read_hinted(search_.memory_, *round, entry_);
-}
-
-void Rival::won_with(Link found) const {
-  ++search_.op().cost.failed_cas;
-  const bool linked = found == link_ || entry_.owner.linked();  // M1
-  if (linked && entry_.intact() && entry_.owner.list() == search_.list()) search_.know(entry_);
 }
 
 }  // namespace farlist

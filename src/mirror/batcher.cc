@@ -3,26 +3,39 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/check.h"
+#include "base/log.h"
 
 namespace farlist {
 namespace {
 
 using fabric::Verdict;
 
-constexpr Nanos kRoundTripsSoon = 3;
-constexpr Nanos kRoundTripsLater = 64;
-constexpr Nanos kLongestRideWait = 20 * kMillisecond;
-
-Nanos ride_wait(Urgency urgency, const RttEstimator& pace) {
-  const Nanos round_trips = urgency == Urgency::kSoon ? kRoundTripsSoon : kRoundTripsLater;
-  return std::min(kLongestRideWait, round_trips * pace.round_trip());
+Nanos longest_hold(Urgency urgency, const RttEstimator& rtt) {
+  const Nanos round_trips =
+      urgency == Urgency::kSoon ? tuning::kRoundTripsSoon : tuning::kRoundTripsLater;
+  return std::min(tuning::kLongestHold, round_trips * rtt.round_trip());
 }
 
 }  // namespace
 
+Completion Batch::operator[](size_t chain) const {
+  const auto found = std::ranges::find(failures(), chain, &Completion::chain);
+  return found == failures().end() ? Completion() : *found;
+}
+
+std::vector<Completion> Batch::completions() const {
+  std::vector<Completion> all(size_);
+  for (const Completion& failure : failures()) all[failure.chain] = failure;
+  return all;
+}
+
+void Batch::note_failure(const Completion& failure) {
+  if (!failures_) failures_ = std::make_unique<std::vector<Completion>>();
+  failures_->push_back(failure);
+}
+
 void Batcher::Message::grow_chains() {
-  if (many.size() <= chain_count) many.resize(4 * chain_count);
+  if (many.size() <= chain_count) many.resize(4 * size_t{chain_count});
   if (chains == few.data()) std::ranges::copy(few, many.begin());
   chains = many.data();
   chain_capacity = many.size();
@@ -45,25 +58,31 @@ void Batcher::grow(Message& message, size_t size) {
   message.large = std::move(larger);
 }
 
-Chain Batcher::open_nowhere(Copy copy, Era era) {
+Chain Batcher::open_nowhere(Copy copy, Era era, Batch* batch) {
+  if (batch != nullptr) {
+    batch->note_failure({Completion::kUnsent, copy.key.home(), copy.site, batch->size_++});
+  }
   nowhere_.used = 0;
   return {*this, nowhere_, copy, era, nullptr};
 }
 
 void Batcher::introduce(const NodeInfo& node) {
   if (node.id >= peers_.size()) peers_.resize(node.id + 1);
-  silences_.resize(peers_.size());
-  peers_[node.id].known = true;
-  peers_[node.id].silent = false;  // That was said of another process.
+  detector_.introduce(node.id);
   transport_.set_endpoint(node.id, node.peer());
 }
 
-// Whether chains may be sent to a node that is unknown or has been silent.
+// Whether chains may be sent to a node that is suspected.
 bool Batcher::admits(NodeId node) {
-  if (node >= peers_.size() || !peers_[node].known) return false;
-  if (scheduler_.now() >= silences_[node].shunned_until) return true;
-  inquire(node);
+  if (!detector_.avoids(node, scheduler_.now())) return true;
+  probe(node);
   return false;
+}
+
+void Batcher::probe(NodeId node) {
+  if (node >= peers_.size() || peers_[node].oldest != nullptr) return;
+  if (!detector_.take_probe(node, scheduler_.now())) return;
+  open_anyway({{node, 0}, FenceKey()}, 0, Urgency::kNow, nullptr, {});
 }
 
 void Batcher::start_message(NodeId node) {
@@ -71,7 +90,7 @@ void Batcher::start_message(NodeId node) {
   if (spare_.empty()) spare_.push_back(messages_.emplace_back(std::make_unique<Message>()).get());
   Message* message = spare_.back();
   spare_.pop_back();
-  if (!spare_.empty()) prefetch_to_write(spare_.back(), sizeof(Message));
+  if (!spare_.empty()) prefetch_to_write(spare_.back(), offsetof(Message, small) + kLineBytes);
   message->next = nullptr;
   message->chains = message->few.data();
   message->chain_capacity = Message::kFewChains;
@@ -82,14 +101,14 @@ void Batcher::start_message(NodeId node) {
   peers_[node].open = message;
 }
 
-void Batcher::hasten(NodeId node, Urgency urgency) {
+void Batcher::set_due(NodeId node, Urgency urgency) {
   Peer& peer = peers_[node];
   if (urgency == Urgency::kNow) {
     peer.due = 0;
     urgent_.push_back(node);
     return;
   }
-  peer.due = std::min(peer.due, scheduler_.now() + ride_wait(urgency, rtt_));
+  peer.due = std::min(peer.due, scheduler_.now() + longest_hold(urgency, rtt()));
   lazy_due_ = std::min(lazy_due_, peer.due);
   if (!std::exchange(peer.listed_lazy, true)) lazy_.push_back(node);
 }
@@ -108,9 +127,10 @@ void Batcher::send(NodeId node) {
   (peer.oldest == nullptr ? peer.oldest : peer.newest->next) = message;
   peer.newest = message;
   peer.due = kNever;
-  departures_.push({node, header.id, 0, message});
+  in_flight_.push({node, header.id, 0});
   ++undated_;
   ++scheduler_.stats().messages;
+  scheduler_.stats().bytes += message->used;
 }
 
 bool Batcher::send_due() {
@@ -135,44 +155,45 @@ void Batcher::send_all() {
   for (const NodeId node : lazy_) send(node);
 }
 
-// Dated after the flush, a message is never taken for overdue because this process was paused
-// before it left.
-void Batcher::date_departures() {
+// A message is dated after it has been flushed. Otherwise a pause of this process, before the
+// message left, would count against the node.
+void Batcher::date_sent_messages() {
   if (undated_ == 0) return;
   transport_.flush();
   const Nanos now = scheduler_.now();
-  for (; undated_ != 0; --undated_) departures_[departures_.size() - undated_].at = now;
+  for (; undated_ != 0; --undated_) in_flight_[in_flight_.size() - undated_].sent_at = now;
 }
 
 bool Batcher::receive() {
-  date_departures();
+  date_sent_messages();
   heard_ = false;
   transport_.poll(*this);
-  for (const NodeId node : broken_) suspect(node);
+  for (const NodeId node : broken_) suspect(node, "its connection broke");
   broken_.clear();
-  watch_departures();
+  watch_timeouts();
   return heard_;
 }
 
 void Batcher::on_reply(NodeId node, std::span<const uint64_t> reply) {
-  if (node >= peers_.size() || reply.empty()) return;
+  if (!detector_.knows(node) || reply.empty()) return;
   Peer& peer = peers_[node];
   heard_ = true;
   peer.heard_at = scheduler_.now();
-  if (std::exchange(peer.silent, false)) rtt_.misjudged();
+  if (detector_.heard_from(node)) log::info("Node {} answers again.", node);
+  scheduler_.stats().bytes += reply.size_bytes();
   const auto id = static_cast<uint32_t>(reply[0]);
   if (!peer.awaits(id)) return deliver_late(node, id, reply.subspan(1));
-  while (peer.oldest_id != id) close(take_oldest(peer), Completion::kUnanswered);
-  deliver(take_oldest(peer), reply.subspan(1));
+  while (peer.oldest_id != id) close(node, take_oldest(peer), Completion::kUnanswered);
+  deliver(node, take_oldest(peer), reply.subspan(1));
 }
 
 // The transport may report on a ping that it sent before any node was introduced.
 void Batcher::on_broken(NodeId node) {
-  if (node < peers_.size() && peers_[node].known) broken_.push_back(node);
+  if (detector_.knows(node)) broken_.push_back(node);
 }
 
 void Batcher::on_lost(NodeId node) {
-  if (node >= peers_.size()) return;
+  if (!detector_.knows(node)) return;
   Peer& peer = peers_[node];
   while (peer.oldest != nullptr) {
     const uint32_t id = peer.oldest_id;
@@ -186,19 +207,19 @@ void Batcher::give_up(NodeId node, uint32_t id, Message* message) {
   std::erase_if(overdue_, [&](const Overdue& old) {
     const auto wanted = [](const LateResult& result) { return result.use_count() > 1; };
     if (std::ranges::any_of(old.results, wanted)) return false;
-    close(old.message, Completion::kUnanswered);
+    close(old.node, old.message, Completion::kUnanswered);
     return true;
   });
   std::vector<LateResult> results;
-  for (Expected& chain : std::span(message->chains, message->chain_count)) {
-    conclude(chain, Completion::kUnanswered, 0);
+  for (Pending& chain : message->pending()) {
+    fail(node, chain, Completion::kUnanswered, 0);
     const Batch* batch = std::exchange(chain.batch, nullptr);
-    const auto* before = static_cast<const uint64_t*>(std::exchange(chain.results, nullptr));
-    if (batch == nullptr || batch->late_ == nullptr || chain.completion != 0) continue;
+    const auto* before = static_cast<const uint64_t*>(std::exchange(chain.results, {}).target);
+    if (batch == nullptr || batch->late_ == nullptr || chain.chain != batch->late_chain_) continue;
     *batch->late_ = results.emplace_back(std::make_shared<uint64_t>(*before));
     chain.results = results.back().get();
   }
-  if (results.empty()) return close(message, Completion::kUnanswered);
+  if (results.empty()) return close(node, message, Completion::kUnanswered);
   overdue_.push_back({node, id, message, std::move(results)});
 }
 
@@ -206,7 +227,7 @@ void Batcher::deliver_late(NodeId node, uint32_t id, std::span<const uint64_t> a
   const auto found = std::ranges::find_if(
       overdue_, [&](const Overdue& overdue) { return overdue.node == node && overdue.id == id; });
   if (found == overdue_.end()) return;
-  deliver(found->message, answers);
+  deliver(node, found->message, answers);
   overdue_.erase(found);
 }
 
@@ -215,128 +236,93 @@ Batcher::Message* Batcher::take_oldest(Peer& peer) {
   return std::exchange(peer.oldest, peer.oldest->next);
 }
 
-void Batcher::deliver(Message* message, std::span<const uint64_t> answers) {
+void Batcher::deliver(NodeId node, Message* message, std::span<const uint64_t> answers) {
   size_t done = 0;
   for (; done < message->chain_count && !answers.empty(); ++done) {
-    const Expected& expected = message->chains[done];
+    const Pending& chain = message->chains[done];
     const Verdict verdict(answers[0]);
     const bool served = verdict.status() == Verdict::kServed;
     const size_t words =
-        served ? expected.words : static_cast<size_t>(verdict.status() == Verdict::kWrongKey);
+        served ? chain.words : static_cast<size_t>(verdict.status() == Verdict::kWrongKey);
     if (answers.size() <= words) break;
-    if (served) {
-      if (expected.results != nullptr) {
-        std::memcpy(expected.results, answers.data() + 1, words * kWordBytes);
-      }
-      conclude(expected, Completion::kServed, verdict.floor());
-    } else if (verdict.status() == Verdict::kWrongKey) {
-      conclude(expected, Completion::kWrongKey, answers[1]);
-    } else {
-      const bool expired = verdict.status() == Verdict::kExpired;
-      conclude(expected, expired ? Completion::kExpired : Completion::kUnsent, verdict.floor());
-    }
+    const std::span<const uint64_t> found = answers.subspan(1, words);
     answers = answers.subspan(1 + words);
+
+    if (verdict.status() == Verdict::kWrongKey) {
+      fail(node, chain, Completion::kWrongKey, found[0]);
+    } else if (!served) {
+      const bool expired = verdict.status() == Verdict::kExpired;
+      fail(node, chain, expired ? Completion::kExpired : Completion::kUnsent, verdict.floor());
+    } else {
+      if (chain.results.scanner != nullptr) {
+        chain.results.scanner(chain.results.target, found);
+      } else if (chain.results.target != nullptr) {
+        std::memcpy(chain.results.target, found.data(), found.size_bytes());
+      }
+      if (chain.batch == nullptr) continue;
+      chain.batch->min_era_ = std::min(chain.batch->min_era_, verdict.floor());
+      count_down(*chain.batch);
+    }
   }
-  close(message, Completion::kUnanswered, done);  // None is left, unless the reply was cut short.
+  close(node, message, Completion::kUnanswered, done);  // None is left, unless the reply was cut.
 }
 
-// Gives the chains from `from` on their fate, and frees the message.
-void Batcher::close(Message* message, Completion::Status fate, size_t from) {
-  for (const Expected& chain : message->expected().subspan(from)) conclude(chain, fate, 0);
+// Fails the chains from `from` on, and frees the message.
+void Batcher::close(NodeId node, Message* message, Completion::Status status, size_t from) {
+  for (const Pending& chain : message->pending().subspan(from)) fail(node, chain, status, 0);
   message->chain_count = 0;
   spare_.push_back(message);
 }
 
-void Batcher::conclude(const Expected& expected, Completion::Status fate, uint64_t detail) {
-  Batch* batch = expected.batch;
-  if (batch == nullptr) return;
-  Completion& completion = batch->completions_[expected.completion];
-  completion.status = fate;
-  completion.detail = detail;
-  batch->served_ += static_cast<uint32_t>(fate == Completion::kServed);
-  if (--batch->open_ == 0) scheduler_.wake(batch->waiter_);
+void Batcher::fail(NodeId node, const Pending& chain, Completion::Status status, uint64_t detail) {
+  if (chain.batch == nullptr) return;
+  chain.batch->note_failure({status, chain.home, {node, chain.region}, chain.chain, detail});
+  count_down(*chain.batch);
+}
+
+void Batcher::count_down(Batch& batch) {
+  if (--batch.open_ == 0) scheduler_.wake(batch.failures_ ? batch.otherwise_ : batch.if_served_);
 }
 
 // Only the oldest open message needs watching, so a turn costs the same with a thousand nodes.
-void Batcher::watch_departures() {
+void Batcher::watch_timeouts() {
   const Nanos now = scheduler_.now();
-  bool timely = true;  // The age of those that stood behind an unanswered one says nothing.
-  for (; !departures_.empty(); departures_.pop()) {
-    const Departure& oldest = departures_.front();
+  bool timely = true;  // A reply that queued here behind an unanswered message says nothing of RTT.
+  for (; !in_flight_.empty(); in_flight_.pop()) {
+    const InFlight& oldest = in_flight_.front();
     const Peer& peer = peers_[oldest.node];
     if (peer.awaits(oldest.id)) {
-      if (now - std::max(oldest.at, peer.heard_at) < rtt_.timeout()) return;
-      if (now - transport_.shook_hands_at(oldest.node) < rtt_.timeout()) return;
+      if (now - std::max(oldest.sent_at, peer.heard_at) < rtt().timeout()) return;
+      if (now - transport_.shook_hands_at(oldest.node) < rtt().timeout()) return;
       timely = false;
       if (transport_.try_another_way(oldest.node)) {
         on_lost(oldest.node);
       } else {
-        suspect(oldest.node);
+        suspect(oldest.node, "it does not answer");
       }
-    } else if (timely && !peer.silent && peer.heard_at == now) {
-      rtt_.replied(now - oldest.at);
-      rtt_.age(now);
+    } else if (timely && peer.heard_at == now && !suspected(oldest.node)) {
+      detector_.rtt().replied(now - oldest.sent_at);
+      detector_.rtt().age(now);
     }
   }
 }
 
-void Batcher::suspect(NodeId node) {
+void Batcher::suspect(NodeId node, std::string_view why) {
   Peer& peer = peers_[node];
   on_lost(node);
-  if (peer.open != nullptr) close(std::exchange(peer.open, nullptr), Completion::kUnsent);
+  if (peer.open != nullptr) close(node, std::exchange(peer.open, nullptr), Completion::kUnsent);
   peer.due = kNever;
-  // HarrisList for a shunned node fail at once. The verdict lapses unless inquiries keep renewing
-  // it, so that a client that was idle does not act on old news.
-  const Nanos now = scheduler_.now();
-  silences_[node].shunned_until = now + 4 * rtt_.timeout();
-  if (std::exchange(peer.silent, true)) return;
+  if (!detector_.suspect(node, scheduler_.now())) return;
   ++scheduler_.stats().suspicions;
-}
-
-void Batcher::inquire(NodeId node) {
-  if (node >= peers_.size() || !peers_[node].known || peers_[node].oldest != nullptr) return;
-  const Nanos now = scheduler_.now();
-  if (now - silences_[node].asked_at < rtt_.timeout() / 2) return;
-  silences_[node].asked_at = now;
-  open_anyway({{node, 0}, FenceKey()}, 0, Urgency::kNow, nullptr, nullptr);
-}
-
-// Each pass reads only what the one before it has asked for.
-void Batcher::rewarm() {
-  static constexpr uint32_t kMostMessages = 512;  // More would push each other out again.
-  constexpr size_t kMostOfAFrame = 320;  // The rest is mostly buffers, which are written in order.
-  const auto each_message = [this](auto&& visit) {
-    for (uint32_t i = 0; i < std::min(departures_.size(), kMostMessages); ++i) {
-      visit(*departures_[i].message);
-    }
-  };
-  prefetch_table(peers_, departures_.size());
-  each_message([](const Message& message) { prefetch(&message, 2 * kLineBytes); });
-  each_message([](const Message& message) {
-    for (const Expected& chain : message.expected()) {
-      if (chain.batch != nullptr && chain.completion == 0) prefetch(chain.batch, kLineBytes);
-    }
-  });
-  each_message([this](const Message& message) {
-    for (const Expected& chain : message.expected()) {
-      if (chain.batch == nullptr || chain.completion != 0 || chain.batch->stack_ == nullptr)
-        continue;
-      __builtin_prefetch(to_rewarm_.emplace_back(chain.batch->stack_));
-    }
-  });
-  for (size_t i = 0; i < to_rewarm_.size(); ++i) {
-    const detail::PromiseBase& task = *to_rewarm_[i];
-    if (task.caller != nullptr) __builtin_prefetch(to_rewarm_.emplace_back(task.caller));
-    prefetch(&task, std::min(kMostOfAFrame, task.frame_bytes));
-  }
-  to_rewarm_.clear();
+  log::warn("Node {} is suspected: {}. The timeout is {}.", node, why,
+            log::Duration{rtt().timeout()});
 }
 
 Nanos Batcher::idle_for() {
   if (!urgent_.empty()) return 0;
-  date_departures();
+  date_sent_messages();
   const Nanos lazy = lazy_due_ == kNever ? kNever : lazy_due_ - scheduler_.now();
-  return departures_.empty() ? lazy : std::min(lazy, rtt_.timeout() / 8);
+  return in_flight_.empty() ? lazy : std::min(lazy, rtt().timeout() / 8);
 }
 
 }  // namespace farlist

@@ -9,19 +9,21 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/random.h"
 #include "directory/directory.h"
 
 namespace farlist {
 
 // Raise it with any change to the words in a region, or to the rules by which clients change them.
 // Every client writes the layout, so a cluster refuses a program that has another version.
-constexpr uint32_t kLayoutVersion = 1;
+constexpr uint32_t kLayoutVersion = 2;
 
+// The clock by which memory is reclaimed: see slots/eras.h.
 using Era = uint64_t;
 
-// A chain with this era passes any floor.
+// A chain with this era is never refused for its age.
 constexpr Era kTimeless = ~Era{0};
-// A floor is this many eras behind the era from which it was raised.
+// A region's minimum era follows the current era at this distance.
 constexpr Era kLag = 6;
 // Whether an attempt that takes up the era `older` has most of the lag left to work in.
 constexpr bool leaves_time(Era older, Era now) { return older + kLag / 2 >= now; }
@@ -36,12 +38,14 @@ struct Address {
   constexpr Address word(uint32_t index) const { return {home, offset + index * kWordBytes}; }
 };
 
+// The offsets of a region's first words.
 namespace header {
 constexpr uint32_t kFenceKey = fabric::kKeyOffset;
 constexpr uint32_t kMinEra = fabric::kFloorOffset;
-constexpr uint32_t kEra = 16;         // Mirrored. Only the first home that is not lost uses it.
-constexpr uint32_t kLastChange = 24;  // On the mirror: about when a word here was last swapped.
+constexpr uint32_t kEra = 16;         // The current era. Only the first home that is not lost has it.
+constexpr uint32_t kLastChange = 24;  // On the mirror: about the era of the home's last CAS.
 constexpr uint32_t kIntent = 32;      // Advice: somebody is repairing this home.
+constexpr uint32_t kWrapGuard = 40;   // Keeps the versions of links from wrapping: slots/eras.h.
 }  // namespace header
 
 // The equal blocks of one kind in every home. Those from `first` up to `end` can be claimed.
@@ -52,6 +56,13 @@ struct BlockRange {
 
   constexpr uint32_t size() const { return end - first; }
   constexpr bool has(uint32_t index) const { return index >= first && index < end; }
+  // A random run of `width` blocks. It is drawn as if it could hang over either end, so that the
+  // first and the last block are seen as often as any.
+  BlockRange draw_run(uint32_t width, Random& random) const {
+    const auto reach = static_cast<uint32_t>(random.below(size() + width - 1));
+    const uint32_t last = first + std::clamp(reach + 1, width, size());
+    return {stride, last - width, last};
+  }
 };
 
 class Geometry {

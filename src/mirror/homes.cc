@@ -8,9 +8,10 @@ bool Homes::all_lost() const {
   return std::ranges::all_of(homes_, [](const Home& home) { return home.at.lost(); });
 }
 
-bool Homes::writable(HomeId home) const {
-  const Placement at = route(home).at;
-  return !batcher_.suspected(at.primary.node) && !batcher_.suspected(at.mirror.node);
+HomeId Homes::draw_writable() {
+  auto home = static_cast<HomeId>(scheduler_.random().below(count()));
+  for (size_t n = 0; n < count() && !writable(home); ++n) home = scheduler_.random().below(count());
+  return home;
 }
 
 const NodeInfo* Homes::node(NodeId id) const {
@@ -86,7 +87,7 @@ Task<bool> Homes::reload() {
   // Nodes second, so that they include all that the placements name.
   const auto placements = co_await ask<std::vector<Placement>>(&Directory::placements);
   if (!placements) co_return false;
-  if (!co_await reload_nodes()) co_return false;
+  if (const bool reloaded = co_await reload_nodes(); !reloaded) co_return false;
   for (size_t home = 0; home < placements->size(); ++home) learn(home, (*placements)[home]);
   reloaded_at_ = scheduler_.now();
   all_records_read_ = news_;

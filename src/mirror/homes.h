@@ -25,7 +25,14 @@ class Homes {
   bool lost(HomeId home) const { return home < count() && homes_[home].at.lost(); }
   bool all_lost() const;
   // Whether both copies exist and their nodes have been answering.
-  bool writable(HomeId home) const;
+  bool writable(HomeId home) const {
+    const Placement at = route(home).at;
+    return !batcher_.suspected(at.primary.node) && !batcher_.suspected(at.mirror.node);
+  }
+  // A random home, which is writable if any is easily found.
+  HomeId draw_writable();
+  // Whether it takes no writes until a repair has found room for a second copy.
+  bool read_only(HomeId home) const { return !route(home).mirrored(); }
   // Whether a hint into `home` is worth following. An unknown home is garbage, or else is new.
   bool worth_trying(HomeId home) {
     return home < count() ? !lost(home) : scheduler_.now() - reloaded_at_ > kSecond;
@@ -75,19 +82,13 @@ class Homes {
   size_t visits_open() const { return visits_open_; }
   const std::string& last_error() const { return last_error_; }
 
-  void rewarm() const { prefetch_table(homes_, batcher_.in_flight()); }
-
-  // Lets a round probe a home only once. True the first time.
-  bool first_probe(HomeId home, uint64_t round) {
-    return home >= count() || std::exchange(homes_[home].probed_in, round) != round;
-  }
+  Batcher& batcher() { return batcher_; }
 
  private:
   static constexpr Placement kNowhere{};
 
-  struct Home {
+  struct alignas(32) Home {
     Placement at;
-    uint64_t probed_in = 0;
     uint32_t news = 0;
   };
 

@@ -1,214 +1,136 @@
+// Retrying, and plain words. versioned.cc has the CAS that takes one round trip.
 #include "mirror/memory.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+
+#include "mirror/tuning.h"
 
 namespace farlist {
 namespace {
 
-constexpr Nanos kShortestRepairWait = 100 * kMicrosecond;
-constexpr size_t kChangesInChain = 256;
-
-// What the mirror replied, in time or late, to one sending of a swap's first step.
-struct MirrorReply {
-  Placement at;
-  LateResult found;
-
-  // Whether that sending won, on a mirror whose memory the placement `now` still has. A repair
-  // replaces at most one copy, so a new primary beside the same mirror was filled from that mirror.
-  bool proves_win(uint64_t expected, const Placement& now) const {
-    const bool mirror_survived = now.epoch == at.epoch + 1 && now.mirror == at.mirror &&  //
-                                 now.primary != at.primary;
-    return *found == expected && (now.epoch == at.epoch || mirror_survived);
-  }
-};
+constexpr size_t kCasesInChain = Batcher::kMaxReads / 8;
 
 }  // namespace
 
-bool Round::conclude(bool served) {
-  Homes& homes = memory_.homes_;
-  if (completions().empty()) return true;
-  ++op_.cost.round_trips;
-  if (served) {
-    homes.learn_era(batch_[0].floor() + kLag);
-    return true;
-  }
-  for (const Completion& completion : completions()) {
-    if (completion.status == Completion::kExpired) {
-      homes.learn_era(completion.floor() + kLag);
-    } else if (!completion.served()) {
-      homes.learn(completion);
-      // Hints into homes known to be lost are not followed, so a chain that had no site to go to
-      // was for something needed. If the loss is only now known, the next attempt will tell.
-      if (homes.lost(completion.home) && !completion.site.exists()) op_.hopeless = Error::kLost;
-      if (homes.lost(completion.home) || homes.moved_since(completion.home, news_)) continue;
-      memory_.repair_.start(completion.home);
-      op_.troubled.push_back(completion.home);
+Task<Result<void>> Memory::recover(Operation& operation, Interruption why) {
+  if (why.fatal) co_return tl::unexpected(*why.fatal);
+  for (size_t i = 0; i < why.home_count; ++i) {
+    while (repair_.is_running(why.homes[i]) && !late(operation)) {
+      co_await scheduler_.sleep(std::max(tuning::kShortestRepairWait, rtt().round_trip()));
     }
   }
-  if (std::ranges::count(completions(), Completion::kExpired, &Completion::status) != 0) {
-    ++memory_.stats().expired;
-    ++op_.expiries;
-  }
-  return false;
-}
-
-Task<Result<void>> Memory::await_repairs(Op& op) {
-  if (op.hopeless) co_return tl::unexpected(*op.hopeless);
-  for (; !op.troubled.empty(); op.troubled.pop_back()) {
-    while (repair_.is_running(op.troubled.back()) && !late(op)) {
-      co_await scheduler_.sleep(std::max(kShortestRepairWait, rtt().round_trip()));
-    }
-  }
-  if (late(op)) co_return tl::unexpected(Error::kUnavailable);
+  if (late(operation)) co_return tl::unexpected(Error::kUnavailable);
   co_return Result<void>();
 }
 
-Task<Result<void>> Memory::recover(Op& op) {
-  const Result<void> ready = co_await await_repairs(op);
-  op.era = homes_.era();
-  co_return ready;
-}
-
-Task<std::optional<uint64_t>> Memory::read(Op& op, Address address) {
+Task<uint64_t> Memory::read(Attempt attempt, Address address) {
   uint64_t word = 0;
-  Round round(*this, op);
-  round.probed(address.home, &word).read(address.offset);
-  if (!co_await round.run()) co_return std::nullopt;
+  Round round(attempt);
+  round.read(address, 1, &word);
+  co_await round.run();
   co_return word;
 }
 
-Task<Swap> Memory::swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                        std::optional<Rider> rider, OnLoss on_loss, Authorship authorship) {
-  std::vector<MirrorReply> replies;
-  for (bool in_doubt = false;;) {
-    const Route route = homes_.route(address.home);
-    uint64_t on_mirror = desired;
-    uint64_t on_primary = expected;
-    LateResult reply;
-    Round round(*this, op);
-    if (authorship == Authorship::kByReply) round.listen_late(&reply);
-    {
-      Chain chain = round.mirror(route, &on_mirror);
-      touch(chain, op);
-      chain.cas(address.offset, expected, desired);
-    }
-    if (on_loss == OnLoss::kLook) round.primary(route, &on_primary).read(address.offset);
-    co_await round.run();
-    const Completion::Status first = round.completions()[0].status;
-    if (first == Completion::kServed) {
-      const bool won = on_mirror == expected || (in_doubt && on_mirror == desired);
-      if (in_doubt && !won) co_return Swap{Swap::kOvertaken};
-      if (!won && on_loss == OnLoss::kLeave) co_return Swap{Swap::kInterrupted};
-      if (!won && on_primary == on_mirror) co_return Swap{Swap::kLost, on_primary};
-      const bool own = on_mirror == expected || authorship == Authorship::kByValue ||
-                       std::ranges::any_of(replies, [&](const MirrorReply& earlier) {
-                         return earlier.proves_win(expected, route.at);
-                       });
-      if (won) on_mirror = desired;
-
-      // A crash here leaves the mirror ahead, and the next to want this word takes this step (I2).
-      round.begin_next();
-      round.primary(route, &on_primary).cas(address.offset, expected, on_mirror);
-      if (rider) (*rider)(&round, on_mirror);
-      const bool served = co_await round.run();
-      // Linearization point: that CAS, or if it found another value, the helper's before it.
-      if (won && round.completions()[0].served()) co_return Swap{own ? Swap::kWon : Swap::kUnknown};
-      if (!won && !served) co_return Swap{Swap::kInterrupted};
-      if (!won) co_return Swap{Swap::kLost, after_help(expected, on_mirror, on_primary)};
-      if (own) reply = std::make_shared<uint64_t>(expected);
-    } else if (!in_doubt && first != Completion::kUnanswered) {
-      co_return Swap{Swap::kInterrupted};
-    }
-
-    if (reply) replies.push_back({route.at, std::move(reply)});
-
-    // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
-    // and under the original era (M3).
-    if (!std::exchange(in_doubt, true)) ++stats().doubts;
-    if (first == Completion::kExpired) co_return Swap{Swap::kUnknown};
-    const Result<void> ready = co_await await_repairs(op);
-    if (!ready) co_return Swap{Swap::kUnknown};
-  }
-}
-
-Task<bool> Memory::swap_all(Op& op, std::span<Change> changes) {
+Task<Step<void>> Memory::cas_all(Attempt attempt, std::span<CasRequest> requests) {
   struct Run {
     Route route;
     size_t begin;
     size_t end;
   };
   absl::InlinedVector<Run, 4> runs;
-  for (size_t i = 0; i < changes.size(); runs.back().end = ++i) {
-    const HomeId home = changes[i].address.home;
-    if (runs.empty() || runs.back().route.home != home ||
-        i - runs.back().begin == kChangesInChain) {
+  for (size_t i = 0; i < requests.size(); runs.back().end = ++i) {
+    const HomeId home = requests[i].address.home;
+    if (runs.empty() || runs.back().route.home != home || i - runs.back().begin == kCasesInChain) {
       runs.push_back({homes_.route(home), i, i});
     }
   }
 
-  absl::InlinedVector<uint64_t, 32> on_mirror(changes.size());
-  Round first(*this, op);
+  absl::InlinedVector<uint64_t, 16> on_mirror(requests.size());
+  Round round(attempt);
   for (const Run& run : runs) {
-    Chain chain = first.mirror(run.route, &on_mirror[run.begin]);
-    touch(chain, op);
+    Chain chain = round.on_mirror(run.route, &on_mirror[run.begin]);
+    round.note_change(chain);
     for (size_t i = run.begin; i < run.end; ++i) {
-      chain.cas(changes[i].address.offset, changes[i].expected, changes[i].desired);
+      chain.cas(requests[i].address.offset, requests[i].expected, requests[i].desired);
     }
   }
-  bool served = co_await first.run();
+  co_await round.batch_.run();
+  const Step<void> first = round.outcome();
+  const std::vector<Completion> proposed = round.batch_.completions();
 
-  // Completes each change, this client's or the one that it lost to.
-  Round second(*this, op);
+  // The second step completes each change: this client's, or the one that it lost to.
+  round.clear();
   for (size_t r = 0; r < runs.size(); ++r) {
-    Chain chain = second.primary(runs[r].route);
-    for (size_t i = runs[r].begin; first.completions()[r].served() && i < runs[r].end; ++i) {
-      Change& change = changes[i];
-      change.won = on_mirror[i] == change.expected;
-      chain.cas(change.address.offset, change.expected, change.won ? change.desired : on_mirror[i]);
+    Chain chain = round.on_primary(runs[r].route);
+    for (size_t i = runs[r].begin; proposed[r].served() && i < runs[r].end; ++i) {
+      CasRequest& request = requests[i];
+      request.won = on_mirror[i] == request.expected;
+      chain.cas(request.address.offset, request.expected,
+                request.won ? request.desired : on_mirror[i]);
     }
   }
-  served &= co_await second.run();
-  for (size_t r = 0; r < runs.size(); ++r) {
-    for (size_t i = runs[r].begin; i < runs[r].end; ++i) {
-      changes[i].won &= second.completions()[r].served();
+  co_await round.batch_.run();
+  for (const Completion& failure : round.batch_.failures()) {
+    const Run& run = runs[failure.chain];
+    for (size_t i = run.begin; i < run.end; ++i) requests[i].won = false;
+  }
+  const Step<void> second = round.outcome();
+  co_return first ? second : first;
+}
+
+void Memory::complete(Attempt attempt, const StagedCas& cas) {
+  // Without an answer, nothing is known to be on the mirror.
+  if (cas.found_ == cas.desired_) return;
+  batcher_.post(cas.route_.primary(), attempt.era(), Urgency::kSoon)
+      .cas(cas.offset_, cas.expected_, cas.won() ? cas.desired_ : cas.found_);
+}
+
+Task<Era> Memory::raise_min_eras(std::span<MinEras> homes, Era era) {
+  struct Request {
+    Route route;
+    size_t copy;
+    std::array<uint64_t, 2> found{};  // The minimum era before, and the last change.
+  };
+  std::vector<Request> requests;
+  for (size_t home = 0; home < homes.size(); ++home) {
+    const Route route = homes_.route(home);
+    MinEras& state = homes[home];
+    if (route.at.lost()) continue;
+    if (std::exchange(state.epoch, route.at.epoch) != route.at.epoch) {
+      state.known = {};
+      // The word that tells of changes may have gone with an old mirror.
+      if (route.at.epoch > 1) state.last_change = homes_.era();
+    }
+    for (size_t copy = 0; copy < state.known.size(); ++copy) {
+      if (state.known[copy] < era) requests.push_back({route, copy});
     }
   }
-  co_return served;
-}
 
-Task<std::optional<uint64_t>> Memory::confirm(Op& op, Address address, uint64_t seen) {
-  const Route route = homes_.route(address.home);
-  if (!route.mirrored()) co_return co_await read(op, address);  // No change can be under way.
+  Operation operation = begin();
+  Round round(Attempt(operation, kTimeless));
+  for (Request& request : requests) {
+    Chain chain = request.copy == 0 ? round.on_primary(request.route, request.found.data())
+                                    : round.on_mirror(request.route, request.found.data());
+    chain.cas(header::kMinEra, homes[request.route.home].known[request.copy], era);
+    chain.read(header::kLastChange);
+  }
+  co_await round.batch_.run();
+  std::ignore = round.outcome();
 
-  uint64_t on_mirror = 0;
-  Round look(*this, op);
-  look.mirror(route, &on_mirror).read(address.offset);
-  if (!co_await look.run()) co_return std::nullopt;
-  if (on_mirror == seen) co_return seen;
-
-  uint64_t on_primary = 0;
-  Round help(*this, op);
-  help.primary(route, &on_primary).cas(address.offset, seen, on_mirror);
-  if (!co_await help.run()) co_return std::nullopt;
-  co_return after_help(seen, on_mirror, on_primary);
-}
-
-// What the primary holds after a helping CAS. The mirror's value alone is never acted on (M1).
-uint64_t Memory::after_help(uint64_t expected, uint64_t on_mirror, uint64_t on_primary) {
-  if (on_primary != expected) return on_primary;
-  ++stats().helps;
-  return on_mirror;
-}
-
-void Memory::advise(const Op& op, Address address, std::span<const uint64_t> words) {
-  const Route route = homes_.route(address.home);
-  batcher_.post(route.primary(), op.era, op.urgency).write(address.offset, words);
-  batcher_.post(route.mirror(), op.era, Urgency::kLater).write(address.offset, words);
-}
-
-// Tells the sweep that this home is not idle. Keeping the era, which is timeless, does not count.
-void Memory::touch(Chain& chain, const Op& op) {
-  if (op.era != kTimeless) chain.write(header::kLastChange, homes_.era());
+  Era lowest = era;
+  const std::vector<Completion> completions = round.batch_.completions();
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const auto& [route, copy, found] = requests[i];
+    MinEras& state = homes[route.home];
+    Era& known = state.known[copy];
+    if (completions[i].served()) known = found[0] == known ? era : found[0];
+    // A home without a mirror takes no writes. Asking for the mirror only keeps its repair going.
+    if (copy == 0 || route.mirrored()) lowest = std::min(lowest, known);
+    state.last_change = std::max(state.last_change, found[1]);
+  }
+  co_return lowest;
 }
 
 }  // namespace farlist

@@ -1,81 +1,57 @@
-// Far memory as the list sees it: words in homes, each on two machines.
+// Far memory as the layers above see it: words in homes, each of which survives any one machine.
+// Only this folder knows that a home has two copies, a primary and a mirror.
 //
-// Reads go to the primary, and a value exists once the primary has it. A word changes from E to N
-// by a CAS on the mirror, which picks the winner, and then one on the primary, which takes effect.
+// The mirror picks the winner of every CAS. There are two forms, and docs/rules.md has their rules.
 //
-// I1: The mirror is level with the primary or one change ahead, so what anyone has seen is on both.
-// I2: A loser completes the winner's change before it does anything else, so nobody waits for one.
-// I3: A word never holds the same value twice while an operation that saw it is still admitted.
+// - A *plain* word, such as a claim, changes on the mirror and then on the primary: two round trips.
+//   The mirror is level with the primary or one change ahead, and readers read the primary.
+// - A *versioned* word, such as a link, is sent its CAS on both copies at once: one round trip. If
+//   rivals split the copies, anybody who sees that *finishes* the change, by bringing the primary up
+//   to the mirror. Readers read both. This is the fast round of Fast Paxos (Lamport, 2006), with
+//   both copies as its quorum and a failover as its recovery.
+//
+// I1: A value is *decided* once both copies have held it. Nobody acts on any other.
+// I2: Whoever meets a change that is half done can finish it, so nobody waits for its author.
+// I3: A word never holds the same value twice while an attempt that saw it is still admitted.
 #pragma once
-
-#include <absl/functional/function_ref.h>
 
 #include <span>
 
 #include "mirror/repair.h"
+#include "mirror/round.h"
 
 namespace farlist {
 
-// One call, over all its attempts. An attempt is *interrupted* when memory refuses it or is out of
-// reach; the functions below then return false or nothing, and Memory::recover knows what to do.
-struct Op {
-  Era era = 0;  // Sent with every chain. All that this attempt has reached is safe from reuse.
-  Nanos deadline = 0;
-  Urgency urgency = Urgency::kNow;
-  Cost cost;
-  std::optional<Error> hopeless;  // Why another attempt would be in vain.
-  absl::InlinedVector<HomeId, 4> troubled;
-  uint32_t expiries = 0;
-
-  // An index can be so tangled that an era ends before a lookup does. Following links always makes
-  // headway, so after a few such attempts every other one does without hints.
-  bool shuns_hints() const { return expiries >= 3 && expiries % 2 == 1; }
-};
-
-class Round;
-
-struct Swap {
-  enum Outcome : uint8_t {
-    kWon,
-    kLost,         // Not done, and never will be. `found` is the word's value now.
-    kInterrupted,  // Not done, and never will be.
-    kOvertaken,    // In doubt, but over: the word has changed since, by this swap or not.
-    kUnknown,      // In doubt: it may have been done, or may yet be.
-  };
-
-  Outcome outcome;
-  uint64_t found = 0;
-
-  bool decided() const { return outcome == kWon || outcome == kLost; }
-};
-
-// A loser helps the winner, which takes a second round trip. A swap that expects a value from
-// memory loses mostly to changes that were finished long ago, and can do without.
-enum class OnLoss : uint8_t {
-  kHelp,
-  kLook,   // The first round trip reads the primary too. Helps only if that is behind.
-  kLeave,  // Says kInterrupted. The caller has another way, and needs nothing of this word.
-};
-
-// Whether a swap that lost its answer may take the desired value for its own when it finds it.
-enum class Authorship : uint8_t {
-  kByValue,  // Nobody else would write that value, or it does not matter who did.
-  kByReply,  // A rival might write it too, so only the mirror's reply to this swap proves a win.
-};
-
-// One of many swaps that share two round trips.
-struct Change {
+// A CAS of a versioned word. `expected` must be decided, and `desired` have the next version.
+struct VersionedCas {
   Address address;
   uint64_t expected = 0;
   uint64_t desired = 0;
-  bool won = false;  // False also if in doubt.
+  // Whether a rival might want the very same value, and it matters which of the two wrote it.
+  bool anonymous = false;
+};
+
+struct CasResult {
+  enum Outcome : uint8_t {
+    kWon,
+    kLost,            // Not done, and never will be.
+    kUnknownButOver,  // The word has changed since, by this CAS or not.
+    kUnknown,         // It may have been done, or may yet be.
+  };
+
+  Outcome outcome;
+  uint64_t found = 0;  // After kLost: a newer value of the word, which is decided.
+};
+
+// The minimum eras of a home's two copies, as far as a janitor knows them.
+struct MinEras {
+  uint32_t epoch = 0;
+  std::array<Era, 2> known{};
+  Era last_change = 0;  // About when a word of the home last changed.
 };
 
 class Memory {
  public:
-  // Adds chains to the second round trip of a swap, knowing what the first left on the mirror.
-  using Rider = absl::FunctionRef<void(Round*, uint64_t)>;
-
   Memory(Batcher& batcher, DirectoryRunner& directory, const Geometry& geometry, Nanos deadline)
       : batcher_(batcher),
         scheduler_(batcher.scheduler()),
@@ -85,28 +61,57 @@ class Memory {
         regions_(batcher, homes_, geometry),
         repair_(batcher, homes_, regions_) {}
 
-  Op begin(Urgency urgency = Urgency::kNow) {
-    return {homes_.era(), scheduler_.active_time() + deadline_, urgency};
+  // Operations: see attempt.h. A `body` takes an Attempt and returns a Task.
+
+  Operation begin(Urgency urgency = Urgency::kNow) {
+    return {*this, scheduler_.active_time() + deadline_, urgency};
   }
-  bool late(const Op& op) { return scheduler_.active_time() > op.deadline; }
-  // After an interruption: waits until another attempt makes sense, and gives it a fresh era. The
-  // caller must drop every pointer that it holds. Fails once the deadline has passed, or hope has.
-  Task<Result<void>> recover(Op& op);
+  bool late(const Operation& operation) { return scheduler_.active_time() > operation.deadline; }
 
-  // One round trip.
-  Task<std::optional<uint64_t>> read(Op& op, Address address);
-  // Two round trips, won or lost.
-  Task<Swap> swap(Op& op, Address address, uint64_t expected, uint64_t desired,
-                  std::optional<Rider> rider = std::nullopt, OnLoss on_loss = OnLoss::kHelp,
-                  Authorship authorship = Authorship::kByValue);
-  // Two round trips. Changes to one home should be adjacent. Settles no doubts.
-  Task<bool> swap_all(Op& op, std::span<Change> changes);
-  // Returns `seen` if the word still holds it and no change is under way (M6), in one round trip.
-  // Otherwise completes that change, and returns the word's value now.
-  Task<std::optional<uint64_t>> confirm(Op& op, Address address, uint64_t seen);
+  // Makes attempts until one ends, or the deadline passes, or one is interrupted fatally. The body's
+  // Task gives a Result. `Op` is an Operation, a reference to one, or derived from it.
+  template <typename Op, typename Body>
+  std::invoke_result_t<Body&, Attempt> retry(Op operation, Body body);
+  // Makes one attempt.
+  template <typename Body, typename T = decltype(std::declval<Body&>()(std::declval<Attempt>()).take())>
+  Task<Step<T>> try_once(Urgency urgency, Era era, Body body);
+  // The same in the background, for work that may be dropped at any step.
+  template <typename Body>
+  void try_in_background(Urgency urgency, Era era, Body body);
+  // Waits until another attempt makes sense. Fails if none does.
+  Task<Result<void>> recover(Operation& operation, Interruption why);
 
-  // Writes a word that is only advice to both copies, without waiting.
-  void advise(const Op& op, Address address, std::span<const uint64_t> words);
+  // Plain words.
+
+  Task<uint64_t> read(Attempt attempt, Address address);
+  // Two round trips for all the requests, of which those for one home should be adjacent. It is not
+  // interrupted, but gives the reason if the outcome of some request is unknown.
+  Task<Step<void>> cas_all(Attempt attempt, std::span<CasRequest> requests);
+  // Sends the second step of a CAS that will not be committed, because it lost or is abandoned.
+  void complete(Attempt attempt, const StagedCas& cas);
+  // Raises the minimum era of each of `homes` to at least `era`, and returns the least that any copy
+  // is then known to have. As this asks after every home, it also finds failures in idle ones.
+  Task<Era> raise_min_eras(std::span<MinEras> homes, Era era);
+
+  // Versioned words.
+
+  // One round trip, which it shares with whatever is in `round`, and one more if rivals split the
+  // copies. It is interrupted only if it has certainly not been done.
+  Task<CasResult> cas(Round& round, VersionedCas request);
+  // Makes a value decided that was seen, with its witness, in the last `run` of `read`.
+  Task<> finish(const Round& read, Address address, uint64_t seen, Witness& witness);
+  // Returns the word's value, after which no change that was half done before can take effect (M6).
+  Task<uint64_t> settle(Attempt attempt, Address address);
+
+  // Hints: see Round.
+
+  // Changes hints without waiting. `add_verbs` is called with a Chain for each copy.
+  template <typename AddVerbs>
+  void post_hints(Era era, Urgency urgency, HomeId home, const AddVerbs& add_verbs) {
+    const Route route = homes_.route(home);
+    add_verbs(batcher_.post(Round::hint_copy(route), era, urgency));
+    if (route.mirrored()) add_verbs(batcher_.post(route.primary(), era, Urgency::kLater));
+  }
 
   Scheduler& scheduler() { return scheduler_; }
   Batcher& batcher() { return batcher_; }
@@ -119,11 +124,12 @@ class Memory {
   Stats& stats() { return scheduler_.stats(); }
 
  private:
-  friend class Round;
+  struct Sending;
 
-  Task<Result<void>> await_repairs(Op& op);
-  void touch(Chain& chain, const Op& op);
-  uint64_t after_help(uint64_t expected, uint64_t on_mirror, uint64_t on_primary);
+  void send(Round& round, const VersionedCas& request, Sending& sending);
+  Task<CasResult> resolve(Round& round, VersionedCas request, Sending& sending);
+  Task<Step<void>> bring_primary_up(Attempt attempt, Route route, uint32_t offset,
+                                    uint64_t on_mirror, uint64_t on_primary);
 
   Batcher& batcher_;
   Scheduler& scheduler_;
@@ -132,62 +138,38 @@ class Memory {
   Homes homes_;
   Regions regions_;
   Repair repair_;
-  uint64_t rounds_ = 0;
 };
 
-// One round trip of one operation, to any number of homes.
-class [[nodiscard]] Round {
- public:
-  Round(Memory& memory, Op& op)
-      : memory_(memory), op_(op), batch_(memory.batcher_, op.urgency), serial_(++memory.rounds_) {}
-
-  Chain primary(const Route& route, void* results = nullptr) {
-    return batch_.add(route.primary(), op_.era, results);
+template <typename Op, typename Body>
+std::invoke_result_t<Body&, Attempt> Memory::retry(Op operation, Body body) {
+  if constexpr (requires { operation.start(); }) {
+    operation.start();
+    co_await scheduler_.yield();  // Calls that begin together then share the wait for their prefetches.
   }
-  Chain mirror(const Route& route, void* results = nullptr) {
-    return batch_.add(route.mirror(), op_.era, results);
-  }
-  // A chain on the primary whose results can be believed. A deposed primary may still answer, so
-  // the mirror is probed to see that the epoch stands (R1).
-  Chain probed(HomeId home, void* results) {
-    const Route route = memory_.homes_.route(home);
-    if (route.mirrored() && memory_.homes_.first_probe(home, serial_)) mirror(route);
-    return primary(route, results);
-  }
-  // The same words to both copies.
-  void write(Address address, std::span<const uint64_t> words) {
-    const Route route = memory_.homes_.route(address.home);
-    mirror(route).write(address.offset, words);
-    primary(route).write(address.offset, words);
-  }
-
-  // Makes this the operation's next round trip. Cheaper than another, which would be cold memory.
-  void begin_next() {
-    batch_.clear();
-    serial_ = ++memory_.rounds_;
-    news_ = memory_.homes_.news();
-  }
-
-  void listen_late(LateResult* late) { batch_.listen_late(late); }
-
-  Era era() const { return op_.era; }
-  std::span<const Completion> completions() const { return batch_.completions(); }
-
-  struct Wait : Batch::Wait {
-    Round& round;
-    bool await_resume() const { return round.conclude(Batch::Wait::await_resume()); }
+  const auto end = [&operation](const auto& result) {
+    if constexpr (requires { operation.end(result); }) operation.end(result);
+    return result;
   };
-  // Gives whether every chain was served. If not, the attempt is interrupted.
-  Wait run() { return {batch_.run(), *this}; }
+  for (;;) {
+    const Attempt attempt(operation, homes_.era());
+    const auto step = co_await attempt.run(body(attempt));
+    if (step) co_return end(*step);
+    const Result<void> ready = co_await recover(operation, step.error());
+    if (!ready) co_return end(decltype(body(attempt).take())(tl::unexpect, ready.error()));
+  }
+}
 
- private:
-  bool conclude(bool served);
+template <typename Body, typename T>
+Task<Step<T>> Memory::try_once(Urgency urgency, Era era, Body body) {
+  Operation operation = begin(urgency);
+  const Attempt attempt(operation, era);
+  Step<T> step = co_await attempt.run(body(attempt));
+  co_return step;
+}
 
-  Memory& memory_;
-  Op& op_;
-  Batch batch_;
-  uint64_t serial_;
-  uint32_t news_ = memory_.homes_.news();
-};
+template <typename Body>
+void Memory::try_in_background(Urgency urgency, Era era, Body body) {
+  scheduler_.spawn_background(try_once(urgency, era, std::move(body)));
+}
 
 }  // namespace farlist

@@ -33,7 +33,8 @@ Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
   co_await batch.run();
 
   std::vector<Inventory> inventories;
-  std::span<const Completion> rest = batch.completions();
+  const std::vector<Completion> all = batch.completions();
+  std::span<const Completion> rest = all;
   for (NodeInfo& node : nodes) {
     const std::span<const Completion> completions = rest.first(node.regions);
     rest = rest.subspan(node.regions);
@@ -59,7 +60,8 @@ Task<> Regions::collect(Inventory& node) {
     const Placement known = homes_.route(copy.key.home()).at;
     const bool named = copy.site == known.primary || copy.site == known.mirror;
     if (copy.key.epoch() > known.epoch || (named && copy.key.epoch() + 1 >= known.epoch)) continue;
-    if (co_await rekey(copy, FenceKey::free())) node.keys[region] = FenceKey::free();
+    if (const bool rekeyed = co_await rekey(copy, FenceKey::free()); rekeyed)
+      node.keys[region] = FenceKey::free();
   }
 }
 
@@ -71,7 +73,7 @@ std::vector<NodeInfo> Regions::candidates(NodeId partner) {
   for (const NodeInfo& node : homes_.nodes()) {
     if (node.draining || node.machine == beside->machine) continue;
     if (batcher_.suspected(node.id)) {
-      batcher_.inquire(node.id);
+      batcher_.probe(node.id);
     } else {
       nodes.push_back(node);
     }
@@ -105,7 +107,7 @@ Task<Spares> Regions::find_spares(NodeId partner) {
 Task<bool> Regions::rekey(Copy copy, FenceKey next) {
   Batch batch(batcher_);
   batch.add(copy, kTimeless).cas(header::kFenceKey, copy.key.word(), next.word());
-  if (co_await batch.run()) co_return true;
+  if (const bool served = co_await batch.run(); served) co_return true;
   const bool done_already = batch[0].status == Completion::kWrongKey && batch[0].key() == next;
   co_return done_already;
 }
@@ -133,7 +135,7 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
       const uint64_t intent = Intent(source->key.epoch(), batcher_.scheduler().random()).word();
       batch.add(*source, kTimeless).write(header::kIntent, intent);
     }
-    if (!co_await batch.run()) co_return false;
+    if (const bool served = co_await batch.run(); !served) co_return false;
   }
   co_return true;
 }

@@ -1,6 +1,7 @@
 #include "mirror/repair.h"
 
 #include "base/check.h"
+#include "base/log.h"
 
 namespace farlist {
 namespace {
@@ -11,6 +12,22 @@ constexpr Nanos kShortestWatch = 200 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
 constexpr Nanos kLongestBackoff = 1400 * kMillisecond;  // Longer than anyone watches an intent.
 constexpr Nanos kReloadPause = 250 * kMillisecond;
+
+// Says what has become of a home, `took` after this client began to work on it.
+void log_change(const Route& before, const Route& after, Nanos took) {
+  const auto& [home, at] = after;
+  const log::Duration duration{took};
+  if (at.lost()) {
+    log::error("Home {} is lost: its copies on nodes {} and {} are both gone.", home,
+               before.at.primary, before.at.mirror);
+  } else if (!after.mirrored()) {
+    log::warn("Home {} goes on with its copy on node {} alone, and takes no writes (epoch {}, {}).",
+              home, at.primary, at.epoch, duration);
+  } else {
+    log::info("Home {} went from nodes {} and {} to nodes {} and {} (epoch {}, {}).", home,
+              before.at.primary, before.at.mirror, at.primary, at.mirror, at.epoch, duration);
+  }
+}
 
 }  // namespace
 
@@ -23,7 +40,7 @@ Task<> Repair::run(HomeId home) {
   bool solved = true;
   if (home >= homes_.count()) {
     solved = co_await homes_.reload();
-  } else if (co_await await_turn(route)) {
+  } else if (const bool own_turn = co_await await_turn(route); own_turn) {
     solved = co_await repair(route);
     --repairing_;
   }
@@ -40,6 +57,8 @@ Task<> Repair::run(HomeId home) {
 }
 
 // Watches the home until it serves again (false), or until this client should repair it (true).
+// That is when nobody has announced a repair by an Intent, or when the intent has stood still for
+// too long.
 Task<bool> Repair::await_turn(Route route) {
   uint64_t watched = 0;
   Nanos watched_since = 0;
@@ -58,7 +77,7 @@ Task<bool> Repair::await_turn(Route route) {
       const bool mistaken = co_await asked_an_old_process(found);
       if (!mistaken && !survivor.holds()) co_return true;
       if (!mistaken) {
-        if (co_await take_intent(route, survivor)) co_return true;
+        if (const bool taken = co_await take_intent(route, survivor); taken) co_return true;
       }
       --repairing_;
     }
@@ -92,13 +111,13 @@ Task<bool> Repair::take_intent(Route route, Finding survivor) {
   Batch batch(batcher_);
   batch.add(survivor.copy, kTimeless, &before)
       .cas(header::kIntent, survivor.intent, Intent(route.at.epoch, scheduler_.random()).word());
-  if (!co_await batch.run()) co_return false;
+  if (const bool served = co_await batch.run(); !served) co_return false;
   co_return before == survivor.intent;
 }
 
 Task<Repair::Examination> Repair::examine(Route route) {
   const FenceKey sealed = FenceKey::sealed(route.home, route.at.epoch);
-  Examination found{route, {route.primary()}, {route.mirror()}};
+  Examination found{route, {route.primary()}, {route.mirror()}, scheduler_.now()};
   const std::array findings{&found.primary, &found.mirror};
   Batch batch(batcher_);
   for (Finding* finding : findings) {
@@ -110,7 +129,7 @@ Task<Repair::Examination> Repair::examine(Route route) {
 
   for (size_t i = 0; i < findings.size(); ++i) {
     Finding& finding = *findings[i];
-    const Completion& as_sealed = batch[2 * i + 1];
+    const Completion as_sealed = batch[2 * i + 1];
     homes_.learn(as_sealed);
     if (as_sealed.served()) {
       finding.state = Finding::kSealed;
@@ -129,11 +148,17 @@ Task<Repair::Examination> Repair::examine(Route route) {
   co_return found;
 }
 
-// The directory comes first: a seal is not to be left behind by one who cannot finish (R4).
+// Gives whether the home serves again. The directory is asked first: a client that cannot reach it
+// could not finish, and would leave a copy sealed (R4).
 Task<bool> Repair::repair(Route suspected) {
   const std::optional<Route> route = co_await homes_.look_up(suspected.home);
   directory_failed_ = !route;
-  if (!route) co_return false;
+  if (!route) {
+    static log::RateLimit limit;
+    log::warn(limit, "Home {} needs repair, and the directory does not answer: {}", suspected.home,
+              homes_.last_error());
+    co_return false;
+  }
   co_await regions_.open(*route);
   if (route->at.epoch != suspected.at.epoch || route->at.lost()) co_return true;
 
@@ -154,7 +179,7 @@ Task<bool> Repair::repair(Route suspected) {
   const Copy survivor = found.survivor().copy;
   Spares spares = co_await regions_.find_spares(survivor.site.node);
   if (!spares.regions.empty()) {
-    co_return co_await remirror(*route, survivor, std::move(spares.regions));
+    co_return co_await remirror(found, survivor, std::move(spares.regions));
   }
   // A claim whose repairer has crashed comes free only when its home's epoch passes.
   for (const HomeId home : spares.claimants) start(home);
@@ -165,19 +190,21 @@ Task<bool> Repair::repair(Route suspected) {
   co_return co_await go_alone(found);
 }
 
-// The null repair: both copies answer, so the seal was needless, and the same pair goes on.
+// The *null repair*. Both copies answer, but one was sealed for a repair that is no longer needed,
+// so the same pair goes on in the next epoch.
 Task<bool> Repair::renew(const Examination& found) {
-  if (!co_await seal(found.route, found.primary.copy)) co_return false;
-  if (!co_await seal(found.route, found.mirror.copy)) co_return false;
+  if (const bool sealed = co_await seal(found.route, found.primary.copy); !sealed) co_return false;
+  if (const bool sealed = co_await seal(found.route, found.mirror.copy); !sealed) co_return false;
   Route next = found.route;
   ++next.at.epoch;
-  co_return co_await commit(next);
+  co_return co_await commit(found, next);
 }
 
 // A crash anywhere in here leaves a sealed copy, which makes the next client finish the job, and
 // perhaps a claimed region, which is collected once the epoch has passed.
-Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares) {
-  if (!co_await seal(route, survivor)) co_return false;
+Task<bool> Repair::remirror(const Examination& found, Copy survivor, std::vector<Copy> spares) {
+  const Route route = found.route;
+  if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;
   survivor.key = FenceKey::sealed(route.home, route.at.epoch);
 
   Route next = route;
@@ -187,13 +214,14 @@ Task<bool> Repair::remirror(Route route, Copy survivor, std::vector<Copy> spares
     // and make an empty region pass for the one that was filled (R3).
     next.at.nonce = scheduler_.random().below(FenceKey::kNonces);
     const FenceKey claim = FenceKey::claimed(next.home, next.at.epoch, next.at.nonce);
-    if (!co_await regions_.rekey(spare, claim)) continue;
+    if (const bool rekeyed = co_await regions_.rekey(spare, claim); !rekeyed) continue;
     const Copy fresh{spare.site, claim};
-    if (!co_await regions_.fill(fresh, survivor)) break;
+    if (const bool filled = co_await regions_.fill(fresh, survivor); !filled) break;
     (survivor.site == route.at.primary ? next.at.mirror : next.at.primary) = spare.site;
-    // The copies are alike now. Otherwise a node that was once alone would keep all the primaries.
+    // The copies are alike now, so either can be the primary. Taking turns keeps a node that was
+    // once alone from having all the primaries.
     if (!route.mirrored() && route.home % 2 == 0) std::swap(next.at.primary, next.at.mirror);
-    co_return co_await commit(next);
+    co_return co_await commit(found, next);
   }
   co_return false;
 }
@@ -206,22 +234,26 @@ Task<bool> Repair::go_alone(const Examination& found) {
     scheduler_.spawn(call_roll(other));
     co_return false;
   }
-  if (!co_await seal(found.route, found.survivor().copy)) co_return false;
+  if (const bool sealed = co_await seal(found.route, found.survivor().copy); !sealed)
+    co_return false;
   const Route next{found.route.home, {found.route.at.epoch + 1, found.survivor().copy.site}};
-  co_return co_await commit(next);
+  co_return co_await commit(found, next);
 }
 
 Task<> Repair::call_roll(NodeId node) {
   const bool absent = co_await roll_call_.call(node);
-  if (absent) backoff_ = 0;  // The repairs that failed for want of this can now succeed.
+  if (!absent) co_return;
+  log::warn("Node {} is absent from the roll call, so its copies may be dropped.", node);
+  backoff_ = 0;  // The repairs that failed for want of this can now succeed.
 }
 
-// If the copies were collected because the epoch has passed, the directory refuses this.
+// The copies may also look gone because the home has moved on and they were freed. The directory
+// then refuses this change, since the epoch has passed.
 Task<bool> Repair::declare_lost(const Examination& found) {
-  if (!co_await is_gone(found.primary)) co_return false;
-  if (!co_await is_gone(found.mirror)) co_return false;
+  if (const bool gone = co_await is_gone(found.primary); !gone) co_return false;
+  if (const bool gone = co_await is_gone(found.mirror); !gone) co_return false;
   const Route next{found.route.home, {found.route.at.epoch + 1}};
-  co_return co_await commit(next);
+  co_return co_await commit(found, next);
 }
 
 // Requires that the placement was read before, so that the node's record is at least as new.
@@ -238,13 +270,16 @@ Task<bool> Repair::seal(Route route, Copy copy) {
   return regions_.rekey(copy, FenceKey::sealed(route.home, route.at.epoch));
 }
 
-Task<bool> Repair::commit(Route next) {
+Task<bool> Repair::commit(const Examination& found, Route next) {
   FARLIST_CHECK(!next.mirrored() || homes_.node(next.at.primary.node)->machine !=
                                         homes_.node(next.at.mirror.node)->machine);
   const std::optional<Route> accepted = co_await homes_.advance(next);
   if (!accepted) co_return false;
-  if (accepted->at == next.at) ++scheduler_.stats().repairs;
   co_await regions_.open(*accepted);
+  if (accepted->at == next.at) {
+    ++scheduler_.stats().repairs;
+    log_change(found.route, next, scheduler_.now() - found.at);
+  }
   co_return true;
 }
 
@@ -256,7 +291,8 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
   const NodeInfo* joins = homes_.node(to.site.node);
   if (stays == nullptr || joins == nullptr || stays->machine == joins->machine) co_return false;
 
-  // Otherwise every try would renew the intent, and keep the home's repairers waiting.
+  // A broken home is left alone: each try to move it would renew the intent, and so keep its real
+  // repairers waiting.
   const Examination found = co_await examine(*route);
   if (!found.sound()) co_return false;
 
@@ -264,9 +300,10 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
   const uint64_t intent = Intent(route->at.epoch, scheduler_.random()).word();
   batch.add(route->primary(), kTimeless).write(header::kIntent, intent);
   batch.add(route->mirror(), kTimeless).write(header::kIntent, intent);
-  if (!co_await batch.run()) co_return false;
+  if (const bool served = co_await batch.run(); !served) co_return false;
+  log::info("Moving a copy of home {} from node {} to node {}.", home, from, to.site);
   std::vector<Copy> spares(1, to);
-  co_return co_await remirror(*route, survivor, std::move(spares));
+  co_return co_await remirror(found, survivor, std::move(spares));
 }
 
 }  // namespace farlist

@@ -1,5 +1,6 @@
-// Failover that trusts no clock. Whoever suspects a copy seals the other, copies it to a spare
-// region on another machine, advances the directory, and opens both under the next epoch's keys.
+// Failover that trusts no clock. Whoever suspects a copy *seals* the other, by changing its fence
+// key so that it refuses all chains of the epoch. It then copies the sealed one to a spare region
+// on another machine, advances the directory, and opens both under the next epoch's keys.
 //
 // I1: Before the directory leaves an epoch, one of its copies is sealed, or both are gone. Every
 //     write and every trusted read needs both, so none succeeds in that epoch from then on.
@@ -52,9 +53,10 @@ class Repair {
     Route route;
     Finding primary;
     Finding mirror;
+    Nanos at = 0;
 
     bool sound() const { return primary.state == Finding::kOpen && mirror.state == Finding::kOpen; }
-    // The mirror is preferred: it has every change that is under way.
+    // Either would do. The mirror is preferred, since it holds the winner of every change.
     const Finding& survivor() const { return mirror.holds() ? mirror : primary; }
     const Finding& other() const { return mirror.holds() ? primary : mirror; }
   };
@@ -66,13 +68,13 @@ class Repair {
   Task<Examination> examine(Route route);
   Task<bool> repair(Route suspected);
   Task<bool> renew(const Examination& found);
-  Task<bool> remirror(Route route, Copy survivor, std::vector<Copy> spares);
+  Task<bool> remirror(const Examination& found, Copy survivor, std::vector<Copy> spares);
   Task<bool> go_alone(const Examination& found);
   Task<> call_roll(NodeId node);
   Task<bool> declare_lost(const Examination& found);
   Task<bool> is_gone(const Finding& finding);
   Task<bool> seal(Route route, Copy copy);
-  Task<bool> commit(Route next);
+  Task<bool> commit(const Examination& found, Route next);
 
   Batcher& batcher_;
   Scheduler& scheduler_;

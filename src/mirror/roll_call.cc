@@ -13,7 +13,7 @@ Task<bool> RollCall::keep_calling(NodeId node) {
   for (;;) {
     const NodeInfo seen = *homes_.node(node);
     if (seen.ended || is_absent(seen)) co_return true;
-    batcher_.inquire(node);
+    batcher_.probe(node);
     co_await batcher_.scheduler().sleep(kCallPeriod);
     if (!batcher_.suspected(node)) co_return false;
     const bool reached = co_await homes_.call(seen);

@@ -13,8 +13,7 @@ constexpr Nanos kLongestIdle = 100 * kMillisecond;
 Scheduler::Scheduler(fabric::Transport& clock, uint64_t seed)
     : clock_(clock), now_(clock.now()), random_(seed) {}
 
-Scheduler::Root::promise_type::promise_type(Scheduler& scheduler, Task<>& /*task*/,
-                                            size_t* /*count*/) {
+Scheduler::Root::promise_type::promise_type(Scheduler& scheduler) {
   frame = std::coroutine_handle<promise_type>::from_promise(*this);
   previous = &scheduler.tasks_;
   next = scheduler.tasks_.next;
@@ -26,16 +25,10 @@ Scheduler::Root::promise_type::~promise_type() {
   next->previous = previous;
 }
 
-Scheduler::Root Scheduler::adopt(Task<> task, size_t* count) {
-  if (count != nullptr) ++*count;
-  co_await task;
-  if (count != nullptr) --*count;
-}
-
-void Scheduler::spawn(Task<> task) { adopt(std::move(task), nullptr); }
-void Scheduler::spawn_background(Task<> task) { adopt(std::move(task), &background_tasks_); }
+void Scheduler::spawn(Task<> task) { run_root(std::move(task), nullptr); }
 
 void Scheduler::drop_tasks() {
+  may_abandon_waits() = true;
   while (tasks_.next != &tasks_) tasks_.next->frame.destroy();
 }
 

@@ -4,6 +4,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/check.h"
 #include "base/random.h"
 #include "fabric/transport.h"
 #include "farlist/task.h"
@@ -23,10 +24,18 @@ class Scheduler {
   // Starts `task` now, and owns it until it ends.
   void spawn(Task<> task);
   // The same for work that is finite and that nobody waits for, such as an unlink.
-  void spawn_background(Task<> task);
+  template <typename T>
+  void spawn_background(Task<T> task) {
+    run_root(std::move(task), &background_tasks_);
+  }
   size_t background_tasks() const { return background_tasks_; }
   // Destroys every unfinished task where it stands. Nothing may be polled afterwards.
   void drop_tasks();
+  // Whether this thread has dropped a client's tasks, and so may destroy frames that are waiting.
+  static bool& may_abandon_waits() {
+    thread_local bool dropped = false;
+    return dropped;
+  }
 
   void wake(std::coroutine_handle<> waiter) { ready_.push_back(waiter); }
 
@@ -39,12 +48,12 @@ class Scheduler {
   };
   Sleep sleep(Nanos duration) { return {{}, *this, now() + std::max<Nanos>(duration, 1)}; }
 
-  struct [[nodiscard]] Pass : std::suspend_always {
+  struct [[nodiscard]] Yield : std::suspend_always {
     Scheduler& scheduler;
     void await_suspend(std::coroutine_handle<> waiter) const { scheduler.wake(waiter); }
   };
   // Lets the tasks that are ready run first.
-  Pass pass() { return {{}, *this}; }
+  Yield yield() { return {{}, *this}; }
 
   // A poll is one turn. The clock is read once, as it begins.
   void begin_turn();
@@ -78,7 +87,8 @@ class Scheduler {
     std::coroutine_handle<> frame;
   };
 
-  Root adopt(Task<> task, size_t* count);
+  template <typename T>
+  Root run_root(Task<T> task, size_t* count);
   void read_clock();
 
   fabric::Transport& clock_;
@@ -95,7 +105,9 @@ class Scheduler {
 
 struct Scheduler::Root {
   struct promise_type : detail::PromiseBase, Member {
-    promise_type(Scheduler& scheduler, Task<>& task, size_t* count);
+    template <typename T>
+    promise_type(Scheduler& scheduler, Task<T>& /*task*/, size_t* /*count*/) : promise_type(scheduler) {}
+    explicit promise_type(Scheduler& scheduler);
     promise_type(const promise_type&) = delete;
     ~promise_type();
 
@@ -105,6 +117,13 @@ struct Scheduler::Root {
     void return_void() const {}
   };
 };
+
+template <typename T>
+Scheduler::Root Scheduler::run_root(Task<T> task, size_t* count) {
+  if (count != nullptr) ++*count;
+  static_cast<void>(co_await task);
+  if (count != nullptr) --*count;
+}
 
 // Lets tasks of one client wait for another of its tasks.
 class Signal {
@@ -129,17 +148,24 @@ class Signal {
 class Group {
  public:
   explicit Group(Scheduler& scheduler) : scheduler_(scheduler) {}
+  Group(const Group&) = delete;
+  Group& operator=(const Group&) = delete;
+  ~Group() { FARLIST_DEBUG_CHECK(running_ == 0 || Scheduler::may_abandon_waits()); }
 
-  void spawn(Task<> task) { scheduler_.spawn(count(std::move(task))); }
+  template <typename T>
+  void spawn(Task<T> task) {
+    scheduler_.spawn(count(std::move(task)));
+  }
   size_t size() const { return running_; }
   Task<> join() {
     if (running_ != 0) co_await finished_.wait();
   }
 
  private:
-  Task<> count(Task<> task) {
+  template <typename T>
+  Task<> count(Task<T> task) {
     ++running_;
-    co_await task;
+    static_cast<void>(co_await task);
     if (--running_ == 0) finished_.notify_all(scheduler_);
   }
 

@@ -1,9 +1,11 @@
-// Hands out blocks of one kind, and takes them back. There are no free lists, which a crash could
-// tear: a client reads a run of claim words somewhere, and claims the free ones in one batch.
+// Hands out blocks of one kind from a stock, and takes them back. There are no free lists, which a
+// crash could tear: a client reads a run of claim words somewhere, and claims the free ones.
 //
-// I1: A block is claimed on both copies before anything else is written to it (E3).
-// I2: HarrisList that write or link a block carry an era no newer than its claim's (E3).
-// I3: A block is stamped only with an era that was read after it could no longer be reached (E1).
+// Most entries do not come from the stock, but from the home of their leaf: see new_entry.h.
+//
+// I1: A block is claimed before anything else is written to it (E3).
+// I2: Chains that write or link a block carry an era no newer than its claim's (E3).
+// I3: A block is retired only with an era that was read after it could no longer be reached (E1).
 #pragma once
 
 #include <optional>
@@ -26,28 +28,28 @@ class Allocator {
         least_batch_(least_batch),
         batch_(least_batch) {}
 
-  // From the stock, which is refilled ahead of need, so usually no round trip. Waits for blocks
-  // that await reuse before it fails with kFull.
-  Task<Result<Held>> take(Op& op);
+  // From the stock, which is refilled ahead of need, so usually without a round trip. Waits for
+  // blocks that await reuse before it fails with kFull.
+  Task<Result<Held>> take(Operation& operation);
   // Never waits for reuse, and looks only so far.
   Task<std::optional<Held>> take_if_handy();
-
-  // Says that a block will be wanted in a few round trips.
-  void stock_up();
+  // One block of `home`, if it has any, in three round trips.
+  Task<std::optional<Held>> take_in(Attempt attempt, HomeId home);
 
   // Requires that no link leads to the block, and that none ever will. Harmless if done twice.
   void retire(const Held& block);
   // Retires stock that has grown too old to be used.
-  void shed();
-  // Stamps what is waiting for a batch to fill.
-  Task<> stamp();
+  void drop_stale_stock();
+  // Retiring is batched. This writes what is waiting for a batch to fill.
+  Task<> flush_retired();
 
   // Whether a `take` has lately had to wait for reuse.
-  bool low_on_slots() { return scheduler_.now() < hungry_until_; }
+  bool low_on_slots() { return scheduler_.now() < low_until_; }
   const BlockRange& range() const { return range_; }
 
  private:
-  struct Survey {
+  // One search of all memory for a free block.
+  struct FullScan {
     size_t homes = 0;
     size_t start = 0;
     size_t begun = 0;
@@ -60,12 +62,14 @@ class Allocator {
   std::optional<Held> pop();
   void start_refill(bool thorough);
   Task<> refill(bool thorough);
-  Task<bool> glance();
-  Task<> search_everywhere();
-  Task<> survey_homes(Survey& survey);
+  Task<bool> sample_homes();
+  Task<> scan_everywhere();
+  Task<> scan_homes(FullScan& full);
+  Task<Step<BlockScan>> scan(HomeId home, BlockRange blocks, BlockScan::Depth depth);
   Task<bool> knows_every_home();
   Task<bool> claim_from(const BlockScan& scan);
-  Task<> stamp_later();
+  Task<> flush_later();
+  Task<Result<void>> write_retirements(Attempt attempt, std::vector<Held>& blocks);
   Urgency urgency() const { return stock_.empty() ? Urgency::kNow : Urgency::kSoon; }
 
   Memory& memory_;
@@ -74,6 +78,9 @@ class Allocator {
   Eras& eras_;
   BlockRange range_;
 
+  std::vector<Held> retired_;
+  bool flush_planned_ = false;
+
   Ring<Held> stock_;
   size_t least_batch_;
   size_t batch_;
@@ -81,14 +88,11 @@ class Allocator {
   Nanos refilled_at_ = 0;
   Signal refilled_;
 
-  uint64_t searches_ = 0;  // Of all memory, counted as they begin.
-  uint64_t found_full_ = 0;
+  uint64_t full_scans_ = 0;  // Counted as they begin.
+  uint64_t found_full_ = 0;  // The last of those that found every block live.
   Error shortage_ = Error::kUnavailable;
-  Nanos hungry_until_ = 0;
-  Nanos barren_until_ = 0;
-
-  std::vector<Held> retired_;
-  bool stamp_planned_ = false;
+  Nanos low_until_ = 0;
+  Nanos no_refill_until_ = 0;
 };
 
 }  // namespace farlist

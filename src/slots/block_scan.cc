@@ -9,43 +9,44 @@ constexpr uint32_t kBlocksInChain = 256;
 
 }  // namespace
 
-Task<std::optional<BlockScan>> BlockScan::take(Memory& memory, Op& op, HomeId home,
-                                               BlockRange blocks, Depth depth) {
+Task<BlockScan> BlockScan::take(Attempt attempt, HomeId home, BlockRange blocks, Depth depth) {
   BlockScan scan;
   scan.home_ = home;
   scan.first_ = blocks.first;
   scan.claims_.resize(blocks.size());
   scan.owners_.resize(depth >= kStates ? blocks.size() : 0);
   scan.links_.resize(scan.owners_.size());
-  scan.mirror_links_.resize(depth == kBothLinks ? blocks.size() : 0);
+  scan.other_owners_.resize(depth >= kBothCopies ? blocks.size() : 0);
+  scan.other_links_.resize(scan.other_owners_.size());
 
-  const Route route = memory.homes().route(home);
-  Round round(memory, op);
+  Round round(attempt);
   for (uint32_t done = 0; done < blocks.size(); done += kBlocksInChain) {
-    const auto read = [&](Chain&& chain, uint32_t word) {
-      chain.read_each((blocks.first + done) * blocks.stride + word * kWordBytes,
-                      std::min(kBlocksInChain, blocks.size() - done), blocks.stride);
+    const auto read = [&](uint32_t word, void* results, void* others) {
+      round.read_each(Address{home, (blocks.first + done) * blocks.stride}.word(word),
+                      std::min(kBlocksInChain, blocks.size() - done), blocks.stride, results,
+                      others);
     };
     if (depth >= kStates) {
-      read(round.probed(home, &scan.owners_[done]), Slot::kOwnerWord);
-      read(round.probed(home, &scan.links_[done]), Slot::kLinkWord);
+      const bool both = depth >= kBothCopies;
+      read(Slot::kOwnerWord, &scan.owners_[done], both ? &scan.other_owners_[done] : nullptr);
+      read(Slot::kLinkWord, &scan.links_[done], both ? &scan.other_links_[done] : nullptr);
     }
-    read(round.probed(home, &scan.claims_[done]), Slot::kClaimWord);
-    if (depth == kBothLinks) {
-      read(round.mirror(route, &scan.mirror_links_[done]), Slot::kLinkWord);
-    }
+    read(Slot::kClaimWord, &scan.claims_[done], nullptr);
   }
-  if (!co_await round.run()) co_return std::nullopt;
-  for (const Completion& completion : round.completions()) {
-    scan.floor_ = std::min(scan.floor_, completion.floor());
+  co_await round.run();
+  scan.min_era_ = round.min_era();
+  if (depth == kAsHints) {
+    scan.owners_ = scan.other_owners_;
+    scan.links_ = scan.other_links_;
   }
   co_return scan;
 }
 
 BlockScan::State BlockScan::state(size_t i) const {
-  if (!claims_[i].held()) return claims_[i].free(floor_) ? kFree : kRetired;
+  if (!claims_[i].held()) return claims_[i].free(min_era_) ? kFree : kRetired;
   const bool live = !owners_.empty() && owners_[i].linked() &&
-                    owners_[i].written_under(claims_[i]) && !links_[i].marked();
+                    owners_[i].written_under(claims_[i]) && !links_[i].marked() &&
+                    (other_owners_.empty() || other_owners_[i] == owners_[i]);
   return live ? kLive : kUnaccounted;
 }
 

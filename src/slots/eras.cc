@@ -3,86 +3,81 @@
 #include <algorithm>
 
 namespace farlist {
+namespace {
 
-Task<std::optional<EraWord>> Eras::read(Op& op) {
+// A home's note of the last link that was allowed into a new segment, and of the era at that time.
+//
+//   High to low: | era 46 | slot 16 | low bits of the segment 2 |
+struct WrapGuard {
+  using When = Field<18, 46>;
+  using Crossing = Field<0, 18>;
+
+  static constexpr uint64_t crossing(Pointer slot, Link next) {
+    return uint64_t{slot.index()} << 2 | next.version() / Eras::kSegmentVersions % 4;
+  }
+};
+
+}  // namespace
+
+Task<EraWord> Eras::read(Attempt attempt) {
   HomeId home = 0;
   while (home + 1U < homes_.count() && homes_.lost(home)) ++home;
-  op.era = kTimeless;
-  const std::optional<uint64_t> word = co_await memory_.read(op, Address{home, header::kEra});
-  if (!word) co_return std::nullopt;
-  const EraWord seen{home, *word};
+  const uint64_t word = co_await memory_.read(attempt.timeless(), Address{home, header::kEra});
+  const EraWord seen{home, word};
   homes_.learn_era(seen.era());
   co_return seen;
 }
 
 Task<bool> Eras::advance(EraWord seen, bool stand_in) {
   if (seen.word == 0 || seen.homes() > homes_.count()) {
-    if (!co_await homes_.reload()) co_return false;
+    const bool reloaded = co_await homes_.reload();
+    if (!reloaded) co_return false;
   }
   const EraWord next = seen.next(std::max(seen.homes(), homes_.count()), stand_in);
-  Op op = memory_.begin();
-  op.era = kTimeless;
-  Change change{{seen.home, header::kEra}, seen.word, next.word};
-  co_await memory_.swap_all(op, std::span(&change, 1));
-  if (!change.won) co_return false;
+  Operation operation = memory_.begin();
+  CasRequest request{{seen.home, header::kEra}, seen.word, next.word};
+  std::ignore = co_await memory_.cas_all(Attempt(operation, kTimeless), std::span(&request, 1));
+  if (!request.won) co_return false;
   homes_.learn_era(next.era());
   ++memory_.stats().eras_advanced;
 
-  // A floor that another client set fails the first CAS, which reveals it for the second.
-  const Era floor = next.era() - kLag;
-  Era lowest = co_await raise_floors(next.homes(), floor);
-  if (lowest < floor) lowest = co_await raise_floors(next.homes(), floor);
-  horizon_ = std::max(horizon_, lowest);
+  // A copy, since another task of this client may advance the era meanwhile.
+  std::vector<MinEras> homes = min_eras_;
+  homes.resize(next.homes());
+  // If another client set a minimum era, the first CAS fails, and reveals the value for the second.
+  const Era wanted = next.era() - kLag;
+  Era lowest = co_await memory_.raise_min_eras(homes, wanted);
+  if (lowest < wanted) lowest = co_await memory_.raise_min_eras(homes, wanted);
+  safe_era_ = std::max(safe_era_, lowest);
+  min_eras_.resize(std::max(min_eras_.size(), homes.size()));
+  for (size_t home = 0; home < homes.size(); ++home) {
+    homes[home].last_change = std::max(homes[home].last_change, min_eras_[home].last_change);
+    min_eras_[home] = homes[home];
+    last_change_ = std::max(last_change_, homes[home].last_change);
+  }
   co_return true;
 }
 
-// Returns the lowest floor of all copies. As this asks after every home, it is also how a failure
-// is noticed in a home that nobody is using.
-Task<Era> Eras::raise_floors(size_t homes, Era floor) {
-  struct Attempt {
-    Route route;
-    size_t copy;
-    std::array<uint64_t, 2> found{};  // The floor before, and the touched word.
-  };
-  floors_.resize(std::max(floors_.size(), homes));
-  std::vector<Attempt> attempts;
-  for (size_t home = 0; home < homes; ++home) {
-    const Route route = homes_.route(home);
-    Floors& floors = floors_[home];
-    if (route.at.lost()) continue;
-    if (std::exchange(floors.epoch, route.at.epoch) != route.at.epoch) {
-      floors.known = {};
-      // The word may have gone with an old mirror.
-      if (route.at.epoch > 1) floors.touched = homes_.era();
+// Entering a segment notes the era. Entering the next one requires that the minimum era has passed
+// that note, which refuses every attempt that had begun by then. Usually it has long since. If not,
+// this client advances the era itself, and waits for nobody.
+Task<> Eras::guard_against_wrap(Attempt attempt, Pointer slot, Link next) {
+  const Address address{slot.home(), header::kWrapGuard};
+  const uint64_t crossing = WrapGuard::crossing(slot, next);
+  for (Round round(attempt);;) {
+    uint64_t note = 0;
+    round.read(address, 1, &note);
+    co_await round.run();
+    if (WrapGuard::Crossing::of(note) == crossing) co_return;  // A rival has seen to it.
+    const EraWord now = co_await read(attempt);
+    if (round.min_era() <= WrapGuard::When::of(note)) {
+      co_await advance(now, now.by_stand_in());
+      continue;
     }
-    for (size_t copy = 0; copy < floors.known.size(); ++copy) {
-      if (floors.known[copy] < floor) attempts.push_back({route, copy});
-    }
+    CasRequest request{address, note, WrapGuard::When::put(now.era()) | crossing};
+    std::ignore = co_await memory_.cas_all(attempt, std::span(&request, 1));
+    if (request.won) co_return;
   }
-
-  Op op = memory_.begin();
-  op.era = kTimeless;
-  Round round(memory_, op);
-  for (Attempt& attempt : attempts) {
-    Chain chain = attempt.copy == 0 ? round.primary(attempt.route, attempt.found.data())
-                                    : round.mirror(attempt.route, attempt.found.data());
-    chain.cas(header::kMinEra, floors_[attempt.route.home].known[attempt.copy], floor);
-    chain.read(header::kLastChange);
-  }
-  co_await round.run();
-
-  Era lowest = floor;
-  for (size_t i = 0; i < attempts.size(); ++i) {
-    const auto& [route, copy, found] = attempts[i];
-    Floors& floors = floors_[route.home];
-    Era& known = floors.known[copy];
-    if (round.completions()[i].served()) known = found[0] == known ? floor : found[0];
-    // A home without a mirror takes no writes. Asking for one only keeps its repair alive.
-    if (copy == 0 || route.mirrored()) lowest = std::min(lowest, known);
-    floors.touched = std::max(floors.touched, found[1]);
-    last_touched_ = std::max(last_touched_, floors.touched);
-  }
-  co_return lowest;
 }
 
 }  // namespace farlist

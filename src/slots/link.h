@@ -3,28 +3,26 @@
 
 #include <cstdint>
 
+#include <fmt/core.h>
+
 #include "base/bits.h"
 #include "mirror/geometry.h"
+#include "mirror/version.h"
 
-// The simulator narrows the tags, so that they are always about to wrap or to collide.
+// The simulator narrows the generation, so that it is always about to wrap.
 #ifndef FARLIST_GENERATION_BITS
 #define FARLIST_GENERATION_BITS 10
-#endif
-#ifndef FARLIST_SIGNATURE_BITS
-#define FARLIST_SIGNATURE_BITS 23
-#endif
-#ifndef FARLIST_VERSION_BITS
-#define FARLIST_VERSION_BITS 23
 #endif
 
 namespace farlist {
 
-// One use of one block, a slot or a page. Zero is null, since no block has index 0.
+// One use of one *block*, which is a slot or a page. Zero is null, since no block has index 0.
 //
 //   High to low: | home 14 | index 16 | low bits of the block's generation 10 |
 class Pointer {
  public:
   static constexpr unsigned kBits = 40;
+  static constexpr uint64_t kGenerations = uint64_t{1} << FARLIST_GENERATION_BITS;
 
   constexpr Pointer() = default;
   explicit constexpr Pointer(uint64_t bits) : bits_(Field<0, kBits>::of(bits)) {}
@@ -36,6 +34,7 @@ class Pointer {
 
   constexpr HomeId home() const { return Home::of(bits_); }
   constexpr uint32_t index() const { return Index::of(bits_); }
+  constexpr uint32_t generation() const { return Generation::of(bits_); }
   // Home and index together: the block, whoever uses it.
   constexpr uint32_t block() const { return bits_ >> 10; }
   constexpr Address address(const BlockRange& range) const {
@@ -54,40 +53,58 @@ class Pointer {
   uint64_t bits_ = 0;
 };
 
-// High to low: | target 40 | mark 1 | version 23 |
+// A versioned word (mirror/version.h).   High to low: | target 40 | mark 2 | version 22 |
 //
-// Every change raises the version, so a late CAS or a late helper finds another value. A marked
-// link never changes again, so there the version gives way to a random signature. A cancel that was
-// left in doubt and finds another signature knows that it lost. Finding its own proves nothing, as
-// a rival may have drawn the same (M3).
+// Every change raises the version, so a late CAS finds another value. A marked link never changes.
 class Link {
  public:
+  // Who set the mark. Only that tells two cancels' marks apart, as both have the same version.
+  enum Mark : uint8_t {
+    kUnmarked,
+    kAnonymous,
+    kByInserter,  // By the one call that the entry's inserter has entitled to this mark.
+  };
+
   constexpr Link() = default;
   explicit constexpr Link(uint64_t word) : word_(word) {}
   // The first value of a new block's link.
   explicit constexpr Link(Pointer target) : word_(Target::put(target.bits())) {}
 
   constexpr Pointer target() const { return Pointer(Target::of(word_)); }
-  constexpr bool marked() const { return Mark::of(word_) != 0; }
+  constexpr bool marked() const { return MarkBits::of(word_) != kUnmarked; }
+  constexpr uint64_t version() const { return Version::of(word_); }
   constexpr uint64_t word() const { return word_; }
 
-  constexpr Link pointing_to(Pointer target) const {
-    return Link(Target::put(target.bits()) | Version::put(Version::of(word_) + 1));
-  }
-  static constexpr Link mark(Pointer target, uint64_t signature) {
-    return Link(Target::put(target.bits()) | Mark::put(1) | Signature::put(signature));
+  // The link's next value.
+  constexpr Link pointing_to(Pointer target, Mark mark = kUnmarked) const {
+    return Link(Target::put(target.bits()) | MarkBits::put(mark) | Version::put(version() + 1));
   }
 
   constexpr bool operator==(const Link&) const = default;  // Every bit counts, as in a CAS.
 
  private:
   using Target = Field<24, Pointer::kBits>;
-  using Mark = Field<23, 1>;
-  using Version = Field<0, FARLIST_VERSION_BITS>;
-  using Signature = Field<0, FARLIST_SIGNATURE_BITS>;
+  using MarkBits = Field<22, 2>;
+  static_assert(FARLIST_VERSION_BITS <= 22);
 
   uint64_t word_ = 0;
 };
 static_assert(sizeof(Link) == 8, "a link changes in one remote CAS");
 
 }  // namespace farlist
+
+template <>
+struct fmt::formatter<farlist::Pointer> : fmt::formatter<fmt::string_view> {
+  auto format(farlist::Pointer pointer, fmt::format_context& context) const {
+    return fmt::format_to(context.out(), "{}:{}.{}", pointer.home(), pointer.index(),
+                          pointer.generation());
+  }
+};
+
+template <>
+struct fmt::formatter<farlist::Link> : fmt::formatter<fmt::string_view> {
+  auto format(farlist::Link link, fmt::format_context& context) const {
+    return fmt::format_to(context.out(), "{} v{}{}", link.target(), link.version(),
+                          link.marked() ? " marked" : "");
+  }
+};

@@ -1,7 +1,7 @@
 // A slot, and the life of one use of it:
 //
-//   free --claim--> written --link--> flagged --mark--> marked --unlink, retire--> stamped
-//   stamped --its home's floor passes the stamp--> free
+//   free --claim--> written --link--> linked --mark--> marked --unlink, retire--> retired
+//   retired --its home's minimum era passes the era of its retirement--> free
 //
 // A slot that was claimed and never linked is retired straight away.
 #pragma once
@@ -13,9 +13,9 @@
 
 namespace farlist {
 
-// Who may write a block. Changed only by the mirrored CAS, and never to a value it has had.
+// Who may write a block. It is a plain word (mirror/memory.h), and never repeats a value.
 //
-//   High to low: | generation 16 | era of the claim, or the stamp 47 | held 1 |
+//   High to low: | generation 16 | era of the claim or of the retirement 47 | held 1 |
 class Claim {
  public:
   constexpr Claim() = default;
@@ -24,16 +24,27 @@ class Claim {
   constexpr uint64_t generation() const { return Generation::of(word_); }
   constexpr Era era() const { return When::of(word_); }
   constexpr bool held() const { return Held::of(word_) != 0; }
-  // Once the floor has passed the stamp, the nodes refuse everyone who could reach the block.
-  constexpr bool free(Era floor) const { return !held() && era() < floor; }
+  // Whether the block is retired, and its next use would wrap the generation in pointers. It then
+  // waits for the sweep, which skips that generation once no attempt can remember an old use (E6).
+  constexpr bool parked() const {
+    return !held() && (generation() + 1) % Pointer::kGenerations == 0;
+  }
+  // Once the minimum era has passed, the nodes refuse everyone who could still reach the block.
+  constexpr bool free(Era min_era) const { return !held() && era() < min_era && !parked(); }
   constexpr uint64_t word() const { return word_; }
 
   constexpr Claim taken_in(Era era) const {
     return Claim(Generation::put(generation() + 1) | When::put(era) | Held::put(1));
   }
-  constexpr Claim retired_in(Era stamp) const {
-    return Claim(Generation::put(generation()) | When::put(stamp));
+  constexpr Claim retired_in(Era era) const {
+    return Claim(Generation::put(generation()) | When::put(era));
   }
+  // Whether this is the claim `held`, or its retirement. Each reuse takes an era at least, so the
+  // generation cannot have come round in fewer eras than it has values.
+  constexpr bool is_same_use(Claim held) const {
+    return generation() == held.generation() && era() - held.era() <= Generation::kMax;
+  }
+  constexpr Claim unparked() const { return taken_in(era()).retired_in(era()); }
 
   constexpr bool operator==(const Claim&) const = default;
 
@@ -45,10 +56,10 @@ class Claim {
   uint64_t word_ = 0;
 };
 
-// What a block is. The flag is set after the block was linked, which makes a slot vouch for itself:
-// whatever a hint says, a flagged slot with an unmarked link is in its list (H1).
+// What a block is. The *linked* bit is set some time after the block was linked. It lets a slot
+// validate itself: whatever a hint said, a slot with that bit and an unmarked link is in its list (H1).
 //
-//   High to low: | list 30 | unused 9 | kind 8 | generation 16 | flag 1 |
+//   High to low: | list 30 | unused 9 | kind 8 | generation 16 | linked 1 |
 class Owner {
  public:
   // The kind of a page is its level in the index.
@@ -61,18 +72,20 @@ class Owner {
 
   constexpr List list() const { return {static_cast<uint32_t>(ListId::of(word_))}; }
   constexpr uint8_t kind() const { return KindBits::of(word_); }
-  constexpr bool linked() const { return Flag::of(word_) != 0; }
+  constexpr bool linked() const { return Linked::of(word_) != 0; }
   constexpr bool written_under(Claim claim) const {
     return Generation::of(word_) == claim.generation();
   }
-  constexpr Owner as_linked() const { return Owner(word_ | Flag::put(1)); }
+  constexpr Owner as_linked() const { return Owner(word_ | Linked::put(1)); }
   constexpr uint64_t word() const { return word_; }
+
+  constexpr bool operator==(const Owner&) const = default;
 
  private:
   using ListId = Field<34, 30>;
   using KindBits = Field<17, 8>;
   using Generation = Field<1, 16>;
-  using Flag = Field<0, 1>;
+  using Linked = Field<0, 1>;
 
   uint64_t word_ = 0;
 };
@@ -83,25 +96,32 @@ struct Held {
   Claim claim;
 };
 
-// A slot as it was read, and where from. A page begins with the same seven words.
+// Where one word of a slot is.
+constexpr Address slot_word(Pointer slot, uint32_t word) {
+  return Address{slot.home(), slot.index() * Geometry::kSlotBytes}.word(word);
+}
+
+// A copy of a slot as it was read. A page has its owner, link and claim in the same places.
 //
-//   word: | 0 owner | 1 link | 2 price | 3 time | 4 id | 5 value | 6 claim | 7 a head's index |
+//   word: | 0 owner | 1 link | 2 price | 3 time | 4 id | 5 value | 6 extra | 7 claim |
 //
-// The words are read in that order. A new user claims before it writes, so if the owner and the
-// claim show one generation, all between them belongs to it.
+// The words are read in that order. A new user changes the claim before it writes and the owner after,
+// so if those two show one generation, all between them belongs to it.
 struct Slot {
   static constexpr uint32_t kOwnerWord = 0;
   static constexpr uint32_t kLinkWord = 1;
-  static constexpr uint32_t kClaimWord = 6;
-  static constexpr uint32_t kRootWord = 7;
-  static constexpr uint32_t kWords = 7;
+  static constexpr uint32_t kRootWord = 6;
+  static constexpr uint32_t kClaimWord = 7;
+  static constexpr uint32_t kWords = 8;
 
   Owner owner;
   Link link;
   Key key;
   uint64_t value = 0;
+  uint64_t extra = 0;  // Of a list's head, the root of its index. Of an entry, kept for an account.
   Claim claim;
   Pointer self;
+  Witness witness;
 
   // Whether these words belong to the use of the block that `self` names.
   constexpr bool intact() const {
@@ -112,16 +132,24 @@ struct Slot {
   constexpr bool is_linked_in(List list) const {
     return intact() && owner.linked() && owner.kind() == Owner::kEntry && owner.list() == list;
   }
+  // Whether the witness speaks of the same use. It need not, if only a hint led to the slot.
+  constexpr bool witnessed() const { return Owner(witness.identity).as_linked() == owner.as_linked(); }
+  constexpr bool decided() const { return witness.decides(link.word()); }
+  constexpr bool settled() const { return witness.settles(link.word()); }
+  // Records a decided value of the link.
+  constexpr void set_link(Link decided, bool is_settled = false) {
+    link = decided;
+    witness.word = is_settled ? link.word() : next_version(link.word());
+  }
+
+  constexpr Address address() const { return slot_word(self, 0); }
   constexpr Held held() const { return {self, claim}; }
   constexpr Handle handle() const { return {owner.list(), self.block(), key, claim.word()}; }
 };
 static_assert(offsetof(Slot, link) == Slot::kLinkWord * kWordBytes);
 static_assert(offsetof(Slot, claim) == Slot::kClaimWord * kWordBytes);
+static_assert(Slot::kWords * kWordBytes == Geometry::kSlotBytes);
 
-// Where one word of a slot is.
-constexpr Address slot_word(Pointer slot, uint32_t word) {
-  return Address{slot.home(), slot.index() * Geometry::kSlotBytes}.word(word);
-}
 constexpr Address link_of(Pointer slot) { return slot_word(slot, Slot::kLinkWord); }
 
 }  // namespace farlist

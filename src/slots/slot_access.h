@@ -1,7 +1,5 @@
-// The verbs that read and write a slot.
+// The verbs that read a slot, and that set its linked bit.
 #pragma once
-
-#include <bit>
 
 #include "mirror/memory.h"
 #include "slots/slot.h"
@@ -10,45 +8,48 @@ namespace farlist {
 
 constexpr Pointer head_of(List list) { return Pointer::to_block(list.id, 0); }
 constexpr bool is_catalogue(List list) { return head_of(list).index() == Geometry::kCatalogueSlot; }
+
+// Whether a pointer that may be anything is worth following.
+inline bool could_be_slot(Memory& memory, Pointer slot) {
+  return memory.geometry().slots().has(slot.index()) && memory.homes().worth_trying(slot.home());
+}
 inline bool could_be_list(Memory& memory, List list) {
-  return memory.homes().worth_trying(head_of(list).home()) &&
-         (is_catalogue(list) || memory.geometry().slots().has(head_of(list).index()));
+  return is_catalogue(list) ? memory.homes().worth_trying(head_of(list).home())
+                            : could_be_slot(memory, head_of(list));
 }
 
-// Adds the reading of `slot.self` to a round.
-inline void read_slot(Round& round, Slot& slot) {
-  round.probed(slot.self.home(), &slot).read(slot_word(slot.self, 0).offset, Slot::kWords);
-}
+// Adds the reading of `slot.self` to a round. Its link may come back undecided.
+inline void read_slot(Round& round, Slot& slot) { round.read_blocks(std::span(&slot, 1)); }
 
-// The same for a pointer that may be anything. A blank `slot` stays blank if it points nowhere.
-inline void read_hinted(Memory& memory, Round& round, Slot& slot) {
-  if (!memory.geometry().slots().has(slot.self.index())) return;
-  if (memory.homes().worth_trying(slot.self.home())) read_slot(round, slot);
-}
-
-// Adds the writing of all but the claim, on both copies.
-inline void write_slot(Round& round, const Slot& slot) {
-  const auto words = std::bit_cast<std::array<uint64_t, sizeof slot / kWordBytes>>(slot);
-  round.write(slot_word(slot.self, 0), std::span(words).first(Slot::kClaimWord));
-}
-
-// Requires that the block was seen to be linked during this attempt.
-inline void flag(Memory& memory, const Op& op, Address address, Owner owner) {
-  const uint64_t flagged = owner.as_linked().word();
-  memory.advise(op, address, std::span(&flagged, 1));
-}
-
-// A claimed slot on its way into a list.
-struct NewEntry {
-  Slot slot;
-  bool written = false;
-
-  bool leads_to(Pointer next) const { return written && slot.link.target() == next; }
-  void write(Round& round, Pointer next) {
-    slot.link = Link(next);
-    write_slot(round, slot);
-    written = true;
+// The same for slots that hints name. A blank one stays blank if it points nowhere. Adjacent ones of
+// one home share a chain.
+inline void read_hinted(Round& round, std::span<Slot> slots) {
+  constexpr size_t kMostInChain = 32;
+  Memory& memory = round.attempt().memory();
+  for (size_t count = 0; !slots.empty(); slots = slots.subspan(std::max<size_t>(count, 1))) {
+    for (count = 0; count < std::min(slots.size(), kMostInChain); ++count) {
+      const Pointer slot = slots[count].self;
+      if (slot.home() != slots[0].self.home() || !could_be_slot(memory, slot)) break;
+    }
+    if (count != 0) round.read_blocks(slots.first(count));
   }
-};
+}
+
+// Decides the link of a slot that the last run of `read` fetched. Requires that the slot cannot have
+// been reused: a link led to it in this attempt, or it is witnessed, linked and unmarked.
+inline Task<> finish_link(const Round& read, Slot& slot) {
+  return read.attempt().memory().finish(read, link_of(slot.self), slot.link.word(), slot.witness);
+}
+
+// The words that a block's user writes: all but the claim.
+inline std::span<const uint64_t> user_words(const Slot& slot) {
+  return {reinterpret_cast<const uint64_t*>(&slot), Slot::kClaimWord};
+}
+
+// Does not wait. Requires that the block was seen to be linked in `era`.
+inline void set_linked_bit(Memory& memory, Era era, Urgency urgency, Address block, Owner owner) {
+  memory.post_hints(era, urgency, block.home,
+                    [&](Chain&& chain) { chain.write(block.offset, owner.as_linked().word()); });
+}
 
 }  // namespace farlist

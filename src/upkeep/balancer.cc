@@ -56,7 +56,7 @@ void record(std::vector<Inventory>& nodes, Site site, FenceKey key) {
 }  // namespace
 
 Task<bool> Balancer::run_once() {
-  if (!co_await homes_.reload_nodes()) co_return false;
+  if (const bool reloaded = co_await homes_.reload_nodes(); !reloaded) co_return false;
   // A home whose maker never heard that it was accepted may have left no other trace.
   if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
@@ -68,7 +68,7 @@ Task<bool> Balancer::run_once() {
   answered_ = std::move(answered);
 
   for (Inventory& node : nodes_) co_await memory_.regions().collect(node);
-  if (co_await rebalance()) co_return true;
+  if (const bool moved = co_await rebalance(); moved) co_return true;
   // A cluster is founded on purpose, once all its first nodes are there.
   if (homes_.count() != 0) co_await make_homes();
   co_return false;
@@ -139,10 +139,12 @@ std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries
 Task<bool> Balancer::prepare(Route route, Plan plan) {
   const FenceKey claim = FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
   for (const Copy& spare : std::array{plan.primary, plan.mirror}) {
-    if (!co_await memory_.regions().rekey(spare, claim)) co_return false;
+    if (const bool rekeyed = co_await memory_.regions().rekey(spare, claim); !rekeyed)
+      co_return false;
     if (spare.key.state() == FenceKey::kPristine) continue;
     const Copy used{spare.site, claim};
-    if (!co_await memory_.regions().fill(used, std::nullopt)) co_return false;
+    if (const bool filled = co_await memory_.regions().fill(used, std::nullopt); !filled)
+      co_return false;
   }
   co_return true;
 }
@@ -163,7 +165,7 @@ Task<bool> Balancer::make_homes() {
     const auto nonce = static_cast<uint32_t>(memory_.random().below(FenceKey::kNonces));
     const Route route{static_cast<HomeId>(homes_.count()),
                       {1, plan->primary.site, plan->mirror.site, nonce}};
-    if (!co_await prepare(route, *plan)) co_return false;
+    if (const bool prepared = co_await prepare(route, *plan); !prepared) co_return false;
     const std::optional<Route> accepted = co_await homes_.advance(route);
     if (!accepted) co_return false;
     co_await memory_.regions().open(*accepted);
@@ -255,7 +257,8 @@ Task<bool> Balancer::rebalance() {
   for (; moves < kMovesAtOnce; ++moves) {
     const std::optional<Move> move = choose_move();
     if (!move) break;
-    if (!co_await memory_.repair().move(move->home, move->from, move->to)) break;
+    if (const bool moved = co_await memory_.repair().move(move->home, move->from, move->to); !moved)
+      break;
     record(nodes_, move->to.site, kTaken);
     record(nodes_, move->from, FenceKey::free());  // As it will be once collected.
     co_await memory_.scheduler().sleep(kPauseBetweenMoves);

@@ -26,9 +26,10 @@ class Janitor {
 
  private:
   Nanos period();
-  Nanos patience();
+  Nanos takeover_delay();
   bool on_duty();
   void take_duty();
+  Task<Step<EraWord>> read_era();
   Task<> consider();
   Task<bool> advance(EraWord seen);
   Task<> keep_sweeping();

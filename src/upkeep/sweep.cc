@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kHomesForAWorker = 64;
 constexpr size_t kMostWorkers = 32;
-constexpr size_t kJudgedAtOnce = 32;
+constexpr size_t kCheckedAtOnce = 32;
+constexpr size_t kFewPages = 8;  // A home with no more than these in use is not short of them.
 constexpr Era kErasUntilQuiet = 2;
 constexpr int kExtraPausesWhenBusy = 3;
 
@@ -19,7 +20,7 @@ Task<> Sweep::pass(Nanos duration) {
   homes_.resize(memory_.homes().count());
   std::vector<HomeId> due;
   for (size_t home = 0; home < homes_.size(); ++home) {
-    if (memory_.homes().writable(home) && eras_.touched(home) >= homes_[home].tidy_below) {
+    if (memory_.homes().writable(home) && eras_.last_change(home) >= homes_[home].clean_below) {
       due.push_back(home);
     }
   }
@@ -42,141 +43,168 @@ Task<> Sweep::work_on(std::vector<HomeId>& due, Nanos pause) {
     // A sweep reads all memory, which costs a busy cluster's clients time. What a crashed client
     // left is little, and can wait.
     for (int i = 0; i < kExtraPausesWhenBusy; ++i) {
-      if (eras_.last_touched() + kErasUntilQuiet < memory_.homes().era()) break;
+      if (eras_.last_change() + kErasUntilQuiet < memory_.homes().era()) break;
       co_await scheduler.sleep(pause);
     }
   }
 }
 
-// Most loose slots are in the hands of a live client, so only those that stay loose from one visit
-// to the next are worth a search.
+// Most slots that are unaccounted for are in the hands of a live client, so only those that stay so
+// from one visit to the next are worth a search.
 Task<> Sweep::visit(HomeId home) {
-  const Era horizon = eras_.horizon();
+  const Era safe_era = eras_.safe_era();
   const BlockRange& range = slots_.range();
   // About as many slots as a node reads in one round trip's time, so that nobody queues for long.
   const auto step = static_cast<uint32_t>(std::max<Nanos>(256, memory_.rtt().round_trip() / 100));
-  std::vector<Held> loose;
-  for (uint32_t first = range.first; first < range.end; first += step) {
+  Findings findings;
+  for (uint32_t first = range.first;; first += step) {
     const BlockRange run{range.stride, first, std::min(range.end, first + step)};
-    if (!co_await inspect(home, run, loose)) co_return;
+    const auto inspect = [&](Attempt attempt) {
+      if (first >= range.end) return inspect_pages(attempt, home, findings);
+      return inspect_slots(attempt, home, run, findings);
+    };
+    const Step<void> read =
+        co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), inspect);
+    if (!read) co_return;
+    if (first >= range.end) break;
   }
-  const size_t loose_slots = loose.size();
-  if (!co_await inspect_pages(home, loose)) co_return;
 
   HomeState& state = homes_[home];
-  if (loose.empty()) state.tidy_below = horizon;
+  if (findings.slots.empty() && findings.pages.empty() && !findings.parked)
+    state.clean_below = safe_era;
   const std::vector<uint64_t> suspects = std::exchange(state.suspects, {});
-  Group group(memory_.scheduler());
-  for (size_t i = 0; i < loose.size(); ++i) {
-    const Held& block = loose[i];
-    const bool is_page = i >= loose_slots;
-    state.suspects.push_back(fingerprint(block));
-    if (block.claim.era() < horizon && std::ranges::binary_search(suspects, fingerprint(block))) {
-      group.spawn(is_page ? tree_.judge(block) : judge(block));
-      if (group.size() >= kJudgedAtOnce) co_await group.join();
-    }
+  for (const auto& blocks : {&findings.slots, &findings.pages}) {
+    for (const Held& block : *blocks) state.suspects.push_back(fingerprint(block));
+    std::erase_if(*blocks, [&](const Held& block) {
+      return block.claim.era() >= safe_era ||  // I1
+             !std::ranges::binary_search(suspects, fingerprint(block));
+    });
   }
   std::ranges::sort(state.suspects);
+
+  Group group(memory_.scheduler());
+  for (const Held& page : findings.pages) group.spawn(check_page(page, false));
+  for (const Held& slot : findings.slots) {
+    const auto check = [this, slot](Attempt attempt) { return check_slot(attempt, slot); };
+    group.spawn(memory_.retry(memory_.begin(), check));
+    if (group.size() >= kCheckedAtOnce) co_await group.join();
+  }
   co_await group.join();
 }
 
-Task<bool> Sweep::inspect(HomeId home, BlockRange run, std::vector<Held>& loose) {
-  Op op = memory_.begin();
-  const auto scan = co_await BlockScan::take(memory_, op, home, run, BlockScan::kBothLinks);
-  if (!scan) co_return false;
-  for (size_t i = 0; i < scan->size(); ++i) {
-    const BlockScan::State state = scan->state(i);
-    if (state == BlockScan::kUnaccounted) loose.push_back(scan->block(i));
-    // A change that its author left on the mirror would otherwise surface at some later failover.
-    if (state == BlockScan::kLive && scan->copies_differ(i)) {
-      const Address link = link_of(scan->block(i).pointer);
-      const auto confirmed = co_await memory_.confirm(op, link, scan->link(i).word());
-      if (!confirmed) co_return false;
-      if (Link(*confirmed).marked()) loose.push_back(scan->block(i));
+Task<> Sweep::inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findings& findings) {
+  const BlockScan scan = co_await BlockScan::take(attempt, home, run, BlockScan::kBothCopies);
+  for (size_t i = 0; i < scan.size(); ++i) {
+    if (scan.state(i) == BlockScan::kUnaccounted) findings.slots.push_back(scan.block(i));
+    // A change that its author left on one copy would otherwise surface at some later failover.
+    if (scan.state(i) == BlockScan::kLive && scan.link_unsettled(i)) {
+      const uint64_t link = co_await memory_.settle(attempt, link_of(scan.block(i).pointer));
+      if (Link(link).marked()) findings.slots.push_back(scan.block(i));
     }
   }
-  co_return true;
+  co_await unpark(attempt, scan, run, findings);
 }
 
 // A page that a broken index no longer leads to looks like any other, so one is checked at random.
-Task<bool> Sweep::inspect_pages(HomeId home, std::vector<Held>& loose) {
-  Op op = memory_.begin();
-  const auto scan =
-      co_await BlockScan::take(memory_, op, home, memory_.geometry().pages(), BlockScan::kStates);
-  if (!scan) co_return false;
-  const size_t audited = memory_.random().below(scan->size());
-  for (size_t i = 0; i < scan->size(); ++i) {
-    if (scan->state(i) == BlockScan::kUnaccounted) loose.push_back(scan->block(i));
-    if (scan->state(i) == BlockScan::kLive && i == audited) co_await tree_.judge(scan->block(i));
+// Where pages run short all are, which also takes them back from the lists that have shrunk.
+Task<> Sweep::inspect_pages(Attempt attempt, HomeId home, Findings& findings) {
+  const BlockRange& range = memory_.geometry().pages();
+  const BlockScan scan = co_await BlockScan::take(attempt, home, range, BlockScan::kAsHints);
+  co_await unpark(attempt, scan, range, findings);
+  std::vector<Held> live;
+  for (size_t i = 0; i < scan.size(); ++i) {
+    if (scan.state(i) == BlockScan::kUnaccounted) findings.pages.push_back(scan.block(i));
+    if (scan.state(i) == BlockScan::kLive) live.push_back(scan.block(i));
   }
-  co_return true;
+  if (live.empty()) co_return;
+  const bool pages_are_short = live.size() > kFewPages && 2 * live.size() > scan.size();
+  if (!pages_are_short) live = {live[memory_.random().below(live.size())]};
+  Group group(memory_.scheduler());
+  for (const Held& page : live) {
+    group.spawn(check_page(page, pages_are_short));
+    if (group.size() >= kCheckedAtOnce) co_await group.join();
+  }
+  co_await group.join();
 }
 
-// Whatever interrupts this, the slot is still loose at the next visit.
-Task<> Sweep::judge(Held block) {
-  Op op = memory_.begin();
-  Slot slot{.self = block.pointer};
-  Round round(memory_, op);
-  read_slot(round, slot);
-  const bool served = co_await round.run();
-  if (!served || slot.claim != block.claim) co_return;
+// No attempt that saw a parked block in use is admitted anywhere once the safe era has passed its
+// retirement. Its generation may then wrap (E6).
+Task<> Sweep::unpark(Attempt attempt, const BlockScan& scan, BlockRange range, Findings& findings) {
+  std::vector<CasRequest> requests;
+  for (size_t i = 0; i < scan.size(); ++i) {
+    const auto [pointer, claim] = scan.block(i);
+    findings.parked |= claim.parked();
+    if (!claim.parked() || claim.era() >= eras_.safe_era()) continue;
+    requests.push_back(
+        {pointer.address(range).word(Slot::kClaimWord), claim.word(), claim.unparked().word()});
+  }
+  if (!requests.empty()) std::ignore = co_await memory_.cas_all(attempt, requests);
+}
 
-  std::optional<bool> linked = false;  // What was never written was never linked.
-  if (slot.intact()) linked = co_await is_linked(op, slot);
-  if (!linked) co_return;
-  if (*linked && slot.owner.kind() == Owner::kEntry) {
-    index_.publish(op, slot, Leaf());
-  } else if (*linked) {
-    flag(memory_, op, slot_word(slot.self, Slot::kOwnerWord), slot.owner);
-  } else {
+Task<Step<void>> Sweep::check_page(Held block, bool pages_are_short) {
+  return memory_.try_once(Urgency::kNow, memory_.homes().era(), [=, this](Attempt attempt) {
+    return index_.tree().check_reachable(attempt, block, pages_are_short);
+  });
+}
+
+// A long list without an index takes more than one attempt to search. If memory is out of reach
+// instead, the slot is left for the next visit.
+Task<Result<void>> Sweep::check_slot(Attempt attempt, Held block) {
+  Slot slot{.self = block.pointer};
+  Round round(attempt);
+  read_slot(round, slot);
+  co_await round.run();
+  if (slot.claim != block.claim) {
+    slots_.retire(
+        block);  // Somebody has done so already, and this completes it if it is half done.
+    co_return Result<void>();
+  }
+
+  const bool is_head = slot.owner.kind() == Owner::kHead;
+  const bool written = slot.intact() && slot.witnessed();
+  Step<bool> linked = false;  // What was not written on both copies was never linked.
+  if (written && is_head) linked = co_await attempt.run(is_named(attempt, slot));
+  if (written && !is_head) linked = co_await attempt.run(is_in_list(attempt, slot));
+  if (!linked && linked.error().fatal == Error::kNoSuchList) linked = false;
+  if (!linked && linked.error().home_count != 0) co_return Result<void>();
+  if (!linked) co_await attempt.interrupt(linked.error());
+
+  if (!*linked) {
     slots_.retire(block);
     ++memory_.stats().slots_swept;
+  } else if (is_head) {
+    set_linked_bit(memory_, attempt.era(), Urgency::kNow, slot.address(), slot.owner);
+  } else {
+    index_.add(attempt.era(), slot, Leaf(), Contention::kSome);
   }
+  co_return Result<void>();
 }
 
-Task<std::optional<bool>> Sweep::is_linked(Op& op, const Slot& slot) {
-  if (slot.owner.kind() == Owner::kHead) co_return co_await is_named(op, slot);
-  // A long list without an index takes more than one era to search.
-  for (Search search(memory_, index_, op, slot.owner.list(), slot.key);; search.reset()) {
-    const std::optional<bool> linked = co_await leads_to(search, slot);
-    if (linked || !op.troubled.empty()) co_return linked;
-    const Result<void> ready = co_await memory_.recover(op);
-    if (!ready) co_return std::nullopt;
-    if (!co_await keeps_its_claim(op, slot)) co_return std::nullopt;
-  }
-}
-
-// Takes a copy of the operation, which may go on in a later era than the one in which to flag.
-Task<std::optional<bool>> Sweep::is_named(Op op, const Slot& head) {
+Task<bool> Sweep::is_named(Attempt attempt, const Slot& head) {
   const Name name = Name::of_head(head);
-  const Result<uint64_t> named = co_await chains_.find(op, name.catalogue(), name.key);
-  if (!named && named.error() != Error::kAbsent) co_return std::nullopt;
-  if (!named || named.value() != head.self.block()) co_return false;
+  const Result<uint64_t> named = co_await calls_.find(attempt, name.catalogue(), name.key);
+  if (named != head.self.block()) co_return false;
   // The catalogue names no generation, and a slot that nothing leads to is not protected by the
   // era: it may have been retired on the mirror already, and now be a new head of the same name.
-  if (!co_await keeps_its_claim(op, head)) co_return std::nullopt;
+  const uint64_t claim = co_await memory_.read(attempt, slot_word(head.self, Slot::kClaimWord));
+  if (claim != head.claim.word()) co_await attempt.interrupt();
   co_return true;
 }
 
-Task<std::optional<bool>> Sweep::leads_to(Search& search, const Slot& entry) {
-  if (entry.link.marked()) {
-    search.stop_after(entry);  // What comes after it may be lost.
-    if (!co_await chains_.unlink(search)) co_return std::nullopt;
+// Also unlinks the entry if it is marked.
+Task<bool> Sweep::is_in_list(Attempt attempt, const Slot& entry) {
+  Position at(entry.owner.list(), entry.key, Position::Goal::kGap);
+  if (entry.link.marked() && entry.decided()) {
+    at.seen.push_back(entry);
+    at.victim = entry.self;  // What comes after it may be lost.
+    co_await list_.unlink(attempt, at);
     co_return false;
   }
-  for (bool clear = false; !clear;) {
-    bool searched = co_await chains_.unlink(search);
-    if (searched) searched = co_await chains_.settle(search);
-    if (!searched && search.op().hopeless == Error::kNoSuchList) co_return false;
-    if (!searched) co_return std::nullopt;
-    clear = !search.passed_marked();
-  }
-  co_return search.next() == entry.self;
-}
-
-Task<bool> Sweep::keeps_its_claim(Op& op, const Slot& slot) {
-  const auto claim = co_await memory_.read(op, slot_word(slot.self, Slot::kClaimWord));
-  co_return claim == slot.claim.word();
+  do {
+    co_await list_.unlink(attempt, at);
+    co_await list_.find_settled(attempt, at);  // I2
+  } while (at.passed_marked());
+  co_return at.next() == entry.self;
 }
 
 }  // namespace farlist

@@ -1,8 +1,9 @@
-// Recovers the blocks that crashed or idle clients left claimed, marked, or linked but not flagged.
+// Recovers the blocks that crashed or idle clients left claimed, or marked, or linked without their
+// linked bit. It reads every home that has changed, and looks for the blocks that stay unaccounted for.
 //
-// I1: A slot is judged only once every floor has passed its claim, so no CAS can link it (E4).
-// I2: It is retired only if a search for its key, settled on the mirror too, does not lead to it.
-//     Otherwise a slot that is linked on the mirror alone would be freed.
+// I1: A slot is checked only once every minimum era has passed its claim, so no CAS can link it (E4).
+// I2: It is retired only if a search for its key, settled on both copies, does not lead to it.
+//     Otherwise a slot that is linked on one copy would be freed, and a failover could bring it back.
 #pragma once
 
 #include <vector>
@@ -13,35 +14,40 @@ namespace farlist {
 
 class Sweep {
  public:
-  Sweep(Memory& memory, Eras& eras, Allocator& slots, Tree& tree, Index& hints, HarrisList& chains)
-      : memory_(memory), eras_(eras), slots_(slots), tree_(tree), index_(hints), chains_(chains) {}
+  Sweep(Memory& memory, Eras& eras, Allocator& slots, Index& index, HarrisList& list, Calls& calls)
+      : memory_(memory), eras_(eras), slots_(slots), index_(index), list_(list), calls_(calls) {}
 
-  // Visits every home that has changed since it was last found tidy, spread over about `duration`.
+  // Visits every home that has changed since it was last found clean, spread over about `duration`.
   Task<> pass(Nanos duration);
 
  private:
   struct HomeState {
-    Era tidy_below = 1;              // A home that was never touched needs no visit.
-    std::vector<uint64_t> suspects;  // Those loose at the last visit, sorted.
+    Era clean_below = 1;             // A home that has never changed needs no visit.
+    std::vector<uint64_t> suspects;  // Those unaccounted for at the last visit, sorted.
+  };
+  // What one visit has found.
+  struct Findings {
+    std::vector<Held> slots;  // Unaccounted for.
+    std::vector<Held> pages;  // Likewise.
+    bool parked = false;      // Some block is still parked.
   };
 
   Task<> work_on(std::vector<HomeId>& due, Nanos pause);
   Task<> visit(HomeId home);
-  Task<bool> inspect(HomeId home, BlockRange run, std::vector<Held>& loose);
-  Task<bool> inspect_pages(HomeId home, std::vector<Held>& loose);
-  Task<> judge(Held block);
-  // Nothing, from these three, means that they were interrupted.
-  Task<std::optional<bool>> is_linked(Op& op, const Slot& slot);
-  Task<std::optional<bool>> is_named(Op op, const Slot& head);
-  Task<std::optional<bool>> leads_to(Search& search, const Slot& entry);
-  Task<bool> keeps_its_claim(Op& op, const Slot& slot);
+  Task<> inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findings& findings);
+  Task<> inspect_pages(Attempt attempt, HomeId home, Findings& findings);
+  Task<> unpark(Attempt attempt, const BlockScan& scan, BlockRange range, Findings& findings);
+  Task<Step<void>> check_page(Held block, bool pages_are_short);
+  Task<Result<void>> check_slot(Attempt attempt, Held block);
+  Task<bool> is_named(Attempt attempt, const Slot& head);
+  Task<bool> is_in_list(Attempt attempt, const Slot& entry);
 
   Memory& memory_;
   Eras& eras_;
   Allocator& slots_;
-  Tree& tree_;
   Index& index_;
-  HarrisList& chains_;
+  HarrisList& list_;
+  Calls& calls_;
   std::vector<HomeState> homes_;
 };
 

@@ -63,7 +63,7 @@ TEST_F(MemoryTest, AMalformedMessageChangesNothing) {
   EXPECT_THAT(serve(sound().write(65, 1)), IsEmpty());
   EXPECT_THAT(serve(sound().read(kRegionBytes)), IsEmpty());
   EXPECT_THAT(serve(sound().cas(kRegionBytes, 0, 1)), IsEmpty());
-  EXPECT_THAT(serve(sound().verb(Verb(0xc0000000)).chain(0).read(0)), IsEmpty());
+  EXPECT_THAT(serve(sound().verb(Verb::run(kRegionBytes - 8, 2)).chain(0).read(0)), IsEmpty());
   EXPECT_THAT(serve(sound().read(0).grow_reply(-1)), IsEmpty());
   Message too_long = sound();
   while (too_long.bytes().size() <= kMaxMessageBytes) too_long.read(0);

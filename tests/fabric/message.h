@@ -35,7 +35,9 @@ class Message {
   }
   Message& verb(Verb verb) {
     edit<ChainHeader>(chain_at_, [](ChainHeader& header) { ++header.verbs; });
-    if (verb.kind() != Verb::kWrite && ++fetched_ > 1) grow_reply(1);
+    for (uint32_t i = 0; i < verb.words(); ++i) {
+      if (verb.kind() != Verb::kWrite && ++fetched_ > 1) grow_reply(1);
+    }
     return append(verb);
   }
   Message& grow_reply(int words) {

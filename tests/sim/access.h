@@ -39,8 +39,8 @@ class Cursor {
       : next_(message.data() + sizeof(fabric::MessageHeader)),
         end_(message.data() + message.size()) {}
 
-  bool done() const { return next_ == end_; }
-  bool between_chains() const { return verbs_left_ == 0; }
+  bool done() const { return next_ == end_ && run_left_ == 0; }
+  bool between_chains() const { return verbs_left_ == 0 && run_left_ == 0; }
   RegionId region() const { return access_.region; }
 
   void open_chain() {
@@ -48,9 +48,19 @@ class Cursor {
     access_ = {chain.region, FenceKey(chain.key), chain.era};
     verbs_left_ = chain.verbs;
   }
+  // A run is given as one read after another.
   const Access& next_verb() {
-    --verbs_left_;
-    access_.verb = fabric::Verb(take<uint32_t>());
+    if (run_left_ == 0) {
+      --verbs_left_;
+      access_.verb = fabric::Verb(take<uint32_t>());
+      if (access_.verb.kind() == fabric::Verb::kRun) {
+        run_left_ = access_.verb.words() - 1;
+        access_.verb = {fabric::Verb::kRead, access_.offset()};
+      }
+    } else {
+      --run_left_;
+      access_.verb = {fabric::Verb::kRead, access_.offset() + kWordBytes};
+    }
     if (access_.swaps()) access_.expected = take<uint64_t>();
     if (!access_.reads()) access_.desired = take<uint64_t>();
     return access_;
@@ -71,6 +81,7 @@ class Cursor {
   const std::byte* end_;
   Access access_;
   uint32_t verbs_left_ = 0;
+  uint32_t run_left_ = 0;
 };
 
 template <typename Predicate>

@@ -41,8 +41,10 @@ class Auditor {
     }
     reached(at) = true;
     const Placement sites = world_.route(at.home()).at;
-    const Slot slot = world_.slot(sites.primary, at);
-    compare(slot, world_.slot(sites.mirror, at));
+    // The mirrors' links form a list at all times, since each picks the winner of every change.
+    const Slot slot = world_.slot(sites.mirror, at);
+    const Slot on_primary = world_.slot(sites.primary, at);
+    compare(on_primary, slot);
     if (at.index() == Geometry::kCatalogueSlot) return slot;
 
     const bool head = at == head_of(list);
@@ -51,18 +53,22 @@ class Auditor {
       note(audit_.damage, at, "is in a list, and retired or reused");
       return std::nullopt;
     }
-    if (!slot.owner.linked() && !slot.link.marked()) unflagged_.push_back(slot);
+    const bool has_bit = slot.owner.linked() && on_primary.owner.linked();
+    if (!has_bit && !slot.link.marked()) unflagged_.push_back(slot);
     audit_.live_slots += static_cast<size_t>(!slot.link.marked());
     return slot;
   }
 
   void compare(const Slot& primary, const Slot& mirror) {
-    const bool ahead =
-        mirror.link.marked() || mirror.link == primary.link.pointing_to(mirror.link.target());
+    // One copy may be a change ahead of the other, or rivals may have won one each.
+    const auto follows = [](Link later, Link earlier) {
+      return !earlier.marked() && later.version() == Link(next_version(earlier.word())).version();
+    };
+    const bool close = primary.link.version() == mirror.link.version() ||
+                       follows(primary.link, mirror.link) || follows(mirror.link, primary.link);
     if (primary.key != mirror.key || primary.value != mirror.value ||
         primary.claim != mirror.claim ||
-        primary.owner.as_linked().word() != mirror.owner.as_linked().word() ||
-        (primary.link != mirror.link && (primary.link.marked() || !ahead))) {
+        primary.owner.as_linked().word() != mirror.owner.as_linked().word() || !close) {
       note(audit_.damage, primary.self, "differs between its copies");
     }
     if (primary.link != mirror.link) untidy_.push_back(primary);
@@ -105,7 +111,9 @@ class Auditor {
     }
     const BlockRange& pages = world_.geometry().pages();
     for (uint32_t index = pages.first; index < pages.end; ++index) {
-      const Page page = world_.page(at.primary, Pointer(home, index, 0));
+      // Pages are read from the mirror, but a claim counts once the primary has it.
+      Page page = world_.page(at.mirror, Pointer(home, index, 0));
+      page.claim = world_.page(at.primary, page.self).claim;
       if (!page.claim.held() || !broken_.empty()) continue;
       if (!page.owner.written_under(page.claim) || !page.owner.linked() || page.left.marked()) {
         note(audit_.litter, "page {}:{} has leaked", home, index);

@@ -80,18 +80,81 @@ TEST(Eras, E3_LateWriteToASlotThatWasTakenAwayIsRefused) {
 TEST(Eras, E4_SweepKeepsASlotThatIsLinkedOnTheMirrorAlone) {
   Story story({10, 30});
   Caller& client = story.new_client();
-  story.crash_before(client, story.link_on_primary());
-  story.start(client, client.insert(story.list(), at(20), 20));
-  story.await_cues();
+  story.leave_half_done(Story::kMirror, client, client.insert(story.list(), at(20), 20));
   story.reclaim();
   story.lose_and_mend(story.placement(story.slot_of(10)).primary);
   EXPECT_EQ(story.walk(), (Prices{10, 20, 30}));
+}
+
+TEST(Eras, E4_SweepFreesNoSlotThatAFailoverCouldStillLink) {
+  Story story({10, 30});
+  Caller& client = story.new_client();
+  story.leave_half_done(Story::kPrimary, client, client.insert(story.list(), at(20), 20));
+  story.reclaim();
+  story.lose_and_mend(story.placement(story.slot_of(10)).mirror);
+  EXPECT_EQ(story.walk(), (Prices{10, 30}));
+}
+
+// No janitor runs, so only those who change the link can see to it that the sleeper is refused.
+TEST(Eras, E5_VersionDoesNotWrapUnderASleeperThoughNoJanitorRuns) {
+  Story story({10, 30});
+  Caller& sleeper = story.new_puppet();
+  story.befall(sleeper, story.link_on_mirror(), Fate::kHeld);
+  story.befall(sleeper, story.link_on_primary(), Fate::kHeld);
+  story.start(sleeper, sleeper.insert(story.list(), at(20), 20));
+  story.await_cues();
+  sleeper.process().crash();
+
+  // Saves the test four million changes: each pair of them here ends a segment.
+  const Pointer pred = story.slot_of(10);
+  const Link expected = story.on_primary(pred).link;
+  Caller& trader = story.new_puppet();
+  for (uint64_t segment = 1; segment <= 8; ++segment) {
+    const uint64_t version = Version::of(segment * Eras::kSegmentVersions - 1);
+    story.forge(link_of(pred), Link(expected.target()).word() | version);
+    ASSERT_EQ(story.insert(trader, 15), "ok");
+    ASSERT_EQ(story.cancel(trader, 15), "ok");
+    story.run(trader, trader.process().client().settle());
+  }
+  story.forge(link_of(pred), expected.word());
+  story.world().network().release();
+  story.await_cues();
+  EXPECT_EQ(story.on_primary(pred).link, expected);
+}
+
+TEST(Eras, E6_GenerationWrapsOnlyOnceEveryHomeRefusesOldAttempts) {
+  Story story({10, 20}, kTiny);
+  const Pointer slot = story.slot_of(20);
+  EXPECT_EQ(story.cancel(story.new_client(), 20), "ok");
+  story.reclaim();
+  Claim last = story.on_primary(slot).claim;
+  const Era now = story.janitor().process().engine().memory().homes().era();
+  while (!last.parked()) last = last.taken_in(now).retired_in(now);
+  story.forge(slot_word(slot, Slot::kClaimWord), last.word());
+  story.forge({slot.home(), header::kLastChange}, now + 2 * kLag);
+
+  // One home's minimum era stands still, as if it were out of the janitor's reach.
+  const Address stuck{static_cast<HomeId>((slot.home() + 1) % story.world().homes()),
+                      header::kMinEra};
+  const Site site = story.world().route(stuck.home).at.primary;
+  uint64_t& min_era = story.world().words(site)[stuck.offset / kWordBytes];
+  const auto meddler = std::exchange(story.world().meddler, [&](Process&, NodeId, auto) {
+    min_era = story.world().timeline().moment() % (now - kLag);
+    return Fate::kDelivered;
+  });
+  story.reclaim();
+  EXPECT_EQ(story.on_primary(slot).claim, last);
+
+  story.world().meddler = meddler;
+  story.reclaim();
+  EXPECT_EQ(story.on_primary(slot).claim, last.unparked());
 }
 
 TEST(Eras, E4_SweepFreesASlotOnlyOnceNoCasCanLinkIt) {
   Story story({10, 30});
   Caller& client = story.new_client();
   story.befall(client, story.link_on_mirror(), Fate::kHeld);
+  story.befall(client, story.link_on_primary(), Fate::kHeld);
   story.start(client, client.insert(story.list(), at(20), 20));
   story.await_cues();
   client.process().crash();
@@ -106,9 +169,7 @@ TEST(Eras, E4_SweepFreesASlotOnlyOnceNoCasCanLinkIt) {
 TEST(Eras, SweepComesBackForAnEntryWhoseMarkItCompleted) {
   Story story({10, 20});
   Caller& client = story.new_client();
-  story.crash_before(client, story.link_on_primary());
-  story.start(client, client.cancel(story.list(), at(20)));
-  story.await_cues();
+  story.leave_half_done(Story::kMirror, client, client.cancel(story.list(), at(20)));
   story.sweep();
   story.sweep();
   EXPECT_FALSE(story.on_primary(story.slot_of(20)).claim.held());

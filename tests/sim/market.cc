@@ -178,7 +178,7 @@ Task<> Market::run_hasty_janitor(Process& process) {
       co_await engine.janitor().tick();
     }
     for (uint64_t passes = dice_.below(3); passes != 0; --passes) co_await engine.sweep().pass(0);
-    co_await engine.slots().stamp();
+    co_await engine.slots().flush_retired();
   }
 }
 
@@ -225,6 +225,7 @@ Task<> Market::demand_reads(Process& process) {
     for (size_t i = 0; book.list && i < book.keys.size(); ++i) {
       const std::function find = [&] { return caller.find(*book.list, book.keys[i]); };
       co_await insist(caller, "a find", find);
+      ++finds_answered_;
     }
   }
 }

@@ -7,11 +7,6 @@ std::string show(Site site) {
   return site.exists() ? fmt::format("n{}r{}", site.node, site.region) : "none";
 }
 
-std::string show(Link link) {
-  return fmt::format("{}:{}{} {:#x}", link.target().home(), link.target().index(),
-                     link.marked() ? " marked" : "", link.word());
-}
-
 std::string show(Claim claim) {
   return fmt::format("generation {} {} era {}", claim.generation(),
                      claim.held() ? "held in" : "stamped with", claim.era());
@@ -40,12 +35,11 @@ std::string show_change(const Access& access, const Geometry& geometry) {
     case Slot::kOwnerWord:
       return Owner(value).linked() ? block + " flagged" : "";
     case Slot::kLinkWord:
-      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link",
-                         show(Link(value)));
+      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link", Link(value));
     case Slot::kClaimWord:
       return fmt::format("{} claim {}", block, show(Claim(value)));
     case Slot::kRootWord:
-      return access.swaps() ? fmt::format("{} root {}", block, show(Link(Root(value).page()))) : "";
+      return access.swaps() ? fmt::format("{} root {}", block, Root(value).page()) : "";
     default:
       return {};
   }
@@ -68,11 +62,11 @@ void Monitor::on_effect(const Effect& effect) {
   if (access.offset() == header::kMinEra && access.desired < access.expected) {
     return world_.timeline().fail("p{} lowered a floor", effect.process);
   }
+  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
+    world_.history().landed(effect.process, effect.sent);
+  }
   if (current) on_primary(access);
   if (!access.on_mirror()) return;
-  if (access.offset() == header::kEra) {
-    newest_era_ = std::max(newest_era_, EraWord{access.key.home(), access.desired}.era());
-  }
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) on_link(effect);
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
 }
@@ -93,7 +87,10 @@ void Monitor::check_writer(const Effect& effect) {
 void Monitor::on_primary(const Access& access) {
   if (access.offset() == header::kEra) era_ = EraWord{access.key.home(), access.desired}.era();
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
-    reachable_in_[Link(access.expected).target().block()] = era_;
+    // A loser's value, which the winner's replaces, never led anywhere.
+    const bool was_a_losers = !is_later(access.desired, access.expected);
+    tally_[Rare::kSplitCas] += static_cast<uint64_t>(was_a_losers);
+    if (!was_a_losers) reachable_in_[Link(access.expected).target().block()] = era_;
   }
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord) && !Claim(access.desired).held()) {
     const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
@@ -104,48 +101,16 @@ void Monitor::on_primary(const Access& access) {
 
 void Monitor::on_link(const Effect& effect) {
   const Access& access = effect.access;
-  world_.history().landed(effect.process, effect.sent);
   if (Link(access.expected).marked()) world_.timeline().fail("a marked link changed");
-  if (!kNarrow) return;
-  // One less, since the primary may be a change behind.
-  constexpr size_t kVersions = (size_t{1} << FARLIST_VERSION_BITS) - 1;
-  const HomeId home = access.key.home();
-  keep_to_bound(changes_[{home, access.offset()}], kVersions, floor_of(home), Rare::kVersionWrap);
+  const Link link(access.desired);
+  tally_[Rare::kVersionWrap] += static_cast<uint64_t>(link.version() == 0);
+  tally_[Rare::kBump] += static_cast<uint64_t>(access.desired == next_version(access.expected));
 }
 
 void Monitor::on_claim(const Access& access) {
   const Claim claim(access.desired);
-  if (!claim.held() || claim.generation() == 1) return;
-  ++tally_[Rare::kReuse];
-  if (!kNarrow) return;
-  constexpr uint32_t kToLink = (Slot::kClaimWord - Slot::kLinkWord) * kWordBytes;
-  changes_.erase({access.key.home(), access.offset() - kToLink});
-  Era lowest = kTimeless;
-  for (HomeId home = 0; home < world_.homes(); ++home) lowest = std::min(lowest, floor_of(home));
-  keep_to_bound(changes_[{access.key.home(), access.offset()}],
-                size_t{1} << FARLIST_GENERATION_BITS, lowest, Rare::kGenerationWrap);
-}
-
-// Adds a change to a tag that comes round after `values` of them.
-void Monitor::keep_to_bound(std::vector<Era>& changes, size_t values, Era floor, Rare wrap) {
-  changes.push_back(newest_era_);
-  if (changes.size() < values) return;
-  if (changes[changes.size() - values] < floor) {
-    tally_[wrap] += static_cast<uint64_t>(changes.size() % values == 0);
-  } else {
-    ++tally_[Rare::kBeyondBounds];
-    world_.timeline().stop();
-  }
-}
-
-Era Monitor::floor_of(HomeId home) {
-  const Placement at = world_.route(home).at;
-  Era floor = kTimeless;
-  for (const Site site : {at.primary, at.mirror}) {
-    if (holds(site, home))
-      floor = std::min(floor, world_.words(site)[header::kMinEra / kWordBytes]);
-  }
-  return floor;
+  tally_[Rare::kGenerationWrap] += static_cast<uint64_t>(Claim(access.expected).parked());
+  tally_[Rare::kReuse] += static_cast<uint64_t>(claim.held() && claim.generation() > 1);
 }
 
 void Monitor::on_key(const Effect& effect) {

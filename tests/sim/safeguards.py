@@ -35,61 +35,72 @@ class Edit(NamedTuple):
         return edited
 
 
+VERSIONED = "src/mirror/versioned.cc"
+
 SAFEGUARDS = {
-    "version": [Edit("src/slots/link.h", "Version::put(Version::of(word_) + 1)", "0")],
     "generation": [Edit("src/slots/slot.h", "Generation::put(generation() + 1)", "Generation::put(1)")],
-    "flag": [Edit("src/slots/slot.h", "intact() && owner.linked()", "intact()")],
-    "authorship": [Edit("src/mirror/memory.cc", "own ? Swap::kWon : Swap::kUnknown", "Swap::kWon")],
-    "helping": [
-        Edit(
-            "src/mirror/memory.cc",
-            "if (won) on_mirror = desired;",
-            "if (!won) co_return Swap{Swap::kLost, on_mirror}; on_mirror = desired;",
-        )
+    "linked-bit": [Edit("src/slots/slot.h", "intact() && owner.linked()", "intact()")],
+    "anonymous-mark": [Edit(VERSIONED, "own ? CasResult::kWon : CasResult::kUnknown", "CasResult::kWon")],
+    "finishing": [Edit(VERSIONED, "while (on_primary != on_mirror &&", "while (false &&")],
+    "doubt": [Edit(VERSIONED, "repeated && found == request.desired", "false")],
+    "doubt-without-an-answer": [Edit(VERSIONED, "|| (unanswered && sending.left)", "")],
+    "settling-before-absent": [Edit("src/list/harris.cc", "at.deciding_entry().settled()", "true")],
+    "wrap-guard": [Edit("src/list/harris.cc", "Eras::begins_segment(desired) &&", "false &&")],
+    "minimum-era": [Edit("src/fabric/memory.cc", "chain.era < floor", "false")],
+    "fresh-retire-era": [Edit("src/slots/allocator.cc", "retired_in(now.era())", "retired_in(attempt.era())")],
+    "claim": [Edit("src/slots/allocator.cc", "if (!request.won) continue;", "")],
+    "staged-claim": [Edit("src/slots/new_entry.cc", "&& claim_.won()", "")],
+    "staged-claim-in-one-epoch": [
+        Edit("src/mirror/round.h", "write_block(cas.route_, offset", "write_block(route(cas.route_.home), offset")
     ],
-    "doubt": [Edit("src/mirror/memory.cc", "(in_doubt && on_mirror == desired)", "false")],
-    "mirror-read-before-absent": [
-        Edit(
-            "src/list/harris.cc",
-            "if (!matches()) { if (!co_await settle(search))",
-            "if (!matches()) { if (!co_await search.run())",
-        )
+    "era-of-the-claim": [
+        Edit("src/list/calls.cc", "std::min(latest, block ? block->claim.era() : attempt.era())", "attempt.era()"),
+        Edit("src/slots/new_entry.cc", "FARLIST_CHECK(attempt_.era() <= block.claim.era());", ""),
     ],
-    "floor": [Edit("src/fabric/memory.cc", "chain.era < floor", "false")],
-    "fresh-stamp": [
-        Edit(
-            "src/slots/allocator.cc",
-            "std::optional<EraWord> now = co_await eras_.read(op); while",
-            "const Era cached = homes_.era(); std::optional<EraWord> now = co_await eras_.read(op); while",
-        ),
-        Edit("src/slots/allocator.cc", "retired_in(now->era())", "retired_in(cached)"),
-    ],
-    "claim": [Edit("src/slots/allocator.cc", "if (!change.won) continue;", "")],
-    "era-of-the-claim": [Edit("src/list/calls.cc", "op.era = block->claim.era();", "")],
-    "sweep-waits-for-floors": [Edit("src/upkeep/sweep.cc", "block.claim.era() < horizon &&", "")],
-    "sweep-reads-mirror": [
-        Edit("src/upkeep/sweep.cc", "if (searched) searched = co_await chains_.settle(search);", "")
-    ],
+    "sweep-waits-for-the-safe-era": [Edit("src/upkeep/sweep.cc", "block.claim.era() >= safe_era ||", "")],
     "seal": [
-        Edit("src/mirror/repair.cc", "if (!co_await seal(route, survivor)) co_return false;", ""),
+        Edit("src/mirror/repair.cc", "if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;", ""),
         Edit("src/mirror/repair.cc", "survivor.key = FenceKey::sealed(route.home, route.at.epoch);", ""),
         Edit(
             "src/mirror/repair.cc",
-            "fill(fresh, survivor)) break;",
-            "fill(fresh, survivor)) break; if (!co_await seal(route, survivor)) break;",
+            "!filled) break;",
+            "!filled) break; if (const bool sealed = co_await seal(route, survivor); !sealed) break;",
         ),
     ],
-    "probe": [Edit("src/mirror/memory.h", "memory_.homes_.first_probe(home, serial_)", "false")],
+    "probe": [Edit("src/mirror/round.cc", "std::exchange(probed_, home) != home", "false")],
     "nonce": [Edit("src/mirror/fence_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
 }
 
 # By the story that must fail without them.
 STORIES = {
-    "Mirror.M3_CancelInDoubtDoesNotTakeARivalsMarkForItsOwn": [
-        Edit("src/slots/link.h", "Signature::put(signature)", "0 * signature")
+    "Mirror.M1_ValueOnTheMirrorAloneIsCompletedBeforeItIsShown": [
+        Edit("src/slots/slot.h", "witness.decides(link.word())", "true")
     ],
-    "Mirror.M3_CancelForgetsAWinThatDiedWithTheMirror": [
-        Edit("src/mirror/memory.cc", "now.epoch == at.epoch || mirror_survived", "true")
+    "Mirror.V1_LinkIsDecidedBeforeItIsChangedAgain": [
+        Edit("src/list/calls.cc", "if (!victim.decided()) co_await finish_link(round, victim);", "")
+    ],
+    "Mirror.V2_WinnerReplacesALosersValueOnThePrimaryBeforeItAnswers": [
+        Edit(VERSIONED, "served && sending.on_mirror == sending.on_primary", "served")
+    ],
+    "Mirror.V2_SlowFinisherUndoesNoLaterChange": [Edit(VERSIONED, "&& !is_later(on_primary, on_mirror)", "")],
+    "Mirror.V3_LoserWhoseValueOutlivesTheMirrorHasWon": [Edit(VERSIONED, "|| on_primary ||", "||")],
+    "Mirror.V4_AbsentMakesAnInsertOnThePrimaryAloneALoser": [Edit(VERSIONED, "if (is_later(on_primary, on_mirror))", "if (false)")],
+    "Mirror.V5_InserterInDoubtKnowsItsOwnMarkFromARivals": [
+        Edit("src/slots/link.h", "MarkBits::put(mark)", "MarkBits::put(mark != kUnmarked)")
+    ],
+    "Mirror.V5_CancelLearnsOfItsWinFromAReplyThatComesLate": [Edit(VERSIONED, "if (anonymous)", "if (false)")],
+    "Mirror.V5_CancelForgetsAWinThatDiedWithTheMirror": [Edit(VERSIONED, "now.epoch == at.epoch || mirror_survived", "true")],
+    "Mirror.V6_HintedSlotIsNotDecidedByTheLinkOfAnotherUse": [Edit("src/index/index.cc", "slot.witnessed() &&", "")],
+    "Mirror.V7_LastCopyTakesNoCas": [Edit(VERSIONED, "if (sending.left)", "")],
+    "Eras.E4_SweepFreesNoSlotThatAFailoverCouldStillLink": [
+        Edit("src/upkeep/sweep.cc", "co_await list_.find_settled(attempt, at);", ""),
+        Edit("src/upkeep/sweep.cc", "&& scan.link_unsettled(i)", "&& false"),
+    ],
+    "Eras.E5_VersionDoesNotWrapUnderASleeperThoughNoJanitorRuns": [
+        Edit("src/slots/eras.cc", "round.min_era() <= WrapGuard::When::of(note)", "false")
+    ],
+    "Eras.E6_GenerationWrapsOnlyOnceEveryHomeRefusesOldAttempts": [
+        Edit("src/upkeep/sweep.cc", "|| claim.era() >= eras_.safe_era()", "")
     ],
     "Repair.R4_RepairerThatSeesNoSpareMakesWayForASlowerOne": [Edit("src/mirror/repair.cc", "+ backoff_", "")],
     "Repair.R4_RepairerWithoutADirectoryMakesWayForASlowerOne": [
@@ -109,38 +120,38 @@ STORIES = {
         Edit("src/mirror/batcher.cc", "timely = false;", "")
     ],
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
-        Edit("src/list/unlinker.cc", "*before < burial.victim.key &&", "")
+        Edit("src/list/unlinker.cc", "*before < pending.victim.key &&", "")
     ],
-    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "has_lost &&", "false &&")],
+    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag <= memory_.homes().era()", "false")],
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
         Edit("src/list/unlinker.cc", "backlogs_.find(list.id)", "backlogs_.begin()")
     ],
-    "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/mirror/memory.h", "expiries >= 3", "false")],
+    "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/list/search.cc", "expiries >= tuning::kExpiriesUntilNoIndex", "false")],
     "Search.LastMachineServesReadsPastAHalfMergedPage": [
         Edit("src/index/tree.cc", "(left.left.marked() && writable)", "left.left.marked()")
     ],
     "Search.LastMachineServesReadsPastAPageOfGarbage": [Edit("src/index/tree.cc", "broken && !writable", "false")],
     "Search.LastMachineServesReadsWithoutARoot": [
-        Edit("src/index/tree.cc", "|| !memory_.homes().writable(head_of(list).home())", "")
+        Edit("src/index/tree.cc", "&& memory_.homes().writable(head_of(list).home())", "")
     ],
-    "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/index/tree.cc", "root = *now;", "")],
+    "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/index/tree.cc", "if (!root.page()) root = co_await read_root(attempt, list);", "")],
     "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [
-        Edit("src/list/shortcuts.cc", "std::exchange(op.era, placing->era)", "op.era")
+        Edit("src/list/calls.cc", "attempt.in_era(recent->claim.era())", "attempt")
     ],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
-        Edit("src/upkeep/sweep.cc", "!co_await keeps_its_claim(op, head)", "false")
+        Edit("src/upkeep/sweep.cc", "claim != head.claim.word()", "false")
     ],
     "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
         Edit(
             "src/index/tree.cc",
-            "cas(Page::word(page.self, 0).offset, page.owner.word(),",
+            "cas(Page::word(page.self, 0).offset, owner.word(),",
             "write(Page::word(page.self, 0).offset,",
         )
     ],
     "Sweep.JudgesASlotThatTakesSeveralErasToReach": [
-        Edit("src/upkeep/sweep.cc", "linked || !op.troubled.empty()", "true")
+        Edit("src/upkeep/sweep.cc", "linked.error().home_count != 0", "true")
     ],
-    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "search.stop_after(entry);", "")],
+    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "at.victim = entry.self;", "")],
     "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
         Edit("src/upkeep/janitor.cc", "memory_.repair().needs_directory()", "false")
     ],

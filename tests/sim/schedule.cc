@@ -84,7 +84,15 @@ class Schedule {
 
   bool await_demand(Process& process, Task<> demand) {
     timeline_.trace("p{} must make progress", process.id);
-    if (complete(process, std::move(demand))) return true;
+    // The wait begins anew while finds are being answered: without an index, one for every key
+    // takes long.
+    size_t answered = market_.finds_answered();
+    bool ended = complete(process, std::move(demand));
+    while (!ended && !timeline_.stopped() &&
+           std::exchange(answered, market_.finds_answered()) != market_.finds_answered()) {
+      ended = timeline_.run_until([this] { return ended_; }, kLongestWait);
+    }
+    if (ended) return true;
     if (!timeline_.stopped()) timeline_.fail("p{} is stuck in {}", process.id, market_.demand());
     return false;
   }

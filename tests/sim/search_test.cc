@@ -114,7 +114,8 @@ Page first_leaf(Story& story, const Page& root) {
 TEST(Search, LastMachineServesReadsPastAHalfMergedPage) {
   expect_reads_on_the_last_machine([](Story& story, const Page& root) {
     const Page leaf = first_leaf(story, root);
-    story.forge(Page::word(leaf.self, Slot::kLinkWord), Link::mark(leaf.left.target(), 0).word());
+    story.forge(Page::word(leaf.self, Slot::kLinkWord),
+                leaf.left.pointing_to(leaf.left.target(), Link::kAnonymous).word());
   });
 }
 
@@ -140,18 +141,19 @@ TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {
   }
   story.run(client, engine.settle());
   const Slot start = story.on_primary(slot_of(handles[0]));
-  story.run(client, engine.tree().put(engine.memory().begin(), story.list(), 0, start.key,
-                                      Cell::of(start), true));
+  engine.tree().put({story.list(), 0, true, start.key, Cell::of(start)});
+  story.run(client, engine.settle());
 
-  Op op = engine.memory().begin();
-  op.deadline += 100 * kSecond;
-  Search search(engine.memory(), engine.index(), op, story.list(), tied(6));
-  search.know(start);
+  Operation operation = engine.memory().begin();
+  operation.deadline += 100 * kSecond;
+  Position at(story.list(), tied(6), Position::Goal::kGap);
+  at.seen.emplace_back(start).set_link(start.link);
   for (uint64_t id = 0; id < 6; ++id) mark_and_crash(story, handles[id]);
 
-  ASSERT_TRUE(story.run(client, search.run()));
-  EXPECT_EQ(search.pred().self, head_of(story.list()));
-  EXPECT_EQ(search.next(), slot_of(handles[6]));
+  ASSERT_TRUE(
+      story.run(client, engine.list().find({operation, engine.memory().homes().era()}, at)));
+  EXPECT_EQ(at.pred().self, head_of(story.list()));
+  EXPECT_EQ(at.next(), slot_of(handles[6]));
 }
 
 }  // namespace

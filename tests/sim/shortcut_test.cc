@@ -15,7 +15,7 @@ TEST(Shortcut, YoungEntryIsMarkedWithoutALook) {
   Caller& owner = story.new_puppet();
   ASSERT_EQ(story.insert(owner, 20), "ok");
   story.run(owner, owner.process().client().settle());
-  EXPECT_EQ(round_trips_to_cancel(story, owner, 20), 2U);
+  EXPECT_EQ(round_trips_to_cancel(story, owner, 20), 1U);
   EXPECT_EQ(story.walk(), (Prices{10, 30}));
 }
 
@@ -25,7 +25,7 @@ TEST(Shortcut, LinkThatHasChangedCostsOneRoundTrip) {
   ASSERT_EQ(story.insert(owner, 20), "ok");
   story.run(owner, owner.process().client().settle());
   ASSERT_EQ(story.insert(story.new_puppet(), 25), "ok");
-  EXPECT_EQ(round_trips_to_cancel(story, owner, 20), 3U);
+  EXPECT_EQ(round_trips_to_cancel(story, owner, 20), 2U);
   EXPECT_EQ(story.walk(), (Prices{10, 25, 30}));
 }
 

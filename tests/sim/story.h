@@ -73,7 +73,17 @@ class Story {
   // Until all of those have acted.
   void await_cues();
 
-  // The two steps of a link's change.
+  // The call's first CAS of a link reaches only one copy, and the client then crashes.
+  enum Side : uint8_t { kMirror, kPrimary };
+  template <typename T>
+  void leave_half_done(Side reached, Caller& client, Task<T> call) {
+    befall(client, reached == kMirror ? link_on_primary() : link_on_mirror(), Fate::kLost);
+    start(client, std::move(call));
+    await_cues();
+    client.process().crash();
+  }
+
+  // The two halves of a link's change.
   Cue link_on_mirror() const;
   Cue link_on_primary() const;
   Cue slot_write() const;

@@ -54,9 +54,11 @@ TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
   story.unflag(slot_word(head, Slot::kOwnerWord));
   Caller& sweeper = start_judging(story, read_of_the_catalogue());
   story.pass_eras(kLag + 1);  // The slot could now be another head of the same name.
+  const Slot before = story.on_primary(head);
+  const uint64_t owner = reuse(story, slot_word(head, 0), before.owner, before.claim);
   finish_judging(story, sweeper);
   EXPECT_GE(stats(sweeper).expired, 1U);
-  EXPECT_FALSE(story.on_primary(head).owner.linked());
+  EXPECT_EQ(story.on_primary(head).owner.word(), owner);
 }
 
 TEST(Sweep, FlagsNoHeadWhoseSlotWasReusedWithinItsEra) {

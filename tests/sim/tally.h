@@ -10,11 +10,13 @@
 namespace farlist::sim {
 
 // Whether this is the build with narrow tags and pages.
-constexpr bool kNarrow = FARLIST_VERSION_BITS < 23;
+constexpr bool kNarrow = FARLIST_VERSION_BITS < 22;
 
 enum class Rare : uint8_t {
   kLostRace,
   kHelp,
+  kSplitCas,
+  kBump,
   kDoubt,
   kExpiry,
   kReuse,
@@ -37,7 +39,6 @@ enum class Rare : uint8_t {
   kScribble,
   kGenerationWrap,
   kVersionWrap,
-  kBeyondBounds,
 };
 
 struct RareInfo {
@@ -49,6 +50,8 @@ struct RareInfo {
 constexpr std::array kRareInfos{
     RareInfo{"a CAS lost to a rival's"},
     RareInfo{"a client completed another's change"},
+    RareInfo{"a loser's value was replaced on a primary"},
+    RareInfo{"a value on a primary alone was made a loser"},
     RareInfo{"a CAS was in doubt"},
     RareInfo{"a floor refused an attempt"},
     RareInfo{"a slot was reused"},
@@ -71,9 +74,8 @@ constexpr std::array kRareInfos{
     RareInfo{"a page was scribbled on"},
     RareInfo{"a pointer's generation wrapped", true},
     RareInfo{"a link's version wrapped", true},
-    RareInfo{"a schedule was cut short at a tag's bound", true},
 };
-static_assert(kRareInfos.size() == static_cast<size_t>(Rare::kBeyondBounds) + 1);
+static_assert(kRareInfos.size() == static_cast<size_t>(Rare::kVersionWrap) + 1);
 
 struct Tally {
   std::array<uint64_t, kRareInfos.size()> counts{};

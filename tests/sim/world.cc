@@ -83,8 +83,8 @@ Slot World::slot(Site site, Pointer pointer) {
 Page World::page(Site site, Pointer pointer) {
   Page page;
   page.self = pointer;
-  std::memcpy(static_cast<void*>(&page), &words(site)[Page::word(pointer, 0).offset / kWordBytes],
-              Page::kWords * kWordBytes);
+  std::memcpy(static_cast<void*>(static_cast<PageWords*>(&page)),
+              &words(site)[Page::word(pointer, 0).offset / kWordBytes], Page::kWords * kWordBytes);
   return page;
 }
 

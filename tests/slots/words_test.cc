@@ -32,11 +32,32 @@ TEST(Link, VersionWrapsWithoutTouchingTheMarkOrTheTarget) {
   EXPECT_EQ(last.pointing_to(kLargest), first);
 }
 
-TEST(Link, MarksOfRivalsDiffer) {
-  const Link mark = Link::mark(Pointer(1, 2, 3), ~uint64_t{0});
+TEST(Link, MarkKeepsCountingVersions) {
+  const Link link = Link(kLargest).pointing_to(kLargest);
+  const Link mark = link.pointing_to(Pointer(1, 2, 3), Link::kAnonymous);
   EXPECT_TRUE(mark.marked());
   EXPECT_EQ(mark.target(), Pointer(1, 2, 3));
-  EXPECT_NE(mark, Link::mark(Pointer(1, 2, 3), 1));
+  EXPECT_TRUE(is_later(mark.word(), link.word()));
+  EXPECT_NE(mark, link.pointing_to(Pointer(1, 2, 3), Link::kByInserter));
+  EXPECT_EQ(fmt::format("{}", mark), "1:2.3 v2 marked");
+}
+
+TEST(Version, LaterHoldsAcrossTheWrapAndForLessThanHalfOfAll) {
+  EXPECT_TRUE(is_later(0, Version::kMax));
+  EXPECT_FALSE(is_later(Version::kMax, 0));
+  EXPECT_FALSE(is_later(5, 5));
+  EXPECT_TRUE(is_later(Version::kMax / 2, 0));
+  EXPECT_FALSE(is_later(Version::kMax / 2 + 1, 0));
+}
+
+TEST(Claim, IsParkedBeforeItsGenerationWraps) {
+  Claim claim;
+  for (uint64_t use = 1; use < Pointer::kGenerations; ++use) {
+    ASSERT_TRUE(claim.free(2));
+    claim = claim.taken_in(1).retired_in(1);
+  }
+  EXPECT_FALSE(claim.free(kTimeless));
+  EXPECT_TRUE(claim.unparked().free(2));
 }
 
 TEST(Claim, IsFreeOnlyOnceTheFloorHasPassedItsStamp) {

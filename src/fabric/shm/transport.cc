@@ -174,7 +174,7 @@ class ShmTransport final : public Transport {
     return other ? std::optional(Refusal::kOtherIncarnation) : std::nullopt;
   }
 
-  bool crowded() const override { return pacer_.crowded(); }
+  bool crowded() const { return pacer_.crowded(); }
   Nanos now() override { return now_ = monotonic_now(); }
 
  private:

@@ -1,0 +1,28 @@
+// The numbers of src/index. They bear on speed alone, and journal/hints.md has the measurements.
+#pragma once
+
+#include "base/time.h"
+#include "index/page.h"
+
+namespace farlist::tuning {
+
+// In cells. A page splits before it is full, so that it has room for what arrives meanwhile.
+constexpr uint32_t split_at(uint8_t level) { return Page::capacity(level) * 4 / 5; }
+constexpr uint32_t sparse_at(uint8_t level) { return Page::capacity(level) / 5; }
+constexpr uint32_t most_after_merge(uint8_t level) { return Page::capacity(level) * 3 / 5; }
+// Where pages are short, a list with no more entries than this gives its only page back.
+constexpr uint32_t kFewestWorthAPage = Page::capacity(0) / 4;
+
+// A page costs as much as 16 slots, so a list gets its first after about this many inserts.
+constexpr uint64_t kInsertsBeforeIndex = 4;
+// A list whose root is no higher than this keeps its pages in the home of its head.
+constexpr uint8_t kHighestRootInOneHome = 1;
+
+constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
+constexpr size_t kMostRestoring = 8;      // Batches of hints, side by side.
+constexpr uint64_t kMovesLeftBeforeTellingParent = 8;
+constexpr int kPutTries = 10;
+constexpr int kWaitsForSplit = 3;
+constexpr Nanos kSplitRoundTrips = 8;
+
+}  // namespace farlist::tuning

@@ -1,0 +1,51 @@
+// The calls on one key. Each function is one attempt, for Memory::retry to repeat. It gives the
+// algorithm (harris.h) a position to start from, and afterwards tells the index and the unlinker.
+#pragma once
+
+#include "list/unlinker.h"
+
+namespace farlist {
+
+class Calls {
+ public:
+  Calls(Memory& memory, Allocator& slots, Locality& locality, Index& index, Search& search,
+        HarrisList& list)
+      : memory_(memory), slots_(slots), locality_(locality), index_(index), search_(search), list_(list),
+        unlinker_(memory, slots, search, list) {}
+
+  // No chain that links the entry is newer than `latest`.
+  Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry, Era latest = kTimeless);
+  // The handle's slot, if it is not null, says where the entry was put.
+  Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
+  Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
+  Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
+
+  // What a client knows of one list among thousands is seldom in the processor's cache.
+  void prefetch(List list, const Key& key) {
+    index_.tree().prefetch(list);
+    recent_.prefetch(list, key);
+  }
+
+ private:
+  bool takes_from_stock(List list);
+  Task<Result<uint64_t>> find_when_full(Operation& operation, List list, const Key& key);
+  Task<Change> conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Change> step);
+  Task<Result<bool>> was_linked(Attempt attempt, const Slot& entry);
+  void publish(Attempt attempt, Position& at, const Slot& entry);
+  Task<Change> cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark);
+  Task<Change> cancel_by_key(Attempt attempt, List list, const Key& key);
+  Task<Change> mark_if(Attempt attempt, Position& at, std::optional<uint64_t> expected,
+                       NewEntry* replacement);
+
+  Memory& memory_;
+  Allocator& slots_;
+  Locality& locality_;
+  Index& index_;
+  Search& search_;
+  HarrisList& list_;
+  RecentInserts recent_;
+  uint32_t inserts_from_stock_ = 0;  // Still to come, since one found no slot near its leaf.
+  Unlinker unlinker_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <vector>
+
+#include "index/index.h"
+#include "slots/slot_access.h"
+
+namespace farlist {
+
+// Where a key is in a list, as one attempt has found out: Harris's two neighbours, `pred` and `next`,
+// and the copies of entries that led to them.
+//
+// I1: `pred` is the head, or was unmarked and in the list at some time during this attempt.
+// I2: `pred.key < key <= next.key`, and only marked entries lay between the two.
+// I3: A marked link never changes. So while pred's link is the same, I2 still holds, and a CAS on
+//     that one word validates the whole position.
+class Position : public Query {
+ public:
+  // What the search is for, which decides where it may stop.
+  enum class Goal : uint8_t {
+    kGap,        // Both neighbours. `next` may be marked if its key is greater.
+    kEntry,      // The entry with the key. If there is one, `pred` may be unknown.
+    kFirstLive,  // The first unmarked entry at or after the key.
+  };
+
+  Position(List list, const Key& key, Goal goal)
+      : Query{.list = list, .wants_pred = goal != Goal::kEntry, .key = key}, goal(goal) {}
+
+  Slot& pred() { return seen[pred_]; }
+  Pointer next() const { return next_; }
+  // The unmarked entry with the key, or null.
+  Slot* found() { return found_ == kNone ? nullptr : &seen[found_]; }
+  // The entry whose link says whether the key is present.
+  Slot& deciding_entry() { return seen[found_ == kNone ? pred_ : found_]; }
+  bool passed_marked() { return pred().link.target() != next_; }
+
+  // Where a new entry at the key belongs: with its leaf, or else with the list's head.
+  HomeId home_for_entry() const { return (leaf.page ? leaf.page : head_of(list)).home(); }
+
+  // For the search itself.
+
+  Slot* copy_of(Pointer slot) { return farlist::copy_of(seen, slot); }
+  // Makes `pred` the best start among the copies. False if there is none.
+  bool choose_start() {
+    const Slot* best = last_before(seen, key);
+    if (best == nullptr) best = copy_of(head_of(list));
+    if (best == nullptr) return false;
+    set_pred(*best);
+    just_begun = false;
+    return true;
+  }
+  // Whether a copy ends a search for the entry by itself. Following links up to it could take long:
+  // they may lead through the growing end of a price level.
+  bool has_entry() {
+    if (goal != Goal::kEntry) return false;
+    const auto slot = std::ranges::find_if(seen, [&](const Slot& slot) {
+      return slot.key == key && !slot.link.marked() && slot.self != head_of(list);
+    });
+    return slot != seen.end() && stop_at(slot->self, slot);
+  }
+  void set_pred(const Slot& copy) { pred_ = &copy - seen.data(); }
+  // Ends the search, and returns whether `copy` is the entry with the key.
+  bool stop_at(Pointer next, const Slot* copy) {
+    const bool present = copy != nullptr && copy->key == key && !copy->link.marked();
+    next_ = next;
+    found_ = present ? copy - seen.data() : kNone;
+    return present;
+  }
+
+  const Goal goal;
+  bool just_begun = false;       // The index has been asked, and no start has been chosen since.
+  uint32_t hops = 0;             // Links followed without a hint.
+  uint32_t hops_until_seek = 4;  // When the index is asked again.
+  Pointer victim;                // If set, the search ends just past this marked entry.
+  std::vector<Slot> unhinted;    // Passed by hops, and in need of hints.
+
+ private:
+  static constexpr uint32_t kNone = ~uint32_t{0};
+
+  uint32_t pred_ = 0;
+  uint32_t found_ = kNone;
+  Pointer next_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,78 @@
+// Which nodes one client suspects of having failed. A suspicion starts a repair and makes chains
+// for the node fail at once. It decides when to act, and never what to answer.
+#pragma once
+
+#include <vector>
+
+#include "fabric/wire.h"
+#include "mirror/rtt_estimator.h"
+
+namespace farlist {
+
+class FailureDetector {
+ public:
+  using NodeId = fabric::NodeId;
+
+  bool knows(NodeId node) const {
+    return !suspects(node) || (node < nodes_.size() && nodes_[node].known);
+  }
+  // A node that has not been introduced counts as suspected.
+  bool suspects(NodeId node) const { return node >= trusted_.size() || !trusted_[node]; }
+
+  // Forgets all that was known of the node, as for a new process.
+  void introduce(NodeId node) {
+    if (node >= nodes_.size()) nodes_.resize(node + 1);
+    trusted_.resize(nodes_.size());
+    nodes_[node] = {.known = true};
+    trusted_[node] = true;
+  }
+
+  // Returns whether the suspicion is new.
+  bool suspect(NodeId node, Nanos now) {
+    nodes_[node].avoided_until = now + kTimeoutsAvoided * rtt_.timeout();
+    return set_trusted(node, false);
+  }
+  // Returns whether the node had been suspected, and so wrongly.
+  bool heard_from(NodeId node) {
+    if (!suspects(node)) [[likely]]
+      return false;
+    rtt_.misjudged();
+    return set_trusted(node, true);
+  }
+
+  // Whether chains for a suspected node should fail without being sent. That lapses unless probes
+  // keep failing, so that a client that has been idle does not act on old news.
+  bool avoids(NodeId node, Nanos now) const {
+    return !knows(node) || now < nodes_[node].avoided_until;
+  }
+  // Whether it is time to ask a suspected node again if it is back. If so, notes that it was asked.
+  bool take_probe(NodeId node, Nanos now) {
+    if (!knows(node) || now - nodes_[node].probed_at < rtt_.timeout() / 2) return false;
+    nodes_[node].probed_at = now;
+    return true;
+  }
+
+  RttEstimator& rtt() { return rtt_; }
+  const RttEstimator& rtt() const { return rtt_; }
+
+ private:
+  static constexpr Nanos kTimeoutsAvoided = 4;
+
+  struct Node {
+    bool known = false;
+    Nanos avoided_until = 0;
+    Nanos probed_at = 0;
+  };
+
+  bool set_trusted(NodeId node, bool trusted) {
+    const bool changed = trusted_[node] != trusted;
+    trusted_[node] = trusted;
+    return changed;
+  }
+
+  std::vector<bool> trusted_;  // Apart from `nodes_`, since every chain looks at it.
+  RttEstimator rtt_;
+  std::vector<Node> nodes_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,130 @@
+#include "mirror/round.h"
+
+#include <algorithm>
+
+#include "mirror/memory.h"
+
+namespace farlist {
+
+void Attempt::Interrupt::await_suspend(std::coroutine_handle<> /*waiter*/) const {
+  operation.awaited_ = nullptr;
+  operation.interruption_ = why;
+  operation.memory->scheduler().wake(operation.handler_);
+}
+
+// The interrupted frames have not been destroyed yet, so the round that they awaited is still there.
+Interruption Attempt::diagnose(Operation& operation) {
+  if (operation.awaited_ == nullptr) return operation.interruption_;
+  operation.awaited_->batch_.conclude();
+  const Step<void> outcome = operation.awaited_->outcome();
+  return outcome ? Interruption() : outcome.error();  // If it was served, it was too late.
+}
+
+Round::Round(Attempt attempt)
+    : batch_(attempt.memory().batcher(), attempt.operation().urgency),
+      homes_(attempt.memory().homes()),
+      attempt_(attempt),
+      news_(homes_.news()) {}
+
+void Round::probe(HomeId home) {
+  const Route route = this->route(home);
+  if (route.mirrored() && std::exchange(probed_, home) != home) on_mirror(route);
+}
+
+void Round::read_each(Address address, uint32_t count, uint32_t stride, void* results,
+                      void* others) {
+  const Route route = this->route(address.home);
+  if (others != nullptr) {
+    batch_.add(hint_copy(route), era(), others).read_each(address.offset, count, stride);
+  } else {
+    probe(address.home);
+  }
+  on_primary(route, results).read_each(address.offset, count, stride);
+}
+
+void Round::write(Address address, std::span<const uint64_t> words) {
+  const Route route = this->route(address.home);
+  on_mirror(route).write(address.offset, words);
+  on_primary(route).write(address.offset, words);
+}
+
+void Round::write_block(const Route& route, uint32_t offset, std::span<const uint64_t> words,
+                        const StagedCas* commit) {
+  const auto add_writes = [&](Chain& chain) {
+    chain.write(offset + kWordBytes, words.subspan(1)).write(offset, words[0]);
+  };
+  {
+    Chain chain = on_mirror(route);
+    add_writes(chain);
+  }
+  Chain chain = on_primary(route);
+  if (commit != nullptr) chain.cas(commit->offset_, commit->expected_, commit->desired_);
+  add_writes(chain);
+  probed_ = route.home;
+}
+
+void Round::propose(StagedCas& cas, const CasRequest& request) {
+  cas.route_ = route(request.address.home);  // The second step must go to the same epoch (M2).
+  cas.offset_ = request.address.offset;
+  cas.expected_ = request.expected;
+  cas.desired_ = cas.found_ = request.desired;
+  Chain chain = on_mirror(cas.route_, &cas.found_);
+  note_change(chain);
+  chain.cas(cas.offset_, cas.expected_, cas.desired_);
+}
+
+void Round::suspend(std::coroutine_handle<> waiter) {
+  Operation& operation = attempt_.operation();
+  operation.awaited_ = this;
+  batch_.wake(attempt_.memory().late(operation) ? operation.handler_ : waiter, operation.handler_);
+}
+
+void Round::conclude() {
+  if (batch_.size() == 0) return;
+  batch_.conclude();
+  std::ignore = outcome();
+  clear();
+}
+
+void Round::clear() {
+  batch_.clear();
+  news_before_ = std::exchange(news_, homes_.news());
+  probed_ = kMaxHomes;
+}
+
+Step<void> Round::outcome() {
+  Operation& operation = attempt_.operation();
+  ++operation.cost.round_trips;
+  min_era_ = batch_.min_era();
+  if (min_era_result_ != nullptr) *std::exchange(min_era_result_, nullptr) = min_era_;
+  if (min_era_ != kTimeless) homes_.learn_era(min_era_ + kLag);
+  if (batch_.failures().empty()) [[likely]] return {};
+
+  Memory& memory = attempt_.memory();
+  Interruption why;
+  bool expired = false;
+  for (const Completion& failure : batch_.failures()) {
+    if (failure.status == Completion::kExpired) {
+      homes_.learn_era(failure.min_era() + kLag);
+      expired = true;
+      continue;
+    }
+    homes_.learn(failure);
+    // Nobody follows a hint into a home that is known to be lost, so a chain that had no site to go
+    // to was for something needed. If the loss is only now known, the next attempt will tell.
+    if (homes_.lost(failure.home) && !failure.site.exists()) why.fatal = Error::kLost;
+    if (homes_.lost(failure.home) || homes_.moved_since(failure.home, news_)) continue;
+    memory.repair().start(failure.home);
+    const auto noted = std::span(why.homes).first(why.home_count);
+    if (noted.size() < why.homes.size() && std::ranges::count(noted, failure.home) == 0) {
+      why.homes[why.home_count++] = failure.home;
+    }
+  }
+  if (expired) {
+    ++memory.stats().expired;
+    ++operation.expiries;
+  }
+  return tl::unexpected(why);
+}
+
+}  // namespace farlist

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <span>
+
+#include "mirror/attempt.h"
+#include "mirror/homes.h"
+#include "mirror/version.h"
+
+namespace farlist {
+
+// A CAS of a plain word: one that is not versioned, and never holds the same value twice.
+struct CasRequest {
+  Address address;
+  uint64_t expected = 0;
+  uint64_t desired = 0;
+  bool won = false;  // False also if the outcome is unknown.
+};
+
+// Such a CAS, whose two steps go into two rounds of the caller's choosing.
+class StagedCas {
+ public:
+  // After the round in which it was proposed.
+  bool won() const { return found_ == expected_; }
+
+ private:
+  friend class Round;
+  friend class Memory;
+
+  Route route_;
+  uint32_t offset_ = 0;
+  uint64_t expected_ = 0;
+  uint64_t desired_ = 0;
+  uint64_t found_ = 0;
+};
+
+// One round trip of one attempt, to any number of homes. Add what is to share it, and await `run`.
+// Results are stored as the replies arrive, so their targets must stay where they are until then.
+class [[nodiscard]] Round {
+ public:
+  explicit Round(Attempt attempt);
+
+  // Reads plain words, which have taken effect once the primary has them. A deposed primary may
+  // still answer, so the mirror is probed to see that the epoch stands (R1).
+  void read(Address address, uint32_t words, void* results) {
+    probe(address.home);
+    on_primary(route(address.home), results).read(address.offset, words);
+  }
+  // The same for `count` words that lie `stride` bytes apart. Can also give the other copy's.
+  void read_each(Address address, uint32_t count, uint32_t stride, void* results,
+                 void* others = nullptr);
+
+  // Reads blocks of one home whose second word is versioned, each with its witness. A `Block` has
+  // `kWords` words at its start, an `address()` and a `witness`.
+  template <typename Block>
+  void read_blocks(std::span<Block> blocks);
+  // Writes a block to both copies. Its first word goes last, so that a reader who finds that word
+  // finds the others too.
+  void write_block(Address address, std::span<const uint64_t> words) {
+    write_block(route(address.home), address.offset, words, nullptr);
+  }
+  void write(Address address, std::span<const uint64_t> words);
+
+  // The first step of a CAS, which decides who wins.
+  void propose(StagedCas& cas, const CasRequest& request);
+  // Its second step, and behind it the writing of a block in the same home. Requires that it won.
+  void commit_and_write(const StagedCas& cas, uint32_t offset, std::span<const uint64_t> words) {
+    write_block(cas.route_, offset, words, &cas);
+  }
+
+  // *Hints* are words on which no answer depends, such as the index. They are read from one copy,
+  // unchecked, and the other copy follows lazily, so that most of them outlive a failover.
+  Chain read_hints(HomeId home, Results results) {
+    return batch_.add(hint_copy(route(home)), era(), results);
+  }
+  // `add_verbs` is called with a Chain for each copy.
+  template <typename AddVerbs>
+  void change_hints(HomeId home, Results results, const AddVerbs& add_verbs);
+
+  struct [[nodiscard]] Wait {
+    Round& round;
+    bool await_ready() const { return round.batch_.size() == 0; }
+    void await_suspend(std::coroutine_handle<> waiter) const { round.suspend(waiter); }
+    void await_resume() const { round.conclude(); }
+  };
+  // Interrupts the attempt unless every chain is served and the deadline has not passed. Afterwards
+  // the Round is empty, and can be used again.
+  Wait run() { return {*this}; }
+  // The least minimum era of the regions that served the last `run`.
+  Era min_era() const { return min_era_; }
+  // Has that stored by the next `run`, for a caller that will not see the Round again.
+  void report_min_era(Era* result) { min_era_result_ = result; }
+
+  Attempt attempt() const { return attempt_; }
+  Era era() const { return attempt_.era(); }
+
+ private:
+  friend class Attempt;
+  friend class Memory;
+
+  static Copy hint_copy(const Route& route) {
+    return route.mirrored() ? route.mirror() : route.primary();
+  }
+
+  Route route(HomeId home) const { return homes_.route(home); }
+  Chain on_primary(const Route& route, Results results = {}) {
+    return batch_.add(route.primary(), era(), results);
+  }
+  Chain on_mirror(const Route& route, Results results = {}) {
+    return batch_.add(route.mirror(), era(), results);
+  }
+  // Tells the sweep that the home is not idle. Keeping the era, which is timeless, does not count.
+  void note_change(Chain& chain) const {
+    if (era() != kTimeless) chain.write(header::kLastChange, homes_.era());
+  }
+  void probe(HomeId home);
+  void write_block(const Route& route, uint32_t offset, std::span<const uint64_t> words,
+                   const StagedCas* commit);
+
+  void suspend(std::coroutine_handle<> waiter);
+  void conclude();
+  // After `batch_` was awaited directly: counts the round trip, and acts on its failures.
+  Step<void> outcome();
+  void clear();
+
+  Batch batch_;
+  Homes& homes_;
+  Attempt attempt_;
+  Era min_era_ = 0;
+  Era* min_era_result_ = nullptr;
+  uint32_t news_;             // Homes::news, from before the first chain was added.
+  uint32_t news_before_ = 0;  // The same for the last `run`.
+  HomeId probed_ = kMaxHomes;
+};
+
+template <typename Block>
+void Round::read_blocks(std::span<Block> blocks) {
+  constexpr Results::Scanner kWhole = [](void* target, std::span<const uint64_t> words) {
+    for (auto* block = static_cast<Block*>(target); !words.empty(); ++block) {
+      std::memcpy(static_cast<void*>(block), words.data(), Block::kWords * kWordBytes);
+      words = words.subspan(Block::kWords);
+    }
+  };
+  constexpr Results::Scanner kWitnesses = [](void* target, std::span<const uint64_t> words) {
+    for (auto* block = static_cast<Block*>(target); !words.empty(); ++block) {
+      block->witness = {words[0], words[1]};
+      words = words.subspan(Witness::kWords);
+    }
+  };
+  const auto add_reads = [&](Chain&& chain, uint32_t words) {
+    for (const Block& block : blocks) chain.read(block.address().offset, words);
+  };
+  // A home without a mirror takes no writes, so its one copy is its own witness.
+  const Route route = this->route(blocks.front().address().home);
+  add_reads(batch_.add(hint_copy(route), era(), {blocks.data(), kWhole}), Block::kWords);
+  add_reads(on_primary(route, {blocks.data(), kWitnesses}), Witness::kWords);
+}
+
+template <typename AddVerbs>
+void Round::change_hints(HomeId home, Results results, const AddVerbs& add_verbs) {
+  const Route route = this->route(home);
+  add_verbs(batch_.add(hint_copy(route), era(), results));
+  if (route.mirrored()) add_verbs(homes_.batcher().post(route.primary(), era(), Urgency::kLater));
+}
+
+}  // namespace farlist

@@ -1,0 +1,175 @@
+// The mirrored CAS in one round trip. V1 and the like are rules in docs/rules.md.
+#include <algorithm>
+
+#include "mirror/memory.h"
+
+namespace farlist {
+namespace {
+
+// What the mirror replied, in time or late, to one sending of a CAS.
+struct MirrorReply {
+  Placement at;
+  LateResult found;
+
+  // Whether that sending won, on a mirror whose memory the placement `now` still has. A repair
+  // replaces at most one copy, so a new primary beside the same mirror was filled from that mirror.
+  bool proves_win(uint64_t expected, const Placement& now) const {
+    const bool mirror_survived = now.epoch == at.epoch + 1 && now.mirror == at.mirror &&  //
+                                 now.primary != at.primary;
+    return *found == expected && (now.epoch == at.epoch || mirror_survived);
+  }
+};
+
+}  // namespace
+
+// One sending of a CAS to both copies, and what it found on each.
+struct Memory::Sending {
+  Route route;
+  uint32_t first_chain = 0;  // In the round: the mirror's. The primary's follows it.
+  bool left = false;         // False if neither copy was sent it.
+  uint64_t on_mirror = 0;
+  uint64_t on_primary = 0;
+  LateResult late_reply;
+};
+
+void Memory::send(Round& round, const VersionedCas& request, Sending& sending) {
+  const auto& [address, expected, desired, anonymous] = request;
+  sending.route = homes_.route(address.home);
+  sending.first_chain = round.batch_.size();
+  sending.on_mirror = sending.on_primary = desired;
+  if (anonymous) round.batch_.listen_late(&sending.late_reply);
+  {
+    Chain chain = round.on_mirror(sending.route, &sending.on_mirror);
+    round.note_change(chain);
+    chain.cas(address.offset, expected, desired);
+  }
+  // If the mirror is suspected or missing, the primary must not get the CAS by itself.
+  sending.left = round.batch_[sending.first_chain].status != Completion::kUnsent;
+  Chain chain = round.on_primary(sending.route, &sending.on_primary);
+  if (sending.left) chain.cas(address.offset, expected, desired);
+}
+
+Task<CasResult> Memory::cas(Round& round, VersionedCas request) {
+  FARLIST_DEBUG_CHECK(Version::of(request.desired) == Version::of(next_version(request.expected)));
+  Sending sending;
+  send(round, request, sending);
+  const bool served = co_await round.batch_.run();
+  if (served && sending.on_mirror == sending.on_primary) [[likely]] {
+    std::ignore = round.outcome();
+    round.clear();
+    // If it won, the linearization point was the later of the two CASes.
+    const bool won = sending.on_mirror == request.expected;
+    co_return CasResult{won ? CasResult::kWon : CasResult::kLost, sending.on_mirror};
+  }
+  const CasResult result = co_await resolve(round, request, sending);
+  co_return result;
+}
+
+// Takes over when the copies gave different answers, or one of them gave none.
+Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sending) {
+  const Attempt attempt = round.attempt();
+  const uint64_t expected = request.expected;
+  const auto after = [&](uint64_t found) { return found == expected ? request.desired : found; };
+  std::vector<MirrorReply> replies;
+  for (bool repeated = false;; repeated = true) {
+    const Completion mirror = round.batch_[sending.first_chain];
+    const Completion primary = round.batch_[sending.first_chain + 1];
+    Step<void> step = round.outcome();
+    round.clear();
+    const bool won = mirror.served() && sending.on_mirror == expected;
+    if (mirror.served() && primary.served()) {
+      step = co_await bring_primary_up(attempt, sending.route, request.address.offset,
+                                       after(sending.on_mirror), after(sending.on_primary));
+    }
+
+    if (step) {  // What the mirror holds is decided.
+      if (won) co_return CasResult{CasResult::kWon};
+      const uint64_t found = sending.on_mirror;
+      if (repeated && found == request.desired) {
+        const auto proves_win = [&](const MirrorReply& earlier) {
+          return earlier.proves_win(expected, sending.route.at);
+        };
+        const bool own = !request.anonymous || std::ranges::any_of(replies, proves_win);  // V5
+        co_return CasResult{own ? CasResult::kWon : CasResult::kUnknown};
+      }
+      if (repeated && is_later(found, request.desired)) {
+        co_return CasResult{CasResult::kUnknownButOver};
+      }
+      co_return CasResult{CasResult::kLost, found};
+    }
+
+    // A failover keeps either copy, so a value that may be on one of them may yet be decided (V3).
+    const bool on_primary = primary.served() && sending.on_primary == expected;
+    const bool unanswered =
+        mirror.status == Completion::kUnanswered || primary.status == Completion::kUnanswered;
+    const bool in_doubt = repeated || won || on_primary || (unanswered && sending.left);
+    if (!in_doubt) co_await attempt.interrupt(step.error());
+    if (!repeated) ++stats().doubts;
+    if (won) sending.late_reply = std::make_shared<uint64_t>(expected);
+    if (sending.late_reply) replies.push_back({sending.route.at, std::move(sending.late_reply)});
+
+    // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
+    // and under the original era (M3).
+    if (mirror.status == Completion::kExpired || primary.status == Completion::kExpired) {
+      co_return CasResult{CasResult::kUnknown};
+    }
+    const Result<void> ready = co_await recover(attempt.operation(), step.error());
+    if (!ready) co_return CasResult{CasResult::kUnknown};
+    send(round, request, sending);
+    co_await round.batch_.run();
+  }
+}
+
+// Replaces what the primary holds until that is `on_mirror` or later. A value of the same version is
+// a loser's. Nothing is ever copied the other way, and nothing later is ever replaced (V2).
+Task<Step<void>> Memory::bring_primary_up(Attempt attempt, Route route, uint32_t offset,
+                                          uint64_t on_mirror, uint64_t on_primary) {
+  Round round(attempt);
+  while (on_primary != on_mirror && !is_later(on_primary, on_mirror)) {
+    const uint64_t expected = on_primary;
+    round.on_primary(route, &on_primary).cas(offset, expected, on_mirror);
+    co_await round.batch_.run();
+    const Step<void> step = round.outcome();
+    if (!step) co_return step;
+    round.clear();
+    if (on_primary != expected) continue;
+    ++stats().helps;
+    break;
+  }
+  co_return Step<void>();
+}
+
+Task<> Memory::finish(const Round& read, Address address, uint64_t seen, Witness& witness) {
+  const Attempt attempt = read.attempt();
+  // `seen` is the mirror's value only in the epoch in which it was read (M2).
+  if (homes_.moved_since(address.home, read.news_before_)) co_await attempt.interrupt();
+  const Step<void> step = co_await bring_primary_up(attempt, homes_.route(address.home),
+                                                    address.offset, seen, witness.word);
+  if (!step) co_await attempt.interrupt(step.error());
+  witness.word = seen;
+}
+
+Task<uint64_t> Memory::settle(Attempt attempt, Address address) {
+  const Route route = homes_.route(address.home);
+  uint64_t on_mirror = 0;
+  uint64_t on_primary = 0;
+  Round round(attempt);
+  round.batch_.add(Round::hint_copy(route), attempt.era(), &on_mirror).read(address.offset);
+  round.on_primary(route, &on_primary).read(address.offset);
+  co_await round.run();
+
+  // The primary may hold a value that its author never got to the mirror, and that a failover would
+  // make real. Using up that value's version on the mirror makes it a loser (V4).
+  if (is_later(on_primary, on_mirror)) {
+    const uint64_t expected = on_mirror;
+    round.on_mirror(route, &on_mirror).cas(address.offset, expected, next_version(expected));
+    co_await round.run();
+    if (on_mirror == expected) on_mirror = next_version(expected);
+  }
+  const Step<void> step =
+      co_await bring_primary_up(attempt, route, address.offset, on_mirror, on_primary);
+  if (!step) co_await attempt.interrupt(step.error());
+  co_return on_mirror;
+}
+
+}  // namespace farlist
