@@ -12,12 +12,12 @@ Processes are also killed at any instruction, and must not take their evidence w
 
 | check | covers | costs |
 | --- | --- | --- |
-| order and garbage (`walker.cc`) | every walk | a comparison and a checksum for each entry, on the spot |
+| order and garbage (`checked_walk.cc`) | every walk | a comparison and a checksum for each entry, on the spot |
 | the ledger (`check_ledger.cc`) | every order of every list | nothing for an order that its own gateway cancels |
 | the history (`check_history.cc`) | the busiest list, those of ranks 4, 16, 64..., and each that becomes the busiest | 48 bytes an operation |
 
 **No search.** Every order has a key of its own, so it enters its list once and leaves at most once.
-Each answer is then a bound on one of two moments (`lifetime.h`), and the check is a sort and one sweep
+Each answer is then a bound on one of two moments (`presence.h`), and the check is a sort and one sweep
 through time. The exception is an insert that ended `unknown` and was repeated while a cancel of the
 same order was about: it may have lived twice, and is held only to its number of cancels.
 
@@ -35,7 +35,7 @@ resting orders and the fills. Options that were weighed and not built:
   exceed, and its three updates for each order are not atomic under SIGKILL.
 
 **Kills.** Records are in shared memory, written before the call as in doubt, and completed by one
-store. A killed gateway so leaves the truth behind, and its next life takes over its resting orders.
+store. A killed gateway so leaves the truth behind, and its next incarnation takes over its resting orders.
 
 **Clocks.** Every comparison is of one span's end with another's start, so a clock error is allowed
 for by moving each end later by that much. On one machine it is zero. Parts bound their offsets through

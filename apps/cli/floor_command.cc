@@ -10,7 +10,7 @@ namespace {
 
 struct Arguments {
   std::string workload;
-  floor::Address address;
+  floor::ClusterAddress address;
   std::string transport;
   std::string seed;
   std::vector<std::string> overrides;
@@ -20,13 +20,13 @@ struct Arguments {
 };
 
 Answer<floor::Part> parse_part(const std::string& text) {
-  constexpr uint32_t kMostParts = 10'000;
+  constexpr uint32_t kMaxParts = 10'000;
   floor::Part part;
   if (text.empty()) return part;
   std::istringstream in(text);
   char slash = 0;
   in >> part.index >> slash >> part.count;
-  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMostParts) {
+  if (in && in.eof() && slash == '/' && part.index < part.count && part.count <= kMaxParts) {
     return part;
   }
   return failure("--part must be I/N, with I from 0 to N - 1, not `{}`", text);
@@ -46,14 +46,14 @@ Answer<Exit> run(Arguments arguments) {
   if (!arguments.transport.empty()) {
     options.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
   }
-  Answer<floor::Findings> findings = floor::run_floor(*workload, options);
-  FARLIST_TRY(findings);
+  Answer<floor::Results> results = floor::run_floor(*workload, options);
+  FARLIST_TRY(results);
   if (arguments.part.empty()) {
     fmt::print(stderr, "Checking the history.\n");
-    findings->judge(0);
-    return arguments.outputs.publish(*findings);
+    results->check(0);
+    return arguments.outputs.publish(*results);
   }
-  const Answer<std::string> bytes = floor::encode_part(std::move(*findings));
+  const Answer<std::string> bytes = floor::encode_part(std::move(*results));
   FARLIST_TRY(bytes);
   FARLIST_TRY(write_output(arguments.part_file, *bytes));
   fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);

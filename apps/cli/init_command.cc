@@ -18,7 +18,8 @@ struct Arguments {
   std::string secret_file;
 };
 
-// etcd may have been started a moment ago. If it stays silent, the next request says why.
+// Waits for etcd, which may have been started a moment ago. If it never answers, the next request
+// reports the error.
 void await_directory(ClusterDirectory& directory, const Arguments& arguments) {
   constexpr Nanos kLongestStart = 15 * kSecond;
   const Nanos limit = std::min<Nanos>(kLongestStart, arguments.wait_s * kSecond);
@@ -44,7 +45,8 @@ Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments
   return validate(joined);
 }
 
-// A square has the fewest links, but a few nodes are better off in one row, without a second hop.
+// Chooses the columns of the relay grid. A square grid needs the fewest connections, but a small
+// cluster is faster as one row, where no message takes a second hop.
 uint32_t default_relay_columns(uint32_t nodes) {
   constexpr uint32_t kLeast = 8;
   return std::max(kLeast, static_cast<uint32_t>(std::ceil(std::sqrt(nodes))));

@@ -11,20 +11,20 @@
 namespace farlist::cli {
 
 bool LineReader::ready() {
-  if (!has_news()) take_in(0);
-  return has_news();
+  if (!has_input()) read_more(0);
+  return has_input();
 }
 
 std::optional<std::string> LineReader::next() {
   constexpr int kForEver = -1;
-  while (!has_news()) take_in(kForEver);
+  while (!has_input()) read_more(kForEver);
   if (lines_.empty()) return std::nullopt;
   std::string line = std::move(lines_.front());
   lines_.pop_front();
   return line;
 }
 
-void LineReader::take_in(int timeout_ms) {
+void LineReader::read_more(int timeout_ms) {
   pollfd readable{.fd = file_, .events = POLLIN};
   if (poll(&readable, 1, timeout_ms) <= 0) return;
   std::array<char, 16384> buffer;

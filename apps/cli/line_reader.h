@@ -19,8 +19,8 @@ class LineReader {
   std::optional<std::string> next();
 
  private:
-  bool has_news() const { return ended_ || !lines_.empty(); }
-  void take_in(int timeout_ms);
+  bool has_input() const { return ended_ || !lines_.empty(); }
+  void read_more(int timeout_ms);
 
   int file_;
   size_t kept_bytes_;

@@ -9,8 +9,8 @@
 namespace farlist::cli {
 namespace {
 
-// A stream that the caller closed would lend its number to the next file opened, and the shell
-// would print its answers into the cluster's shared memory.
+// Opens /dev/null in place of any standard stream that the caller closed. Otherwise the next file
+// opened would get that descriptor, and the shell could print into the cluster's shared memory.
 void fill_closed_streams() {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_RDWR);  // Takes the lowest free number.

@@ -13,18 +13,18 @@ struct Arguments {
 
 Answer<Exit> run(const Arguments& arguments) {
   FARLIST_TRY(arguments.outputs.check());
-  Answer<floor::Findings> findings = floor::merge_part_files(arguments.files);
-  FARLIST_TRY(findings);
-  findings->judge(arguments.clock_error_us
-                      ? static_cast<Nanos>(*arguments.clock_error_us * kMicrosecond)
-                      : floor::measured_clock_error(*findings));
-  return arguments.outputs.publish(*findings);
+  Answer<floor::Results> results = floor::merge_part_files(arguments.files);
+  FARLIST_TRY(results);
+  results->check(arguments.clock_error_us
+                     ? static_cast<Nanos>(*arguments.clock_error_us * kMicrosecond)
+                     : floor::measured_clock_error(*results));
+  return arguments.outputs.publish(*results);
 }
 
 }  // namespace
 
 void add_merge(CLI::App& program) {
-  constexpr double kMostClockErrorUs = 1e9;
+  constexpr double kMaxClockErrorUs = 1e9;
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_command(
       program,
@@ -36,7 +36,7 @@ void add_merge(CLI::App& program) {
       .add_option(
           "--clock-error-us", arguments->clock_error_us,
           "The most that two parts' clocks differed; by default, the bound that they measured")
-      ->check(CLI::Range(0.0, kMostClockErrorUs));
+      ->check(CLI::Range(0.0, kMaxClockErrorUs));
   arguments->outputs.add_options(command);
 }
 

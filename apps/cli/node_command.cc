@@ -26,8 +26,8 @@ std::optional<bool> is_loopback(const std::string& endpoint) {
   return address ? std::optional(address->is_loopback()) : std::nullopt;
 }
 
-// An etcd beyond loopback means that the cluster has other machines. To them, a loopback address
-// in the directory would mean themselves.
+// If etcd is not on loopback, the cluster has other machines. They could not reach a node that
+// registered a loopback address.
 Answer<void> check_reachable(const NodeOptions& options) {
   const Answer<Location> location = Location::resolve(options.cluster);
   FARLIST_TRY(location);

@@ -32,15 +32,15 @@ Answer<void> Outputs::check() const {
   return check_writable(html);
 }
 
-Answer<Exit> Outputs::publish(const floor::Findings& findings) const {
-  const floor::Report figures = floor::make_report(findings);
+Answer<Exit> Outputs::publish(const floor::Results& results) const {
+  const floor::Report figures = floor::make_report(results);
   fmt::print("{}", floor::summarize(figures));
   if (!report.empty()) FARLIST_TRY(write_output(report, floor::to_text(figures)));
   if (!html.empty()) {
     FARLIST_TRY(write_output(html, floor::make_page(figures)));
     fmt::print("Charts: file://{}\n", std::filesystem::absolute(html).string());
   }
-  return findings.verdict.violations() == 0 ? Exit::kOk : Exit::kFoundFault;
+  return results.check_result.violations() == 0 ? Exit::kOk : Exit::kFoundFault;
 }
 
 }  // namespace farlist::cli

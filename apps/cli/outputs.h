@@ -1,19 +1,19 @@
-// Where `floor`, `merge` and `replay` put what they found.
+// The output files of `floor`, `merge` and `replay`.
 #pragma once
 
 #include <string>
 
 #include "cli/command.h"
-#include "floor/report/findings.h"
+#include "floor/report/results.h"
 
 namespace farlist::cli {
 
 struct Outputs {
   void add_options(CLI::App& command);
-  // Refuses, before a long run, files that could not be written after it.
+  // Fails if a file cannot be written. Call it first, so that a long run is not wasted.
   Answer<void> check() const;
   // Writes the files, and prints a summary.
-  Answer<Exit> publish(const floor::Findings& findings) const;
+  Answer<Exit> publish(const floor::Results& results) const;
 
   std::string report;
   std::string html;

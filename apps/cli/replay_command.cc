@@ -20,23 +20,23 @@ Answer<Exit> run(const Arguments& arguments) {
   const Answer<floor::Trace> trace = floor::parse_trace(file, arguments.trace);
   FARLIST_TRY(trace);
   FARLIST_TRY(arguments.outputs.check());
-  const Answer<floor::Findings> findings = floor::run_replay(*trace, arguments.options);
-  FARLIST_TRY(findings);
-  FARLIST_TRY(arguments.outputs.publish(*findings));
+  const Answer<floor::Results> results = floor::run_replay(*trace, arguments.options);
+  FARLIST_TRY(results);
+  FARLIST_TRY(arguments.outputs.publish(*results));
 
-  const floor::UpdateTally& tally = findings->updates;
-  const auto met = [&](Error error) { return tally.answers.at(static_cast<size_t>(error)); };
+  const floor::UpdateCounters& counters = results->updates;
+  const auto met = [&](Error error) { return counters.answers.at(static_cast<size_t>(error)); };
   fmt::print("Of {} rows, {} met `exists` and {} met `absent`.\n", trace->rows.size(),
              met(Error::kExists), met(Error::kAbsent));
-  if (tally.errors == 0) return Exit::kOk;
-  return failure("{} rows failed, {} of them because the cluster is full", tally.errors,
+  if (counters.errors == 0) return Exit::kOk;
+  return failure("{} rows failed, {} of them because the cluster is full", counters.errors,
                  met(Error::kFull));
 }
 
 }  // namespace
 
 void add_replay(CLI::App& program) {
-  constexpr uint32_t kMostGateways = 10'000;
+  constexpr uint32_t kMaxGateways = 10'000;
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command =
       add_command(program,
@@ -50,7 +50,7 @@ void add_replay(CLI::App& program) {
   add_cluster_option(command, options.address.cluster);
   add_secret_option(command, options.address.secret_file);
   add_number(command, "--gateways", options.gateways, "Processes; gateway g runs in number g % N",
-             1, kMostGateways)
+             1, kMaxGateways)
       ->capture_default_str();
   command.add_option("--speed", options.speed, "Times the recorded pace; 0 is as fast as possible")
       ->capture_default_str();

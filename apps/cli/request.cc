@@ -13,7 +13,8 @@ namespace {
 using Kind = Request::Kind;
 using Words = std::vector<std::string_view>;
 
-// The parser goes by the same text that people are shown. A word in brackets may be left out.
+// These usage lines are both shown to people and used by the parser. A word in brackets is
+// optional.
 constexpr std::array<std::pair<Kind, std::string_view>, 6> kForms = {{
     {Kind::kCreate, "create LIST"},
     {Kind::kInsert, "insert LIST PRICE TIME ID VALUE"},
@@ -48,7 +49,7 @@ Answer<void> parse_word(std::string_view role, std::string_view word, Request& r
   if (role == "OLD") return parse_number(role, word, request.expected);
   if (role == "VALUE" || role == "NEW") return parse_number(role, word, request.value);
   if (role == "[LIMIT]") return parse_number("LIMIT", word, request.limit);
-  if (role == "LIST") request.list = word;  // The client judges the name.
+  if (role == "LIST") request.list = word;  // The library validates the name.
   return {};
 }
 

@@ -41,7 +41,7 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
 Answer<Exit> restore_dump(const Arguments& arguments) {
   const Answer<Dump> dump = load(arguments.file);
   FARLIST_TRY(dump);
-  // How much a merge needs shows only as it goes.
+  // Merging into existing lists needs an amount of memory that is not known in advance.
   if (!arguments.merge) FARLIST_TRY(require_room(arguments, *dump));
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);

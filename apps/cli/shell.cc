@@ -29,11 +29,11 @@ std::string replaced_line(const Replaced& replaced) {
 Task<> Shell::answer(std::string line) {
   const Answer<Request> request = parse_request(line);
   if (!request) co_return print(error_line(Error::kInvalid, request.error()));
-  const Result<std::string> last_line = co_await carry_out(*request);
+  const Result<std::string> last_line = co_await execute(*request);
   print(last_line ? *last_line : error_line(last_line.error(), explain(last_line.error())));
 }
 
-Task<Result<std::string>> Shell::carry_out(const Request& request) {
+Task<Result<std::string>> Shell::execute(const Request& request) {
   using Kind = Request::Kind;
   if (request.kind == Kind::kCreate) co_return acknowledge(co_await client_.create(request.list));
   const Result<List> list = co_await open(request.list);
@@ -77,7 +77,7 @@ Task<Result<List>> Shell::open(const std::string& name) {
   co_return list;
 }
 
-// A failure to write is noticed by whoever flushes; an exception must not leave a task.
+// Ignores errors, because an exception must not leave a task. The caller sees them when it flushes.
 void Shell::print(const std::string& line) {
   std::fputs(line.c_str(), out_);
   std::fputc('\n', out_);

@@ -18,7 +18,7 @@ class Shell {
 
  private:
   // Each returns the answer's last line.
-  Task<Result<std::string>> carry_out(const Request& request);
+  Task<Result<std::string>> execute(const Request& request);
   Task<Result<std::string>> walk(List list, uint64_t limit);
 
   Task<Result<List>> open(const std::string& name);

@@ -15,7 +15,7 @@ struct Arguments {
   Options options;
 };
 
-// Lets the client tidy up after its updates, for as long as that keeps no command waiting.
+// Lets the client finish its background work, such as unlinking, until the next command arrives.
 class IdleWork {
  public:
   explicit IdleWork(AsyncClient& client) : client_(client) {}

@@ -19,7 +19,8 @@ struct Arguments {
 
 const char* state(bool up) { return up ? "up" : "down"; }
 
-// A stopped process counts as down. Whether a hidden one is stopped cannot be seen from here.
+// A stopped process counts as down. For a hidden one, which is in another pid namespace, that
+// cannot be seen.
 bool is_running(const Member& member) {
   return member.state == Member::State::kHidden ||
          member.process.identity().fate() == ProcessIdentity::Fate::kRunning;
@@ -67,7 +68,7 @@ Json describe(const Survey& survey) {
             {"free", slots.free}}}};
 }
 
-// What only the machine that runs the cluster can tell.
+// Adds what is known only on the machine that runs the cluster.
 Answer<void> add_local_facts(const LocalCluster& cluster, Json& status) {
   for (Json& node : status["nodes"]) {
     // The directory has the pid that the node has in its own pid namespace.

@@ -17,7 +17,7 @@ namespace farlist::bench {
 namespace {
 
 constexpr Nanos kLease = 100 * kMillisecond;
-constexpr uint32_t kMostTurnsInARow = 4;
+constexpr uint32_t kMaxTurnsInARow = 4;
 constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
 
 // Set before the gateways are forked, so that all count from the same instant.
@@ -47,18 +47,19 @@ class LockWord {
   uint64_t word_;
 };
 
-class LockedBooks : public floor::Books {
+class LockedCalls : public floor::UpdateCalls {
  public:
-  explicit LockedBooks(AsyncClient& client) : Books(client), memory_(client.engine().memory()) {}
+  explicit LockedCalls(AsyncClient& client)
+      : UpdateCalls(client), memory_(client.engine().memory()) {}
 
   Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) override {
-    return locked(list, Books::insert(list, key, value, cost), *cost);
+    return locked(list, UpdateCalls::insert(list, key, value, cost), *cost);
   }
   Task<Result<void>> cancel(List list, Key key, Cost* cost) override {
-    return locked(list, Books::cancel(list, key, cost), *cost);
+    return locked(list, UpdateCalls::cancel(list, key, cost), *cost);
   }
   Task<Result<void>> cancel(Handle handle, Cost* cost) override {
-    return locked(handle.list, Books::cancel(handle, cost), *cost);
+    return locked(handle.list, UpdateCalls::cancel(handle, cost), *cost);
   }
 
  private:
@@ -108,7 +109,7 @@ class LockedBooks : public floor::Books {
   // Our next operation waits for a release to land. Sent with it, its CAS would always win, and one
   // busy gateway would starve all the others.
   Task<> pass_on(List list, Lock& lock) {
-    if (lock.turns != 0 && (lock.queue.empty() || ++lock.turns > kMostTurnsInARow)) {
+    if (lock.turns != 0 && (lock.queue.empty() || ++lock.turns > kMaxTurnsInARow)) {
       lock.turns = 0;
       co_await cas(list, lock.word, lock.word.freed());
       lock.word = lock.word.freed();
@@ -140,11 +141,11 @@ class LockedBooks : public floor::Books {
 Answer<nlohmann::ordered_json> trade(const floor::Workload& workload,
                                      const std::vector<std::string>& cluster) {
   const floor::FloorOptions options = {.address = {.cluster = cluster.front()},
-                                       .books = floor::make_books<LockedBooks>};
-  Answer<floor::Findings> findings = floor::run_floor(workload, options);
-  FARLIST_TRY(findings);
-  findings->judge(0);
-  return floor::make_report(*findings);
+                                       .calls = floor::make_update_calls<LockedCalls>};
+  Answer<floor::Results> results = floor::run_floor(workload, options);
+  FARLIST_TRY(results);
+  results->check(0);
+  return floor::make_report(*results);
 }
 
 }  // namespace

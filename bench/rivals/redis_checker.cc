@@ -39,15 +39,16 @@ size_t RedisChecker::walk(floor::BookId book, const floor::Schedule& schedule) {
   for (size_t walked = 0;;) {
     const Reply& page =
         link.ask({"ZRANGE", shards_.name_of(book), after, "+", "BYLEX", "LIMIT", "0", page_size});
-    for (std::string_view rest = page.strings; !rest.empty(); rest.remove_prefix(Member::kBytes)) {
-      const Entry entry = Member::decode(rest);
+    for (std::string_view rest = page.strings; !rest.empty();
+         rest.remove_prefix(SetMember::kBytes)) {
+      const Entry entry = SetMember::decode(rest);
       if (entry.key <= previous || entry.value != floor::value_of(book, entry.key)) ++violations_;
       previous = entry.key;
     }
     walked += page.number;
     if (schedule.measures(monotonic_now())) entries_ += page.number;
     if (page.number != kPage) return walked;
-    after = fmt::format("({}", Member({book, previous}).bytes());
+    after = fmt::format("({}", SetMember({book, previous}).bytes());
   }
 }
 

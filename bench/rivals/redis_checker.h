@@ -2,14 +2,14 @@
 
 #include <deque>
 
-#include "floor/report/tally.h"
+#include "floor/report/counters.h"
 #include "redis_link.h"
 #include "shards.h"
 
 namespace farlist::bench {
 
-// floor's checker, in front of Redis. It reads the replicas, which have every acknowledged update,
-// and a page at a time, so that a long list holds up no WAIT.
+// The floor's checker for Redis. It reads the replicas, which have every acknowledged update. It
+// reads a page at a time, so that a long list does not delay a gateway's WAIT.
 class RedisChecker {
  public:
   RedisChecker(const Shards& shards, uint32_t number);

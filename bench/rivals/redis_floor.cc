@@ -13,49 +13,50 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-struct Crew {
+struct Clients {
   std::deque<RedisGateway> gateways;
   std::deque<RedisChecker> checkers;
 };
 
-void fill_books(Crew& crew) {
+void load_books(Clients& clients) {
   std::vector<std::jthread> threads;
-  for (RedisGateway& gateway : crew.gateways) threads.emplace_back([&] { gateway.fill_books(); });
+  for (RedisGateway& gateway : clients.gateways)
+    threads.emplace_back([&] { gateway.load_books(); });
 }
 
-void run_measured(Crew& crew, const floor::Workload& workload) {
+void run_measured(Clients& clients, const floor::Workload& workload) {
   const floor::Schedule schedule =
       floor::Schedule::of(monotonic_now(), floor::from_seconds(workload.warmup_seconds),
                           floor::from_seconds(workload.seconds));
   std::vector<std::jthread> threads;
   for (uint32_t i = 0; i < workload.gateways.count; ++i) {
-    threads.emplace_back([&, i] { crew.gateways[i].trade(schedule); });
+    threads.emplace_back([&, i] { clients.gateways[i].trade(schedule); });
   }
-  for (RedisChecker& checker : crew.checkers) {
+  for (RedisChecker& checker : clients.checkers) {
     threads.emplace_back([&] { checker.check(schedule); });
   }
   threads.clear();
 }
 
 // The replicas must hold just what was acknowledged.
-uint64_t count_violations(const Crew& crew, const Shards& shards) {
+uint64_t count_violations(const Clients& clients, const Shards& shards) {
   int64_t missing = 0;
-  for (const RedisGateway& gateway : crew.gateways) missing += gateway.balance();
+  for (const RedisGateway& gateway : clients.gateways) missing += gateway.balance();
   std::deque<RedisLink> replicas;
   for (const Shard& shard : shards.all()) replicas.emplace_back(shard.replica);
   for (floor::BookId book = 0; book < shards.market().books(); ++book) {
     missing -= replicas[shards.shard_of(book)].ask({"ZCARD", shards.name_of(book)}).number;
   }
   uint64_t violations = std::abs(missing);
-  for (const RedisChecker& checker : crew.checkers) violations += checker.violations();
+  for (const RedisChecker& checker : clients.checkers) violations += checker.violations();
   return violations;
 }
 
-Json report(const Crew& crew, const Shards& shards) {
-  floor::UpdateTally updates;
-  for (const RedisGateway& gateway : crew.gateways) updates.merge(gateway.tally());
+Json report(const Clients& clients, const Shards& shards) {
+  floor::UpdateCounters updates;
+  for (const RedisGateway& gateway : clients.gateways) updates.merge(gateway.counters());
   uint64_t entries = 0;
-  for (const RedisChecker& checker : crew.checkers) entries += checker.entries();
+  for (const RedisChecker& checker : clients.checkers) entries += checker.entries();
   const floor::Histogram waits = updates.waits();
   const auto micros = [&](double share) {
     return static_cast<double>(waits.quantile(share)) / kMicrosecond;
@@ -69,7 +70,7 @@ Json report(const Crew& crew, const Shards& shards) {
             {"p999_us", micros(0.999)},
             {"max_us", micros(1)}}},
           {"walks", {{"entries_per_s", static_cast<double>(entries) / seconds}}},
-          {"check", {{"violations", count_violations(crew, shards)}}}};
+          {"check", {{"violations", count_violations(clients, shards)}}}};
 }
 
 Answer<Json> trade(const floor::Workload& workload, const std::vector<std::string>& sockets) {
@@ -83,12 +84,13 @@ Answer<Json> trade(const floor::Workload& workload, const std::vector<std::strin
   const Shards shards(market, pairs);
 
   prctl(PR_SET_TIMERSLACK, 1);  // Or each wait for the next order would overshoot by 50 us.
-  Crew crew;
-  for (uint32_t i = 0; i < market.dealers(); ++i) crew.gateways.emplace_back(shards, i);
-  for (uint32_t i = 0; i < workload.checkers.count; ++i) crew.checkers.emplace_back(shards, i);
-  fill_books(crew);
-  run_measured(crew, workload);
-  return report(crew, shards);
+  Clients clients;
+  for (uint32_t i = 0; i < market.gateway_processes(); ++i)
+    clients.gateways.emplace_back(shards, i);
+  for (uint32_t i = 0; i < workload.checkers.count; ++i) clients.checkers.emplace_back(shards, i);
+  load_books(clients);
+  run_measured(clients, workload);
+  return report(clients, shards);
 }
 
 }  // namespace

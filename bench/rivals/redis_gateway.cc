@@ -7,8 +7,8 @@ namespace {
 
 using floor::Victim;
 
-constexpr size_t kMostTickets = size_t{1} << 24;
-constexpr uint32_t kFillWidth = 1024;
+constexpr size_t kMaxRecords = size_t{1} << 24;
+constexpr uint32_t kLoadWidth = 1024;
 
 }  // namespace
 
@@ -16,15 +16,15 @@ RedisGateway::RedisGateway(const Shards& shards, uint32_t number)
     : shards_(shards),
       in_flight_(shards.market().workload().gateways.in_flight),
       flow_(shards.market(), number),
-      tickets_(arena_.array<floor::Ticket>(kMostTickets)),
-      blotter_(shards.market(), number, tickets_,
-               2 * shards.market().resting_orders() / shards.market().dealers()) {
+      records_(arena_.array<floor::OrderRecord>(kMaxRecords)),
+      open_orders_(shards.market(), number, records_,
+                   2 * shards.market().resting_orders() / shards.market().gateway_processes()) {
   for (const Shard& shard : shards.all()) pipes_.emplace_back(shard.primary);
 }
 
-void RedisGateway::fill_books() {
+void RedisGateway::load_books() {
   for (const floor::Order& order : flow_.resting_orders()) {
-    while (open_ >= kFillWidth) exchange(kSecond);
+    while (open_ >= kLoadWidth) exchange(kSecond);
     insert(order, 0);
     ++serial_;
   }
@@ -46,16 +46,16 @@ Nanos RedisGateway::next_due(Nanos now) const {
   if (flow_.flat_out()) return now;
   const Nanos insert =
       next_insert_ == floor::kNever ? next_insert_ : schedule_.start + next_insert_;
-  return owed_.empty() ? insert : std::min(insert, owed_.top().due);
+  return scheduled_.empty() ? insert : std::min(insert, scheduled_.top().due);
 }
 
 void RedisGateway::admit(Nanos now) {
   while (open_ < in_flight_) {
     const Nanos due = next_due(now);
     if (due > now || due >= schedule_.until) return;
-    if (!owed_.empty() && owed_.top().due <= due) {
-      Update update = owed_.top();
-      owed_.pop();
+    if (!scheduled_.empty() && scheduled_.top().due <= due) {
+      Update update = scheduled_.top();
+      scheduled_.pop();
       update.due = due;
       update.victim = flow_.next_victim();
       cancel(update);
@@ -68,28 +68,29 @@ void RedisGateway::admit(Nanos now) {
 
 void RedisGateway::insert(const floor::Order& order, Nanos due) {
   Pipe& pipe = pipes_[shards_.shard_of(order.book)];
-  const fmt::format_int score(order.key.price);
+  const fmt::format_int replay(order.key.price);
   pipe.link.queue(
-      {"ZADD", shards_.name_of(order.book), "NX", score.c_str(), Member(order).bytes()});
+      {"ZADD", shards_.name_of(order.book), "NX", replay.c_str(), SetMember(order).bytes()});
   pipe.queued.push_back(
-      {floor::Update::kInsert, due, order.key.id, blotter_.open_new(order), order.book});
+      {floor::Update::kInsert, due, order.key.id, open_orders_.begin_insert(order), order.book});
   ++open_;
 }
 
 void RedisGateway::cancel(Update update) {
   Pipe& pipe = pipes_[shards_.shard_of(update.book)];
   const std::string& name = shards_.name_of(update.book);
-  const auto& own = blotter_.resting(update.book);
+  const auto& own = open_orders_.resting(update.book);
   if (own.empty()) update.victim = Victim::kFirst;
   if (update.victim == Victim::kFirst) {
     pipe.link.queue({"ZPOPMIN", name});
   } else {
     const bool young =
-        update.victim == Victim::kYoung && blotter_.is_resting(update.ticket, update.order);
-    const floor::TicketId ticket = young ? update.ticket : own[flow_.pick(own.size())];
-    pipe.link.queue({"ZREM", name, Member({update.book, blotter_[ticket].handle.key}).bytes()});
-    blotter_.open(ticket);
-    blotter_.free(ticket);
+        update.victim == Victim::kYoung && open_orders_.is_resting(update.record, update.order);
+    const floor::RecordId record = young ? update.record : own[flow_.pick(own.size())];
+    pipe.link.queue(
+        {"ZREM", name, SetMember({update.book, open_orders_[record].handle.key}).bytes()});
+    open_orders_.begin_cancel(record);
+    open_orders_.release(record);
   }
   update.kind = floor::Update::kCancel;
   pipe.queued.push_back(update);
@@ -130,12 +131,12 @@ void RedisGateway::take_replies(Pipe& pipe) {
 
 void RedisGateway::acknowledge(Update update, Nanos now) {
   --open_;
-  tally_.count({update.kind, update.due, now, true, {}}, schedule_, floor::Hold());
+  counters_.count({update.kind, update.due, now, true, {}}, schedule_, floor::FaultWindow());
   if (update.kind == floor::Update::kInsert) {
     ++balance_;
-    blotter_.rest(update.ticket, blotter_[update.ticket].handle);
+    open_orders_.set_resting(update.record, open_orders_[update.record].handle);
     update.due = now + flow_.next_lifetime();
-    if (schedule_.until != 0) owed_.push(update);
+    if (schedule_.until != 0) scheduled_.push(update);
   } else if (!update.missed) {
     --balance_;
   } else if (update.victim != Victim::kFirst && now < schedule_.until) {

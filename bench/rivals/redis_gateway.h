@@ -3,14 +3,14 @@
 #include <deque>
 #include <queue>
 
-#include "floor/report/tally.h"
-#include "floor/workers/blotter.h"
+#include "floor/report/counters.h"
+#include "floor/workers/open_orders.h"
 #include "redis_link.h"
 #include "shards.h"
 
 namespace farlist::bench {
 
-// floor's gateway, with its order flow and its way of counting, in front of Redis.
+// The floor's gateway for Redis, with the same order flow and the same way of counting.
 //
 // Each shard has one batch under way: any number of commands and then one WAIT, whose answer
 // acknowledges them all. What falls due meanwhile makes up the next batch, so the pipeline is as
@@ -19,10 +19,10 @@ class RedisGateway {
  public:
   RedisGateway(const Shards& shards, uint32_t number);
 
-  void fill_books();
+  void load_books();
   void trade(const floor::Schedule& schedule);
 
-  const floor::UpdateTally& tally() const { return tally_; }
+  const floor::UpdateCounters& counters() const { return counters_; }
   // Entries that it has added, less those that it has removed.
   int64_t balance() const { return balance_; }
 
@@ -31,7 +31,7 @@ class RedisGateway {
     floor::Update kind;
     Nanos due;  // For an insert, until it is acknowledged; then for the cancel that it owes.
     floor::OrderId order;
-    floor::TicketId ticket;
+    floor::RecordId record;
     floor::BookId book;
     floor::Victim victim;
     bool missed = false;
@@ -60,13 +60,13 @@ class RedisGateway {
   const uint32_t in_flight_;
   floor::OrderFlow flow_;
   floor::Arena arena_;
-  floor::Log<floor::Ticket> tickets_;
-  floor::Blotter blotter_;
+  floor::AppendLog<floor::OrderRecord> records_;
+  floor::OpenOrders open_orders_;
   std::deque<Pipe> pipes_;
   std::vector<pollfd> interests_;
-  std::priority_queue<Update> owed_;
+  std::priority_queue<Update> scheduled_;
   floor::Schedule schedule_;  // All zero while the books are filled.
-  floor::UpdateTally tally_;
+  floor::UpdateCounters counters_;
   Nanos next_insert_ = floor::kNever;
   uint64_t serial_ = 0;
   uint32_t open_ = 0;

@@ -6,7 +6,7 @@
 
 namespace farlist::bench {
 
-int rival_main(int argc, char** argv, Rival rival) {
+int rival_main(int argc, char** argv, RivalFloor rival) {
   std::string workload_file;
   std::string report_file;
   std::vector<std::string> cluster;

@@ -22,11 +22,11 @@ Shards::Shards(const floor::Market& market, std::vector<Shard> shards)
   }
 }
 
-Member::Member(const floor::Order& order)
+SetMember::SetMember(const floor::Order& order)
     : words_{htobe64(order.key.price ^ kSignBit), htobe64(order.key.time), htobe64(order.key.id),
              floor::value_of(order.book, order.key)} {}
 
-Entry Member::decode(std::string_view bytes) {
+Entry SetMember::decode(std::string_view bytes) {
   std::array<uint64_t, 4> words{};
   bytes.copy(reinterpret_cast<char*>(words.data()), kBytes);
   const auto price = static_cast<int64_t>(be64toh(words[0]) ^ kSignBit);

@@ -14,8 +14,8 @@ struct Shard {
   std::string replica;
 };
 
-// Deals the books out so that the shards are equally busy. That takes knowing the traffic
-// beforehand, which farlist is not told, and is better than Redis Cluster's hashing can do.
+// Assigns the books to shards so that all are equally busy. This uses advance knowledge of the
+// traffic, which farlist does not get, and balances better than Redis Cluster's hashing.
 class Shards {
  public:
   Shards(const floor::Market& market, std::vector<Shard> shards);
@@ -34,11 +34,11 @@ class Shards {
 
 // A member of a set is a whole entry, in bytes that sort as its key does. Its score is its price
 // again, which spares Redis most comparisons of members, and which a walk need not ask for.
-class Member {
+class SetMember {
  public:
   static constexpr size_t kBytes = sizeof(Entry);
 
-  explicit Member(const floor::Order& order);
+  explicit SetMember(const floor::Order& order);
   static Entry decode(std::string_view bytes);
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(words_.data()), kBytes}; }

@@ -33,7 +33,7 @@ class Story {
 
   Story& walk(const std::set<OrderId>& shown, Span span, bool whole = true, uint32_t walker = 0) {
     std::vector<OrderId>& changes = history_.changes;
-    Walk walk = {.began = span.began, .ended = span.ended, .walker = walker, .whole = whole};
+    WalkRecord walk = {.began = span.began, .ended = span.ended, .walker = walker, .whole = whole};
     const size_t before = changes.size();
     std::ranges::set_difference(shown, previous_[walker], std::back_inserter(changes));
     walk.added = changes.size() - before;
@@ -50,11 +50,11 @@ class Story {
   }
 
   // The kinds of breach that were found, such as "lost", or "" for none.
-  std::string verdict(Nanos clock_error = 0) const {
-    const Verdict verdict = check_history(history_, clock_error);
+  std::string violations(Nanos clock_error = 0) const {
+    const CheckResult result = check_history(history_, clock_error);
     std::string kinds;
-    for (size_t i = 0; i < kBreachNames.size(); ++i) {
-      if (verdict.breaches.at(i) > 0) kinds += kBreachNames.at(i);
+    for (size_t i = 0; i < kViolationNames.size(); ++i) {
+      if (result.by_kind.at(i) > 0) kinds += kViolationNames.at(i);
     }
     return kinds;
   }
@@ -75,42 +75,43 @@ Story with_orders_1_2_3() {
 }
 
 TEST(Keys, AnAcknowledgedOrderIsNotAbsent) {
-  EXPECT_EQ(Story().insert(1, {0, 10}).cancel(1, {5, 30}, Outcome::kAbsent).verdict(), "");
-  EXPECT_EQ(Story().insert(1, {0, 10}).cancel(1, {20, 30}, Outcome::kAbsent).verdict(), "lost");
+  EXPECT_EQ(Story().insert(1, {0, 10}).cancel(1, {5, 30}, Outcome::kAbsent).violations(), "");
+  EXPECT_EQ(Story().insert(1, {0, 10}).cancel(1, {20, 30}, Outcome::kAbsent).violations(), "lost");
 }
 
 TEST(Keys, AnotherCancelExcusesAbsenceOnlyOnceItHasBegun) {
   const Story missed = Story().insert(1, {0, 10}).cancel(1, {20, 30}, Outcome::kAbsent);
-  EXPECT_EQ(Story(missed).cancel(1, {25, 50}).verdict(), "");
-  EXPECT_EQ(Story(missed).cancel(1, {25}, Outcome::kInDoubt).verdict(), "");
-  EXPECT_EQ(Story(missed).cancel(1, {35, 50}).verdict(), "lost");
-  EXPECT_EQ(Story(missed).cancel(1, {15, 18}, Outcome::kFailed).verdict(), "lost");
-  EXPECT_EQ(Story(missed).cancel(1, {15}, Outcome::kInDoubt).cancel(1, {35, 50}).verdict(), "lost");
+  EXPECT_EQ(Story(missed).cancel(1, {25, 50}).violations(), "");
+  EXPECT_EQ(Story(missed).cancel(1, {25}, Outcome::kInDoubt).violations(), "");
+  EXPECT_EQ(Story(missed).cancel(1, {35, 50}).violations(), "lost");
+  EXPECT_EQ(Story(missed).cancel(1, {15, 18}, Outcome::kFailed).violations(), "lost");
+  EXPECT_EQ(Story(missed).cancel(1, {15}, Outcome::kInDoubt).cancel(1, {35, 50}).violations(),
+            "lost");
 }
 
 TEST(Keys, AnOrderIsCancelledOnce) {
   const Story cancelled = Story().insert(1, {0, 10}).cancel(1, {20, 30});
-  EXPECT_EQ(Story(cancelled).cancel(1, {20, 30}, Outcome::kAbsent).verdict(), "");
-  EXPECT_EQ(Story(cancelled).cancel(1, {20, 30}).verdict(), "ghost");
+  EXPECT_EQ(Story(cancelled).cancel(1, {20, 30}, Outcome::kAbsent).violations(), "");
+  EXPECT_EQ(Story(cancelled).cancel(1, {20, 30}).violations(), "ghost");
 }
 
 TEST(Keys, ACancelNeedsAnInsertThatHasBegun) {
-  EXPECT_EQ(Story().insert(1, {25, 50}).cancel(1, {20, 30}).verdict(), "");
-  EXPECT_EQ(Story().insert(1, {40, 50}).cancel(1, {20, 30}).verdict(), "ghost");
-  EXPECT_EQ(Story().insert(1, {0, 10}, Outcome::kFailed).cancel(1, {20, 30}).verdict(), "ghost");
+  EXPECT_EQ(Story().insert(1, {25, 50}).cancel(1, {20, 30}).violations(), "");
+  EXPECT_EQ(Story().insert(1, {40, 50}).cancel(1, {20, 30}).violations(), "ghost");
+  EXPECT_EQ(Story().insert(1, {0, 10}, Outcome::kFailed).cancel(1, {20, 30}).violations(), "ghost");
 }
 
 TEST(Keys, ExistsNeedsAnEarlierAttempt) {
   const Story told = Story().insert(1, {20, 30}, Outcome::kExists);
-  EXPECT_EQ(Story(told).insert(1, {0}, Outcome::kInDoubt).verdict(), "");
-  EXPECT_EQ(told.verdict(), "wrong_answer");
+  EXPECT_EQ(Story(told).insert(1, {0}, Outcome::kInDoubt).violations(), "");
+  EXPECT_EQ(told.violations(), "wrong_answer");
 }
 
 TEST(Keys, AnInsertInDoubtThatWasSeenHasHappened) {
   const Story doubted =
       Story().insert(1, {0}, Outcome::kInDoubt).cancel(1, {40, 50}, Outcome::kAbsent);
-  EXPECT_EQ(doubted.verdict(), "");
-  EXPECT_EQ(Story(doubted).first(1, {20, 30}).verdict(), "lost");
+  EXPECT_EQ(doubted.violations(), "");
+  EXPECT_EQ(Story(doubted).first(1, {20, 30}).violations(), "lost");
 }
 
 TEST(Keys, ARepeatedInsertMayLiveTwiceButNotThrice) {
@@ -120,75 +121,75 @@ TEST(Keys, ARepeatedInsertMayLiveTwiceButNotThrice) {
                           .insert(1, {30, 40})
                           .walk({1}, {45, 48})
                           .cancel(1, {50, 60});
-  EXPECT_EQ(twice.verdict(), "");
-  EXPECT_EQ(Story(twice).cancel(1, {70, 80}).verdict(), "ghost");
+  EXPECT_EQ(twice.violations(), "");
+  EXPECT_EQ(Story(twice).cancel(1, {70, 80}).violations(), "ghost");
 }
 
 TEST(Walks, ShowWhatWasAcknowledgedBeforeTheyBegan) {
-  EXPECT_EQ(with_orders_1_2_3().walk({1, 3}, {5, 30}).verdict(), "");
-  EXPECT_EQ(with_orders_1_2_3().walk({1, 3}, {20, 30}).verdict(), "skipped");
-  EXPECT_EQ(with_orders_1_2_3().walk({}, {20, 30}).verdict(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().walk({1, 3}, {5, 30}).violations(), "");
+  EXPECT_EQ(with_orders_1_2_3().walk({1, 3}, {20, 30}).violations(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().walk({}, {20, 30}).violations(), "skipped");
 }
 
 TEST(Walks, MayMissOnlyWhatIsCancelledMeanwhile) {
-  EXPECT_EQ(with_orders_1_2_3().cancel(2, {25, 50}).walk({1, 3}, {20, 30}).verdict(), "");
-  EXPECT_EQ(with_orders_1_2_3().cancel(2, {35, 50}).walk({1, 3}, {20, 30}).verdict(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().cancel(2, {25, 50}).walk({1, 3}, {20, 30}).violations(), "");
+  EXPECT_EQ(with_orders_1_2_3().cancel(2, {35, 50}).walk({1, 3}, {20, 30}).violations(), "skipped");
 }
 
 TEST(Walks, ThatStopEarlyAnswerForKeysUpToTheirLast) {
-  EXPECT_EQ(with_orders_1_2_3().walk({1, 2}, {20, 30}, false).verdict(), "");
-  EXPECT_EQ(with_orders_1_2_3().walk({1, 2}, {20, 30}, true).verdict(), "skipped");
-  EXPECT_EQ(with_orders_1_2_3().walk({2}, {20, 30}, false).verdict(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().walk({1, 2}, {20, 30}, false).violations(), "");
+  EXPECT_EQ(with_orders_1_2_3().walk({1, 2}, {20, 30}, true).violations(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().walk({2}, {20, 30}, false).violations(), "skipped");
 }
 
 TEST(Walks, ShowNothingCancelledBeforeTheyBegan) {
   const Story walked = with_orders_1_2_3().walk({1, 2, 3}, {12, 14}).walk({1, 2, 3}, {40, 50});
-  EXPECT_EQ(Story(walked).cancel(2, {20, 45}).verdict(), "");
-  EXPECT_EQ(Story(walked).cancel(2, {20, 30}).verdict(), "ghost");
-  EXPECT_EQ(Story(walked).cancel(2, {20}, Outcome::kInDoubt).verdict(), "");
+  EXPECT_EQ(Story(walked).cancel(2, {20, 45}).violations(), "");
+  EXPECT_EQ(Story(walked).cancel(2, {20, 30}).violations(), "ghost");
+  EXPECT_EQ(Story(walked).cancel(2, {20}, Outcome::kInDoubt).violations(), "");
   EXPECT_EQ(Story(walked)
                 .cancel(2, {20}, Outcome::kInDoubt)
                 .cancel(2, {25, 30}, Outcome::kAbsent)
-                .verdict(),
+                .violations(),
             "ghost");
 }
 
 TEST(Walks, ShowNothingInsertedLaterOrNever) {
-  EXPECT_EQ(Story().insert(1, {25, 50}).walk({1}, {20, 30}).verdict(), "");
-  EXPECT_EQ(Story().insert(1, {40, 50}).walk({1}, {20, 30}).verdict(), "ghost");
-  EXPECT_EQ(Story().walk({1}, {20, 30}).verdict(), "garbage");
+  EXPECT_EQ(Story().insert(1, {25, 50}).walk({1}, {20, 30}).violations(), "");
+  EXPECT_EQ(Story().insert(1, {40, 50}).walk({1}, {20, 30}).violations(), "ghost");
+  EXPECT_EQ(Story().walk({1}, {20, 30}).violations(), "garbage");
 }
 
 TEST(Walks, AnOrderThatOneHasShownStaysForTheNext) {
   const Story shown = Story().insert(1, {0}, Outcome::kInDoubt).walk({1}, {10, 20});
-  EXPECT_EQ(Story(shown).walk({}, {15, 40}, true, 1).verdict(), "");
-  EXPECT_EQ(Story(shown).walk({}, {30, 40}, true, 1).verdict(), "skipped");
+  EXPECT_EQ(Story(shown).walk({}, {15, 40}, true, 1).violations(), "");
+  EXPECT_EQ(Story(shown).walk({}, {30, 40}, true, 1).violations(), "skipped");
 }
 
 TEST(Walks, OfTwoWalkersAreKeptApart) {
   const Story both =
       with_orders_1_2_3().walk({1, 2, 3}, {20, 30}, true, 0).walk({1}, {21, 22}, false, 1);
-  EXPECT_EQ(Story(both).walk({1, 2, 3}, {40, 50}, true, 1).verdict(), "");
-  EXPECT_EQ(Story(both).walk({1}, {40, 50}, true, 1).verdict(), "skipped");
+  EXPECT_EQ(Story(both).walk({1, 2, 3}, {40, 50}, true, 1).violations(), "");
+  EXPECT_EQ(Story(both).walk({1}, {40, 50}, true, 1).violations(), "skipped");
 }
 
 TEST(First, IsTheBeginningOfAWalk) {
-  EXPECT_EQ(with_orders_1_2_3().first(1, {20, 30}).verdict(), "");
-  EXPECT_EQ(with_orders_1_2_3().first(2, {20, 30}).verdict(), "skipped");
-  EXPECT_EQ(with_orders_1_2_3().first(0, {20, 30}, Outcome::kAbsent).verdict(), "skipped");
-  EXPECT_EQ(with_orders_1_2_3().cancel(1, {12, 15}).first(1, {20, 30}).verdict(), "ghost");
+  EXPECT_EQ(with_orders_1_2_3().first(1, {20, 30}).violations(), "");
+  EXPECT_EQ(with_orders_1_2_3().first(2, {20, 30}).violations(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().first(0, {20, 30}, Outcome::kAbsent).violations(), "skipped");
+  EXPECT_EQ(with_orders_1_2_3().cancel(1, {12, 15}).first(1, {20, 30}).violations(), "ghost");
 }
 
 TEST(Clocks, TheStatedErrorExcusesThatMuchAndNoMore) {
   const Story skipped = Story().insert(1, {0, 10}).walk({}, {20, 30});
-  EXPECT_EQ(skipped.verdict(10), "");
-  EXPECT_EQ(skipped.verdict(9), "skipped");
+  EXPECT_EQ(skipped.violations(10), "");
+  EXPECT_EQ(skipped.violations(9), "skipped");
 }
 
 TEST(Cut, NothingIsJudgedAfterALogWasFull) {
   const Story unrecorded_cancel = Story().insert(1, {0, 10}).walk({}, {20, 30});
-  EXPECT_EQ(Story(unrecorded_cancel).cut_at(25).verdict(), "");
-  EXPECT_EQ(Story(unrecorded_cancel).cut_at(35).verdict(), "skipped");
+  EXPECT_EQ(Story(unrecorded_cancel).cut_at(25).violations(), "");
+  EXPECT_EQ(Story(unrecorded_cancel).cut_at(35).violations(), "skipped");
 }
 
 // A true list, whose every answer is blurred by a random span around the moment that it was given.
@@ -209,7 +210,7 @@ TEST(Random, AHistoryOfACorrectListPasses) {
       story.cancel(order, span, list.erase(order) > 0 ? Outcome::kOk : Outcome::kAbsent);
     }
   }
-  EXPECT_EQ(story.verdict(), "");
+  EXPECT_EQ(story.violations(), "");
 }
 
 }  // namespace

@@ -8,55 +8,55 @@ namespace {
 using enum LedgerLine::Kind;
 
 // The breach that these lines about one order amount to, or "" for none.
-std::string_view verdict_on(std::initializer_list<LedgerLine::Kind> kinds) {
+std::string_view violation_in(std::initializer_list<LedgerLine::Kind> kinds) {
   std::vector<LedgerLine> ledger = {{1, 0, kKept}, {1, 0, kPresent}};
   for (const LedgerLine::Kind kind : kinds) ledger.push_back({7, 3, kind});
-  const Verdict verdict = check_ledger(ledger);
-  for (size_t i = 0; i < kBreachNames.size(); ++i) {
-    if (verdict.breaches.at(i) > 0) return kBreachNames.at(i);
+  const CheckResult check_result = check_ledger(ledger);
+  for (size_t i = 0; i < kViolationNames.size(); ++i) {
+    if (check_result.by_kind.at(i) > 0) return kViolationNames.at(i);
   }
   return "";
 }
 
 TEST(Ledger, AKeptOrderIsThereOrWasFilled) {
-  EXPECT_EQ(verdict_on({kKept, kPresent}), "");
-  EXPECT_EQ(verdict_on({kKept, kFilled}), "");
-  EXPECT_EQ(verdict_on({kKept, kFillInDoubt}), "");
-  EXPECT_EQ(verdict_on({kKept, kFillInDoubt, kPresent}), "");
-  EXPECT_EQ(verdict_on({kKept}), "lost");
-  EXPECT_EQ(verdict_on({kKept, kFilled, kPresent}), "ghost");
-  EXPECT_EQ(verdict_on({kKept, kFilled, kFilled}), "ghost");
+  EXPECT_EQ(violation_in({kKept, kPresent}), "");
+  EXPECT_EQ(violation_in({kKept, kFilled}), "");
+  EXPECT_EQ(violation_in({kKept, kFillInDoubt}), "");
+  EXPECT_EQ(violation_in({kKept, kFillInDoubt, kPresent}), "");
+  EXPECT_EQ(violation_in({kKept}), "lost");
+  EXPECT_EQ(violation_in({kKept, kFilled, kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kKept, kFilled, kFilled}), "ghost");
 }
 
 TEST(Ledger, AMissedOrderWasFilled) {
-  EXPECT_EQ(verdict_on({kMissed, kFilled}), "");
-  EXPECT_EQ(verdict_on({kMissed}), "lost");
-  EXPECT_EQ(verdict_on({kMissed, kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kMissed, kFilled}), "");
+  EXPECT_EQ(violation_in({kMissed}), "lost");
+  EXPECT_EQ(violation_in({kMissed, kPresent}), "ghost");
 }
 
 TEST(Ledger, AnOrderThatItsGatewayCancelledLeavesNoTrace) {
-  EXPECT_EQ(verdict_on({kFillInDoubt}), "");
-  EXPECT_EQ(verdict_on({kPresent}), "ghost");
-  EXPECT_EQ(verdict_on({kFilled}), "ghost");
+  EXPECT_EQ(violation_in({kFillInDoubt}), "");
+  EXPECT_EQ(violation_in({kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kFilled}), "ghost");
 }
 
 TEST(Ledger, AnOrderInDoubtIsWhollyThereOrWhollyNot) {
-  EXPECT_EQ(verdict_on({kInDoubt}), "");
-  EXPECT_EQ(verdict_on({kInDoubt, kPresent}), "");
-  EXPECT_EQ(verdict_on({kInDoubt, kFilled}), "");
-  EXPECT_EQ(verdict_on({kInDoubt, kFilled, kPresent}), "ghost");
-  EXPECT_EQ(verdict_on({kGoneInDoubt}), "");
-  EXPECT_EQ(verdict_on({kGoneInDoubt, kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kInDoubt}), "");
+  EXPECT_EQ(violation_in({kInDoubt, kPresent}), "");
+  EXPECT_EQ(violation_in({kInDoubt, kFilled}), "");
+  EXPECT_EQ(violation_in({kInDoubt, kFilled, kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kGoneInDoubt}), "");
+  EXPECT_EQ(violation_in({kGoneInDoubt, kPresent}), "ghost");
 }
 
 TEST(Ledger, ARepeatedInsertMayBeFilledOnceMoreButNotOutliveItsCancel) {
-  EXPECT_EQ(verdict_on({kRepeated, kKept, kFilled, kPresent}), "");
-  EXPECT_EQ(verdict_on({kRepeated, kPresent}), "ghost");
+  EXPECT_EQ(violation_in({kRepeated, kKept, kFilled, kPresent}), "");
+  EXPECT_EQ(violation_in({kRepeated, kPresent}), "ghost");
 }
 
 TEST(Ledger, AnUnreadListProvesNoLossButAMissStillDoes) {
-  EXPECT_EQ(verdict_on({kKept, kUnread}), "");
-  EXPECT_EQ(verdict_on({kMissed, kUnread}), "lost");
+  EXPECT_EQ(violation_in({kKept, kUnread}), "");
+  EXPECT_EQ(violation_in({kMissed, kUnread}), "lost");
 }
 
 }  // namespace

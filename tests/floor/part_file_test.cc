@@ -5,24 +5,24 @@
 namespace farlist::floor {
 namespace {
 
-Findings some_findings() {
-  Findings findings;
-  findings.setting = {.workload = "w", .parts = 2, .run = 5};
-  findings.hosts = {{.part = 1}};
-  findings.updates.kinds[1].waits.add(12'345);
-  findings.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kFilled}};
-  findings.history = {
+Results some_results() {
+  Results results;
+  results.info = {.workload = "w", .parts = 2, .run = 5};
+  results.hosts = {{.part = 1}};
+  results.updates.kinds[1].waits.add(12'345);
+  results.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kFilled}};
+  results.history = {
       .operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
                      {.key = Key::max(), .began = 5'001}},
       .walks = {{.began = 10, .ended = 20, .added = 2, .removed = 1}},
       .changes = {order_id(1, 0), 5, 3}};
-  return findings;
+  return results;
 }
 
 TEST(PartFile, KeepsEverythingAndOnlyWidensSpans) {
-  const Findings sent = some_findings();
-  const Findings got = decode_part(encode_part(sent).value()).value();
-  EXPECT_EQ(got.setting, sent.setting);
+  const Results sent = some_results();
+  const Results got = decode_part(encode_part(sent).value()).value();
+  EXPECT_EQ(got.info, sent.info);
   EXPECT_EQ(got.hosts.at(0).part, 1U);
   EXPECT_EQ(got.updates.waits().max, 12'345U);
   EXPECT_EQ(got.ledger.at(0).order, order_id(3, 9));
@@ -36,7 +36,7 @@ TEST(PartFile, KeepsEverythingAndOnlyWidensSpans) {
 }
 
 TEST(PartFile, RefusesAnyDamage) {
-  const std::string bytes = encode_part(some_findings()).value();
+  const std::string bytes = encode_part(some_results()).value();
   for (size_t i = 0; i < bytes.size(); ++i) {
     std::string damaged = bytes;
     damaged[i] ^= 0x10;

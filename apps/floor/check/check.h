@@ -1,20 +1,20 @@
-// Holds what clients saw against the promises. journal/history-check.md says why in this way.
+// Checks what clients saw against the promises. journal/history-check.md explains the method.
 #pragma once
 
 #include <vector>
 
+#include "floor/check/check_result.h"
 #include "floor/check/history.h"
-#include "floor/check/verdict.h"
 
 namespace farlist::floor {
 
 // Checks that each key's operations are linearizable, and that each walk showed every order that
 // was present throughout it and none that was absent throughout it. Any two of the history's clocks
 // may differ by up to `clock_error`.
-Verdict check_history(History history, Nanos clock_error);
+CheckResult check_history(History history, Nanos clock_error);
 
 // Checks that each list ended with exactly the orders that were inserted and not cancelled. It
 // needs no clock.
-Verdict check_ledger(std::vector<LedgerLine> ledger);
+CheckResult check_ledger(std::vector<LedgerLine> ledger);
 
 }  // namespace farlist::floor

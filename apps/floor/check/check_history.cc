@@ -9,7 +9,7 @@
 #include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
 
 #include "floor/check/check.h"
-#include "floor/check/lifetime.h"
+#include "floor/check/presence.h"
 
 namespace farlist::floor {
 namespace {
@@ -17,36 +17,36 @@ namespace {
 using Kind = Operation::Kind;
 using Outcome = Operation::Outcome;
 
-// An order's place among all that its list ever held, by key.
-using Rank = uint32_t;
+// An order's index among all the keys that its list ever held, in ascending order.
+using KeyRank = uint32_t;
 
-// From when an order must be present.
-using Arrival = std::pair<Nanos, Rank>;
+// The time from which an order must be present, and the order.
+using Arrival = std::pair<Nanos, KeyRank>;
 
 // A walk, or a `first`, which is a walk that stops after one entry.
-struct Reading {
+struct Observation {
   Nanos began;
   Nanos ended;
-  const Walk* walk;
+  const WalkRecord* walk;
   const OrderId* changes;
   const Operation* first;
 };
 
-// The whole history of one list.
+// Checks the whole history of one book.
 class BookCheck {
  public:
   BookCheck(BookId book, std::span<const Operation> operations, Nanos complete_until,
-            Verdict& verdict)
-      : book_(book), operations_(operations), complete_until_(complete_until), verdict_(verdict) {}
+            CheckResult& result)
+      : book_(book), operations_(operations), complete_until_(complete_until), result_(result) {}
 
-  void run(std::vector<Reading> readings) {
+  void run(std::vector<Observation> observations) {
     rank_orders();
     check_keys();
     for (const Operation& operation : operations_) {
       if (operation.kind != Kind::kFirst || !is_answer(operation)) continue;
-      readings.push_back({operation.began, operation.ended, nullptr, nullptr, &operation});
+      observations.push_back({operation.began, operation.ended, nullptr, nullptr, &operation});
     }
-    if (!readings.empty()) check_readings(readings);
+    if (!observations.empty()) check_observations(observations);
   }
 
  private:
@@ -61,7 +61,7 @@ class BookCheck {
       if (!names_a_key(operation)) continue;
       if (keys_.empty() || *keys_.back() != operation.key) keys_.push_back(&operation.key);
     }
-    lifetimes_.resize(keys_.size());
+    presences_.resize(keys_.size());
   }
 
   static bool names_a_key(const Operation& operation) {
@@ -69,7 +69,7 @@ class BookCheck {
   }
 
   void check_keys() {
-    Rank rank = 0;
+    KeyRank rank = 0;
     std::vector<const Operation*> of_key;
     for (const Operation& operation : operations_) {
       if (!names_a_key(operation)) continue;
@@ -79,65 +79,71 @@ class BookCheck {
     if (!of_key.empty()) check_key(rank, of_key);
   }
 
-  void check_key(Rank rank, std::vector<const Operation*>& operations) {
-    Lifetime& lifetime = lifetimes_[rank];
+  void check_key(KeyRank rank, std::vector<const Operation*>& operations) {
+    Presence& presence = presences_[rank];
     bool complete = true;
     for (const Operation* operation : operations) {
-      if (operation->kind != Kind::kFirst) lifetime.note_update(*operation);
+      if (operation->kind != Kind::kFirst) presence.note_update(*operation);
       complete &= operation->ended < complete_until_ || complete_until_ == kNever;
     }
     for (const Operation* operation : operations) {
       if (operation->kind == Kind::kFirst) {
-        lifetime.note_sighting(operation->began, operation->ended);
+        presence.note_sighting(operation->began, operation->ended);
       }
     }
-    std::optional<Lifetime::Objection> objection = lifetime.objection();
+    std::optional<Presence::Contradiction> contradiction = presence.contradiction();
     for (const Operation* operation : operations) {
-      if (objection || operation->outcome != Outcome::kAbsent) continue;
-      objection = lifetime.note_absence(operation->began, operation->ended);
+      if (contradiction || operation->outcome != Outcome::kAbsent) continue;
+      contradiction = presence.note_absence(operation->began, operation->ended);
     }
-    if (complete) verdict_.operations += operations.size();
-    if (complete && objection) object(objection->breach, rank, objection->why);
+    if (complete) result_.operations += operations.size();
+    if (complete && contradiction) report(contradiction->violation, rank, contradiction->why);
     operations.clear();
   }
 
-  // One sweep through time, with the orders that must be present kept in key order.
-  void check_readings(std::vector<Reading>& readings) {
-    std::ranges::stable_sort(readings, {}, &Reading::began);
-    for (Rank rank = 0; rank < keys_.size(); ++rank) {
-      const Lifetime& lifetime = lifetimes_[rank];
-      if (is_read_during(lifetime, readings)) arrivals_.emplace(lifetime.must_from(), rank);
+  // Goes through the observations by their start, and keeps the orders that must be present in
+  // `present_`, sorted by key.
+  void check_observations(std::vector<Observation>& observations) {
+    std::ranges::stable_sort(observations, {}, &Observation::began);
+    for (KeyRank rank = 0; rank < keys_.size(); ++rank) {
+      const Presence& presence = presences_[rank];
+      if (is_observed_during(presence, observations)) arrivals_.emplace(presence.must_from(), rank);
     }
-    for (const Reading& reading : readings) {
-      for (; !arrivals_.empty() && arrivals_.top().first < reading.began; arrivals_.pop()) {
+    for (const Observation& observation : observations) {
+      for (; !arrivals_.empty() && arrivals_.top().first < observation.began; arrivals_.pop()) {
         present_.insert(arrivals_.top().second);
       }
-      if (reading.walk != nullptr) {
-        check_reading(reading, replay(*reading.walk, reading.changes), reading.walk->whole);
-        ++verdict_.walks;
-      } else if (reading.first->outcome == Outcome::kOk) {
-        const Rank found = rank_of(reading.first->key);
-        check_reading(reading, {&found, 1}, false);
+      if (observation.walk != nullptr) {
+        check_observation(observation, replay(*observation.walk, observation.changes),
+                          observation.walk->whole);
+        ++result_.walks;
+      } else if (observation.first->outcome == Outcome::kOk) {
+        const KeyRank found = rank_of(observation.first->key);
+        check_observation(observation, {&found, 1}, false);
       } else {
-        check_reading(reading, {}, true);
+        check_observation(observation, {}, true);
       }
     }
   }
 
-  static bool is_read_during(const Lifetime& lifetime, const std::vector<Reading>& readings) {
-    const auto next = std::ranges::upper_bound(readings, lifetime.must_from(), {}, &Reading::began);
-    return next != readings.end() && next->began < lifetime.must_until();
+  static bool is_observed_during(const Presence& presence,
+                                 const std::vector<Observation>& observations) {
+    const auto next =
+        std::ranges::upper_bound(observations, presence.must_from(), {}, &Observation::began);
+    return next != observations.end() && next->began < presence.must_until();
   }
 
-  void check_reading(const Reading& reading, std::span<const Rank> shown, bool whole) {
-    for (const Rank rank : shown) {
-      Lifetime& lifetime = lifetimes_[rank];
-      if (!lifetime.may_overlap(reading.began, reading.ended)) {
-        object(Breach::kGhost, rank, "was absent throughout a walk that showed it", &reading);
-      } else if (reading.ended < lifetime.must_from() && !lifetime.tangled()) {
-        // Its insert is slow or in doubt, but has now been seen to have taken effect.
-        lifetime.note_sighting(reading.began, reading.ended);
-        arrivals_.emplace(reading.ended, rank);
+  void check_observation(const Observation& observation, std::span<const KeyRank> shown,
+                         bool whole) {
+    for (const KeyRank rank : shown) {
+      Presence& presence = presences_[rank];
+      if (!presence.may_overlap(observation.began, observation.ended)) {
+        report(Violation::kGhost, rank, "was absent throughout a walk that showed it",
+               &observation);
+      } else if (observation.ended < presence.must_from() && !presence.may_live_twice()) {
+        // The order's insert is slow or in doubt, but this observation proves that it took effect.
+        presence.note_sighting(observation.began, observation.ended);
+        arrivals_.emplace(observation.ended, rank);
       }
     }
     auto next_shown = shown.begin();
@@ -148,19 +154,20 @@ class BookCheck {
         ++next;
         continue;
       }
-      const Nanos until = lifetimes_[*next].must_until();
-      if (until > reading.ended) {
-        object(Breach::kSkipped, *next, "was present throughout a walk that skipped it", &reading);
+      const Nanos until = presences_[*next].must_until();
+      if (until > observation.ended) {
+        report(Violation::kSkipped, *next, "was present throughout a walk that skipped it",
+               &observation);
       }
-      next = until <= reading.began ? present_.erase(next) : std::next(next);
+      next = until <= observation.began ? present_.erase(next) : std::next(next);
     }
   }
 
-  // What a walk showed, from what its walker's previous one did.
-  const std::vector<Rank>& replay(const Walk& walk, const OrderId* changes) {
-    const std::vector<Rank> added = ranks_of({changes, walk.added}, true);
-    const std::vector<Rank> removed = ranks_of({changes + walk.added, walk.removed}, false);
-    std::vector<Rank>& shown = last_walks_[walk.walker];
+  // Rebuilds what a walk showed, by applying its changes to its walker's previous walk.
+  const std::vector<KeyRank>& replay(const WalkRecord& walk, const OrderId* changes) {
+    const std::vector<KeyRank> added = ranks_of({changes, walk.added}, true);
+    const std::vector<KeyRank> removed = ranks_of({changes + walk.added, walk.removed}, false);
+    std::vector<KeyRank>& shown = last_walks_[walk.walker];
     scratch_.clear();
     std::ranges::set_difference(shown, removed, std::back_inserter(scratch_));
     shown.clear();
@@ -168,18 +175,18 @@ class BookCheck {
     return shown;
   }
 
-  std::vector<Rank> ranks_of(std::span<const OrderId> orders, bool newly_shown) {
+  std::vector<KeyRank> ranks_of(std::span<const OrderId> orders, bool newly_shown) {
     if (by_id_.empty()) {
       by_id_.reserve(keys_.size());
-      for (Rank rank = 0; rank < keys_.size(); ++rank) by_id_.emplace(keys_[rank]->id, rank);
+      for (KeyRank rank = 0; rank < keys_.size(); ++rank) by_id_.emplace(keys_[rank]->id, rank);
     }
-    std::vector<Rank> ranks;
+    std::vector<KeyRank> ranks;
     for (const OrderId order : orders) {
       if (const auto found = by_id_.find(order); found != by_id_.end()) {
         ranks.push_back(found->second);
       } else if (newly_shown) {
-        verdict_.object(
-            Breach::kGarbage,
+        result_.report(
+            Violation::kGarbage,
             fmt::format("a walk of book {} showed order {}, which nobody inserted", book_, order));
       }
     }
@@ -187,53 +194,54 @@ class BookCheck {
     return ranks;
   }
 
-  Rank rank_of(const Key& key) const {
+  KeyRank rank_of(const Key& key) const {
     const auto found = std::ranges::lower_bound(keys_, key, {}, [](const Key* k) { return *k; });
-    return static_cast<Rank>(found - keys_.begin());
+    return static_cast<KeyRank>(found - keys_.begin());
   }
 
-  void object(Breach breach, Rank rank, std::string_view why, const Reading* reading = nullptr) {
+  void report(Violation violation, KeyRank rank, std::string_view why,
+              const Observation* observation = nullptr) {
     std::string text = fmt::format("{} {}", describe({book_, *keys_[rank]}), why);
-    if (reading != nullptr) {
-      text +=
-          fmt::format(" ({}from {:.6f} to {:.6f} s)", reading->walk != nullptr ? "" : "`first`, ",
-                      to_seconds(reading->began), to_seconds(reading->ended));
+    if (observation != nullptr) {
+      text += fmt::format(" ({}from {:.6f} to {:.6f} s)",
+                          observation->walk != nullptr ? "" : "`first`, ",
+                          to_seconds(observation->began), to_seconds(observation->ended));
     }
-    verdict_.object(breach, text);
+    result_.report(violation, text);
   }
 
   BookId book_;
   std::span<const Operation> operations_;
   Nanos complete_until_;
-  Verdict& verdict_;
+  CheckResult& result_;
 
   std::vector<const Key*> keys_;     // By rank.
-  std::vector<Lifetime> lifetimes_;  // By rank.
-  absl::flat_hash_map<OrderId, Rank> by_id_;
+  std::vector<Presence> presences_;  // By rank.
+  absl::flat_hash_map<OrderId, KeyRank> by_id_;
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
-  absl::btree_set<Rank> present_;
-  absl::flat_hash_map<uint32_t, std::vector<Rank>> last_walks_;
-  std::vector<Rank> scratch_;
+  absl::btree_set<KeyRank> present_;
+  absl::flat_hash_map<uint32_t, std::vector<KeyRank>> last_walks_;
+  std::vector<KeyRank> scratch_;
 };
 
-// Every comparison in the check is of one span's end with another's start, so moving each end later
-// by the clock error makes it sound, and leaves it as strict as it can then be.
+// Every comparison in the check is of one span's end with another's start. Moving each end later by
+// the clock error therefore rules out false alarms, and excuses no more than it must.
 void allow_for(Nanos clock_error, History& history) {
   for (Operation& operation : history.operations) {
     if (operation.ended != kNever) operation.ended += clock_error;
   }
-  for (Walk& walk : history.walks) walk.ended += clock_error;
+  for (WalkRecord& walk : history.walks) walk.ended += clock_error;
 }
 
 }  // namespace
 
-Verdict check_history(History history, Nanos clock_error) {
+CheckResult check_history(History history, Nanos clock_error) {
   allow_for(clock_error, history);
-  std::map<BookId, std::vector<Reading>> readings;
+  std::map<BookId, std::vector<Observation>> observations;
   const OrderId* changes = history.changes.data();
-  for (const Walk& walk : history.walks) {
+  for (const WalkRecord& walk : history.walks) {
     if (walk.ended < history.complete_until) {
-      readings[walk.book].push_back({walk.began, walk.ended, &walk, changes, nullptr});
+      observations[walk.book].push_back({walk.began, walk.ended, &walk, changes, nullptr});
     }
     changes += walk.added + walk.removed;
   }
@@ -243,16 +251,16 @@ Verdict check_history(History history, Nanos clock_error) {
                                      return std::tie(a.book, a.key) < std::tie(b.book, b.key);
                                    });
   for (auto next = operations.begin(); next != operations.end();) {
-    readings.try_emplace(next->book);
+    observations.try_emplace(next->book);
     next = std::ranges::upper_bound(operations, next->book, {}, &Operation::book);
   }
 
-  Verdict verdict;
-  for (auto& [book, of_book] : readings) {
+  CheckResult result;
+  for (auto& [book, of_book] : observations) {
     const auto range = std::ranges::equal_range(operations, book, {}, &Operation::book);
-    BookCheck(book, range, history.complete_until, verdict).run(std::move(of_book));
+    BookCheck(book, range, history.complete_until, result).run(std::move(of_book));
   }
-  return verdict;
+  return result;
 }
 
 }  // namespace farlist::floor

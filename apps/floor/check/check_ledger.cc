@@ -12,13 +12,13 @@ namespace {
 using Kind = LedgerLine::Kind;
 
 // All the ledger's lines about one order.
-class Account {
+class OrderLines {
  public:
   void add(Kind kind) { ++lines_.at(static_cast<size_t>(kind)); }
 
-  void judge(const LedgerLine& about, bool list_was_read, Verdict& verdict) const {
-    const auto object = [&](Breach breach, std::string_view why) {
-      verdict.object(breach, fmt::format("order {} of book {} {}", about.order, about.book, why));
+  void check(const LedgerLine& about, bool list_was_read, CheckResult& result) const {
+    const auto report = [&](Violation violation, std::string_view why) {
+      result.report(violation, fmt::format("order {} of book {} {}", about.order, about.book, why));
     };
     const int acknowledged = std::min(of(Kind::kKept) + of(Kind::kMissed), 1);
     const int doubted = std::min(of(Kind::kInDoubt) + of(Kind::kGoneInDoubt), 1);
@@ -26,16 +26,17 @@ class Account {
     const int most_entered = std::max(acknowledged, doubted) + of(Kind::kRepeated);
     const int accounted_for = of(Kind::kFilled) + of(Kind::kPresent);
 
-    // A repeated insert's second life excuses a second fill, but not outliving its own cancel.
+    // A repeated insert may have taken effect twice. That allows a second fill, but the order must
+    // still be gone once its gateway has cancelled it.
     if (accounted_for > most_entered || of(Kind::kPresent) > std::max(acknowledged, doubted)) {
-      object(Breach::kGhost, of(Kind::kPresent) > 0
-                                 ? "was cancelled or never inserted, but is there"
-                                 : "was cancelled more often than inserted");
+      report(Violation::kGhost, of(Kind::kPresent) > 0
+                                    ? "was cancelled or never inserted, but is there"
+                                    : "was cancelled more often than inserted");
     } else if (of(Kind::kMissed) + of(Kind::kGoneInDoubt) > 0 && of(Kind::kPresent) > 0) {
-      object(Breach::kGhost, "is there, although its cancel said `absent`");
+      report(Violation::kGhost, "is there, although its cancel said `absent`");
     } else if (accounted_for + of(Kind::kFillInDoubt) < least_entered &&
                (list_was_read || of(Kind::kMissed) > 0)) {
-      object(Breach::kLost, "was acknowledged and never cancelled, but is gone");
+      report(Violation::kLost, "was acknowledged and never cancelled, but is gone");
     }
   }
 
@@ -47,7 +48,7 @@ class Account {
 
 }  // namespace
 
-Verdict check_ledger(std::vector<LedgerLine> ledger) {
+CheckResult check_ledger(std::vector<LedgerLine> ledger) {
   absl::flat_hash_set<BookId> unread;
   std::erase_if(ledger, [&](const LedgerLine& line) {
     if (line.kind == Kind::kUnread) unread.insert(line.book);
@@ -56,16 +57,16 @@ Verdict check_ledger(std::vector<LedgerLine> ledger) {
   const auto subject = [](const LedgerLine& line) { return std::pair(line.order, line.book); };
   std::ranges::sort(ledger, {}, subject);
 
-  Verdict verdict;
+  CheckResult result;
   for (auto line = ledger.begin(); line != ledger.end();) {
     const LedgerLine& first = *line;
-    Account account;
+    OrderLines lines;
     for (; line != ledger.end() && subject(*line) == subject(first); ++line) {
-      account.add(line->kind);
+      lines.add(line->kind);
     }
-    account.judge(first, !unread.contains(first.book), verdict);
+    lines.check(first, !unread.contains(first.book), result);
   }
-  return verdict;
+  return result;
 }
 
 }  // namespace farlist::floor

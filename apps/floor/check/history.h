@@ -28,27 +28,29 @@ struct Operation {
   Outcome outcome = Outcome::kInDoubt;
 };
 
-// One walk of a sampled list, as the difference from its walker's previous walk of that list.
-struct Walk {
+// One walk of a sampled list. To save memory it is stored as the difference from the previous walk
+// of that list by the same walker, which is one incarnation of a checker.
+struct WalkRecord {
   Nanos began = 0;
   Nanos ended = 0;
   BookId book = 0;
   uint32_t walker = 0;
   uint32_t added = 0;    // This many of History::changes are the orders that it newly shows...
   uint32_t removed = 0;  // ...and the next this many are those that it shows no longer.
-  bool whole = true;     // False: it stopped early, and speaks only of keys up to its last.
+  bool whole = true;     // False: it stopped early, and covers only the keys up to its last one.
 };
 
 struct History {
   std::vector<Operation> operations;
-  std::vector<Walk> walks;  // Each walker's are in the order in which it made them.
+  std::vector<WalkRecord> walks;  // Each walker's are in the order in which it made them.
   std::vector<OrderId> changes;
-  // A log was full from this moment on, so nothing that ended later can be judged.
+  // A gateway's log was full from this time on, so nothing that ended later can be checked.
   Nanos complete_until = kNever;
 };
 
-// For all lists, a record of just those orders whose life was not an insert followed by their own
-// gateway's cancel. That is enough to tell what each list must hold at the end.
+// The ledger covers all lists, but leaves out the usual order: one that its own gateway inserted
+// and then cancelled. The rest is enough to tell what each list must hold at the end. A fill is a
+// cancel of a list's first order, by any gateway.
 struct LedgerLine {
   enum class Kind : uint8_t {
     kKept,         // Its insert was acknowledged, and its gateway never cancelled it.
@@ -59,8 +61,8 @@ struct LedgerLine {
     kFilled,       // A fill's cancel of it was acknowledged.
     kFillInDoubt,  // A fill's cancel of it may have taken effect.
     kPresent,      // The last walk of the list showed it.
-    kVoid,         // Says nothing: a fill's cancel that changed nothing.
-    kUnread,       // Of a list and no order: the last walk failed.
+    kVoid,         // A line to ignore: its fill's cancel changed nothing.
+    kUnread,       // The last walk of `book` failed. `order` is unused.
   };
 
   OrderId order = 0;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/answer.h"
-#include "floor/report/tally.h"
+#include "floor/report/counters.h"
 
 namespace farlist::floor {
 

@@ -1,5 +1,5 @@
-// Two archives with the same calls, so that one function describes a file for both directions.
-// They make small numbers short, and leave the rest to a compressor.
+// A writer and a reader with the same calls, so that one function describes a file's layout for
+// both. They use delta and variable-length encoding, and leave the rest to a compressor.
 #pragma once
 
 #include <cstdint>

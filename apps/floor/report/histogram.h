@@ -8,8 +8,8 @@
 
 namespace farlist::floor {
 
-// Counts values in buckets, 2^kPrecision of them to each doubling. It is plain data, to live in
-// shared memory and outlast its process, which is why it is not a library's.
+// A log-linear histogram, with 2^kPrecision buckets for each power of two. Unlike those of
+// libraries it is plain data, so it can live in shared memory and survive its process.
 template <int kPrecision, typename Count>
 struct BasicHistogram {
   static constexpr int kValueBits = 40;
@@ -44,7 +44,7 @@ struct BasicHistogram {
     return count == 0 ? 0 : static_cast<double>(sum) / static_cast<double>(count);
   }
 
-  // Errs upwards, by one bucket's width at most.
+  // The result is too high by at most one bucket's width, and never too low.
   uint64_t quantile(double share) const {
     const auto wanted = static_cast<uint64_t>(std::ceil(share * static_cast<double>(count)));
     uint64_t seen = 0;

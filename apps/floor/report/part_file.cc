@@ -16,7 +16,7 @@ namespace {
 // | magic | the archive's size 8 | the archive as an xz stream, which carries a checksum |
 constexpr std::string_view kMagic = "farlist part 1\n";
 constexpr uint32_t kXzPreset = 4;
-constexpr uint64_t kMostArchiveBytes = uint64_t{16} << 30;
+constexpr uint64_t kMaxArchiveBytes = uint64_t{16} << 30;
 
 // `field` gives a reference to one field of a row.
 template <typename Archive, typename Rows, typename Field>
@@ -29,7 +29,8 @@ void column(Archive& archive, Rows& rows, Field field) {
       });
 }
 
-// Sorted IDs change gateway seldom and serial number little, if the two are kept apart.
+// Stores an ID's gateway and serial number as two columns. In sorted IDs the first seldom changes
+// and the second changes little, so both compress well.
 template <typename Archive, typename Rows, typename Field>
 void id_columns(Archive& archive, Rows& rows, Field id) {
   constexpr OrderId kSerialMask = (OrderId{1} << kSerialBits) - 1;
@@ -43,7 +44,7 @@ void id_columns(Archive& archive, Rows& rows, Field id) {
 
 template <typename Archive, typename Rows>
 void span_columns(Archive& archive, Rows& rows) {
-  // Shifts round down, also below zero. This one makes a step of 1.024 µs.
+  // Times are stored in steps of 1.024 µs. A shift rounds down, also below zero.
   constexpr int kShift = 10;
   archive.column(
       rows, [](const auto& row) { return row.began >> kShift; },
@@ -72,58 +73,58 @@ void describe_history(Archive& archive, History& history) {
   span_columns(archive, operations);
 
   archive.size(history.walks);
-  for (const auto field : {&Walk::book, &Walk::walker, &Walk::added, &Walk::removed}) {
+  for (const auto field :
+       {&WalkRecord::book, &WalkRecord::walker, &WalkRecord::added, &WalkRecord::removed}) {
     column(archive, history.walks, field);
   }
-  column(archive, history.walks, &Walk::whole);
+  column(archive, history.walks, &WalkRecord::whole);
   span_columns(archive, history.walks);
   archive.size(history.changes);
   id_columns(archive, history.changes, std::identity());
 }
 
 template <typename Archive>
-void describe_findings(Archive& archive, Findings& findings) {
-  Setting& setting = findings.setting;
-  archive.text(setting.workload);
-  archive.text(setting.transport);
-  archive.plain(setting.seed, setting.nodes, setting.memory_mib, setting.gateways, setting.checkers,
-                setting.lists, setting.lanes, setting.parts, setting.run, setting.warmup,
-                setting.measured, setting.moment);
-  archive.plain(findings.hosts.front(), findings.updates, findings.walks, findings.memory,
-                findings.verdict.breaches);
-  archive.size(findings.verdict.examples);
-  for (std::string& example : findings.verdict.examples) archive.text(example);
-  archive.size(findings.acked_by_gateway);
-  column(archive, findings.acked_by_gateway, std::identity());
-  archive.size(findings.nodes);
-  for (NodeLoad& node : findings.nodes) {
+void describe_results(Archive& archive, Results& results) {
+  RunInfo& info = results.info;
+  archive.text(info.workload);
+  archive.text(info.transport);
+  archive.plain(info.seed, info.nodes, info.memory_mib, info.gateways, info.checkers, info.lists,
+                info.lanes, info.parts, info.run, info.warmup, info.measured, info.row_width);
+  archive.plain(results.hosts.front(), results.updates, results.walks, results.memory,
+                results.check_result.by_kind);
+  archive.size(results.check_result.examples);
+  for (std::string& example : results.check_result.examples) archive.text(example);
+  archive.size(results.acked_by_gateway);
+  column(archive, results.acked_by_gateway, std::identity());
+  archive.size(results.nodes);
+  for (NodeLoad& node : results.nodes) {
     archive.text(node.machine);
     archive.plain(node.id, node.messages, node.verbs);
   }
-  archive.size(findings.incidents);
-  for (Incident& incident : findings.incidents) {
-    archive.text(incident.kind);
-    archive.text(incident.target);
-    archive.plain(incident.of_machine, incident.from, incident.until);
+  archive.size(results.fault_records);
+  for (FaultRecord& fault_record : results.fault_records) {
+    archive.text(fault_record.kind);
+    archive.text(fault_record.target);
+    archive.plain(fault_record.of_machine, fault_record.from, fault_record.until);
   }
-  archive.size(findings.ledger);
-  column(archive, findings.ledger, &LedgerLine::kind);
-  column(archive, findings.ledger, &LedgerLine::book);
-  id_columns(archive, findings.ledger, &LedgerLine::order);
-  describe_history(archive, findings.history);
+  archive.size(results.ledger);
+  column(archive, results.ledger, &LedgerLine::kind);
+  column(archive, results.ledger, &LedgerLine::book);
+  id_columns(archive, results.ledger, &LedgerLine::order);
+  describe_history(archive, results.history);
 }
 
-// The check does not mind the order of any of these, and the compressor does.
-void sort_for_compression(Findings& findings) {
-  History& history = findings.history;
-  std::ranges::sort(findings.ledger, {}, [](const LedgerLine& line) {
+// Sorts what the check accepts in any order, because sorted rows compress better.
+void sort_for_compression(Results& results) {
+  History& history = results.history;
+  std::ranges::sort(results.ledger, {}, [](const LedgerLine& line) {
     return std::tuple(line.kind, line.book, line.order);
   });
   std::ranges::sort(history.operations, {}, [](const Operation& operation) {
     return std::tuple(operation.book, operation.key.id, operation.began);
   });
   auto next = history.changes.begin();
-  for (const Walk& walk : history.walks) {
+  for (const WalkRecord& walk : history.walks) {
     for (const uint32_t count : {walk.added, walk.removed}) {
       std::sort(next, next + count);
       next += count;
@@ -140,9 +141,9 @@ Answer<std::string> decompress(std::string_view bytes) {
   size_t read = kMagic.size() + sizeof(size);
   if (!bytes.starts_with(kMagic) || bytes.size() < read) return failure("is not a part's file");
   ArchiveReader(bytes.substr(kMagic.size())).plain(size);
-  if (size > kMostArchiveBytes) return failure("is damaged");
+  if (size > kMaxArchiveBytes) return failure("is damaged");
   std::string archive(size, '\0');
-  uint64_t memory_limit = kMostArchiveBytes;
+  uint64_t memory_limit = kMaxArchiveBytes;
   size_t written = 0;
   const lzma_ret outcome =
       lzma_stream_buffer_decode(&memory_limit, 0, nullptr, octets(bytes), &read, bytes.size(),
@@ -153,10 +154,10 @@ Answer<std::string> decompress(std::string_view bytes) {
 
 }  // namespace
 
-Answer<std::string> encode_part(Findings findings) {
-  sort_for_compression(findings);
+Answer<std::string> encode_part(Results results) {
+  sort_for_compression(results);
   ArchiveWriter archive;
-  describe_findings(archive, findings);
+  describe_results(archive, results);
   const uint64_t size = archive.bytes().size();
   ArchiveWriter header;
   header.plain(size);
@@ -166,35 +167,35 @@ Answer<std::string> encode_part(Findings findings) {
   if (lzma_easy_buffer_encode(kXzPreset, LZMA_CHECK_CRC64, nullptr, octets(archive.bytes()), size,
                               reinterpret_cast<uint8_t*>(bytes.data()), &written,
                               bytes.size()) != LZMA_OK) {
-    return failure("cannot compress the part's findings");
+    return failure("cannot compress the part's results");
   }
   bytes.resize(written);
   return bytes;
 }
 
-Answer<Findings> decode_part(std::string_view bytes) {
+Answer<Results> decode_part(std::string_view bytes) {
   const Answer<std::string> plain = decompress(bytes);
   FARLIST_TRY(plain);
-  Findings findings;
-  findings.hosts.resize(1);
+  Results results;
+  results.hosts.resize(1);
   ArchiveReader archive(*plain);
   try {
-    describe_findings(archive, findings);
+    describe_results(archive, results);
   } catch (const std::out_of_range&) {
     return failure("is from another version of farlist");
   }
   if (!archive.at_end()) return failure("is from another version of farlist");
-  return findings;
+  return results;
 }
 
-Answer<Findings> merge_part_files(const std::vector<std::string>& paths) {
-  std::map<uint32_t, Findings> parts;
+Answer<Results> merge_part_files(const std::vector<std::string>& paths) {
+  std::map<uint32_t, Results> parts;
   for (const std::string& path : paths) {
     const Answer<std::string> bytes = read_file(path);
     FARLIST_TRY(bytes);
-    Answer<Findings> part = decode_part(*bytes);
+    Answer<Results> part = decode_part(*bytes);
     if (!part) return failure("{} {}", path, part.error());
-    if (!parts.empty() && part->setting != parts.begin()->second.setting) {
+    if (!parts.empty() && part->info != parts.begin()->second.info) {
       return failure("{} and {} are from different runs", paths.front(), path);
     }
     const uint32_t index = part->hosts.front().part;
@@ -202,17 +203,17 @@ Answer<Findings> merge_part_files(const std::vector<std::string>& paths) {
       return failure("part {} is there twice", index);
     }
   }
-  for (uint32_t index = 0; index < parts.begin()->second.setting.parts; ++index) {
+  for (uint32_t index = 0; index < parts.begin()->second.info.parts; ++index) {
     if (!parts.contains(index)) return failure("part {} is missing", index);
   }
-  Findings all = std::move(parts.extract(0).mapped());
+  Results all = std::move(parts.extract(0).mapped());
   for (auto& [index, part] : parts) all.merge(std::move(part));
   return all;
 }
 
-Nanos measured_clock_error(const Findings& findings) {
+Nanos measured_clock_error(const Results& results) {
   std::vector<Nanos> errors = {0, 0};
-  for (const Host& host : findings.hosts) errors.push_back(host.clock_error);
+  for (const HostInfo& host : results.hosts) errors.push_back(host.clock_error);
   std::ranges::sort(errors, std::greater());
   return errors[0] + errors[1];
 }

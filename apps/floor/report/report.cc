@@ -23,24 +23,24 @@ Report waits_of(const Histogram& waits) {
           {"mean_us", micros(waits.mean())}};
 }
 
-Report updates_of(const Findings& findings) {
-  const UpdateTally& tally = findings.updates;
-  const double seconds = to_seconds(findings.setting.measured);
-  const Histogram waits = tally.waits();
+Report updates_of(const Results& results) {
+  const UpdateCounters& counters = results.updates;
+  const double seconds = to_seconds(results.info.measured);
+  const Histogram waits = counters.waits();
   Report updates = {{"offered_per_s", ratio(waits.count, seconds)},
-                    {"acked_per_s", ratio(tally.acked, seconds)},
-                    {"errors", tally.errors}};
+                    {"acked_per_s", ratio(counters.acked, seconds)},
+                    {"errors", counters.errors}};
   updates.update(waits_of(waits));
-  updates["left_out_per_s"] = ratio(tally.acked_while_held, seconds);
-  if (!findings.acked_by_gateway.empty()) {
-    const auto [least, most] = std::ranges::minmax(findings.acked_by_gateway);
+  updates["left_out_per_s"] = ratio(counters.acked_while_held, seconds);
+  if (!results.acked_by_gateway.empty()) {
+    const auto [least, most] = std::ranges::minmax(results.acked_by_gateway);
     updates["least_by_a_gateway"] = least;
     updates["most_by_a_gateway"] = most;
   }
   return updates;
 }
 
-Report costs_of(const UpdateTally::OfKind& kind) {
+Report costs_of(const UpdateCounters::OfKind& kind) {
   Report costs = {{"count", kind.waits.count}};
   costs.update(waits_of(kind.waits));
   costs["round_trips_mean"] = kind.round_trips.mean();
@@ -50,42 +50,41 @@ Report costs_of(const UpdateTally::OfKind& kind) {
   return costs;
 }
 
-Report answers_of(const UpdateTally& tally) {
-  Report answers = {{"never_sent", tally.never_sent}};
+Report answers_of(const UpdateCounters& counters) {
+  Report answers = {{"never_sent", counters.never_sent}};
   for (size_t i = 0; i < kErrorKinds; ++i) {
-    answers[std::string(code(static_cast<Error>(i)))] = tally.answers.at(i);
+    answers[std::string(code(static_cast<Error>(i)))] = counters.answers.at(i);
   }
   return answers;
 }
 
-Report fabric_of(const Findings& findings) {
-  std::vector<Host> hosts = findings.hosts;
-  std::ranges::sort(hosts, {}, &Host::round_trip);
-  const UpdateTally& tally = findings.updates;
-  const uint64_t updates = tally.acked + tally.acked_while_held;
-  return {{"transport", findings.setting.transport},
+Report fabric_of(const Results& results) {
+  std::vector<HostInfo> hosts = results.hosts;
+  std::ranges::sort(hosts, {}, &HostInfo::round_trip);
+  const UpdateCounters& counters = results.updates;
+  const uint64_t updates = counters.acked + counters.acked_while_held;
+  return {{"transport", results.info.transport},
           {"round_trip_us", micros(hosts.at(hosts.size() / 2).round_trip)},
-          {"messages_per_update", ratio(tally.stats.messages, updates)},
-          {"verbs_per_update", ratio(tally.stats.verbs, updates)}};
+          {"messages_per_update", ratio(counters.stats.messages, updates)},
+          {"verbs_per_update", ratio(counters.stats.verbs, updates)}};
 }
 
-Report check_of(const Findings& findings) {
-  const Verdict& verdict = findings.verdict;
-  const Nanos traded = findings.setting.warmup + findings.setting.measured;
-  Report check = {
-      {"operations", verdict.operations},
-      {"walks", findings.walks.checked},
-      {"violations", verdict.violations()},
-      {"walks_against_history", verdict.walks},
-      {"final_lists", verdict.lists},
-      {"unread_lists", findings.setting.lists - verdict.lists},
-      {"history_seconds", to_seconds(std::min(findings.history.complete_until, traded))},
-      {"history_was_cut", findings.history.complete_until != kNever},
-      {"clock_error_us", micros(findings.clock_error)}};
-  for (size_t i = 0; i < kBreachNames.size(); ++i) {
-    check["by_kind"][std::string(kBreachNames.at(i))] = verdict.breaches.at(i);
+Report check_of(const Results& results) {
+  const CheckResult& check_result = results.check_result;
+  const Nanos traded = results.info.warmup + results.info.measured;
+  Report check = {{"operations", check_result.operations},
+                  {"walks", results.walks.checked},
+                  {"violations", check_result.violations()},
+                  {"walks_against_history", check_result.walks},
+                  {"final_lists", check_result.lists},
+                  {"unread_lists", results.info.lists - check_result.lists},
+                  {"history_seconds", to_seconds(std::min(results.history.complete_until, traded))},
+                  {"history_was_cut", results.history.complete_until != kNever},
+                  {"clock_error_us", micros(results.clock_error)}};
+  for (size_t i = 0; i < kViolationNames.size(); ++i) {
+    check["by_kind"][std::string(kViolationNames.at(i))] = check_result.by_kind.at(i);
   }
-  check["examples"] = verdict.examples;
+  check["examples"] = check_result.examples;
   return check;
 }
 
@@ -95,18 +94,18 @@ Report stats_of(const Stats& stats) {
   return all;
 }
 
-Report load_of(const Findings& findings) {
+Report load_of(const Results& results) {
   uint64_t all = 0;
   uint64_t most = 0;
-  for (const NodeLoad& node : findings.nodes) {
+  for (const NodeLoad& node : results.nodes) {
     all += node.verbs;
     most = std::max(most, node.verbs);
   }
   Report load = {{"busiest_node_verb_share", ratio(most, all)},
-                 {"busiest_list_nodes", findings.memory.busiest_list_nodes},
-                 {"busiest_list_lanes", findings.setting.lanes},
+                 {"busiest_list_nodes", results.memory.busiest_list_nodes},
+                 {"busiest_list_lanes", results.info.lanes},
                  {"nodes", Report::array()}};
-  for (const NodeLoad& node : findings.nodes) {
+  for (const NodeLoad& node : results.nodes) {
     load["nodes"].push_back({{"id", node.id},
                              {"machine", node.machine},
                              {"messages", node.messages},
@@ -116,9 +115,9 @@ Report load_of(const Findings& findings) {
   return load;
 }
 
-Report hosts_of(const Findings& findings) {
+Report hosts_of(const Results& results) {
   Report hosts = Report::array();
-  for (const Host& host : findings.hosts) {
+  for (const HostInfo& host : results.hosts) {
     hosts.push_back({{"part", host.part},
                      {"cores", host.cores},
                      {"busy_cores", host.busy_cores},
@@ -129,36 +128,38 @@ Report hosts_of(const Findings& findings) {
   return hosts;
 }
 
-Report faults_of(const Findings& findings) {
+Report faults_of(const Results& results) {
   Report faults = Report::array();
-  for (const Incident& incident : findings.incidents) {
+  for (const FaultRecord& fault_record : results.fault_records) {
     faults.push_back(
-        {{"kind", incident.kind},
-         {"target", incident.target},
-         {"at_s", to_seconds(incident.from)},
-         {"until_s", incident.until == kNever ? Report() : Report(to_seconds(incident.until))}});
+        {{"kind", fault_record.kind},
+         {"target", fault_record.target},
+         {"at_s", to_seconds(fault_record.from)},
+         {"until_s",
+          fault_record.until == kNever ? Report() : Report(to_seconds(fault_record.until))}});
   }
   return faults;
 }
 
-Report timeline_of(const Findings& findings) {
-  const Setting& setting = findings.setting;
+Report timeline_of(const Results& results) {
+  const RunInfo& info = results.info;
   Report timeline = Report::array();
   Nanos at = 0;
-  for (size_t i = 0; i < kMostMoments && at < setting.measured; ++i, at += setting.moment) {
-    const double seconds = to_seconds(std::min(setting.moment, setting.measured - at));
-    const UpdateTally::Moment& moment = findings.updates.timeline.at(i);
+  for (size_t i = 0; i < kMaxTimelineRows && at < info.measured; ++i, at += info.row_width) {
+    const double seconds = to_seconds(std::min(info.row_width, info.measured - at));
+    const UpdateCounters::TimelineRow& row = results.updates.timeline.at(i);
     timeline.push_back({{"at_s", to_seconds(at)},
-                        {"acked_per_s", ratio(moment.acked, seconds)},
-                        {"entries_per_s", ratio(findings.walks.timeline.at(i), seconds)},
-                        {"errors", moment.errors},
-                        {"p99_us", micros(moment.waits.quantile(0.99))},
-                        {"max_us", micros(moment.waits.max)}});
+                        {"acked_per_s", ratio(row.acked, seconds)},
+                        {"entries_per_s", ratio(results.walks.timeline.at(i), seconds)},
+                        {"errors", row.errors},
+                        {"p99_us", micros(row.waits.quantile(0.99))},
+                        {"max_us", micros(row.waits.max)}});
   }
   return timeline;
 }
 
-// Four points to each nine, as far out as there were updates.
+// Quantiles on a logarithmic scale, with four points for each nine (90%, 99%, 99.9% and so on), as
+// far as the number of updates supports.
 Report distribution_of(const Histogram& waits) {
   constexpr double kStep = 1.7782794100389228;  // The fourth root of ten.
   Report points = Report::array();
@@ -171,39 +172,40 @@ Report distribution_of(const Histogram& waits) {
 
 }  // namespace
 
-Report make_report(const Findings& findings) {
-  const Setting& setting = findings.setting;
-  const WalkTally& walks = findings.walks;
-  Report report = {{"workload", setting.workload},
-                   {"seed", setting.seed},
-                   {"seconds", to_seconds(setting.measured)},
-                   {"updates", updates_of(findings)}};
+Report make_report(const Results& results) {
+  const RunInfo& info = results.info;
+  const WalkCounters& walks = results.walks;
+  Report report = {{"workload", info.workload},
+                   {"seed", info.seed},
+                   {"seconds", to_seconds(info.measured)},
+                   {"updates", updates_of(results)}};
   for (size_t i = 0; i < kUpdateNames.size(); ++i) {
-    report[std::string(kUpdateNames.at(i))] = costs_of(findings.updates.kinds.at(i));
+    report[std::string(kUpdateNames.at(i))] = costs_of(results.updates.kinds.at(i));
   }
-  report["walks"] = {{"entries_per_s", ratio(walks.entries, to_seconds(setting.measured))},
+  report["walks"] = {{"entries_per_s", ratio(walks.entries, to_seconds(info.measured))},
                      {"entries_per_round_trip", ratio(walks.entries, walks.round_trips)},
                      {"errors", walks.errors}};
-  report["fabric"] = fabric_of(findings);
-  report["memory"] = {{"awaiting_reuse_peak", findings.memory.awaiting_reuse_peak},
-                      {"leaked_slots", findings.memory.leaked_slots},
-                      {"slots", findings.memory.slots},
-                      {"node_mib", setting.memory_mib}};
-  report["check"] = check_of(findings);
+  report["fabric"] = fabric_of(results);
+  report["memory"] = {{"awaiting_reuse_peak", results.memory.awaiting_reuse_peak},
+                      {"leaked_slots", results.memory.leaked_slots},
+                      {"slots", results.memory.slots},
+                      {"node_mib", info.memory_mib}};
+  report["check"] = check_of(results);
   report["processes"] = {
-      {"nodes", setting.nodes}, {"gateways", setting.gateways}, {"checkers", setting.checkers}};
-  report["answers"] = answers_of(findings.updates);
-  report["clients"] = {{"gateways", stats_of(findings.updates.stats)},
+      {"nodes", info.nodes}, {"gateways", info.gateways}, {"checkers", info.checkers}};
+  report["answers"] = answers_of(results.updates);
+  report["clients"] = {{"gateways", stats_of(results.updates.stats)},
                        {"checkers", stats_of(walks.stats)}};
-  report["hosts"] = hosts_of(findings);
-  report["load"] = load_of(findings);
-  report["faults"] = faults_of(findings);
-  report["distribution"] = distribution_of(findings.updates.waits());
-  report["timeline"] = timeline_of(findings);
+  report["hosts"] = hosts_of(results);
+  report["load"] = load_of(results);
+  report["faults"] = faults_of(results);
+  report["distribution"] = distribution_of(results.updates.waits());
+  report["timeline"] = timeline_of(results);
   return report;
 }
 
-// A file's name need not be UTF-8.
+// Invalid UTF-8 is replaced, because the report holds the workload's file name, which may be
+// anything.
 std::string to_text(const Report& report) {
   return report.dump(1, ' ', false, Report::error_handler_t::replace) + "\n";
 }

@@ -1,23 +1,23 @@
-// Findings, for programs and for people. docs/floor.md explains each field.
+// Turns results into JSON, text and HTML. docs/floor.md explains each field.
 #pragma once
 
 #include <string>
 
 #include <nlohmann/json.hpp>
 
-#include "floor/report/findings.h"
+#include "floor/report/results.h"
 
 namespace farlist::floor {
 
 using Report = nlohmann::ordered_json;
 
-// Requires: the findings have been judged.
-Report make_report(const Findings& findings);
+// Requires: `results.check` has been called.
+Report make_report(const Results& results);
 
 std::string to_text(const Report& report);
-// A few lines of figures, and what survived.
+// A few lines of text: the main figures, the effect of each fault, and the result of the check.
 std::string summarize(const Report& report);
-// One page that needs no other file.
+// An HTML page with charts, which needs no other file.
 std::string make_page(const Report& report);
 
 }  // namespace farlist::floor

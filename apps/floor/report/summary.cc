@@ -7,7 +7,7 @@
 namespace farlist::floor {
 namespace {
 
-// Three digits, and a letter for the rest.
+// Three significant digits and a suffix, such as 1.25M.
 std::string count(double value) {
   if (value >= 999.5e6) return fmt::format("{:.3g}G", value / 1e9);
   if (value >= 999.5e3) return fmt::format("{:.3g}M", value / 1e6);
@@ -64,18 +64,18 @@ std::string figures(const Report& report) {
   return text;
 }
 
-// How the updates fared that fell due from just before a fault to a second after its start.
+// Describes the updates that fell due between just before a fault and a second after its start.
 std::string effect_of_fault(const Report& report, double at_s) {
   constexpr double kBefore = 0.1;
   constexpr double kAfter = 1;
   double longest = 0;
   double errors = 0;
   double ends_s = report["seconds"];
-  for (auto moment = report["timeline"].rbegin(); moment != report["timeline"].rend(); ++moment) {
-    const double begins_s = (*moment)["at_s"];
+  for (auto row = report["timeline"].rbegin(); row != report["timeline"].rend(); ++row) {
+    const double begins_s = (*row)["at_s"];
     if (begins_s < at_s + kAfter && ends_s > at_s - kBefore) {
-      longest = std::max(longest, number((*moment)["max_us"]));
-      errors += number((*moment)["errors"]);
+      longest = std::max(longest, number((*row)["max_us"]));
+      errors += number((*row)["errors"]);
     }
     ends_s = begins_s;
   }
@@ -84,12 +84,12 @@ std::string effect_of_fault(const Report& report, double at_s) {
 }
 
 std::string faults(const Report& report) {
-  constexpr size_t kMostLines = 8;
+  constexpr size_t kMaxLines = 8;
   const std::map<std::string, std::string> verbs = {
       {"pause", "paused"}, {"kill", "killed"}, {"partition", "cut off"}};
   const Report& all = report["faults"];
   std::string text;
-  for (size_t i = 0; i < std::min(all.size(), kMostLines); ++i) {
+  for (size_t i = 0; i < std::min(all.size(), kMaxLines); ++i) {
     const Report& fault = all[i];
     const double at_s = fault["at_s"];
     const std::string span =
@@ -101,13 +101,13 @@ std::string faults(const Report& report) {
   if (const Report& unread = report["check"]["unread_lists"]; unread != 0) {
     text += fmt::format("{} lists could not be read to their end afterwards.\n", count(unread));
   }
-  if (all.size() > kMostLines) {
-    text += fmt::format("{} more faults followed.\n", all.size() - kMostLines);
+  if (all.size() > kMaxLines) {
+    text += fmt::format("{} more faults followed.\n", all.size() - kMaxLines);
   }
   return text;
 }
 
-std::string verdict(const Report& check) {
+std::string describe_check(const Report& check) {
   if (check["violations"] != 0) {
     std::string text = fmt::format("WRONG ANSWERS: {}. Among them:\n", count(check["violations"]));
     for (const Report& example : check["examples"]) {
@@ -139,7 +139,7 @@ std::string summarize(const Report& report) {
                      report["workload"].get<std::string>(), count(processes["nodes"]),
                      report["fabric"]["transport"].get<std::string>(), count(processes["gateways"]),
                      count(processes["checkers"]), number(report["seconds"]), figures(report),
-                     faults(report), verdict(report["check"]));
+                     faults(report), describe_check(report["check"]));
 }
 
 }  // namespace farlist::floor

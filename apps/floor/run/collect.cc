@@ -8,18 +8,18 @@
 namespace farlist::floor {
 namespace {
 
-void collect_ledger(const GatewaySeat& gateway, std::vector<LedgerLine>& ledger) {
+void collect_ledger(const GatewayState& gateway, std::vector<LedgerLine>& ledger) {
   using Kind = LedgerLine::Kind;
   std::ranges::copy_if(gateway.ledger.items(), std::back_inserter(ledger),
                        [](const LedgerLine& line) { return line.kind != Kind::kVoid; });
-  for (const Ticket& ticket : gateway.tickets.items()) {
-    if (ticket.state == Ticket::State::kFree) continue;
-    const Kind kind = ticket.state == Ticket::State::kResting ? Kind::kKept : Kind::kInDoubt;
-    ledger.push_back({ticket.handle.key.id, ticket.book, kind});
+  for (const OrderRecord& record : gateway.records.items()) {
+    if (record.state == OrderRecord::State::kFree) continue;
+    const Kind kind = record.state == OrderRecord::State::kResting ? Kind::kKept : Kind::kInDoubt;
+    ledger.push_back({record.handle.key.id, record.book, kind});
   }
 }
 
-void collect_operations(const GatewaySeat& gateway, Nanos start, History& history) {
+void collect_operations(const GatewayState& gateway, Nanos start, History& history) {
   for (Operation operation : gateway.operations.items()) {
     operation.began -= start;
     // A gateway may have been killed between noting an answer's time and its outcome.
@@ -32,9 +32,9 @@ void collect_operations(const GatewaySeat& gateway, Nanos start, History& histor
   }
 }
 
-void collect_walks(const CheckerSeat& checker, Nanos start, History& history) {
+void collect_walks(const CheckerState& checker, Nanos start, History& history) {
   size_t changes = 0;
-  for (Walk walk : checker.walks.items()) {
+  for (WalkRecord walk : checker.walks.items()) {
     walk.began -= start;
     walk.ended -= start;
     changes += walk.added + walk.removed;
@@ -46,32 +46,34 @@ void collect_walks(const CheckerSeat& checker, Nanos start, History& history) {
 
 }  // namespace
 
-void collect(const Stage& stage, Nanos start, Findings& findings) {
+void collect(const SharedState& shared, Nanos start, Results& results) {
   size_t operations = 0;
   size_t changes = 0;
-  for (const GatewaySeat* gateway : stage.gateways()) operations += gateway->operations.size();
-  for (const CheckerSeat* checker : stage.checkers()) changes += checker->changes.size();
-  findings.history.operations.reserve(operations);
-  findings.history.changes.reserve(changes);
+  for (const GatewayState* gateway : shared.gateways()) operations += gateway->operations.size();
+  for (const CheckerState* checker : shared.checkers()) changes += checker->changes.size();
+  results.history.operations.reserve(operations);
+  results.history.changes.reserve(changes);
 
-  for (const GatewaySeat* gateway : stage.gateways()) {
-    findings.updates.merge(gateway->tally);
-    findings.acked_by_gateway.push_back(gateway->tally.acked + gateway->tally.acked_while_held);
-    collect_ledger(*gateway, findings.ledger);
-    collect_operations(*gateway, start, findings.history);
+  for (const GatewayState* gateway : shared.gateways()) {
+    results.updates.merge(gateway->counters);
+    results.acked_by_gateway.push_back(gateway->counters.acked +
+                                       gateway->counters.acked_while_held);
+    collect_ledger(*gateway, results.ledger);
+    collect_operations(*gateway, start, results.history);
   }
-  for (const CheckerSeat* checker : stage.checkers()) {
-    findings.walks.merge(checker->tally);
-    collect_walks(*checker, start, findings.history);
+  for (const CheckerState* checker : shared.checkers()) {
+    results.walks.merge(checker->counters);
+    collect_walks(*checker, start, results.history);
   }
 }
 
-uint32_t nodes_of_deepest_list(const Stage& stage, const std::vector<Placement>& placements) {
+uint32_t nodes_of_deepest_list(const SharedState& shared,
+                               const std::vector<Placement>& placements) {
   std::set<NodeId> nodes;
-  for (const GatewaySeat* gateway : stage.gateways()) {
-    for (const Ticket& ticket : gateway->tickets.items()) {
-      if (ticket.book != 0 || ticket.state != Ticket::State::kResting) continue;
-      const Pointer slot = Pointer::to_block(ticket.handle.slot, 0);
+  for (const GatewayState* gateway : shared.gateways()) {
+    for (const OrderRecord& record : gateway->records.items()) {
+      if (record.book != 0 || record.state != OrderRecord::State::kResting) continue;
+      const Pointer slot = Pointer::to_block(record.handle.slot, 0);
       if (slot && slot.home() < placements.size()) {
         nodes.insert(placements[slot.home()].primary.node);
       }

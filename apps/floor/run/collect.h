@@ -1,15 +1,15 @@
 #pragma once
 
 #include "directory/directory.h"
-#include "floor/report/findings.h"
-#include "floor/workers/stage.h"
+#include "floor/report/results.h"
+#include "floor/workers/shared_state.h"
 
 namespace farlist::floor {
 
-// Adds what the gateways and checkers have left in their seats. Requires: they have all ended.
-void collect(const Stage& stage, Nanos start, Findings& findings);
+// Adds what the gateways and checkers left in shared memory. Requires: they have all ended.
+void collect(const SharedState& shared, Nanos start, Results& results);
 
 // On how many nodes this part's orders of the deepest list have their primary copies.
-uint32_t nodes_of_deepest_list(const Stage& stage, const std::vector<Placement>& placements);
+uint32_t nodes_of_deepest_list(const SharedState& shared, const std::vector<Placement>& placements);
 
 }  // namespace farlist::floor

@@ -12,20 +12,20 @@ namespace farlist::floor {
 class CpuMeter {
  public:
   double busy_share() const {
-    const Ticks now = read();
+    const CpuTimes now = read();
     if (now.all == start_.all) return 0;
     return 1 -
            static_cast<double>(now.idle - start_.idle) / static_cast<double>(now.all - start_.all);
   }
 
  private:
-  struct Ticks {
+  struct CpuTimes {
     uint64_t all;
     uint64_t idle;
   };
 
   // The first line of /proc/stat: cpu user nice system idle iowait irq softirq steal
-  static Ticks read() {
+  static CpuTimes read() {
     std::ifstream stat("/proc/stat");
     std::string label;
     std::array<uint64_t, 8> ticks{};
@@ -34,7 +34,7 @@ class CpuMeter {
     return {std::accumulate(ticks.begin(), ticks.end(), uint64_t{0}), ticks[3] + ticks[4]};
   }
 
-  Ticks start_ = read();
+  CpuTimes start_ = read();
 };
 
 }  // namespace farlist::floor

@@ -9,7 +9,8 @@ using Kind = Fault::Kind;
 
 int signal_for(Kind kind) { return kind == Kind::kKill ? SIGKILL : SIGSTOP; }
 
-// A run must not report a fault that never struck.
+// Fails if the process cannot be signalled, so that the report never lists a fault that did not
+// happen.
 Answer<void> signal_member(const Member& member, Kind kind, const std::string& name) {
   if (member.state == Member::State::kHidden) {
     return failure("cannot signal {}, which is in another pid namespace", name);
@@ -24,25 +25,26 @@ class WorkerTarget final : public FaultTarget {
 
   std::string name() const override { return worker_.name(); }
 
-  Answer<void> strike(Kind kind) override {
-    worker_.seat().hold.begin(monotonic_now());
+  Answer<void> inject(Kind kind) override {
+    worker_.state().fault_window.begin(monotonic_now());
     if (kind == Kind::kPartition) {
-      worker_.seat().cut_off = true;
+      worker_.state().cut_off = true;
     } else {
       worker_.signal(signal_for(kind));
     }
     return {};
   }
 
-  Answer<void> relieve(Kind kind) override {
-    worker_.seat().hold.end(monotonic_now());
+  Answer<void> heal(Kind kind) override {
+    worker_.state().fault_window.end(monotonic_now());
     if (kind == Kind::kKill) return worker_.start();
-    worker_.seat().cut_off = false;
+    worker_.state().cut_off = false;
     worker_.signal(SIGCONT);
     return {};
   }
 
-  // A gateway that was frozen all along wakes with stale pointers, and must still do no harm.
+  // A paused gateway is resumed before the check. It wakes with stale pointers, and must do no
+  // harm.
   bool outlasts_trading() const override { return false; }
 
  private:
@@ -55,7 +57,7 @@ class JanitorTarget final : public FaultTarget {
 
   std::string name() const override { return fmt::format("janitor {}", index_); }
 
-  Answer<void> strike(Kind kind) override {
+  Answer<void> inject(Kind kind) override {
     if (kind == Kind::kPartition) {
       cluster_.set_janitor_cut_off(index_, true);
       return {};
@@ -64,7 +66,7 @@ class JanitorTarget final : public FaultTarget {
         [&](const Member& janitor) { return signal_member(janitor, kind, name()); });
   }
 
-  Answer<void> relieve(Kind kind) override {
+  Answer<void> heal(Kind kind) override {
     const Process janitor = cluster_.janitor(index_).value_or(Member()).process;
     if (kind != Kind::kKill) {
       cluster_.set_janitor_cut_off(index_, false);
@@ -75,7 +77,7 @@ class JanitorTarget final : public FaultTarget {
     return cluster_.restart_janitor(index_);
   }
 
-  // Leaks are counted once the janitors have had their chance.
+  // Janitors are brought back, because leaks are counted after they have had time to sweep.
   bool outlasts_trading() const override { return false; }
 
  private:
@@ -90,7 +92,7 @@ class MachineTarget final : public FaultTarget {
 
   std::string name() const override { return "machine " + machine_; }
 
-  Answer<void> strike(Kind kind) override {
+  Answer<void> inject(Kind kind) override {
     Answer<std::vector<LocalNode>> nodes = cluster_.nodes();
     FARLIST_TRY(nodes);
     std::erase_if(*nodes, [&](const LocalNode& node) { return node.machine != machine_; });
@@ -105,16 +107,16 @@ class MachineTarget final : public FaultTarget {
     return {};
   }
 
-  Answer<void> relieve(Kind kind) override {
-    for (const LocalNode& node : nodes_) FARLIST_TRY(relieve(node, kind));
+  Answer<void> heal(Kind kind) override {
+    for (const LocalNode& node : nodes_) FARLIST_TRY(heal(node, kind));
     return {};
   }
 
-  // The lists' final contents are read without it.
+  // The final read of the lists must succeed without this machine.
   bool outlasts_trading() const override { return true; }
 
  private:
-  Answer<void> relieve(const LocalNode& node, Kind kind) {
+  Answer<void> heal(const LocalNode& node, Kind kind) {
     if (kind != Kind::kKill) {
       cluster_.set_node_cut_off(node.id, false);
       node.member.process.signal(SIGCONT);

@@ -1,11 +1,12 @@
-// The things that a fault can befall, and what each kind of fault does to them.
+// The targets of faults (workers, janitors and machines), and how each kind of fault is injected
+// into them and healed.
 #pragma once
 
 #include <memory>
 #include <string>
 
 #include "cluster/local_cluster.h"
-#include "floor/run/crew.h"
+#include "floor/run/worker.h"
 
 namespace farlist::floor {
 
@@ -14,9 +15,9 @@ class FaultTarget {
   virtual ~FaultTarget() = default;
 
   virtual std::string name() const = 0;
-  virtual Answer<void> strike(Fault::Kind kind) = 0;
-  virtual Answer<void> relieve(Fault::Kind kind) = 0;
-  // Whether a fault that is never to end goes on while the lists are read for the last time.
+  virtual Answer<void> inject(Fault::Kind kind) = 0;
+  virtual Answer<void> heal(Fault::Kind kind) = 0;
+  // Whether a fault with `for_ms = 0` stays on during the final read of the lists.
   virtual bool outlasts_trading() const = 0;
 };
 

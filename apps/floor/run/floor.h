@@ -1,24 +1,24 @@
-// One run of a workload, from starting its cluster to what was found.
+// One run of a workload, from starting its cluster to collecting its results.
 #pragma once
 
 #include <optional>
 
 #include "directory/cluster_directory.h"
-#include "floor/report/findings.h"
-#include "floor/run/crew.h"
-#include "floor/workers/books.h"
+#include "floor/report/results.h"
+#include "floor/run/worker.h"
+#include "floor/workers/update_calls.h"
 
 namespace farlist::floor {
 
 struct FloorOptions {
-  Address address;  // Without a cluster, the floor starts its own.
+  ClusterAddress address;  // Without a cluster, the floor starts its own.
   std::optional<TransportKind> transport;
   Part part;
-  BooksMaker books = make_books<Books>;
+  UpdateCallsFactory calls = make_update_calls<UpdateCalls>;
 };
 
-// Tells of its progress on stderr. The findings are yet to be judged. Requires that this process
-// has one thread, and is the farlist program.
-Answer<Findings> run_floor(const Workload& workload, const FloorOptions& options);
+// Prints its progress on stderr. The caller must still call `Results::check`. Requires that this
+// process has one thread, and is the farlist program.
+Answer<Results> run_floor(const Workload& workload, const FloorOptions& options);
 
 }  // namespace farlist::floor

@@ -21,31 +21,31 @@ Answer<void> check_transport(const Workload& workload, TransportKind transport) 
   return {};
 }
 
-Injector::Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gateways,
+Injector::Injector(const SharedState& shared, TestCluster& cluster, std::vector<Worker>& gateways,
                    std::vector<Worker>& checkers)
-    : workload_(stage.workload()), venue_(venue), random_(mix(workload_.seed) + 1) {
-  const auto enrol = [&](Target target, std::vector<Worker>& workers, uint32_t count) {
-    std::vector<Candidate>& pool = pools_[index_of(target)];
+    : workload_(shared.workload()), cluster_(cluster), random_(mix(workload_.seed) + 1) {
+  const auto add_workers = [&](Target target, std::vector<Worker>& workers, uint32_t count) {
+    std::vector<TargetState>& pool = pools_[index_of(target)];
     pool.resize(count);
     for (Worker& worker : workers) {
-      if (worker.seat().number < count) pool[worker.seat().number].target = worker_target(worker);
+      if (worker.state().number < count) pool[worker.state().number].target = worker_target(worker);
     }
   };
-  enrol(Target::kGateway, gateways, workload_.gateways.count);
-  enrol(Target::kChecker, checkers, workload_.checkers.count);
-  if (venue.local() == nullptr) return;
+  add_workers(Target::kGateway, gateways, workload_.gateways.count);
+  add_workers(Target::kChecker, checkers, workload_.checkers.count);
+  if (cluster.local() == nullptr) return;
 
-  const bool ours = stage.part().index == 0;
-  const size_t janitors = venue.local()->janitors().value_or(std::vector<Member>()).size();
+  const bool ours = shared.part().index == 0;
+  const size_t janitors = cluster.local()->janitors().value_or(std::vector<Member>()).size();
   for (size_t i = 0; i < janitors; ++i) {
     pools_[index_of(Target::kJanitor)].push_back(
-        {ours ? janitor_target(*venue.local(), i) : nullptr});
+        {ours ? janitor_target(*cluster.local(), i) : nullptr});
   }
   std::set<std::string> machines;
-  for (const NodeLoad& node : venue.load()) machines.insert(node.machine);
+  for (const NodeLoad& node : cluster.load()) machines.insert(node.machine);
   for (const std::string& machine : machines) {
     pools_[index_of(Target::kMachine)].push_back(
-        {ours ? machine_target(*venue.local(), machine) : nullptr, machine});
+        {ours ? machine_target(*cluster.local(), machine) : nullptr, machine});
   }
 }
 
@@ -61,96 +61,96 @@ Answer<void> Injector::check() const {
                      fault.origin, fault.count, name_of(fault.target), available);
     }
   }
-  return check_transport(workload_, venue_.transport());
+  return check_transport(workload_, cluster_.transport());
 }
 
 void Injector::plan(const Schedule& schedule) {
   schedule_ = schedule;
   for (const Fault& fault : workload_.faults) {
-    steps_.emplace(schedule.from + from_seconds(fault.at_s), Step{&fault});
+    events_.emplace(schedule.from + from_seconds(fault.at_s), FaultEvent{&fault});
   }
 }
 
-Answer<void> Injector::take_steps(Nanos now) {
-  while (next_step() <= now && next_step() < schedule_.until) {
-    const auto [planned, step] = *steps_.begin();
-    steps_.erase(steps_.begin());
-    FARLIST_TRY(step.candidate != nullptr ? relieve(*step.candidate)
-                                          : strike(*step.fault, planned));
+Answer<void> Injector::run_events(Nanos now) {
+  while (next_event() <= now && next_event() < schedule_.until) {
+    const auto [planned, event] = *events_.begin();
+    events_.erase(events_.begin());
+    FARLIST_TRY(event.entry != nullptr ? heal(*event.entry) : inject(*event.fault, planned));
   }
   return {};
 }
 
-// Among those that no other fault holds just now.
-std::vector<Injector::Candidate*> Injector::draw(const Fault& fault) {
-  std::vector<Candidate*> drawn;
-  for (Candidate& candidate : pools_.at(pool_of(fault))) {
-    if (candidate.held_by == nullptr) drawn.push_back(&candidate);
+// Draws the fault's targets from those that have no fault just now.
+std::vector<Injector::TargetState*> Injector::draw(const Fault& fault) {
+  std::vector<TargetState*> drawn;
+  for (TargetState& entry : pools_.at(pool_of(fault))) {
+    if (entry.held_by == nullptr) drawn.push_back(&entry);
   }
   shuffle(drawn, random_);
   if (fault.target == Target::kBusiestMachine) {
     std::map<std::string, uint64_t> served;
-    for (const NodeLoad& node : venue_.load()) served[node.machine] += node.messages;
+    for (const NodeLoad& node : cluster_.load()) served[node.machine] += node.messages;
     std::ranges::stable_sort(drawn, std::greater(),
-                             [&](const Candidate* one) { return served[one->machine]; });
+                             [&](const TargetState* one) { return served[one->machine]; });
   }
   drawn.resize(std::min<size_t>(drawn.size(), fault.count));
   return drawn;
 }
 
-Answer<void> Injector::strike(const Fault& fault, Nanos planned) {
-  for (Candidate* const candidate : draw(fault)) {
-    candidate->held_by = &fault;
+Answer<void> Injector::inject(const Fault& fault, Nanos planned) {
+  for (TargetState* const entry : draw(fault)) {
+    entry->held_by = &fault;
     if (fault.for_ms > 0) {
-      steps_.emplace(planned + from_millis(fault.for_ms), Step{&fault, candidate});
+      events_.emplace(planned + from_millis(fault.for_ms), FaultEvent{&fault, entry});
     }
-    if (!candidate->target) continue;
-    FARLIST_TRY(candidate->target->strike(fault.kind));
-    candidate->incident = incidents_.size();
-    incidents_.push_back({.kind = std::string(name_of(fault.kind)),
-                          .target = candidate->target->name(),
-                          .of_machine = fault.hits_machines(),
-                          .from = monotonic_now() - schedule_.from});
+    if (!entry->target) continue;
+    FARLIST_TRY(entry->target->inject(fault.kind));
+    entry->fault_record = fault_records_.size();
+    fault_records_.push_back({.kind = std::string(name_of(fault.kind)),
+                              .target = entry->target->name(),
+                              .of_machine = fault.hits_machines(),
+                              .from = monotonic_now() - schedule_.from});
   }
-  if (fault.every_s > 0) steps_.emplace(planned + from_seconds(fault.every_s), Step{&fault});
+  if (fault.every_s > 0) events_.emplace(planned + from_seconds(fault.every_s), FaultEvent{&fault});
   return {};
 }
 
-Answer<void> Injector::relieve(Candidate& candidate) {
-  const Fault& fault = *std::exchange(candidate.held_by, nullptr);
-  if (!candidate.target) return {};
+Answer<void> Injector::heal(TargetState& entry) {
+  const Fault& fault = *std::exchange(entry.held_by, nullptr);
+  if (!entry.target) return {};
   // A fault that began late still lasts as long as it should.
-  Incident& incident = incidents_[candidate.incident];
-  const Nanos end = schedule_.from + incident.from + from_millis(fault.for_ms);
-  std::ignore = nap_until(std::min(end, schedule_.until));  // If interrupted, all the more reason.
-  incident.until = monotonic_now() - schedule_.from;
-  return candidate.target->relieve(fault.kind);
+  FaultRecord& fault_record = fault_records_[entry.fault_record];
+  const Nanos end = schedule_.from + fault_record.from + from_millis(fault.for_ms);
+  std::ignore =
+      sleep_until(std::min(end, schedule_.until));  // If the run is interrupted, heal at once.
+  fault_record.until = monotonic_now() - schedule_.from;
+  return entry.target->heal(fault.kind);
 }
 
-Answer<void> Injector::conclude() {
-  for (Candidate* const candidate : still_held()) {
-    if (candidate->held_by->for_ms > 0) {
-      FARLIST_TRY(relieve(*candidate));
-    } else if (!candidate->target->outlasts_trading()) {
-      FARLIST_TRY(candidate->target->relieve(std::exchange(candidate->held_by, nullptr)->kind));
+Answer<void> Injector::heal_remaining() {
+  for (TargetState* const entry : still_held()) {
+    if (entry->held_by->for_ms > 0) {
+      FARLIST_TRY(heal(*entry));
+    } else if (!entry->target->outlasts_trading()) {
+      FARLIST_TRY(entry->target->heal(std::exchange(entry->held_by, nullptr)->kind));
     }
   }
   return {};
 }
 
-// However the run ends, a cluster that was lent to it is not left frozen or cut off.
+// However the run ends, a cluster given with --cluster is not left paused or partitioned.
 Injector::~Injector() {
-  for (Candidate* const candidate : still_held()) {
-    const Fault::Kind kind = candidate->held_by->kind;
-    if (kind != Fault::Kind::kKill) std::ignore = candidate->target->relieve(kind);
+  for (TargetState* const entry : still_held()) {
+    const Fault::Kind kind = entry->held_by->kind;
+    if (kind != Fault::Kind::kKill) std::ignore = entry->target->heal(kind);
   }
 }
 
-std::vector<Injector::Candidate*> Injector::still_held() {
-  std::vector<Candidate*> held;
-  for (std::vector<Candidate>& pool : pools_) {
-    for (Candidate& candidate : pool) {
-      if (candidate.held_by != nullptr && candidate.target) held.push_back(&candidate);
+std::vector<Injector::TargetState*> Injector::still_held() {
+  std::vector<TargetState*> held;
+  for (std::vector<TargetState>& pool : pools_) {
+    for (TargetState& entry : pool) {
+      if (entry.held_by != nullptr && entry.target) held.push_back(&entry);
     }
   }
   return held;

@@ -1,12 +1,13 @@
-// Decides which faults fall when and on whom, and keeps a record of them as they happened.
+// Decides when each fault is injected and into which targets, and records the faults as they
+// happened.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "floor/report/findings.h"
+#include "floor/report/results.h"
 #include "floor/run/fault_targets.h"
-#include "floor/run/venue.h"
+#include "floor/run/test_cluster.h"
 
 namespace farlist::floor {
 
@@ -15,8 +16,8 @@ Answer<void> check_transport(const Workload& workload, TransportKind transport);
 
 class Injector {
  public:
-  // In a floor of several parts all draw alike, and each strikes those that are its own.
-  Injector(const Stage& stage, Venue& venue, std::vector<Worker>& gateways,
+  // All parts of a floor draw the same targets, and each injects faults only into its own.
+  Injector(const SharedState& shared, TestCluster& cluster, std::vector<Worker>& gateways,
            std::vector<Worker>& checkers);
   ~Injector();
 
@@ -24,39 +25,39 @@ class Injector {
   Answer<void> check() const;
 
   void plan(const Schedule& schedule);
-  Nanos next_step() const { return steps_.empty() ? kNever : steps_.begin()->first; }
-  Answer<void> take_steps(Nanos now);
-  // Ends the faults that are still on, but for machines that were never to come back.
-  Answer<void> conclude();
+  Nanos next_event() const { return events_.empty() ? kNever : events_.begin()->first; }
+  Answer<void> run_events(Nanos now);
+  // Heals the faults that are still on, except a machine's with `for_ms = 0`.
+  Answer<void> heal_remaining();
 
-  const std::vector<Incident>& incidents() const { return incidents_; }
+  const std::vector<FaultRecord>& fault_records() const { return fault_records_; }
 
  private:
-  struct Candidate {
+  struct TargetState {
     std::unique_ptr<FaultTarget> target;  // Null if it is another part's.
     std::string machine;
     const Fault* held_by = nullptr;
-    size_t incident = 0;
+    size_t fault_record = 0;
   };
-  // Strikes, or, if it names a candidate, relieves.
-  struct Step {
+  // Injects `fault`, or heals it if `entry` is set.
+  struct FaultEvent {
     const Fault* fault;
-    Candidate* candidate = nullptr;
+    TargetState* entry = nullptr;
   };
 
   size_t pool_of(const Fault& fault) const;
-  std::vector<Candidate*> draw(const Fault& fault);
-  std::vector<Candidate*> still_held();
-  Answer<void> strike(const Fault& fault, Nanos planned);
-  Answer<void> relieve(Candidate& candidate);
+  std::vector<TargetState*> draw(const Fault& fault);
+  std::vector<TargetState*> still_held();
+  Answer<void> inject(const Fault& fault, Nanos planned);
+  Answer<void> heal(TargetState& entry);
 
   const Workload& workload_;
-  Venue& venue_;
+  TestCluster& cluster_;
   Random random_;
   Schedule schedule_;
-  std::array<std::vector<Candidate>, 4> pools_;  // Gateways, checkers, janitors, machines.
-  std::multimap<Nanos, Step> steps_;
-  std::vector<Incident> incidents_;
+  std::array<std::vector<TargetState>, 4> pools_;  // Gateways, checkers, janitors, machines.
+  std::multimap<Nanos, FaultEvent> events_;
+  std::vector<FaultRecord> fault_records_;
 };
 
 }  // namespace farlist::floor

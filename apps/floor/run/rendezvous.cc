@@ -8,13 +8,13 @@
 
 #include <absl/strings/numbers.h>
 
-#include "floor/run/crew.h"
+#include "floor/run/worker.h"
 
 namespace farlist::floor {
 namespace {
 
-constexpr Nanos kPatience = 600 * kSecond;
-constexpr Nanos kNotice = 100 * kMillisecond;
+constexpr Nanos kTimeout = 600 * kSecond;
+constexpr Nanos kStartDelay = 100 * kMillisecond;
 constexpr std::string_view kRunKey = "floor/run";
 constexpr std::string_view kBeat = "beat";
 
@@ -32,19 +32,20 @@ std::string Rendezvous::key(std::string_view step) const {
 // However many parts there are, the store gets about 2,000 requests a second.
 Nanos Rendezvous::polling_period() const { return part_.count * kMillisecond / 2; }
 
-// Errors of the store count as not yet, so that an election in etcd does not end a run.
+// Polls until `done`. An error of the store counts as not done, so that an election in etcd does
+// not end a run.
 Answer<void> Rendezvous::poll(std::string_view step, const std::function<bool()>& done) {
   const Nanos began = monotonic_now();
   Random random(part_.index);
   for (Nanos looked = began; !done();) {
     const Nanos now = monotonic_now();
-    if (now - began > kPatience) return failure("the other parts never reached `{}`", step);
+    if (now - began > kTimeout) return failure("the other parts never reached `{}`", step);
     if (now - looked > kSecond) {
       looked = now;
       const Answer<Record> failed = store_.get(key("failed"));
       if (run_ != 0 && failed && failed->version != 0) return failure("{}", failed->value);
     }
-    FARLIST_TRY(nap_until(now + static_cast<Nanos>(random.below(2 * polling_period()))));
+    FARLIST_TRY(sleep_until(now + static_cast<Nanos>(random.below(2 * polling_period()))));
   }
   return {};
 }
@@ -67,28 +68,31 @@ Answer<std::vector<Record>> Rendezvous::await_arrivals(std::string_view step) {
   return arrivals;
 }
 
-Answer<uint64_t> Rendezvous::join(const std::string& terms) {
+Answer<uint64_t> Rendezvous::join(const std::string& canonical_text) {
   if (part_.count == 1) return 0;
   fmt::print(stderr, "Waiting for all {} parts.\n", part_.count);
-  const std::string digest = fmt::format("{} {}", part_.count, std::hash<std::string>()(terms));
+  const std::string digest =
+      fmt::format("{} {}", part_.count, std::hash<std::string>()(canonical_text));
   FARLIST_TRY(part_.index == 0 ? open_run(digest) : enter_run(digest));
   return run_;
 }
 
-Answer<void> Rendezvous::open_run(const std::string& terms) {
+Answer<void> Rendezvous::open_run(const std::string& canonical_text) {
   const Answer<Record> run = set(std::string(kRunKey), std::to_string(wall_less_monotonic()));
   FARLIST_TRY(run);
   run_ = run->version;
   const Answer<std::vector<Record>> arrivals = await_arrivals("joined");
   FARLIST_TRY(arrivals);
   for (const Record& arrival : *arrivals) {
-    if (arrival.value != terms) return failure("{} has another workload, seed or N", arrival.key);
+    if (arrival.value != canonical_text)
+      return failure("{} has another workload, seed or N", arrival.key);
   }
   return set(key("joined"), "all").map([](const Record&) {});
 }
 
-// A part may come before part 0 does, and find the number of a run that is over or was abandoned.
-Answer<void> Rendezvous::enter_run(const std::string& terms) {
+// Joins the run that part 0 has opened. A part may start before part 0 does, and must then ignore
+// the number of an earlier run that has finished or was abandoned.
+Answer<void> Rendezvous::enter_run(const std::string& canonical_text) {
   const auto is_set = [&](uint64_t run, std::string_view step) {
     return store_.get(fmt::format("floor/{}/{}", run, step)).value_or(Record()).version != 0;
   };
@@ -97,7 +101,7 @@ Answer<void> Rendezvous::enter_run(const std::string& terms) {
     const uint64_t latest = store_.get(kRunKey).value_or(Record()).version;
     if (latest <= run_ || is_set(latest, "joined") || is_set(latest, "failed")) return false;
     run_ = latest;
-    if (!set(key(fmt::format("joined/{}", part_.index)), terms)) run_ = 0;
+    if (!set(key(fmt::format("joined/{}", part_.index)), canonical_text)) run_ = 0;
     return false;
   });
 }
@@ -112,7 +116,7 @@ Answer<void> Rendezvous::meet(std::string_view step) {
   return poll(step, [&] { return store_.get(key(step)).value_or(Record()).version != 0; });
 }
 
-Answer<int64_t> Rendezvous::follow_first(std::string_view step, int64_t number) {
+Answer<int64_t> Rendezvous::broadcast(std::string_view step, int64_t number) {
   if (part_.count == 1) return number;
   if (part_.index == 0) FARLIST_TRY(set(key(step), std::to_string(number)));
   FARLIST_TRY(poll(step, [&] {
@@ -126,37 +130,38 @@ void Rendezvous::give_up(std::string_view why) {
   std::ignore = store_.put(key("failed"), fmt::format("part {} gave up: {}", part_.index, why), 0);
 }
 
-Answer<Nanos> Rendezvous::agree_on_start(Host& host) {
-  if (part_.count == 1) return monotonic_now() + kNotice;
-  const Answer<Offset> offset = compare_clocks("filled");
+Answer<Nanos> Rendezvous::agree_on_start(HostInfo& host) {
+  if (part_.count == 1) return monotonic_now() + kStartDelay;
+  const Answer<ClockOffset> offset = compare_clocks("filled");
   FARLIST_TRY(offset);
   offset_ = std::midpoint(offset->least, offset->most);
   host.clock_error = offset->most - offset_;
   host.clock_offset = offset_ + wall_less_monotonic() - offset->wall;
-  return offset->finish + offset_ + 2 * (kNotice + polling_period());
+  return offset->finish + offset_ + 2 * (kStartDelay + polling_period());
 }
 
-Answer<void> Rendezvous::agree_on_end(Host& host) {
+Answer<void> Rendezvous::agree_on_end(HostInfo& host) {
   if (part_.count == 1) return {};
-  return compare_clocks("traded").map([&](const Offset& offset) {
+  return compare_clocks("traded").map([&](const ClockOffset& offset) {
     host.clock_error = std::max({host.clock_error, offset.most - offset_, offset_ - offset.least});
   });
 }
 
-// Part 0 puts one key again and again, and then publishes when each put began and ended. A read
-// that saw version v ended after put v began, and began before put v + 1 ended. The store is
-// linearizable, so these bounds are certain, however slow or lopsided the network is.
-Answer<Rendezvous::Offset> Rendezvous::compare_clocks(std::string_view step) {
+// Bounds this machine's clock against part 0's. Part 0 puts one key again and again (each put is a
+// beat), and then publishes when each put began and ended. A read that saw version v ended after
+// put v began, and began before put v + 1 ended. The store is linearizable, so these bounds hold
+// however slow or asymmetric the network is.
+Answer<Rendezvous::ClockOffset> Rendezvous::compare_clocks(std::string_view step) {
   FARLIST_TRY(meet(step));
   const std::string beats = key(fmt::format("{}.beats", step));
   return part_.index == 0 ? send_beats(beats) : watch_beats(beats);
 }
 
-Answer<Rendezvous::Offset> Rendezvous::send_beats(const std::string& beats) {
+Answer<Rendezvous::ClockOffset> Rendezvous::send_beats(const std::string& beats) {
   constexpr int kReadsByEachPart = 25;
-  constexpr int kMostBeats = 400;
-  constexpr int kMostSpans = 30;
-  const Nanos span = 3 * kNotice + kReadsByEachPart * polling_period();
+  constexpr int kMaxBeats = 400;
+  constexpr int kMaxSpans = 30;
+  const Nanos span = 3 * kStartDelay + kReadsByEachPart * polling_period();
   const Nanos first = monotonic_now();
   std::string log;
   // A part that stalls may miss a whole span, so the beats go on until each has said that it heard.
@@ -165,33 +170,33 @@ Answer<Rendezvous::Offset> Rendezvous::send_beats(const std::string& beats) {
   };
   for (uint64_t version = 0; monotonic_now() < first + span || !all_heard(); ++version) {
     const Nanos began = monotonic_now();
-    if (began > first + kMostSpans * span) return failure("some part never heard `{}`", beats);
+    if (began > first + kMaxSpans * span) return failure("some part never heard `{}`", beats);
     FARLIST_TRY(poll(beats, [&] {
       return store_.put(beats, kBeat, version).value_or(Record()).version > version;
     }));
     log += fmt::format(" {} {}", began - first, monotonic_now() - first);
-    FARLIST_TRY(nap_until(began + span / kMostBeats));
+    FARLIST_TRY(sleep_until(began + span / kMaxBeats));
   }
-  const Offset own = {.wall = wall_less_monotonic(), .finish = monotonic_now()};
+  const ClockOffset own = {.wall = wall_less_monotonic(), .finish = monotonic_now()};
   FARLIST_TRY(set(beats, fmt::format("{} {} {}{}", own.wall, own.finish, first, log)));
   return own;
 }
 
-Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
-  struct Glance {
+Answer<Rendezvous::ClockOffset> Rendezvous::watch_beats(const std::string& beats) {
+  struct BeatRead {
     Nanos began;
     uint64_t version;
     Nanos ended;
   };
   constexpr int kBeatsToHear = 10;
   int heard = 0;
-  std::vector<Glance> glances;
+  std::vector<BeatRead> reads;
   std::istringstream log;
   FARLIST_TRY(poll(beats, [&] {
     const Nanos began = monotonic_now();
     const Answer<Record> seen = store_.get(beats);
     if (!seen) return false;
-    glances.push_back({began, seen->version, monotonic_now()});
+    reads.push_back({began, seen->version, monotonic_now()});
     if (seen->value == kBeat && ++heard == kBeatsToHear) {
       if (!set(fmt::format("{}/{}", beats, part_.index), "heard")) heard = 0;
     }
@@ -200,18 +205,18 @@ Answer<Rendezvous::Offset> Rendezvous::watch_beats(const std::string& beats) {
   }));
 
   constexpr Nanos kUnbounded = std::numeric_limits<Nanos>::max();
-  Offset offset = {.least = -kUnbounded, .most = kUnbounded};
+  ClockOffset offset = {.least = -kUnbounded, .most = kUnbounded};
   Nanos first = 0;
   log >> offset.wall >> offset.finish >> first;
   Nanos began = 0;
   Nanos ended = 0;
   for (uint64_t version = 1; log >> began >> ended; ++version) {
-    for (const Glance& glance : glances) {
-      if (glance.version >= version) {
-        offset.most = std::min(offset.most, glance.ended - first - began);
+    for (const BeatRead& read : reads) {
+      if (read.version >= version) {
+        offset.most = std::min(offset.most, read.ended - first - began);
       }
-      if (glance.version < version) {
-        offset.least = std::max(offset.least, glance.began - first - ended);
+      if (read.version < version) {
+        offset.least = std::max(offset.least, read.began - first - ended);
       }
     }
   }

@@ -1,8 +1,8 @@
-// How the parts of a floor keep in step: through records in the directory's store.
+// Keeps the parts of a floor in step, with barriers made of records in the directory's store.
 //
-//   floor/run           its version numbers the run that part 0 opened last
+//   floor/run           its version is the number of the run that part 0 opened last
 //   floor/RUN/STEP/I    part I has reached this step
-//   floor/RUN/STEP      all have, and what part 0 has to tell them
+//   floor/RUN/STEP      all parts have reached it; the value is part 0's message to them
 //   floor/RUN/failed    why some part gave up
 #pragma once
 
@@ -10,8 +10,8 @@
 #include <string>
 
 #include "directory/store.h"
-#include "floor/report/findings.h"
-#include "floor/workers/stage.h"
+#include "floor/report/results.h"
+#include "floor/workers/shared_state.h"
 
 namespace farlist::floor {
 
@@ -20,21 +20,21 @@ class Rendezvous {
  public:
   Rendezvous(Store& store, Part part) : store_(store), part_(part) {}
 
-  // Returns the run's number once every part is there. They must all bring the same `terms`.
-  Answer<uint64_t> join(const std::string& terms);
+  // Returns the run's number once every part has joined. All must pass the same workload text.
+  Answer<uint64_t> join(const std::string& canonical_text);
   Answer<void> meet(std::string_view step);
-  // Returns the number that part 0 brought.
-  Answer<int64_t> follow_first(std::string_view step, int64_t number);
-  // Meets, and returns when trading starts, on this machine's clock.
-  Answer<Nanos> agree_on_start(Host& host);
-  // Meets, and widens the clock's error by however far it has drifted since the start.
-  Answer<void> agree_on_end(Host& host);
-  // Spares the others their wait.
+  // Returns the `number` that part 0 passed.
+  Answer<int64_t> broadcast(std::string_view step, int64_t number);
+  // A barrier like `meet`, which returns the time at which trading starts, on this machine's clock.
+  Answer<Nanos> agree_on_start(HostInfo& host);
+  // A barrier like `meet`, which adds to the clock's error whatever it has drifted since the start.
+  Answer<void> agree_on_end(HostInfo& host);
+  // Tells the other parts that this one has failed, so that they stop waiting for it.
   void give_up(std::string_view why);
 
  private:
   // This machine's clock is ahead of part 0's by at least `least` and at most `most`.
-  struct Offset {
+  struct ClockOffset {
     Nanos least = 0;
     Nanos most = 0;
     Nanos wall = 0;    // What to add to part 0's monotonic clock for its wall clock.
@@ -46,11 +46,11 @@ class Rendezvous {
   Answer<void> poll(std::string_view step, const std::function<bool()>& done);
   Answer<Record> set(const std::string& key, std::string_view value);
   Answer<std::vector<Record>> await_arrivals(std::string_view step);
-  Answer<void> open_run(const std::string& terms);
-  Answer<void> enter_run(const std::string& terms);
-  Answer<Offset> compare_clocks(std::string_view step);
-  Answer<Offset> send_beats(const std::string& beats);
-  Answer<Offset> watch_beats(const std::string& beats);
+  Answer<void> open_run(const std::string& canonical_text);
+  Answer<void> enter_run(const std::string& canonical_text);
+  Answer<ClockOffset> compare_clocks(std::string_view step);
+  Answer<ClockOffset> send_beats(const std::string& beats);
+  Answer<ClockOffset> watch_beats(const std::string& beats);
 
   Store& store_;
   Part part_;

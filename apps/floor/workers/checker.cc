@@ -6,31 +6,33 @@
 #include <absl/container/flat_hash_map.h>
 #include <boost/iterator/function_output_iterator.hpp>
 
-#include "floor/workers/walker.h"
+#include "floor/workers/checked_walk.h"
 
 namespace farlist::floor {
 namespace {
 
-// The most that a checker which fell behind its rate makes up for.
-constexpr Nanos kMostArrears = 3 * kSecond;
+// A checker that has fallen behind its rate catches up on at most this much time.
+constexpr Nanos kMaxBacklog = 3 * kSecond;
 constexpr Nanos kStagger = 100 * kMillisecond;
 
 class Checker {
  public:
-  Checker(const Stage& stage, CheckerSeat& seat, AsyncClient& client, const Schedule& schedule)
-      : stage_(stage),
-        settings_(stage.workload().checkers),
-        seat_(seat),
+  Checker(const SharedState& shared, CheckerState& state, AsyncClient& client,
+          const Schedule& schedule)
+      : shared_(shared),
+        settings_(shared.workload().checkers),
+        state_(state),
         client_(client),
         schedule_(schedule),
-        meter_(client.stats(), seat.tally.stats),
-        walker_(seat.seat.number + seat.seat.life * settings_.count),
-        random_(mix(~stage.workload().seed) + mix(walker_)),
-        turn_(uint64_t{stage.market().books()} * seat.seat.number / settings_.count) {
-    // An earlier life may have been killed between a walk's changes and the walk.
+        meter_(client.stats(), state.counters.stats),
+        walker_(state.worker.number + state.worker.incarnation * settings_.count),
+        random_(mix(~shared.workload().seed) + mix(walker_)),
+        turn_(uint64_t{shared.market().books()} * state.worker.number / settings_.count) {
+    // Drops changes that belong to no walk: the previous incarnation may have been killed after it
+    // logged a walk's changes and before it logged the walk.
     size_t changes = 0;
-    for (const Walk& walk : seat.walks.items()) changes += walk.added + walk.removed;
-    seat.changes.truncate(changes);
+    for (const WalkRecord& walk : state.walks.items()) changes += walk.added + walk.removed;
+    state.changes.truncate(changes);
   }
 
   Task<> run() {
@@ -47,24 +49,24 @@ class Checker {
       const size_t entries = std::max<size_t>(co_await walk(next_book(now), now), 1);
       const double pause = std::min(static_cast<double>(entries) * nanos_per_entry,
                                     static_cast<double>(schedule_.until));
-      // Arrears from the warm-up are forgiven, or paying them would swell the measured rate.
+      // The backlog of the warm-up is dropped, because catching up would inflate the measured rate.
       if (now >= schedule_.from) due = std::max(due, schedule_.from);
-      due = std::max(due, now - kMostArrears) + static_cast<Nanos>(pause);
+      due = std::max(due, now - kMaxBacklog) + static_cast<Nanos>(pause);
     }
     meter_.take(schedule_, monotonic_now());
   }
 
  private:
   BookId next_book(Nanos now) {
-    if (chance(random_, settings_.in_turn)) return turn_++ % stage_.market().books();
-    return stage_.market().draw(random_, now - schedule_.start);
+    if (chance(random_, settings_.in_turn)) return turn_++ % shared_.market().books();
+    return shared_.market().draw(random_, now - schedule_.start);
   }
 
   Task<size_t> walk(BookId book, Nanos began) {
     const size_t depth =
         settings_.depth == 0 ? std::numeric_limits<size_t>::max() : settings_.depth;
-    const bool sampled = stage_.is_sampled(book);
-    Walker walker(stage_, seat_.seat, client_, book, buffer_);
+    const bool sampled = shared_.is_sampled(book);
+    CheckedWalk walker(shared_, state_.worker, client_, book, buffer_);
     shown_.clear();
     Nanos now = began;
     Result<void> outcome;
@@ -78,8 +80,8 @@ class Checker {
       if (!sampled) continue;
       for (const Entry& entry : walker.batch()) shown_.push_back(entry.key);
     }
-    ++seat_.tally.checked;
-    if (sampled && walker.is_sound()) {
+    ++state_.counters.checked;
+    if (sampled && walker.is_correct()) {
       record({.began = began,
               .ended = now,
               .book = book,
@@ -91,40 +93,43 @@ class Checker {
 
   void count(size_t entries, const Cost& cost, Nanos now) {
     if (!schedule_.measures(now)) return;
-    seat_.tally.entries += entries;
-    seat_.tally.round_trips += cost.round_trips;
-    seat_.tally.timeline.at(schedule_.moment_of(now)) += entries;
+    state_.counters.entries += entries;
+    state_.counters.round_trips += cost.round_trips;
+    state_.counters.timeline.at(schedule_.row_of(now)) += entries;
   }
 
   void count_error(Error error, Nanos asked, Nanos now) {
     if (error != Error::kUnavailable && error != Error::kLost) {
-      seat_.seat.object(Breach::kWrongAnswer, "a walk was answered " + std::string(code(error)));
+      state_.worker.report(Violation::kWrongAnswer,
+                           "a walk was answered " + std::string(code(error)));
     }
-    if (now >= schedule_.from && !seat_.seat.hold.covers(asked, now)) ++seat_.tally.errors;
+    if (now >= schedule_.from && !state_.worker.fault_window.covers(asked, now))
+      ++state_.counters.errors;
   }
 
-  // A walk that there is no room for goes unrecorded, which takes nothing from the others' check.
-  void record(Walk walk) {
+  // Logs a walk as its difference from the previous one. If the log is full the walk is left out,
+  // which does not weaken the check of the other walks.
+  void record(WalkRecord walk) {
     std::vector<Key>& previous = previous_[walk.book];
-    if (seat_.walks.room_left() == 0) return;
-    if (seat_.changes.room_left() < shown_.size() + previous.size()) return;
+    if (state_.walks.room_left() == 0) return;
+    if (state_.changes.room_left() < shown_.size() + previous.size()) return;
     walk.added = record_those_of(shown_, previous);
     walk.removed = record_those_of(previous, shown_);
-    seat_.walks.append(walk);
+    state_.walks.append(walk);
     previous = shown_;
   }
 
   uint32_t record_those_of(const std::vector<Key>& keys, const std::vector<Key>& but_not_of) {
-    const size_t before = seat_.changes.size();
-    const auto append = [this](const Key& key) { seat_.changes.append(key.id); };
+    const size_t before = state_.changes.size();
+    const auto append = [this](const Key& key) { state_.changes.append(key.id); };
     std::set_difference(keys.begin(), keys.end(), but_not_of.begin(), but_not_of.end(),
                         boost::make_function_output_iterator(append));
-    return seat_.changes.size() - before;
+    return state_.changes.size() - before;
   }
 
-  const Stage& stage_;
+  const SharedState& shared_;
   const Workload::Checkers& settings_;
-  CheckerSeat& seat_;
+  CheckerState& state_;
   AsyncClient& client_;
   Schedule schedule_;
   StatsMeter meter_;
@@ -138,8 +143,8 @@ class Checker {
 
 }  // namespace
 
-Answer<void> run_checker(const Stage& stage, CheckerSeat& seat, AsyncClient& client) {
-  Checker checker(stage, seat, client, stage.await_opening(client, seat.seat));
+Answer<void> run_checker(const SharedState& shared, CheckerState& state, AsyncClient& client) {
+  Checker checker(shared, state, client, shared.await_start(client, state.worker));
   client.run(checker.run());
   return {};
 }

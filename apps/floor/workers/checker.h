@@ -1,11 +1,11 @@
 #pragma once
 
-#include "floor/workers/stage.h"
+#include "floor/workers/shared_state.h"
 
 namespace farlist::floor {
 
-// The life of a risk checker's process: waits for the opening, and walks until the measured seconds
-// are over.
-Answer<void> run_checker(const Stage& stage, CheckerSeat& seat, AsyncClient& client);
+// The body of a risk checker's process. It waits for the start, and walks lists until the measured
+// seconds are over.
+Answer<void> run_checker(const SharedState& shared, CheckerState& state, AsyncClient& client);
 
 }  // namespace farlist::floor

@@ -6,95 +6,99 @@
 #include <fmt/format.h>
 
 #include "client/side_by_side.h"
-#include "floor/workers/desk.h"
 #include "floor/workers/heap.h"
+#include "floor/workers/recording_client.h"
 
 namespace farlist::floor {
 namespace {
 
-// A gateway that is never idle still offers its core, which it may share, this often.
-constexpr Nanos kLongestTurn = 100 * kMicrosecond;
+// A gateway that is never idle still yields this often, because it may share its core.
+constexpr Nanos kMaxTimeSlice = 100 * kMicrosecond;
 
-// A backlog of this much says that the core has too much to do.
+// A gateway that is this far behind its schedule takes its core to be overloaded.
 constexpr Nanos kBehind = 20 * kMillisecond;
 
-// Huge pages cost each some megabytes, which hundreds of gateways cannot spare.
-constexpr uint32_t kMostWithHugePages = 64;
+// Huge pages cost each process some megabytes, which is too much when there are hundreds.
+constexpr uint32_t kMaxWithHugePages = 64;
 
 // The cancel that is to follow an insert.
-struct OwedCancel {
+struct ScheduledCancel {
   Nanos due = 0;
   OrderId order = 0;
-  TicketId ticket = 0;
+  RecordId record = 0;
   BookId book = 0;
 
-  bool operator<(const OwedCancel& other) const { return due > other.due; }  // Earliest on top.
+  bool operator<(const ScheduledCancel& other) const {
+    return due > other.due;
+  }  // Earliest on top.
 };
 
 class Gateway {
  public:
-  Gateway(const Stage& stage, GatewaySeat& seat, Books& books)
-      : stage_(stage),
-        seat_(seat),
-        client_(books.client()),
-        desk_(stage, seat, books),
-        flow_(stage.market(), seat.seat.number, seat.seat.life),
-        in_flight_(stage.workload().gateways.in_flight),
-        owed_(std::less<OwedCancel>(), touched_room(stage.forecast().tickets)) {}
+  Gateway(const SharedState& shared, GatewayState& state, UpdateCalls& calls)
+      : shared_(shared),
+        state_(state),
+        client_(calls.client()),
+        recorder_(shared, state, calls),
+        flow_(shared.market(), state.worker.number, state.worker.incarnation),
+        in_flight_(shared.workload().gateways.in_flight),
+        scheduled_(std::less<ScheduledCancel>(), prefaulted_vector(shared.forecast().records)) {}
 
-  Answer<void> fill_books() {
-    // All gateways fill at once, and too many inserts in flight only fight over the short lists.
-    // Once those have grown there is room for more, which a slow network needs.
+  Answer<void> load_books() {
+    // All gateways load at once. While the lists are short, many inserts in flight would only
+    // compete for the same links, so the first orders go in at a narrow width. The rest go in
+    // wider, which a slow network needs.
     constexpr uint32_t kInFlightInAll = 2048;
     constexpr uint32_t kWidening = 8;
-    constexpr uint32_t kMostInFlight = 128;
-    const uint32_t width = std::max(kInFlightInAll / stage_.market().dealers(), 2U);
+    constexpr uint32_t kMaxInFlight = 128;
+    const uint32_t width = std::max(kInFlightInAll / shared_.market().gateway_processes(), 2U);
     const std::vector<Order> orders = flow_.resting_orders();
-    seat_.next_serial = orders.size();
+    state_.next_serial = orders.size();
     const auto enter = [&](std::span<const Order> some, uint32_t at_once) {
-      return side_by_side(client_, some.size(), std::min(at_once, kMostInFlight),
-                          [&](size_t i) { return enter_resting(some[i]); });
+      return side_by_side(client_, some.size(), std::min(at_once, kMaxInFlight),
+                          [&](size_t i) { return insert_resting(some[i]); });
     };
     const size_t first = orders.size() / kWidening;
-    const Result<void> filled = enter(std::span(orders).first(first), width).and_then([&] {
+    const Result<void> loaded = enter(std::span(orders).first(first), width).and_then([&] {
       return enter(std::span(orders).subspan(first), kWidening * width);
     });
-    if (filled) return {};
-    return tl::unexpected(fmt::format("cannot fill the lists: {}{}", explain(filled.error()),
-                                      filled.error() == Error::kFull ? ". Raise memory_mib" : ""));
+    if (loaded) return {};
+    return tl::unexpected(fmt::format("cannot fill the lists: {}{}", explain(loaded.error()),
+                                      loaded.error() == Error::kFull ? ". Raise memory_mib" : ""));
   }
 
-  // As a real gateway would before the opening. Otherwise its first order in each of thousands of
-  // books pays for finding the book's index, and all gateways do that in the same few seconds.
-  void look_at_books() {
-    constexpr uint32_t kLeastWidth = 64;
-    constexpr uint32_t kMostWidth = 256;
-    seat_.filled = true;
-    client_.run(await_all_filled());
-    const Market& market = stage_.market();
-    const double inserts =
-        expected_rate(stage_.workload()) / 2 / market.dealers() * stage_.workload().total_seconds();
+  // Looks up one key in each book that this gateway is likely to trade, as a real gateway would
+  // before the opening. Otherwise its first order in each of thousands of books would pay for
+  // reading the book's index, and all gateways would do that in the same few seconds.
+  void warm_caches() {
+    constexpr uint32_t kMinWidth = 64;
+    constexpr uint32_t kMaxWidth = 256;
+    state_.loaded = true;
+    client_.run(await_all_loaded());
+    const Market& market = shared_.market();
+    const double inserts = expected_rate(shared_.workload()) / 2 / market.gateway_processes() *
+                           shared_.workload().total_seconds();
     const auto books = static_cast<BookId>(std::min<double>(market.books(), inserts));
     // Many lanes mean a slow network, which needs more in flight.
-    const uint32_t width = std::clamp(market.lanes(0), kLeastWidth, kMostWidth);
+    const uint32_t width = std::clamp(market.lanes(0), kMinWidth, kMaxWidth);
     std::ignore = side_by_side(client_, market.first_list(books), width,
-                               [&](size_t number) { return look_at(number); });
+                               [&](size_t number) { return warm_cache(number); });
   }
 
   void trade(const Schedule& schedule) {
     schedule_ = schedule;
-    desk_.give_up_at(schedule.until + kDeadline);
-    StatsMeter meter(client_.stats(), seat_.tally.stats);
+    recorder_.give_up_at(schedule.until + kDeadline);
+    StatsMeter meter(client_.stats(), state_.counters.stats);
     Nanos now = monotonic_now();
     Nanos waited_at = now;
-    if (!flow_.flat_out()) advance_arrival(seat_.seat.life == 0 ? schedule.start : now);
+    if (!flow_.flat_out()) advance_arrival(state_.worker.incarnation == 0 ? schedule.start : now);
     for (; open_ > 0 || next_due(now) < schedule.until || now < schedule.until;
          now = monotonic_now()) {
       meter.update(schedule, now);
       admit(now);
       if (now - next_due(now) > kBehind) consider_moving(now);
       const bool busy = client_.poll();
-      if (busy && now - waited_at < kLongestTurn) continue;
+      if (busy && now - waited_at < kMaxTimeSlice) continue;
       const Nanos next = open_ < in_flight_ ? next_due(now) : kNever;
       const Nanos wake = next < schedule.until ? next : now + kMillisecond;
       client_.wait(std::chrono::nanoseconds(busy ? 1 : std::max<Nanos>(wake - monotonic_now(), 0)));
@@ -104,45 +108,46 @@ class Gateway {
   }
 
  private:
-  static std::vector<OwedCancel> touched_room(size_t count) {
-    std::vector<OwedCancel> room(count);
+  static std::vector<ScheduledCancel> prefaulted_vector(size_t count) {
+    std::vector<ScheduledCancel> room(count);
     room.clear();
     return room;
   }
 
-  Task<> await_all_filled() {
-    constexpr std::chrono::milliseconds kGlance(20);
-    for (const GatewaySeat* other : stage_.gateways()) {
-      while (!other->filled) co_await client_.sleep(kGlance);
+  Task<> await_all_loaded() {
+    constexpr std::chrono::milliseconds kPollPeriod(20);
+    for (const GatewayState* other : shared_.gateways()) {
+      while (!other->loaded) co_await client_.sleep(kPollPeriod);
     }
   }
 
-  Task<Result<void>> look_at(uint32_t number) {
-    const Key key = flow_.end_of_best_level(stage_.market().book_of_list(number));
-    const Result<uint64_t> found = co_await client_.find(stage_.list(number), key);
+  Task<Result<void>> warm_cache(uint32_t number) {
+    const Key key = flow_.end_of_best_level(shared_.market().book_of_list(number));
+    const Result<uint64_t> found = co_await client_.find(shared_.list(number), key);
     if (!found && found.error() != Error::kAbsent) co_return tl::unexpected(found.error());
     co_return Result<void>();
   }
 
-  Task<Result<void>> enter_resting(Order order) {
+  Task<Result<void>> insert_resting(Order order) {
     constexpr int kAttempts = 3;
     for (int attempt = 1;; ++attempt) {
-      Desk::Call call = {.clock = monotonic_now()};
-      desk_.give_up_at(call.clock + kAttempts * kDeadline);
-      const Result<TicketId> ticket = co_await desk_.insert(order, call);
-      if (ticket) co_return Result<void>();
-      if (ticket.error() != Error::kUnavailable || attempt == kAttempts) {
-        co_return tl::unexpected(ticket.error());
+      RecordingClient::Measurement call = {.clock = monotonic_now()};
+      recorder_.give_up_at(call.clock + kAttempts * kDeadline);
+      const Result<RecordId> record = co_await recorder_.insert(order, call);
+      if (record) co_return Result<void>();
+      if (record.error() != Error::kUnavailable || attempt == kAttempts) {
+        co_return tl::unexpected(record.error());
       }
     }
   }
 
-  // Few of a core's gateways leave at a time, so that it sheds no more than it must.
+  // Moves to another core with a small probability, so that an overloaded core loses only a few of
+  // its gateways at a time.
   void consider_moving(Nanos now) {
     constexpr uint64_t kOdds = 16;
     if (now < stays_until_) return;
     stays_until_ = now + kBehind;
-    if (random_.one_in(kOdds)) stage_.seating().move_self(Seating::kGateway, random_);
+    if (random_.one_in(kOdds)) shared_.pinning().move_self(CpuPinning::kGateway, random_);
   }
 
   void advance_arrival(Nanos previous) {
@@ -150,15 +155,16 @@ class Gateway {
     next_insert_ = elapsed == kNever ? kNever : schedule_.start + elapsed;
   }
 
-  Nanos next_cancel() const { return owed_.empty() ? kNever : owed_.top().due; }
+  Nanos next_cancel() const { return scheduled_.empty() ? kNever : scheduled_.top().due; }
   Nanos next_due(Nanos now) const {
     return flow_.flat_out() ? now : std::min(next_insert_, next_cancel());
   }
 
-  // Starts what is due, oldest first. What must wait for its turn needs no queue: it is simply
-  // drawn later, with the time at which it was due.
+  // Starts the updates that are due, oldest first, up to `in_flight`. The others need no queue:
+  // they are drawn later, and keep the time at which they were due.
   void admit(Nanos now) {
-    // Updates that end without waiting, as errors may, must not keep the loop from its clock.
+    // `started` bounds the loop, so that the caller reads the clock again even if updates fail
+    // without waiting.
     for (uint32_t started = 0; started < in_flight_ && open_ < in_flight_;) {
       const Nanos due = next_due(now);
       if (due > now || due >= schedule_.until) return;
@@ -166,17 +172,18 @@ class Gateway {
       // During the run a late cancel is still sent, or the lists would grow without end.
       const bool too_late = now - due > kDeadline && (!is_cancel || now >= schedule_.until);
       if (too_late) {
-        ++seat_.tally.never_sent;
+        ++state_.counters.never_sent;
         count(is_cancel ? Update::kCancel : Update::kInsert, due, {.clock = now}, false);
       } else {
         ++started;
         ++open_;
       }
       if (is_cancel) {
-        const OwedCancel owed = owed_.top();
-        owed_.pop();
-        if (!owed_.empty()) desk_.blotter().prefetch(owed_.top().book, owed_.top().ticket);
-        if (!too_late) client_.spawn(cancel(owed, due, now));
+        const ScheduledCancel scheduled = scheduled_.top();
+        scheduled_.pop();
+        if (!scheduled_.empty())
+          recorder_.open_orders().prefetch(scheduled_.top().book, scheduled_.top().record);
+        if (!too_late) client_.spawn(cancel(scheduled, due, now));
       } else {
         if (!flow_.flat_out()) advance_arrival(due);
         if (!too_late) client_.spawn(insert(due, now));
@@ -185,65 +192,69 @@ class Gateway {
   }
 
   Task<> insert(Nanos due, Nanos now) {
-    const Order order = flow_.next_order(due - schedule_.start, seat_.next_serial++);
-    Desk::Call call = {.clock = now};
-    const Result<TicketId> ticket = co_await desk_.insert(order, call);
-    count(Update::kInsert, due, call, ticket.has_value());
-    if (ticket) owed_.push({call.clock + flow_.next_lifetime(), order.key.id, *ticket, order.book});
+    const Order order = flow_.next_order(due - schedule_.start, state_.next_serial++);
+    RecordingClient::Measurement call = {.clock = now};
+    const Result<RecordId> record = co_await recorder_.insert(order, call);
+    count(Update::kInsert, due, call, record.has_value());
+    if (record)
+      scheduled_.push({call.clock + flow_.next_lifetime(), order.key.id, *record, order.book});
     --open_;
   }
 
-  // Each try draws its victim anew, or all who lost one first entry would race for the next.
-  Task<> cancel(OwedCancel owed, Nanos due, Nanos now) {
-    Desk::Cancelled outcome = Desk::Cancelled::kMissed;
-    while (outcome == Desk::Cancelled::kMissed && due < schedule_.until) {
-      Desk::Call call = {.clock = now};
-      outcome = co_await cancel_one(owed, flow_.next_victim(), call);
-      count(Update::kCancel, due, call, outcome != Desk::Cancelled::kFailed);
+  // A cancel that finds its order gone is followed by another. Each draws its victim anew.
+  // Otherwise all gateways that lost the race for one first entry would race for the next.
+  Task<> cancel(ScheduledCancel scheduled, Nanos due, Nanos now) {
+    RecordingClient::Cancelled outcome = RecordingClient::Cancelled::kMissed;
+    while (outcome == RecordingClient::Cancelled::kMissed && due < schedule_.until) {
+      RecordingClient::Measurement call = {.clock = now};
+      outcome = co_await cancel_one(scheduled, flow_.next_victim(), call);
+      count(Update::kCancel, due, call, outcome != RecordingClient::Cancelled::kFailed);
       due = now = call.clock;
     }
     --open_;
   }
 
   // A gateway that has no order left on the list takes the first, so that the list keeps its depth.
-  Task<Desk::Cancelled> cancel_one(const OwedCancel& owed, Victim victim, Desk::Call& call) {
-    const std::pmr::vector<TicketId>& own = desk_.blotter().resting(owed.book);
-    if (victim == Victim::kFirst || own.empty()) return desk_.fill(owed.book, call);
-    const bool young =
-        victim == Victim::kYoung && desk_.blotter().is_resting(owed.ticket, owed.order);
-    const TicketId ticket = young ? owed.ticket : own[flow_.pick(own.size())];
-    return desk_.cancel(ticket, flow_.next_is_by_key(), call);
+  Task<RecordingClient::Cancelled> cancel_one(const ScheduledCancel& scheduled, Victim victim,
+                                              RecordingClient::Measurement& call) {
+    const std::pmr::vector<RecordId>& own = recorder_.open_orders().resting(scheduled.book);
+    if (victim == Victim::kFirst || own.empty()) return recorder_.fill(scheduled.book, call);
+    const bool young = victim == Victim::kYoung &&
+                       recorder_.open_orders().is_resting(scheduled.record, scheduled.order);
+    const RecordId record = young ? scheduled.record : own[flow_.pick(own.size())];
+    return recorder_.cancel(record, flow_.next_is_by_key(), call);
   }
 
-  void count(Update kind, Nanos due, const Desk::Call& call, bool acked) {
-    seat_.tally.count({kind, due, call.clock, acked, call.cost}, schedule_, seat_.seat.hold);
+  void count(Update kind, Nanos due, const RecordingClient::Measurement& call, bool acked) {
+    state_.counters.count({kind, due, call.clock, acked, call.cost}, schedule_,
+                          state_.worker.fault_window);
   }
 
-  const Stage& stage_;
-  GatewaySeat& seat_;
+  const SharedState& shared_;
+  GatewayState& state_;
   AsyncClient& client_;
-  Desk desk_;
+  RecordingClient recorder_;
   OrderFlow flow_;
   uint32_t in_flight_;
-  std::priority_queue<OwedCancel> owed_;
+  std::priority_queue<ScheduledCancel> scheduled_;
   Schedule schedule_;
   Nanos next_insert_ = kNever;
   uint32_t open_ = 0;
-  Random random_{seat_.seat.number};
+  Random random_{state_.worker.number};
   Nanos stays_until_ = 0;
 };
 
 }  // namespace
 
-Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, Books& books) {
-  if (stage.workload().gateways.count <= kMostWithHugePages) prefer_huge_pages_for_heap();
-  Gateway gateway(stage, seat, books);
-  if (seat.seat.life == 0) {
-    if (Answer<void> filled = gateway.fill_books(); !filled) return filled;
-    gateway.look_at_books();
+Answer<void> run_gateway(const SharedState& shared, GatewayState& state, UpdateCalls& calls) {
+  if (shared.workload().gateways.count <= kMaxWithHugePages) prefer_huge_pages_for_heap();
+  Gateway gateway(shared, state, calls);
+  if (state.worker.incarnation == 0) {
+    if (Answer<void> loaded = gateway.load_books(); !loaded) return loaded;
+    gateway.warm_caches();
   }
-  const Schedule schedule = stage.await_opening(books.client(), seat.seat);
-  if (stage.workload().gateways.count > 0) gateway.trade(schedule);
+  const Schedule schedule = shared.await_start(calls.client(), state.worker);
+  if (shared.workload().gateways.count > 0) gateway.trade(schedule);
   return {};
 }
 

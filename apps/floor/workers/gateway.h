@@ -1,12 +1,12 @@
 #pragma once
 
-#include "floor/workers/books.h"
-#include "floor/workers/stage.h"
+#include "floor/workers/shared_state.h"
+#include "floor/workers/update_calls.h"
 
 namespace farlist::floor {
 
-// The life of a gateway process: enters its resting orders (unless this is a restart), waits for
-// the opening, and trades until the measured seconds are over.
-Answer<void> run_gateway(const Stage& stage, GatewaySeat& seat, Books& books);
+// The body of a gateway process. It inserts its share of the resting orders (unless this is a
+// restart), waits for the start, and trades until the measured seconds are over.
+Answer<void> run_gateway(const SharedState& shared, GatewayState& state, UpdateCalls& calls);
 
 }  // namespace farlist::floor

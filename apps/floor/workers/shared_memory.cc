@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kPageBytes = 4096;
 // Each fork copies every mapping, so a thousand processes share a few large ones.
-constexpr size_t kLeastMappingBytes = size_t{1} << 30;
+constexpr size_t kMinMappingBytes = size_t{1} << 30;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ Arena::~Arena() {
 void* Arena::take(size_t bytes) {
   bytes = (bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
   if (bytes > left_.size()) {
-    const size_t size = std::max(bytes, kLeastMappingBytes);
+    const size_t size = std::max(bytes, kMinMappingBytes);
     void* const mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                               MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) {

@@ -1,5 +1,5 @@
-// Memory that a parent shares with the processes that it forks. What a process has written there
-// outlives it, and since the memory has no name, nothing outlives them all.
+// Anonymous memory that a parent shares with the processes that it forks. What a process wrote
+// there survives its death, and the memory is freed when the last of them ends.
 #pragma once
 
 #include <atomic>
@@ -12,12 +12,13 @@
 
 namespace farlist::floor {
 
-// Takes the page faults of this memory now, so that they fall on nobody's wait.
+// Takes this memory's page faults now, so that they add to no measured wait.
 void prefault(std::span<const std::byte> memory);
 
-// Sets `field` after all earlier writes and before all later ones, as a kill would find them.
+// Stores to `field` after all earlier writes and before all later ones. A process that is killed at
+// any instruction then leaves its writes in program order.
 template <typename T>
-void commit(T& field, T value) {
+void store_ordered(T& field, T value) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
   field = value;
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -25,9 +26,9 @@ void commit(T& field, T value) {
 
 // Appended to by one process, and read by others once that has ended.
 template <typename T>
-class Log {
+class AppendLog {
  public:
-  explicit Log(std::span<T> room) : room_(room) {}
+  explicit AppendLog(std::span<T> room) : room_(room) {}
 
   size_t room_left() const { return room_.size() - size(); }
   size_t size() const { return size_; }
@@ -39,7 +40,7 @@ class Log {
     const size_t index = size();
     FARLIST_CHECK(index < room_.size());
     room_[index] = item;
-    commit(size_, index + 1);
+    store_ordered(size_, index + 1);
     return room_[index];
   }
 

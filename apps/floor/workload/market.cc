@@ -62,10 +62,10 @@ BookId Market::book_of_list(uint32_t list) const {
   return std::ranges::upper_bound(first_lists_, list) - first_lists_.begin() - 1;
 }
 
-uint32_t Market::dealt_to(uint32_t gateway, BookId book) const {
-  // Each book's deal starts with another gateway, so that the remainders even out.
-  const uint64_t turn = (gateway + mix(book) % dealers()) % dealers();
-  return depth(book) / dealers() + (turn < depth(book) % dealers() ? 1 : 0);
+uint32_t Market::resting_share(uint32_t gateway, BookId book) const {
+  // A different gateway comes first for each book, so that the remainders even out.
+  const uint64_t turn = (gateway + mix(book) % gateway_processes()) % gateway_processes();
+  return depth(book) / gateway_processes() + (turn < depth(book) % gateway_processes() ? 1 : 0);
 }
 
 BookId Market::draw(Random& random, Nanos elapsed) const {
@@ -76,8 +76,8 @@ BookId Market::draw(Random& random, Nanos elapsed) const {
   return ranked(rank, bits & (sides() - 1), elapsed);
 }
 
-// Each period after the first reads one fixed shuffle from a fresh starting point, so that dealing
-// anew costs a gateway nothing.
+// With `rerank_every_s`, each period after the first reads one fixed permutation from a new
+// starting point. A gateway therefore has nothing to recompute when the period changes.
 BookId Market::ranked(uint32_t rank, uint32_t side, Nanos elapsed) const {
   if (rerank_period_ == 0 || elapsed < rerank_period_) return rank * sides() + side;
   const uint64_t start = mix(mix(workload_.seed) + elapsed / rerank_period_) >> 1;
@@ -85,18 +85,18 @@ BookId Market::ranked(uint32_t rank, uint32_t side, Nanos elapsed) const {
 }
 
 double expected_rate(const Workload& workload) {
-  constexpr double kMostInAll = 6e6;
-  constexpr double kMostPerGateway = 1e6;
-  constexpr double kMostPerOpenOperation = 1e5;
+  constexpr double kMaxInAll = 6e6;
+  constexpr double kMaxPerGateway = 1e6;
+  constexpr double kMaxPerOpenOperation = 1e5;
   const Workload::Gateways& gateways = workload.gateways;
-  const double each = std::min(kMostPerGateway, gateways.in_flight * kMostPerOpenOperation);
-  const double flat_out = std::min(kMostInAll, gateways.count * each);
+  const double each = std::min(kMaxPerGateway, gateways.in_flight * kMaxPerOpenOperation);
+  const double flat_out = std::min(kMaxInAll, gateways.count * each);
   if (gateways.rate == 0) return flat_out;
   const double bursts = std::max(gateways.burst_factor - 1, 0.0) * gateways.burst_ms / 1000;
   return std::min(flat_out, gateways.rate * (1 + bursts));
 }
 
-// No more than is needed, since the time to repair a machine grows with its memory.
+// Aims for little spare memory, because the time to repair a machine grows with its memory.
 uint32_t enough_memory_mib(const Market& market) {
   constexpr double kSecondsAwaitingReuse = 1;
   constexpr double kOccupancy = 0.6;
@@ -105,31 +105,32 @@ uint32_t enough_memory_mib(const Market& market) {
   constexpr double kSlotsPerPage = 32;
   // Two copies of each slot, a third of each home for hints, and a margin for repairs.
   constexpr double kSlotsPerSurvivingMib = 4700;
-  constexpr uint32_t kLeastMib = 4;
+  constexpr uint32_t kMinMib = 4;
 
   const Workload& workload = market.workload();
   const double open_seconds =
       std::min(workload.gateways.cancel_after_ms / 1000, workload.total_seconds());
   const double in_passing = expected_rate(workload) / 2 * (kSecondsAwaitingReuse + open_seconds);
   const double at_rest = static_cast<double>(market.resting_orders()) +
-                         market.lists() * kSlotsPerList + market.dealers() * kSlotsInStock;
+                         market.lists() * kSlotsPerList +
+                         market.gateway_processes() * kSlotsInStock;
   // Very many short lists run out of pages for their hints before they run out of slots.
   const double slots = std::max(at_rest + in_passing, market.lists() * kSlotsPerPage);
   const uint32_t nodes = workload.cluster.nodes;
   const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
   const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
   const auto mib = static_cast<uint32_t>(std::ceil(surviving_mib / (nodes - largest_machine)));
-  return std::max(mib, kLeastMib);
+  return std::max(mib, kMinMib);
 }
 
-// Orders at the best price all want one link. Each changes it up to three times, as it is linked,
-// marked and unlinked, and any change within two round trips defeats a rival.
+// Orders at the best price all compete for one link. Each order changes that link up to three times
+// (link, mark and unlink), and any change within two round trips makes another order's CAS fail.
 uint32_t enough_lanes(const Market& market, Nanos round_trip) {
   constexpr double kLanesPerArrival = 16;
   constexpr double kRoundTripsPerUpdate = 4;
   // On a faster network a lost CAS costs less than reading every lane does.
-  constexpr Nanos kLeastSlowRoundTrip = 500 * kMicrosecond;
-  if (round_trip < kLeastSlowRoundTrip) return 1;
+  constexpr Nanos kMinSlowRoundTrip = 500 * kMicrosecond;
+  if (round_trip < kMinSlowRoundTrip) return 1;
 
   const Workload& workload = market.workload();
   const double open = static_cast<double>(workload.gateways.count) * workload.gateways.in_flight;

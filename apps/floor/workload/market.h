@@ -1,5 +1,5 @@
-// What every process of a floor agrees on: the lists, how deep and how busy each is, and what a
-// genuine order looks like. It is a function of the workload alone.
+// The facts that all processes of a floor share: which books exist, how deep and how busy each is,
+// and which value belongs to an order. All of it is computed from the workload alone.
 #pragma once
 
 #include <cstdint>
@@ -12,8 +12,8 @@
 
 namespace farlist::floor {
 
-// One side of one instrument, which is one list. Instrument i has the books from i * sides on, and
-// the instruments are numbered from the deepest.
+// A book is one side (bids or asks) of one instrument. Instruments are numbered from the deepest,
+// and instrument i has the books from i * sides on.
 using BookId = uint32_t;
 
 // An order's ID, high to low: | gateway 24 | serial number 40 |
@@ -40,18 +40,19 @@ class Market {
   std::string name(BookId book) const;
 
   uint32_t depth(BookId book) const { return depths_[instrument_of(book)]; }
-  // A book is kept in one list for each of its lanes. All books' lists are numbered in turn.
+  // A book is stored as one list for each of its lanes (see farlist/lanes.h). Lists are numbered
+  // consecutively, book after book.
   uint32_t lanes(BookId book) const { return first_lists_[book + 1] - first_lists_[book]; }
   uint32_t first_list(BookId book) const { return first_lists_[book]; }
   BookId book_of_list(uint32_t list) const;
   uint32_t lists() const { return first_lists_.back(); }
   uint64_t resting_orders() const { return resting_orders_; }
-  // Somebody must fill the lists, even if the workload has no gateways.
-  uint32_t dealers() const { return std::max(workload_.gateways.count, 1U); }
+  // At least one, because a gateway must load the books even if the workload has no gateways.
+  uint32_t gateway_processes() const { return std::max(workload_.gateways.count, 1U); }
   // How many of a book's resting orders belong to this gateway.
-  uint32_t dealt_to(uint32_t gateway, BookId book) const;
+  uint32_t resting_share(uint32_t gateway, BookId book) const;
 
-  // A book, as likely as it is busy at `elapsed` since trading began.
+  // Draws a book in proportion to its traffic at `elapsed` since trading began.
   BookId draw(Random& random, Nanos elapsed) const;
   // The book that has this rank in traffic (0 is the busiest) at `elapsed`.
   BookId ranked(uint32_t rank, uint32_t side, Nanos elapsed) const;
@@ -77,7 +78,8 @@ class Market {
   Nanos rerank_period_;
 };
 
-// The updates a second to prepare for: the workload's rate, or what its gateways can do flat out.
+// The updates a second to reserve memory for: the workload's rate, or an estimate of what its
+// gateways can do flat out.
 double expected_rate(const Workload& workload);
 // What `memory_mib = 0` stands for.
 uint32_t enough_memory_mib(const Market& market);

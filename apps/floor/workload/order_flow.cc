@@ -28,12 +28,12 @@ std::string describe(const Order& order) {
                      order.book);
 }
 
-OrderFlow::OrderFlow(const Market& market, uint32_t gateway, uint32_t life)
+OrderFlow::OrderFlow(const Market& market, uint32_t gateway, uint32_t incarnation)
     : market_(market),
       books_(market.workload().books),
       settings_(market.workload().gateways),
       gateway_(gateway),
-      random_(mix(seed_of(market, gateway) + life)),
+      random_(mix(seed_of(market, gateway) + incarnation)),
       mean_gap_(flat_out() ? 0 : 2.0 * kSecond * settings_.count / settings_.rate),
       mean_lifetime_(settings_.cancel_after_ms * kMillisecond),
       near_scale_(scale_for_geometric(books_.near_best_ticks)),
@@ -45,7 +45,7 @@ OrderFlow::OrderFlow(const Market& market, uint32_t gateway, uint32_t life)
 std::vector<Order> OrderFlow::resting_orders() {
   std::vector<Order> orders;
   for (BookId book = 0; book < market_.books(); ++book) {
-    for (uint32_t left = market_.dealt_to(gateway_, book); left > 0; --left) {
+    for (uint32_t left = market_.resting_share(gateway_, book); left > 0; --left) {
       const Key key = {next_price(book, 0), kOpeningTime - 1 - random_.below(kRestingAge),
                        order_id(gateway_, orders.size())};
       orders.push_back({book, key});
@@ -55,7 +55,8 @@ std::vector<Order> OrderFlow::resting_orders() {
   return orders;
 }
 
-// The rate is constant within each stretch, so one exponential draw is spent stretch by stretch.
+// Poisson arrivals whose rate changes between stretches (a burst, then the rest of the second). One
+// exponential draw is used up stretch by stretch, at each stretch's rate.
 Nanos OrderFlow::next_arrival(Nanos previous) {
   const Nanos burst = from_millis(settings_.burst_ms);
   const Nanos horizon = from_seconds(market_.workload().total_seconds());
@@ -105,11 +106,12 @@ uint32_t OrderFlow::next_ticks_behind() {
   return static_cast<uint32_t>(std::min(ticks, books_.price_levels - 1.0));
 }
 
-// The steps are the bits of a hash, so all gateways see one walk without talking to each other.
+// The best price takes a random walk. Its steps are the bits of a hash, so all gateways compute the
+// same walk without communicating.
 int64_t OrderFlow::best_bid(uint32_t instrument, Nanos when) {
   const auto steps = static_cast<int64_t>(to_seconds(when) * books_.drift_ticks_per_s);
   const uint64_t walk = mix(market_.workload().seed ^ (uint64_t{instrument} << 32));
-  Drift unrecorded;  // Cheaper than a cache miss, for the first few blocks.
+  Drift unrecorded;  // Recomputing the first few blocks is cheaper than a cache miss in `drifts_`.
   Drift& drift = steps < 8 * kStepsPerBlock ? unrecorded : drifts_[instrument];
   for (; drift.blocks < steps / kStepsPerBlock; ++drift.blocks) {
     drift.ticks += 2 * std::popcount(mix(walk + drift.blocks)) - kStepsPerBlock;

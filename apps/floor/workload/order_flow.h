@@ -31,8 +31,8 @@ enum class Victim : uint8_t {
 // Every time here is counted from when trading began. No call but `resting_orders` allocates.
 class OrderFlow {
  public:
-  // `life` tells a restarted gateway's draws from those of its earlier lives.
-  OrderFlow(const Market& market, uint32_t gateway, uint32_t life = 0);
+  // `incarnation` counts the gateway's restarts, so that each restart draws new random numbers.
+  OrderFlow(const Market& market, uint32_t gateway, uint32_t incarnation = 0);
 
   // This gateway's share of the orders that rest at the start, with serial numbers from 0. They are
   // shuffled, so that inserts in flight together seldom meet.

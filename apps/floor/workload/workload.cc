@@ -17,16 +17,16 @@ constexpr std::array<std::string_view, 3> kKinds = {"pause", "kill", "partition"
 constexpr std::array<std::string_view, 5> kTargets = {"gateway", "checker", "janitor", "machine",
                                                       "busiest_machine"};
 
-// Generous limits. They keep the arithmetic in range, and turn a slip of the finger into a message.
+// These limits keep the arithmetic in range, and turn a typing mistake into an error message.
 constexpr double kMaxSeconds = 86'400;
 constexpr double kMaxMillis = kMaxSeconds * 1000;
-constexpr double kLeastPeriodSeconds = 0.001;
+constexpr double kMinPeriodSeconds = 0.001;
 constexpr double kMaxRate = 1e10;
 constexpr double kMaxProcesses = 10'000;
 constexpr double kMaxEntries = 100'000'000;
-constexpr double kLeastMemoryMib = 4;
+constexpr double kMinMemoryMib = 4;
 
-struct Refusal {
+struct BadWorkload {
   std::string message;
 };
 
@@ -41,7 +41,7 @@ std::string origin_of(const toml::source_region& source) {
   return path.starts_with("--set") ? path : fmt::format("{}, line {}", path, source.begin.line);
 }
 
-// Reads the keys of one table, and knows afterwards which ones nobody asked for.
+// Reads the keys of one TOML table. `finish` then refuses any key that was not read.
 class Section {
  public:
   Section(const toml::table& table, std::string prefix)
@@ -78,7 +78,7 @@ class Section {
   // A period of zero means never, and a tiny one is a mistake.
   void read_period(std::string_view key, double& into) {
     read(key, into, {0, kMaxSeconds});
-    if (into > 0 && into < kLeastPeriodSeconds) refuse(key, "must be 0, or at least 0.001");
+    if (into > 0 && into < kMinPeriodSeconds) refuse(key, "must be 0, or at least 0.001");
   }
 
   Section section(std::string_view key) {
@@ -104,7 +104,7 @@ class Section {
     return all;
   }
 
-  // An unknown key comes first, since a missing one is most often that one misspelt.
+  // Reports an unknown key before a missing one, because a missing key is usually just misspelt.
   void finish() const {
     for (const auto& [key, value] : table_) {
       if (!known_.contains(key.str())) refuse(key.str(), "is not a workload key");
@@ -114,9 +114,9 @@ class Section {
 
   [[noreturn]] void refuse(std::string_view key, std::string_view why) const {
     const toml::node* node = table_.get(key);
-    throw Refusal{fmt::format("{}: `{}{}` {}",
-                              node != nullptr ? origin_of(node->source()) : origin(), prefix_, key,
-                              why)};
+    throw BadWorkload{fmt::format("{}: `{}{}` {}",
+                                  node != nullptr ? origin_of(node->source()) : origin(), prefix_,
+                                  key, why)};
   }
 
   std::string origin() const {
@@ -145,8 +145,8 @@ void read_cluster(Section in, Workload::Cluster& cluster) {
     in.refuse("machines", "must be 0 or at least 2: a mirror needs its own");
   }
   if (cluster.machines > cluster.nodes) in.refuse("machines", "must not exceed `cluster.nodes`");
-  if (cluster.memory_mib != 0 && cluster.memory_mib < kLeastMemoryMib) {
-    in.refuse("memory_mib", fmt::format("must be 0 or at least {}", kLeastMemoryMib));
+  if (cluster.memory_mib != 0 && cluster.memory_mib < kMinMemoryMib) {
+    in.refuse("memory_mib", fmt::format("must be 0 or at least {}", kMinMemoryMib));
   }
 }
 
@@ -213,7 +213,7 @@ Workload read_workload(const toml::table& root) {
   Section in(root, "");
   in.read("seed", workload.seed, {0, 0x1p63});
   in.read("warmup_seconds", workload.warmup_seconds, {0, kMaxSeconds});
-  in.require("seconds", workload.seconds, {kLeastPeriodSeconds, kMaxSeconds});
+  in.require("seconds", workload.seconds, {kMinPeriodSeconds, kMaxSeconds});
   const Section cluster = in.section("cluster");
   const Section books = in.section("books");
   const Section gateways = in.section("gateways");
@@ -228,7 +228,7 @@ Workload read_workload(const toml::table& root) {
   return workload;
 }
 
-// Moves, since a copy of a TOML value forgets where it was written.
+// Applies `top` over `base`. Values are moved, because a copied TOML value loses its source line.
 void overlay(toml::table& base, toml::table&& top) {
   for (auto&& [key, node] : top) {
     if (node.is_table() && base[key].is_table()) {
@@ -251,12 +251,12 @@ Answer<Workload> parse_workload(std::string_view text, const std::string& file_n
     for (const std::string& line : overrides) overlay(root, toml::parse(line, "--set " + line));
     Workload workload = read_workload(root);
     workload.name = std::filesystem::path(file_name).filename();
-    workload.terms = (std::ostringstream() << root).str();
+    workload.canonical_text = (std::ostringstream() << root).str();
     return workload;
   } catch (const toml::parse_error& error) {
     return tl::unexpected(fmt::format("{}: {}", origin_of(error.source()), error.description()));
-  } catch (const Refusal& refusal) {
-    return tl::unexpected(refusal.message);
+  } catch (const BadWorkload& bad) {
+    return tl::unexpected(bad.message);
   }
 }
 

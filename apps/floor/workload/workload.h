@@ -27,7 +27,7 @@ struct Fault {
   uint32_t count = 1;
   double for_ms = 50;
   double every_s = 0;
-  std::string origin;  // File and line, for a complaint that depends on the cluster.
+  std::string origin;  // The file and line, for errors that are found later.
 
   bool hits_machines() const {
     return target == Target::kMachine || target == Target::kBusiestMachine;
@@ -77,7 +77,7 @@ struct Workload {
   };
 
   std::string name;
-  std::string terms;  // Equal for two workloads only if all their keys are.
+  std::string canonical_text;  // All keys as TOML, so that the parts of a floor can compare them.
   uint64_t seed = 1;
   double warmup_seconds = 3;
   double seconds = 0;

@@ -1,4 +1,4 @@
-#include "floor/workers/seating.h"
+#include "floor/workers/cpu_pinning.h"
 
 #include <sched.h>
 
@@ -31,8 +31,9 @@ void bind(pid_t thread, int core) {
 
 }  // namespace
 
-// Every update waits for several nodes, so they share no core with a client, whose turns are long.
-Seating::Seating(const std::array<size_t, kRoles>& processes) {
+// Nodes get cores of their own. Every update waits for several nodes, and a node that shared a core
+// with a client would wait out the client's long time slices.
+CpuPinning::CpuPinning(const std::array<size_t, kRoles>& processes) {
   std::vector<int> cores = allowed_cores();
   if (cores.size() < kFewestCores || processes[kNode] < kNodesThatCrowdACore * cores.size()) return;
   const auto give = [&](Role role, size_t most) {
@@ -41,13 +42,14 @@ Seating::Seating(const std::array<size_t, kRoles>& processes) {
     cores.resize(cores.size() - count);
   };
   const size_t total = cores.size();
-  // Nodes spend most of their time taking turns, so their need follows their number, not the load.
+  // Nodes spend most of their time in context switches, so their share depends on how many they are
+  // and not on the load.
   give(kNode, total * (processes[kNode] > processes[kGateway] * 2 ? 14 : 10) / 32);
   give(kChecker, total * 5 / 32);
   give(kGateway, cores.size() - 1);  // One is left for the janitors, and all else.
 }
 
-void Seating::seat(Role role, size_t index, pid_t process) const {
+void CpuPinning::pin(Role role, size_t index, pid_t process) const {
   if (cores_[role].empty()) return;
   std::error_code gone;
   for (const auto& thread :
@@ -56,7 +58,7 @@ void Seating::seat(Role role, size_t index, pid_t process) const {
   }
 }
 
-void Seating::move_self(Role role, Random& random) const {
+void CpuPinning::move_self(Role role, Random& random) const {
   if (!cores_[role].empty()) bind(0, cores_[role][random.below(cores_[role].size())]);
 }
 

@@ -1,4 +1,4 @@
-#include "floor/replay/player.h"
+#include "floor/replay/replayer.h"
 
 #include <algorithm>
 
@@ -6,18 +6,24 @@ namespace farlist::floor {
 namespace {
 
 constexpr size_t kInFlight = 64;
-constexpr Nanos kPatience = 5 * kDeadline;
+constexpr Nanos kTimeout = 5 * kDeadline;
 // How soon to look again whether another process has finished a row.
-constexpr Nanos kGlance = 20 * kMicrosecond;
+constexpr Nanos kPollPeriod = 20 * kMicrosecond;
 
-class Player {
+class Replayer {
  public:
-  Player(const Score& score, const Schedule& schedule, PlayerSeat& seat, AsyncClient& client)
-      : score_(score), rows_(score.trace.rows), schedule_(schedule), seat_(seat), client_(client) {}
+  Replayer(const ReplayState& replay, const Schedule& schedule, ReplayerState& state,
+           AsyncClient& client)
+      : replay_(replay),
+        rows_(replay.trace.rows),
+        schedule_(schedule),
+        state_(state),
+        client_(client) {}
 
-  // Rows are taken up in file order, so the earliest unfinished row of all is never kept waiting.
+  // Rows are admitted in file order. The earliest unfinished row of the whole trace can therefore
+  // always be sent, and the processes cannot deadlock.
   void run() {
-    StatsMeter meter(client_.stats(), seat_.tally.stats);
+    StatsMeter meter(client_.stats(), state_.counters.stats);
     skip_to_own_row();
     while (next_ < rows_.size() || open_ > 0) {
       const Nanos now = monotonic_now();
@@ -25,61 +31,63 @@ class Player {
       for (; open_ < kInFlight && next_due(now) <= now; ++open_, ++next_, skip_to_own_row()) {
         parked_.push_back({next_, next_due(now)});
       }
-      std::erase_if(parked_, [this](const Turn& turn) { return try_to_send(turn); });
+      std::erase_if(parked_, [this](const DueRow& due_row) { return try_to_send(due_row); });
       if (client_.poll()) continue;
       const Nanos until_next = open_ < kInFlight ? next_due(now) - now : kNever;
       client_.wait(std::chrono::nanoseconds(
-          std::clamp<Nanos>(until_next, 0, parked_.empty() ? kMillisecond : kGlance)));
+          std::clamp<Nanos>(until_next, 0, parked_.empty() ? kMillisecond : kPollPeriod)));
     }
-    seat_.finished_at = monotonic_now();
-    meter.take(schedule_, seat_.finished_at);
+    state_.finished_at = monotonic_now();
+    meter.take(schedule_, state_.finished_at);
   }
 
  private:
-  struct Turn {
+  struct DueRow {
     size_t row;
     Nanos due;
   };
 
   void skip_to_own_row() {
-    while (next_ < rows_.size() && rows_[next_].gateway % score_.players != seat_.seat.number) {
+    while (next_ < rows_.size() &&
+           rows_[next_].gateway % replay_.replayers != state_.worker.number) {
       ++next_;
     }
   }
 
   Nanos next_due(Nanos now) const {
     if (next_ == rows_.size()) return kNever;
-    if (score_.speed == 0) return now;
+    if (replay_.speed == 0) return now;
     return schedule_.start +
-           static_cast<Nanos>(static_cast<double>(rows_[next_].at) / score_.speed);
+           static_cast<Nanos>(static_cast<double>(rows_[next_].at) / replay_.speed);
   }
 
-  bool try_to_send(const Turn& turn) {
-    const uint32_t after = rows_[turn.row].after;
-    if (after != Row::kNone && !score_.finished[after]) return false;
-    client_.spawn(see_through(turn));
+  bool try_to_send(const DueRow& due_row) {
+    const uint32_t after = rows_[due_row.row].after;
+    if (after != Row::kNone && !replay_.finished[after]) return false;
+    client_.spawn(run_row(due_row));
     return true;
   }
 
-  // Repeating an update is harmless, since no other row of its key is under way.
-  Task<> see_through(Turn turn) {
-    const Row& row = rows_[turn.row];
-    const Nanos give_up_at = monotonic_now() + kPatience;
+  // Sends a row until its outcome is known. Repeating it is harmless, because no other row of its
+  // key is under way.
+  Task<> run_row(DueRow due_row) {
+    const Row& row = rows_[due_row.row];
+    const Nanos give_up_at = monotonic_now() + kTimeout;
     Cost cost;
     Result<void> outcome;
     for (bool in_doubt = false;;) {
       outcome = co_await send(row, cost);
       if (!outcome && in_doubt && outcome.error() == done_already(row.update)) outcome = {};
       if (outcome) break;
-      ++seat_.tally.answers.at(static_cast<size_t>(outcome.error()));
+      ++state_.counters.answers.at(static_cast<size_t>(outcome.error()));
       in_doubt |= outcome.error() == Error::kUnknown;
       if (!is_passing(outcome.error()) || monotonic_now() > give_up_at) break;
     }
     const bool acked =
         outcome || outcome.error() == Error::kExists || outcome.error() == Error::kAbsent;
-    seat_.tally.count({row.update, turn.due, monotonic_now(), acked, cost}, schedule_,
-                      seat_.seat.hold);
-    score_.finished[turn.row] = true;
+    state_.counters.count({row.update, due_row.due, monotonic_now(), acked, cost}, schedule_,
+                          state_.worker.fault_window);
+    replay_.finished[due_row.row] = true;
     --open_;
   }
 
@@ -89,7 +97,7 @@ class Player {
   }
 
   Task<Result<void>> send(const Row& row, Cost& cost) {
-    const List list = score_.lists[row.list];
+    const List list = replay_.lists[row.list];
     if (row.update == Update::kCancel) co_return co_await client_.cancel(list, row.key, &cost);
     if (row.update == Update::kInsert) {
       const Result<Handle> inserted = co_await client_.insert(list, row.key, row.value, &cost);
@@ -105,20 +113,21 @@ class Player {
     }
   }
 
-  const Score& score_;
+  const ReplayState& replay_;
   const std::vector<Row>& rows_;
   const Schedule& schedule_;
-  PlayerSeat& seat_;
+  ReplayerState& state_;
   AsyncClient& client_;
   size_t next_ = 0;
-  size_t open_ = 0;  // The parked ones included.
-  std::vector<Turn> parked_;
+  size_t open_ = 0;  // Admitted rows that have not finished, including `parked_`.
+  std::vector<DueRow> parked_;
 };
 
 }  // namespace
 
-void play(const Score& score, const Schedule& schedule, PlayerSeat& seat, AsyncClient& client) {
-  Player(score, schedule, seat, client).run();
+void run_replayer(const ReplayState& replay, const Schedule& schedule, ReplayerState& state,
+                  AsyncClient& client) {
+  Replayer(replay, schedule, state, client).run();
 }
 
 }  // namespace farlist::floor

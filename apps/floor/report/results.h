@@ -1,17 +1,18 @@
-// All that a run, or one part of it, found out.
+// Everything that a run measured and recorded. A floor that runs on several machines has one part
+// on each, and their results are merged.
 #pragma once
 
 #include <string>
 #include <vector>
 
+#include "floor/check/check_result.h"
 #include "floor/check/history.h"
-#include "floor/check/verdict.h"
-#include "floor/report/tally.h"
+#include "floor/report/counters.h"
 
 namespace farlist::floor {
 
 // A fault as it happened, timed from the start of the measured seconds.
-struct Incident {
+struct FaultRecord {
   std::string kind;
   std::string target;
   bool of_machine = false;
@@ -27,8 +28,8 @@ struct NodeLoad {
   uint64_t verbs = 0;
 };
 
-// What is the same for all parts of a floor.
-struct Setting {
+// The facts that are the same for all parts of a floor.
+struct RunInfo {
   std::string workload;
   uint64_t seed = 0;
   std::string transport;
@@ -37,24 +38,24 @@ struct Setting {
   uint32_t gateways = 0;
   uint32_t checkers = 0;
   uint32_t lists = 0;
-  uint32_t lanes = 1;  // Of the busiest book.
+  uint32_t lanes = 1;  // The lanes of the busiest book.
   uint32_t parts = 1;
-  uint64_t run = 0;  // Tells one floor's parts from another's.
+  uint64_t run = 0;  // Keeps `merge` from mixing the parts of different runs.
   Nanos warmup = 0;
   Nanos measured = 0;
-  Nanos moment = 0;
+  Nanos row_width = 0;
 
-  bool operator==(const Setting&) const = default;
+  bool operator==(const RunInfo&) const = default;
 };
 
-// What is particular to the machine that ran one part.
-struct Host {
+// The facts about the machine that ran one part.
+struct HostInfo {
   uint32_t part = 0;
   uint32_t cores = 0;
   double busy_cores = 0;   // All of the machine's work during the measured seconds.
   Nanos round_trip = 0;    // The median on the idle cluster.
-  Nanos clock_offset = 0;  // Of its wall clock from part 0's, which has been corrected for...
-  Nanos clock_error = 0;   // ...to within this.
+  Nanos clock_offset = 0;  // How far its wall clock is from part 0's. This has been corrected for.
+  Nanos clock_error = 0;   // The most by which that correction may be wrong.
 };
 
 struct MemoryUse {
@@ -64,23 +65,23 @@ struct MemoryUse {
   uint32_t busiest_list_nodes = 0;
 };
 
-struct Findings {
-  void merge(Findings&& part);
-  // Checks the history and the ledger, and gives up their memory.
-  void judge(Nanos allowed_clock_error);
+struct Results {
+  void merge(Results&& part);
+  // Checks the history and the ledger into `check_result`, and frees their memory.
+  void check(Nanos allowed_clock_error);
 
-  Setting setting;
-  std::vector<Host> hosts;
-  UpdateTally updates;
+  RunInfo info;
+  std::vector<HostInfo> hosts;
+  UpdateCounters updates;
   std::vector<uint64_t> acked_by_gateway;
-  WalkTally walks;
+  WalkCounters walks;
   MemoryUse memory;
   std::vector<NodeLoad> nodes;  // During the measured seconds.
-  std::vector<Incident> incidents;
+  std::vector<FaultRecord> fault_records;
 
   History history;  // Timed from the start of trading.
   std::vector<LedgerLine> ledger;
-  Verdict verdict;
+  CheckResult check_result;
   Nanos clock_error = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "floor/run/steward.h"
+#include "floor/run/fixture.h"
 
 #include <algorithm>
 #include <limits>
@@ -6,14 +6,14 @@
 #include "client/open_or_create.h"
 #include "client/side_by_side.h"
 #include "cluster/survey.h"
-#include "floor/workers/walker.h"
+#include "floor/workers/checked_walk.h"
 
 namespace farlist::floor {
 namespace {
 
 constexpr size_t kBatch = 4096;
-// On a slow network, setting up takes as long as its round trips do, divided by these. Changes to
-// lists that are still short get in each other's way, so all parts together make only so many.
+// How many calls the set-up keeps in flight, which decides its duration on a slow network. Updates
+// of short lists compete for the same links, so their limits are for all parts together.
 constexpr size_t kReadsInFlight = 256;
 constexpr size_t kChangesInFlightInAll = 1024;
 constexpr size_t kCancelsInFlightInAll = 2048;
@@ -42,52 +42,53 @@ Task<Result<void>> remove(AsyncClient& client, List list, Key key) {
 }  // namespace
 
 Nanos measure_round_trip(AsyncClient& client) {
-  constexpr size_t kMostPings = 5001;
+  constexpr size_t kMaxPings = 5001;
   const Nanos until = monotonic_now() + kSecond / 2;
   std::vector<Nanos> times;
-  while (times.size() < kMostPings && monotonic_now() < until) {
+  while (times.size() < kMaxPings && monotonic_now() < until) {
     if (const auto time = client.run(client.ping())) times.push_back(time->count());
   }
   std::ranges::sort(times);
   return times.empty() ? 0 : times[times.size() / 2];
 }
 
-Answer<Nanos> measure_round_trip(const Address& address) {
+Answer<Nanos> measure_round_trip(const ClusterAddress& address) {
   Arena arena;
   auto& median = arena.make<Nanos>();
   const auto measure = [&](AsyncClient& client) {
     median = measure_round_trip(client);
     return Answer<void>();
   };
-  FARLIST_TRY(run_to_end(Worker("timing a round trip", arena.make<Seat>(), address, measure)));
+  FARLIST_TRY(
+      run_to_end(Worker("timing a round trip", arena.make<WorkerState>(), address, measure)));
   return median;
 }
 
-Steward::Steward(Stage& stage, Address address)
-    : stage_(stage),
+Fixture::Fixture(SharedState& shared, ClusterAddress address)
+    : shared_(shared),
       address_(std::move(address)),
-      seat_(stage.arena().make<StewardSeat>(
-          Log(stage.arena().array<LedgerLine>(stage.most_orders() + stage.market().books())))) {}
+      state_(shared.arena().make<FixtureState>(AppendLog(
+          shared.arena().array<LedgerLine>(shared.most_orders() + shared.market().books())))) {}
 
-Answer<void> Steward::in_process(std::string name, Worker::Body body) {
-  return run_to_end(Worker(std::move(name), seat_.seat, address_, std::move(body)));
+Answer<void> Fixture::in_process(std::string name, Worker::Body body) {
+  return run_to_end(Worker(std::move(name), state_.worker, address_, std::move(body)));
 }
 
-std::string Steward::name_of_list(uint32_t number) const {
-  const Market& market = stage_.market();
+std::string Fixture::name_of_list(uint32_t number) const {
+  const Market& market = shared_.market();
   const BookId book = market.book_of_list(number);
   return lane_name(market.name(book), number - market.first_list(book), market.lanes(book));
 }
 
-Answer<void> Steward::prepare_lists() {
+Answer<void> Fixture::prepare_lists() {
   return in_process("preparing the lists", [this](AsyncClient& client) -> Answer<void> {
-    const Part part = stage_.part();
+    const Part part = shared_.part();
     const size_t width = std::clamp<size_t>(kChangesInFlightInAll / part.count, 1, kReadsInFlight);
-    FARLIST_TRY(for_share(client, part, stage_.market().lists(), width,
+    FARLIST_TRY(for_share(client, part, shared_.market().lists(), width,
                           [&](uint32_t number) { return prepare(client, number); }));
     if (leftovers_.empty()) return {};
     fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
-    Random random(stage_.workload().seed);
+    Random random(shared_.workload().seed);
     shuffle(leftovers_, random);
     const size_t cancels = std::max(kSideBySide, kCancelsInFlightInAll / part.count);
     return explained(side_by_side(client, leftovers_.size(), cancels, [&](size_t i) {
@@ -96,10 +97,10 @@ Answer<void> Steward::prepare_lists() {
   });
 }
 
-Task<Result<void>> Steward::prepare(AsyncClient& client, uint32_t number) {
+Task<Result<void>> Fixture::prepare(AsyncClient& client, uint32_t number) {
   const Result<List> list = co_await open_or_create(client, name_of_list(number));
   if (!list) co_return tl::unexpected(list.error());
-  stage_.list(number) = *list;
+  shared_.list(number) = *list;
   std::vector<Entry> entries;
   for (MergedWalk walk(client, {&*list, 1}); !walk.at_end();) {
     const Result<void> outcome = co_await walk.advance(kBatch, entries);
@@ -109,40 +110,40 @@ Task<Result<void>> Steward::prepare(AsyncClient& client, uint32_t number) {
   co_return Result<void>();
 }
 
-Answer<void> Steward::open_lists() {
+Answer<void> Fixture::open_lists() {
   return in_process("opening the lists", [this](AsyncClient& client) -> Answer<void> {
-    FARLIST_TRY(explained(side_by_side(client, stage_.market().lists(), kReadsInFlight,
+    FARLIST_TRY(explained(side_by_side(client, shared_.market().lists(), kReadsInFlight,
                                        [&](size_t number) { return open(client, number); })));
     client.run(client.settle());
-    seat_.round_trip = measure_round_trip(client);
-    if (stage_.part().index != 0) return {};
+    state_.round_trip = measure_round_trip(client);
+    if (shared_.part().index != 0) return {};
     Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
     FARLIST_TRY(surveyor);
     return surveyor->survey(SurveyDepth::kFull).map([this](const Survey& survey) {
-      seat_.strangers = survey.slots.live;
-      seat_.memory.slots = survey.slots.total;
+      state_.foreign_entries = survey.slots.live;
+      state_.memory.slots = survey.slots.total;
     });
   });
 }
 
-Task<Result<void>> Steward::open(AsyncClient& client, uint32_t number) {
-  if (stage_.part().has(number)) co_return Result<void>();
+Task<Result<void>> Fixture::open(AsyncClient& client, uint32_t number) {
+  if (shared_.part().has(number)) co_return Result<void>();
   for (int attempt = 1;; ++attempt) {
     const Result<List> list = co_await client.open(name_of_list(number));
-    if (list) stage_.list(number) = *list;
+    if (list) shared_.list(number) = *list;
     if (list) co_return Result<void>();
     if (!is_passing(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
   }
 }
 
-Worker Steward::memory_watcher(const Schedule& schedule) {
+Worker Fixture::memory_watcher(const Schedule& schedule) {
   const auto watch = [this, schedule](AsyncClient&) -> Answer<void> {
     Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
     FARLIST_TRY(surveyor);
-    uint64_t& peak = seat_.memory.awaiting_reuse_peak;
+    uint64_t& peak = state_.memory.awaiting_reuse_peak;
     for (Nanos next = schedule.start; next < schedule.until;
          next = monotonic_now() + kSurveyPeriod) {
-      FARLIST_TRY(nap_until(next));
+      FARLIST_TRY(sleep_until(next));
       const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
       if (survey && monotonic_now() >= schedule.from) {
         peak = std::max(peak, survey->slots.awaiting_reuse);
@@ -150,35 +151,36 @@ Worker Steward::memory_watcher(const Schedule& schedule) {
     }
     return {};
   };
-  return {"the watcher of memory", seat_.seat, address_, watch};
+  return {"the watcher of memory", state_.worker, address_, watch};
 }
 
-Answer<void> Steward::audit() {
+Answer<void> Fixture::audit() {
   return in_process("reading the lists", [this](AsyncClient& client) -> Answer<void> {
     FARLIST_TRY(read_books(client));
-    return stage_.part().index == 0 ? count_leaks(client) : Answer<void>();
+    return shared_.part().index == 0 ? count_leaks(client) : Answer<void>();
   });
 }
 
-// May be repeated. The ledger then has every order that any of the readings showed, once.
-Answer<void> Steward::read_books(AsyncClient& client) {
-  for (const LedgerLine& line : seat_.ledger.items()) {
+// Adds the contents of this part's books to the ledger. If it is called again, the ledger has one
+// line for every order that any of the calls found.
+Answer<void> Fixture::read_books(AsyncClient& client) {
+  for (const LedgerLine& line : state_.ledger.items()) {
     noted_before_.emplace(line.order, line.book, line.kind);
   }
   entries_read_ = 0;
-  FARLIST_TRY(for_share(client, stage_.part(), stage_.market().books(), kSideBySide,
+  FARLIST_TRY(for_share(client, shared_.part(), shared_.market().books(), kSideBySide,
                         [&](BookId book) { return read_book(client, book); }));
   client.run(client.settle());
   return {};
 }
 
-Task<Result<void>> Steward::read_book(AsyncClient& client, BookId book) {
+Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
   const auto note = [&](OrderId order, LedgerLine::Kind kind) {
-    if (!noted_before_.contains({order, book, kind})) seat_.ledger.append({order, book, kind});
+    if (!noted_before_.contains({order, book, kind})) state_.ledger.append({order, book, kind});
   };
   std::vector<Entry> buffer;
-  Walker walker(stage_, seat_.seat, client, book, buffer);
-  for (int failures = 0; !walker.at_end() && walker.is_sound();) {
+  CheckedWalk walker(shared_, state_.worker, client, book, buffer);
+  for (int failures = 0; !walker.at_end() && walker.is_correct();) {
     const Result<void> outcome = co_await walker.advance(kWholeList, nullptr);
     for (const Entry& entry : walker.batch()) note(entry.key.id, LedgerLine::Kind::kPresent);
     if (!outcome && (!is_passing(outcome.error()) || ++failures == kAttempts)) break;
@@ -189,32 +191,34 @@ Task<Result<void>> Steward::read_book(AsyncClient& client, BookId book) {
 }
 
 // A slot is leaked if, after time to drain, it is neither free nor an entry of a list.
-Answer<void> Steward::count_leaks(AsyncClient& client) {
+Answer<void> Fixture::count_leaks(AsyncClient& client) {
   Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
   FARLIST_TRY(surveyor);
   const Nanos until =
-      monotonic_now() + std::max(kTimeToDrain, kRoundTripsToDrain * seat_.round_trip);
+      monotonic_now() + std::max(kTimeToDrain, kRoundTripsToDrain * state_.round_trip);
   for (;;) {
     const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
     FARLIST_TRY(survey);
-    // One part of several has read only its own lists, so it must take the survey's word for them.
+    // One part of several has read only its own lists, so it relies on the survey's count of
+    // entries.
     uint64_t entries = survey->slots.live;
-    if (stage_.part().count == 1) {
-      // The sweep may since have completed a dead gateway's insert. The ledger judges if it may.
-      if (seat_.strangers + entries_read_ < entries) FARLIST_TRY(read_books(client));
-      entries = std::min(entries, seat_.strangers + entries_read_);
+    if (shared_.part().count == 1) {
+      // The sweep may have completed a dead gateway's insert since the lists were read. Read them
+      // again, so that the ledger checks that entry too.
+      if (state_.foreign_entries + entries_read_ < entries) FARLIST_TRY(read_books(client));
+      entries = std::min(entries, state_.foreign_entries + entries_read_);
     }
-    seat_.memory.leaked_slots = survey->slots.total - survey->slots.free - entries;
-    if (seat_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};
-    FARLIST_TRY(nap_until(monotonic_now() + kSurveyPeriod));
+    state_.memory.leaked_slots = survey->slots.total - survey->slots.free - entries;
+    if (state_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};
+    FARLIST_TRY(sleep_until(monotonic_now() + kSurveyPeriod));
   }
 }
 
-void Steward::report(Findings& findings) const {
-  findings.memory = seat_.memory;
-  const std::span<const LedgerLine> lines = seat_.ledger.items();
-  findings.ledger.insert(findings.ledger.end(), lines.begin(), lines.end());
-  hear(seat_.seat, "the last walk", findings.verdict);
+void Fixture::report(Results& results) const {
+  results.memory = state_.memory;
+  const std::span<const LedgerLine> lines = state_.ledger.items();
+  results.ledger.insert(results.ledger.end(), lines.begin(), lines.end());
+  collect_violations(state_.worker, "the last walk", results.check_result);
 }
 
 }  // namespace farlist::floor

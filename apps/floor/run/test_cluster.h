@@ -1,4 +1,5 @@
-// The cluster that a run uses: one of its own, which goes when this does, or one that it was given.
+// The cluster that a run uses: either one that it starts, and that the destructor removes, or an
+// existing one that it attaches to.
 #pragma once
 
 #include <memory>
@@ -6,18 +7,19 @@
 #include <vector>
 
 #include "cluster/local_cluster.h"
-#include "floor/report/findings.h"
-#include "floor/run/crew.h"
+#include "floor/report/results.h"
+#include "floor/run/worker.h"
 
 namespace farlist::floor {
 
-class Venue {
+class TestCluster {
  public:
-  static Answer<std::unique_ptr<Venue>> start(const ClusterSpec& spec);
-  static Answer<std::unique_ptr<Venue>> visit(const Address& address, uint32_t clients);
-  ~Venue();
+  static Answer<std::unique_ptr<TestCluster>> start(const ClusterSpec& spec);
+  static Answer<std::unique_ptr<TestCluster>> attach(const ClusterAddress& address,
+                                                     uint32_t clients);
+  ~TestCluster();
 
-  const Address& address() const { return address_; }
+  const ClusterAddress& address() const { return address_; }
   TransportKind transport() const { return transport_; }
   size_t nodes() const { return load_.size(); }
   bool is_own() const { return !own_folder_.empty(); }
@@ -25,21 +27,22 @@ class Venue {
   // Null for a cluster on other machines, whose processes are out of reach.
   const LocalCluster* local() const { return local_ ? &*local_ : nullptr; }
 
-  // Each node's work since the venue was opened, over all its lives. Zero unless it is local.
+  // Each node's work since `start` or `attach`, across its restarts. Zero unless the cluster is
+  // local.
   const std::vector<NodeLoad>& load();
 
  private:
-  Venue() = default;
-  Answer<void> look_around();
+  TestCluster() = default;
+  Answer<void> load_directory();
 
-  Address address_;
+  ClusterAddress address_;
   std::filesystem::path own_folder_;
-  Process undertaker_;
+  Process reaper_;
   std::optional<LocalCluster> local_;
   std::unique_ptr<ClusterDirectory> directory_;
   TransportKind transport_ = TransportKind::kShm;
   std::vector<NodeLoad> load_;
-  std::vector<NodeCounters> at_opening_;
+  std::vector<NodeCounters> at_start_;
 };
 
 }  // namespace farlist::floor

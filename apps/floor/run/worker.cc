@@ -1,4 +1,4 @@
-#include "floor/run/crew.h"
+#include "floor/run/worker.h"
 
 #include <algorithm>
 #include <csignal>
@@ -9,8 +9,8 @@
 namespace farlist::floor {
 namespace {
 
-constexpr Nanos kGlance = 10 * kMillisecond;
-constexpr Nanos kDyingTime = 30 * kSecond;
+constexpr Nanos kPollPeriod = 10 * kMillisecond;
+constexpr Nanos kKillTimeout = 30 * kSecond;
 
 volatile std::sig_atomic_t interrupted = 0;
 
@@ -22,36 +22,38 @@ void catch_interrupts() {
   }
 }
 
-Answer<void> nap_until(Nanos time) {
+Answer<void> sleep_until(Nanos time) {
   for (Nanos now = monotonic_now(); interrupted == 0; now = monotonic_now()) {
     if (now >= time) return {};
-    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(time - now, kGlance)));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(time - now, kPollPeriod)));
   }
   return failure("interrupted");
 }
 
 Answer<void> Worker::start() {
   kill();
-  seat_->life = lives_++;
+  state_->incarnation = lives_++;
   const Answer<Process> process = Process::fork([this] { return live(); });
   FARLIST_TRY(process);
   process_ = std::make_unique<Process>(*process);
   return {};
 }
 
-// No exception may leave, or the child would go on to clean up what is its parent's.
+// The child process. No exception may escape, or the child would run its parent's destructors. This
+// is the one place where a worker goes beyond the public API: to inject partitions, it connects
+// through a transport that the parent can cut off.
 int Worker::live() const try {
   const Options options = {.deadline = std::chrono::milliseconds(kDeadline / kMillisecond),
                            .secret_file = address_.secret_file};
   Answer<AsyncClient> client =
-      connect_engine(address_.cluster, options, Purpose::kUse, &seat_->cut_off)
+      connect_engine(address_.cluster, options, Purpose::kUse, &state_->cut_off)
           .map([](std::unique_ptr<Engine> engine) { return AsyncClient(std::move(engine)); });
   const Answer<void> outcome = client.and_then(body_);
   if (client) client->run(client->settle());
-  if (!outcome) seat_->failure.set(outcome.error());
+  if (!outcome) state_->failure.set(outcome.error());
   return outcome ? EXIT_SUCCESS : EXIT_FAILURE;
 } catch (const std::exception& error) {
-  seat_->failure.set(error.what());
+  state_->failure.set(error.what());
   return EXIT_FAILURE;
 }
 
@@ -62,7 +64,7 @@ void Worker::signal(int number) const {
 void Worker::kill() {
   if (!process_) return;
   process_->signal(SIGKILL);
-  process_->wait(kDyingTime);
+  process_->wait(kKillTimeout);
   process_.reset();
 }
 
@@ -70,7 +72,7 @@ Answer<void> Worker::outcome() {
   const int status = process_ ? process_->wait(0).value_or(0) : 0;
   process_.reset();
   if (status == 0) return {};
-  if (!seat_->failure.empty()) return failure("{}: {}", name_, seat_->failure.get());
+  if (!state_->failure.empty()) return failure("{}: {}", name_, state_->failure.get());
   return failure("{} ended with status {}", name_, status);
 }
 
@@ -78,19 +80,19 @@ Answer<void> await_ready(std::vector<Worker>& workers) {
   for (;;) {
     bool all_ready = true;
     for (Worker& worker : workers) {
-      if (worker.seat().ready) continue;
+      if (worker.state().ready) continue;
       if (!worker.running()) return worker.outcome();
       all_ready = false;
     }
     if (all_ready) return {};
-    FARLIST_TRY(nap_until(monotonic_now() + kGlance));
+    FARLIST_TRY(sleep_until(monotonic_now() + kPollPeriod));
   }
 }
 
 Answer<void> await_end(std::span<const Worker> workers, Nanos limit) {
   for (const Worker& worker : workers) {
     while (worker.running() && monotonic_now() < limit) {
-      FARLIST_TRY(nap_until(monotonic_now() + kGlance));
+      FARLIST_TRY(sleep_until(monotonic_now() + kPollPeriod));
     }
   }
   return {};
@@ -102,22 +104,23 @@ Answer<void> run_to_end(Worker worker) {
   return worker.outcome();
 }
 
-void dismiss(std::vector<Worker>& workers, Verdict& verdict) {
+void reap(std::vector<Worker>& workers, CheckResult& result) {
   for (Worker& worker : workers) {
     if (worker.running()) {
-      verdict.object(Breach::kCrash, worker.name() + " was still at work long after its deadlines");
+      result.report(Violation::kCrash,
+                    worker.name() + " was still at work long after its deadlines");
       worker.kill();
     } else if (const Answer<void> outcome = worker.outcome(); !outcome) {
-      verdict.object(Breach::kCrash, outcome.error());
+      result.report(Violation::kCrash, outcome.error());
     }
-    hear(worker.seat(), worker.name(), verdict);
+    collect_violations(worker.state(), worker.name(), result);
   }
 }
 
-void hear(const Seat& seat, const std::string& name, Verdict& verdict) {
-  if (seat.first_objection.empty()) return;
-  verdict.merge({.breaches = seat.breaches,
-                 .examples = {fmt::format("{}: {}", name, seat.first_objection.get())}});
+void collect_violations(const WorkerState& state, const std::string& name, CheckResult& result) {
+  if (state.first_violation.empty()) return;
+  result.merge({.by_kind = state.by_kind,
+                .examples = {fmt::format("{}: {}", name, state.first_violation.get())}});
 }
 
 }  // namespace farlist::floor

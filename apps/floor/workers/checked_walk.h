@@ -4,34 +4,35 @@
 #include <span>
 #include <vector>
 
-#include "floor/workers/stage.h"
+#include "floor/workers/shared_state.h"
 
 namespace farlist::floor {
 
-class Walker {
+class CheckedWalk {
  public:
-  Walker(const Stage& stage, Seat& seat, AsyncClient& client, BookId book,
-         std::vector<Entry>& buffer)
-      : seat_(seat), walk_(client, stage.lanes(book)), book_(book), batch_(buffer) {}
+  CheckedWalk(const SharedState& shared, WorkerState& worker, AsyncClient& client, BookId book,
+              std::vector<Entry>& buffer)
+      : worker_(worker), walk_(client, shared.lanes(book)), book_(book), batch_(buffer) {}
 
   bool at_end() const { return walk_.at_end(); }
-  bool is_sound() const { return sound_; }
+  bool is_correct() const { return correct_; }
   size_t delivered() const { return delivered_; }
 
-  // Reads on, but not beyond `depth` entries in all. Even after an error there may be a batch.
+  // Reads the next batch, but no more than `depth` entries in the whole walk. `batch()` may hold
+  // entries even after an error.
   Task<Result<void>> advance(size_t depth, Cost* cost);
   std::span<const Entry> batch() const { return batch_; }
 
  private:
   void check_batch();
 
-  Seat& seat_;
+  WorkerState& worker_;
   MergedWalk walk_;
   BookId book_;
   std::vector<Entry>& batch_;
   Key last_ = Key::min();  // No order of the floor has this key.
   size_t delivered_ = 0;
-  bool sound_ = true;
+  bool correct_ = true;
 };
 
 }  // namespace farlist::floor

@@ -1,4 +1,4 @@
-#include "floor/report/tally.h"
+#include "floor/report/counters.h"
 
 namespace farlist::floor {
 namespace {
@@ -16,7 +16,7 @@ void add(std::array<T, N>& totals, const std::array<T, N>& more) {
 
 Schedule Schedule::of(Nanos start, Nanos warmup, Nanos measured) {
   constexpr Nanos kStep = 100 * kMillisecond;
-  constexpr auto kSpanPerStep = static_cast<Nanos>(kMostMoments) * kStep;
+  constexpr auto kSpanPerStep = static_cast<Nanos>(kMaxTimelineRows) * kStep;
   const Nanos from = start + warmup;
   return {start, from, from + measured, (measured + kSpanPerStep - 1) / kSpanPerStep * kStep};
 }
@@ -32,43 +32,44 @@ void StatsMeter::take(const Schedule& schedule, Nanos now) {
   next_ = now + kMillisecond;
 }
 
-void UpdateTally::count(const Ending& ending, const Schedule& schedule, const Hold& hold) {
-  const bool held = hold.covers(ending.due, ending.done);
-  if (ending.acked && schedule.measures(ending.done)) {
+void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedule,
+                           const FaultWindow& fault_window) {
+  const bool held = fault_window.covers(update.due, update.done);
+  if (update.acked && schedule.measures(update.done)) {
     ++(held ? acked_while_held : acked);
-    ++timeline[schedule.moment_of(ending.done)].acked;
+    ++timeline[schedule.row_of(update.done)].acked;
   }
-  if (held || !schedule.measures(ending.due)) return;
+  if (held || !schedule.measures(update.due)) return;
 
-  OfKind& kind = kinds[static_cast<size_t>(ending.kind)];
-  Moment& moment = timeline[schedule.moment_of(ending.due)];
-  const Nanos wait = ending.acked ? ending.done - ending.due : kDeadline;
+  OfKind& kind = kinds[static_cast<size_t>(update.kind)];
+  TimelineRow& row = timeline[schedule.row_of(update.due)];
+  const Nanos wait = update.acked ? update.done - update.due : kDeadline;
   kind.waits.add(wait);
-  moment.waits.add(wait);
-  if (ending.acked) {
-    kind.round_trips.add(ending.cost.round_trips);
-    kind.failed_cas += ending.cost.failed_cas;
+  row.waits.add(wait);
+  if (update.acked) {
+    kind.round_trips.add(update.cost.round_trips);
+    kind.failed_cas += update.cost.failed_cas;
   } else {
     ++errors;
-    ++moment.errors;
+    ++row.errors;
   }
 }
 
-UpdateTally::OfKind& UpdateTally::OfKind::operator+=(const OfKind& other) {
+UpdateCounters::OfKind& UpdateCounters::OfKind::operator+=(const OfKind& other) {
   waits.merge(other.waits);
   round_trips.merge(other.round_trips);
   failed_cas += other.failed_cas;
   return *this;
 }
 
-UpdateTally::Moment& UpdateTally::Moment::operator+=(const Moment& other) {
+UpdateCounters::TimelineRow& UpdateCounters::TimelineRow::operator+=(const TimelineRow& other) {
   acked += other.acked;
   errors += other.errors;
   waits.merge(other.waits);
   return *this;
 }
 
-void UpdateTally::merge(const UpdateTally& other) {
+void UpdateCounters::merge(const UpdateCounters& other) {
   add(kinds, other.kinds);
   add(timeline, other.timeline);
   add(answers, other.answers);
@@ -79,13 +80,13 @@ void UpdateTally::merge(const UpdateTally& other) {
   never_sent += other.never_sent;
 }
 
-Histogram UpdateTally::waits() const {
+Histogram UpdateCounters::waits() const {
   Histogram all;
   for (const OfKind& kind : kinds) all.merge(kind.waits);
   return all;
 }
 
-void WalkTally::merge(const WalkTally& other) {
+void WalkCounters::merge(const WalkCounters& other) {
   add(timeline, other.timeline);
   add(stats, other.stats);
   entries += other.entries;

@@ -1,4 +1,4 @@
-#include "floor/report/findings.h"
+#include "floor/report/results.h"
 
 #include <algorithm>
 
@@ -16,10 +16,10 @@ void append(std::vector<T>& all, const std::vector<T>& more) {
 
 // Only one machine's failure at a time is survivable. A second that comes before the mirrors are
 // rebuilt may take both copies of something, and then an explicit error is the right answer.
-bool two_machines_failed_together(const std::vector<Incident>& incidents) {
+bool two_machines_failed_together(const std::vector<FaultRecord>& fault_records) {
   constexpr Nanos kTimeToRebuild = kSecond;
-  for (auto first = incidents.begin(); first != incidents.end(); ++first) {
-    for (auto second = first + 1; first->of_machine && second != incidents.end(); ++second) {
+  for (auto first = fault_records.begin(); first != fault_records.end(); ++first) {
+    for (auto second = first + 1; first->of_machine && second != fault_records.end(); ++second) {
       if (!second->of_machine || second->target == first->target) continue;
       if (second->from - kTimeToRebuild < first->until) return true;
     }
@@ -29,31 +29,32 @@ bool two_machines_failed_together(const std::vector<Incident>& incidents) {
 
 }  // namespace
 
-void Findings::merge(Findings&& part) {
+void Results::merge(Results&& part) {
   append(hosts, part.hosts);
   updates.merge(part.updates);
   append(acked_by_gateway, part.acked_by_gateway);
   walks.merge(part.walks);
-  append(incidents, part.incidents);
+  append(fault_records, part.fault_records);
   append(history.operations, part.history.operations);
   append(history.walks, part.history.walks);
   append(history.changes, part.history.changes);
   history.complete_until = std::min(history.complete_until, part.history.complete_until);
   append(ledger, part.ledger);
-  verdict.merge(part.verdict);
+  check_result.merge(part.check_result);
 }
 
-void Findings::judge(Nanos allowed_clock_error) {
+void Results::check(Nanos allowed_clock_error) {
   clock_error = allowed_clock_error;
-  std::ranges::stable_sort(incidents, {}, &Incident::from);
+  std::ranges::stable_sort(fault_records, {}, &FaultRecord::from);
   const auto unread = std::ranges::count(ledger, LedgerLine::Kind::kUnread, &LedgerLine::kind);
-  verdict.lists = setting.lists - unread;
-  if (unread > 0 && !two_machines_failed_together(incidents)) {
-    verdict.object(Breach::kLost, fmt::format("{} lists could not be read at the end", unread));
+  check_result.lists = info.lists - unread;
+  if (unread > 0 && !two_machines_failed_together(fault_records)) {
+    check_result.report(Violation::kLost,
+                        fmt::format("{} lists could not be read at the end", unread));
   }
-  verdict.merge(check_ledger(std::move(ledger)));
+  check_result.merge(check_ledger(std::move(ledger)));
   const Nanos complete_until = history.complete_until;
-  verdict.merge(check_history(std::move(history), clock_error));
+  check_result.merge(check_history(std::move(history), clock_error));
   history = {.complete_until = complete_until};
 }
 

@@ -1,4 +1,4 @@
-// The figures of a run. Each process keeps its own in shared memory, and they add up.
+// The counters of a run. Each process keeps its own in shared memory, and the parent adds them up.
 #pragma once
 
 #include <algorithm>
@@ -16,33 +16,34 @@
 namespace farlist::floor {
 
 constexpr Nanos kDeadline = 2 * kSecond;
-constexpr size_t kMostMoments = 240;
+constexpr size_t kMaxTimelineRows = 240;
 
 // When a run's phases begin, on this machine's monotonic clock.
 struct Schedule {
   static Schedule of(Nanos start, Nanos warmup, Nanos measured);
 
   bool measures(Nanos time) const { return time >= from && time < until; }
-  size_t moment_of(Nanos time) const {
-    return std::min<size_t>((time - from) / moment, kMostMoments - 1);
+  size_t row_of(Nanos time) const {
+    return std::min<size_t>((time - from) / row_width, kMaxTimelineRows - 1);
   }
 
-  Nanos start = 0;  // Of trading.
-  Nanos from = 0;   // The measured seconds.
+  Nanos start = 0;  // When trading starts, with the warm-up.
+  Nanos from = 0;   // The measured seconds run from here to `until`.
   Nanos until = 0;
-  Nanos moment = 0;  // The width of one step of the timeline.
+  Nanos row_width = 0;  // The time that one row of the timeline covers.
 };
 
-// While a fault held a process, and for as long again. Written by whoever injects the fault.
-class Hold {
+// The time during which a process's own waits are left out of the report: while a fault is injected
+// into it, and for as long again afterwards. The process that injects faults writes it.
+class FaultWindow {
  public:
-  // A fault that strikes in the aftermath of another extends that one's hold.
+  // A fault that begins inside the window of an earlier one extends that window.
   void begin(Nanos now) {
     earlier_until_ = until_.exchange(kNever);
     if (now > earlier_until_) from_ = now;
-    struck_at_ = now;
+    began_at_ = now;
   }
-  void end(Nanos now) { until_ = std::max(earlier_until_, now + (now - struck_at_)); }
+  void end(Nanos now) { until_ = std::max(earlier_until_, now + (now - began_at_)); }
 
   bool covers(Nanos due, Nanos done) const { return done >= from_ && due <= until_; }
 
@@ -50,7 +51,7 @@ class Hold {
   std::atomic<Nanos> from_ = kNever;
   std::atomic<Nanos> until_ = 0;
   Nanos earlier_until_ = 0;
-  Nanos struck_at_ = 0;
+  Nanos began_at_ = 0;
 };
 
 // Adds to `total` what a client does during the measured seconds, a millisecond at a time.
@@ -76,7 +77,7 @@ constexpr std::array<std::string_view, 3> kUpdateNames = {"inserts", "cancels", 
 
 // An update's wait is counted if it fell due in the measured seconds, whenever it ended. Its
 // acknowledgement is counted if it came in them, so that a backlog cannot pass for throughput.
-struct UpdateTally {
+struct UpdateCounters {
   struct OfKind {
     Histogram waits;
     Histogram round_trips;
@@ -84,14 +85,14 @@ struct UpdateTally {
 
     OfKind& operator+=(const OfKind& other);
   };
-  struct Moment {
-    uint64_t acked = 0;  // A held gateway's too.
+  struct TimelineRow {
+    uint64_t acked = 0;  // Includes updates inside a fault window.
     uint64_t errors = 0;
     RoughHistogram waits;
 
-    Moment& operator+=(const Moment& other);
+    TimelineRow& operator+=(const TimelineRow& other);
   };
-  struct Ending {
+  struct FinishedUpdate {
     Update kind;
     Nanos due;
     Nanos done;
@@ -99,12 +100,13 @@ struct UpdateTally {
     Cost cost;
   };
 
-  void count(const Ending& ending, const Schedule& schedule, const Hold& hold);
-  void merge(const UpdateTally& other);
+  void count(const FinishedUpdate& update, const Schedule& schedule,
+             const FaultWindow& fault_window);
+  void merge(const UpdateCounters& other);
   Histogram waits() const;
 
   std::array<OfKind, kUpdateNames.size()> kinds;
-  std::array<Moment, kMostMoments> timeline;
+  std::array<TimelineRow, kMaxTimelineRows> timeline;
   uint64_t acked = 0;
   uint64_t acked_while_held = 0;
   uint64_t errors = 0;
@@ -114,10 +116,10 @@ struct UpdateTally {
   uint64_t never_sent = 0;
 };
 
-struct WalkTally {
-  void merge(const WalkTally& other);
+struct WalkCounters {
+  void merge(const WalkCounters& other);
 
-  std::array<uint64_t, kMostMoments> timeline{};  // Entries.
+  std::array<uint64_t, kMaxTimelineRows> timeline{};  // Entries.
   uint64_t entries = 0;
   uint64_t round_trips = 0;
   uint64_t errors = 0;

@@ -7,11 +7,12 @@
 
 namespace farlist::floor {
 
-// How a gateway's updates reach the lists. A benchmark overrides it to measure a variant.
-class Books {
+// The library calls through which a gateway updates the lists. A benchmark overrides them to
+// measure a variant, such as a lock for each list.
+class UpdateCalls {
  public:
-  explicit Books(AsyncClient& client) : client_(client) {}
-  virtual ~Books() = default;
+  explicit UpdateCalls(AsyncClient& client) : client_(client) {}
+  virtual ~UpdateCalls() = default;
 
   AsyncClient& client() const { return client_; }
 
@@ -29,10 +30,10 @@ class Books {
   AsyncClient& client_;
 };
 
-using BooksMaker = std::function<std::unique_ptr<Books>(AsyncClient&)>;
+using UpdateCallsFactory = std::function<std::unique_ptr<UpdateCalls>(AsyncClient&)>;
 
 template <typename Kind>
-std::unique_ptr<Books> make_books(AsyncClient& client) {
+std::unique_ptr<UpdateCalls> make_update_calls(AsyncClient& client) {
   return std::make_unique<Kind>(client);
 }
 

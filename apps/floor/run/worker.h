@@ -1,5 +1,5 @@
-// The processes that a run forks. The parent itself never connects to the cluster, so that it keeps
-// to one thread and can fork at any time.
+// The worker processes that a run forks. The parent itself never connects to the cluster, so that
+// it has only one thread and can fork at any time.
 #pragma once
 
 #include <functional>
@@ -7,15 +7,15 @@
 #include <vector>
 
 #include "cluster/process.h"
-#include "floor/workers/stage.h"
+#include "floor/workers/shared_state.h"
 
 namespace farlist::floor {
 
-// From now on Ctrl-C, and the other signals that ask for an end, make every wait below fail.
+// After this call, SIGINT, SIGTERM, SIGHUP and SIGPIPE make every wait in this file fail.
 void catch_interrupts();
-Answer<void> nap_until(Nanos time);
+Answer<void> sleep_until(Nanos time);
 
-struct Address {
+struct ClusterAddress {
   std::string cluster;
   std::string secret_file;
 };
@@ -24,46 +24,47 @@ class Worker {
  public:
   using Body = std::function<Answer<void>(AsyncClient&)>;
 
-  Worker(std::string name, Seat& seat, Address address, Body body)
+  Worker(std::string name, WorkerState& state, ClusterAddress address, Body body)
       : name_(std::move(name)),
-        seat_(&seat),
+        state_(&state),
         address_(std::move(address)),
         body_(std::move(body)) {}
   Worker(Worker&&) = default;
   ~Worker() { kill(); }
 
   const std::string& name() const { return name_; }
-  Seat& seat() const { return *seat_; }
+  WorkerState& state() const { return *state_; }
   pid_t pid() const { return process_->pid(); }  // Requires: it was started.
   bool running() const { return process_ && process_->alive(); }
 
-  // Forks a process that connects and runs the body. Called again, it begins the seat's next life.
+  // Forks a process that connects and runs the body. Each further call starts a new incarnation.
   Answer<void> start();
   void signal(int number) const;
   void kill();
-  // Whether it ended as it should, or by `kill`. Requires: it is not running.
+  // Succeeds if the process exited with 0 or was ended by `kill`. Requires: it is not running.
   Answer<void> outcome();
 
  private:
   int live() const;
 
   std::string name_;
-  Seat* seat_;
-  Address address_;
+  WorkerState* state_;
+  ClusterAddress address_;
   Body body_;
   std::unique_ptr<Process> process_;
   uint32_t lives_ = 0;
 };
 
-// Fails if one of them ends first.
+// Waits until every worker is ready. Fails if one of them ends first.
 Answer<void> await_ready(std::vector<Worker>& workers);
 // Returns when none is running, or at `limit`.
 Answer<void> await_end(std::span<const Worker> workers, Nanos limit);
 // Runs one worker to its end.
 Answer<void> run_to_end(Worker worker);
 
-// Kills those that still run, and adds to the verdict what each objected to and any that crashed.
-void dismiss(std::vector<Worker>& workers, Verdict& verdict);
-void hear(const Seat& seat, const std::string& name, Verdict& verdict);
+// Kills the workers that still run. Adds to `result` the violations that each worker saw, and one
+// for each that crashed or hung.
+void reap(std::vector<Worker>& workers, CheckResult& result);
+void collect_violations(const WorkerState& state, const std::string& name, CheckResult& result);
 
 }  // namespace farlist::floor

@@ -1,4 +1,4 @@
-#include "floor/run/venue.h"
+#include "floor/run/test_cluster.h"
 
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -13,7 +13,7 @@
 namespace farlist::floor {
 namespace {
 
-void clear_away(const std::filesystem::path& folder) {
+void remove_cluster(const std::filesystem::path& folder) {
   if (const Answer<void> stopped = LocalCluster::stop(folder); !stopped) {
     fmt::print(stderr, "The cluster in {} did not stop: {}\n", folder.string(), stopped.error());
     return;
@@ -22,8 +22,9 @@ void clear_away(const std::filesystem::path& folder) {
   std::filesystem::remove_all(folder, ignored);
 }
 
-// If the floor is killed outright, its processes die with it, but its shared memory would stay.
-int clear_away_after_parent(const std::filesystem::path& folder) {
+// The reaper process, which removes the cluster when its parent dies. If the floor is killed with
+// SIGKILL, the cluster's processes die with it, but their shared memory would stay.
+int remove_cluster_after_parent(const std::filesystem::path& folder) {
   sigset_t parent_died;
   sigemptyset(&parent_died);
   sigaddset(&parent_died, SIGUSR1);
@@ -32,50 +33,51 @@ int clear_away_after_parent(const std::filesystem::path& folder) {
   const pid_t parent = getppid();
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
   while (getppid() == parent) sigwaitinfo(&parent_died, nullptr);
-  clear_away(folder);
+  remove_cluster(folder);
   return EXIT_SUCCESS;
 }
 
 }  // namespace
 
-Answer<std::unique_ptr<Venue>> Venue::start(const ClusterSpec& spec) {
+Answer<std::unique_ptr<TestCluster>> TestCluster::start(const ClusterSpec& spec) {
   std::string folder = std::filesystem::temp_directory_path() / "farlist-floor-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) return system_failure("cannot make {}", folder);
   if (const Answer<Folder> trusted = Folder::open(folder); !trusted) {
     rmdir(folder.c_str());
     return failure("{}; set $TMPDIR to another place", trusted.error());
   }
-  std::unique_ptr<Venue> venue(new Venue);
-  venue->own_folder_ = folder;
-  const Answer<Process> undertaker = Process::fork([&] { return clear_away_after_parent(folder); });
-  FARLIST_TRY(undertaker);
-  venue->undertaker_ = *undertaker;
-  Answer<LocalCluster> cluster = LocalCluster::start(folder, spec);
-  FARLIST_TRY(cluster);
-  venue->address_ = {.cluster = cluster->address()};
-  venue->local_ = std::move(*cluster);
-  FARLIST_TRY(venue->look_around());
-  return venue;
+  std::unique_ptr<TestCluster> cluster(new TestCluster);
+  cluster->own_folder_ = folder;
+  const Answer<Process> reaper = Process::fork([&] { return remove_cluster_after_parent(folder); });
+  FARLIST_TRY(reaper);
+  cluster->reaper_ = *reaper;
+  Answer<LocalCluster> local = LocalCluster::start(folder, spec);
+  FARLIST_TRY(local);
+  cluster->address_ = {.cluster = local->address()};
+  cluster->local_ = std::move(*local);
+  FARLIST_TRY(cluster->load_directory());
+  return cluster;
 }
 
-Answer<std::unique_ptr<Venue>> Venue::visit(const Address& address, uint32_t clients) {
-  std::unique_ptr<Venue> venue(new Venue);
-  venue->address_ = address;
-  if (Answer<LocalCluster> cluster = LocalCluster::open(address.cluster)) {
-    venue->local_ = std::move(*cluster);
+Answer<std::unique_ptr<TestCluster>> TestCluster::attach(const ClusterAddress& address,
+                                                         uint32_t clients) {
+  std::unique_ptr<TestCluster> cluster(new TestCluster);
+  cluster->address_ = address;
+  if (Answer<LocalCluster> local = LocalCluster::open(address.cluster)) {
+    cluster->local_ = std::move(*local);
   }
-  FARLIST_TRY(venue->look_around());
-  FARLIST_TRY(check_host_for_clients(clients, venue->transport(), venue->nodes()));
-  return venue;
+  FARLIST_TRY(cluster->load_directory());
+  FARLIST_TRY(check_host_for_clients(clients, cluster->transport(), cluster->nodes()));
+  return cluster;
 }
 
-Venue::~Venue() {
+TestCluster::~TestCluster() {
   if (own_folder_.empty()) return;
-  clear_away(own_folder_);
-  std::ignore = kill_all({undertaker_});
+  remove_cluster(own_folder_);
+  std::ignore = kill_all({reaper_});
 }
 
-Answer<void> Venue::look_around() {
+Answer<void> TestCluster::load_directory() {
   Answer<std::unique_ptr<ClusterDirectory>> directory = open_directory(address_.cluster);
   FARLIST_TRY(directory);
   directory_ = std::move(*directory);
@@ -89,16 +91,16 @@ Answer<void> Venue::look_around() {
   FARLIST_TRY(nodes);
   for (const NodeInfo& node : *nodes) {
     load_.push_back({.id = node.id, .machine = node.machine});
-    at_opening_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
+    at_start_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
   }
   return {};
 }
 
-const std::vector<NodeLoad>& Venue::load() {
+const std::vector<NodeLoad>& TestCluster::load() {
   for (size_t i = 0; local_ && i < load_.size(); ++i) {
     const NodeCounters seen = local_->counters(load_[i].id);
-    load_[i].messages = seen.messages - at_opening_[i].messages;
-    load_[i].verbs = seen.verbs - at_opening_[i].verbs;
+    load_[i].messages = seen.messages - at_start_[i].messages;
+    load_[i].verbs = seen.verbs - at_start_[i].verbs;
   }
   return load_;
 }

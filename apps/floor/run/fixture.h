@@ -1,43 +1,43 @@
-// The work before, beside and after trading: readying the lists, watching memory, and the last
-// walk. Each call runs in a process of its own, and leaves what it finds in the steward's seat.
+// The work around trading: it prepares the lists, watches the cluster's memory, and reads the lists
+// at the end. Each call runs in a worker process, which leaves its results in shared memory.
 #pragma once
 
 #include <tuple>
 
 #include <absl/container/flat_hash_set.h>
 
-#include "floor/report/findings.h"
-#include "floor/run/crew.h"
+#include "floor/report/results.h"
+#include "floor/run/worker.h"
 
 namespace farlist::floor {
 
 // The median of a lone 8-byte read, or zero if none was answered.
 Nanos measure_round_trip(AsyncClient& client);
 // The same, in a process of its own.
-Answer<Nanos> measure_round_trip(const Address& address);
+Answer<Nanos> measure_round_trip(const ClusterAddress& address);
 
-class Steward {
+class Fixture {
  public:
-  Steward(Stage& stage, Address address);
+  Fixture(SharedState& shared, ClusterAddress address);
 
   // Creates this part's lists, or empties them of what an earlier floor left.
   Answer<void> prepare_lists();
   // Requires: every part has prepared its lists.
   Answer<void> open_lists();
-  // Follows the slots that await reuse, until the measured seconds end.
+  // A worker that samples the number of slots awaiting reuse, until the measured seconds end.
   Worker memory_watcher(const Schedule& schedule);
   // Requires: every part has stopped trading.
   Answer<void> audit();
 
-  Nanos round_trip() const { return seat_.round_trip; }
-  void report(Findings& findings) const;
+  Nanos round_trip() const { return state_.round_trip; }
+  void report(Results& results) const;
 
  private:
-  struct StewardSeat {
-    Log<LedgerLine> ledger;
-    Seat seat;
+  struct FixtureState {
+    AppendLog<LedgerLine> ledger;
+    WorkerState worker;
     Nanos round_trip = 0;
-    uint64_t strangers = 0;  // Entries of lists that are not this floor's.
+    uint64_t foreign_entries = 0;  // Entries of lists that are not this floor's.
     MemoryUse memory;
   };
 
@@ -49,13 +49,13 @@ class Steward {
   Task<Result<void>> read_book(AsyncClient& client, BookId book);
   Answer<void> count_leaks(AsyncClient& client);
 
-  Stage& stage_;
-  Address address_;
-  StewardSeat& seat_;
+  SharedState& shared_;
+  ClusterAddress address_;
+  FixtureState& state_;
   std::vector<Handle> leftovers_;
   absl::flat_hash_set<std::tuple<OrderId, BookId, LedgerLine::Kind>>
-      noted_before_;           // By earlier readings.
-  uint64_t entries_read_ = 0;  // By the latest.
+      noted_before_;           // The ledger lines of earlier calls of `read_books`.
+  uint64_t entries_read_ = 0;  // By the latest call of `read_books`.
 };
 
 }  // namespace farlist::floor

@@ -1,4 +1,4 @@
-#include "floor/report/tally.h"
+#include "floor/report/counters.h"
 
 #include <memory>
 
@@ -20,49 +20,49 @@ TEST(Histogram, AQuantileErrsUpwardsByOneBucketAtMost) {
 class Accounting : public testing::Test {
  protected:
   void count(Nanos due, Nanos done, bool acked = true) {
-    tally_->count({Update::kInsert, due, done, acked}, schedule_, hold_);
+    counters_->count({Update::kInsert, due, done, acked}, schedule_, fault_window_);
   }
 
   Schedule schedule_ = Schedule::of(0, 100, 900);
-  Hold hold_;
-  std::unique_ptr<UpdateTally> tally_ = std::make_unique<UpdateTally>();
+  FaultWindow fault_window_;
+  std::unique_ptr<UpdateCounters> counters_ = std::make_unique<UpdateCounters>();
 };
 
 TEST_F(Accounting, AWaitCountsByWhenItWasDueAndAnAcknowledgementByWhenItCame) {
   count(50, 150);
-  EXPECT_EQ(tally_->acked, 1U);
-  EXPECT_EQ(tally_->waits().count, 0U);
+  EXPECT_EQ(counters_->acked, 1U);
+  EXPECT_EQ(counters_->waits().count, 0U);
   count(950, 5000);
-  EXPECT_EQ(tally_->acked, 1U);
-  EXPECT_EQ(tally_->waits().max, 4050U);
+  EXPECT_EQ(counters_->acked, 1U);
+  EXPECT_EQ(counters_->waits().max, 4050U);
 }
 
 TEST_F(Accounting, AnErrorWaitedTheWholeDeadline) {
   count(200, 201, false);
-  EXPECT_EQ(tally_->errors, 1U);
-  EXPECT_EQ(tally_->waits().max, kDeadline);
+  EXPECT_EQ(counters_->errors, 1U);
+  EXPECT_EQ(counters_->waits().max, kDeadline);
 }
 
 TEST_F(Accounting, AHoldLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
-  hold_.begin(300);
-  hold_.end(400);
+  fault_window_.begin(300);
+  fault_window_.end(400);
   count(290, 410);
   count(500, 510);
-  EXPECT_EQ(tally_->waits().count, 0U);
+  EXPECT_EQ(counters_->waits().count, 0U);
   count(290, 299);
   count(501, 510);
-  EXPECT_EQ(tally_->waits().count, 2U);
+  EXPECT_EQ(counters_->waits().count, 2U);
 }
 
 TEST_F(Accounting, AShortFaultInTheAftermathOfALongOneDoesNotCutItShort) {
-  hold_.begin(300);
-  hold_.end(500);
-  hold_.begin(510);
-  hold_.end(520);
+  fault_window_.begin(300);
+  fault_window_.end(500);
+  fault_window_.begin(510);
+  fault_window_.end(520);
   count(690, 695);
-  EXPECT_EQ(tally_->waits().count, 0U);
+  EXPECT_EQ(counters_->waits().count, 0U);
   count(701, 705);
-  EXPECT_EQ(tally_->waits().count, 1U);
+  EXPECT_EQ(counters_->waits().count, 1U);
 }
 
 }  // namespace

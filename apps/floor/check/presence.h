@@ -6,8 +6,8 @@
 #include <optional>
 #include <string_view>
 
+#include "floor/check/check_result.h"
 #include "floor/check/history.h"
-#include "floor/check/verdict.h"
 
 namespace farlist::floor {
 
@@ -17,12 +17,12 @@ namespace farlist::floor {
 //   ----[ enters ]=================[ leaves ]---->
 //   may_from    must_from    must_until    may_until
 //
-// The calls are to be made in three passes over the operations: every `note_update`, then every
+// Make the calls in three passes over the operations: every `note_update`, then every
 // `note_sighting`, then every `note_absence`.
-class Lifetime {
+class Presence {
  public:
-  struct Objection {
-    Breach breach;
+  struct Contradiction {
+    Violation violation;
     std::string_view why;
   };
 
@@ -30,18 +30,19 @@ class Lifetime {
   // The order was in its list at some moment of this span.
   void note_sighting(Nanos began, Nanos ended);
   // The order was not in its list at some moment of this span.
-  std::optional<Objection> note_absence(Nanos began, Nanos ended);
-  // What the updates alone contradict.
-  std::optional<Objection> objection() const;
+  std::optional<Contradiction> note_absence(Nanos began, Nanos ended);
+  // Whether the order's inserts and cancels contradict each other.
+  std::optional<Contradiction> contradiction() const;
 
-  // An insert in doubt was repeated while a cancel was about, so the order may have come, gone and
-  // come again. Then only the number of its cancels and the first insert's start bind it.
-  bool tangled() const { return lives_ > 1 && first_cancel_began_ <= inserts_ended_; }
+  // True if an insert in doubt was repeated while a cancel may have been under way. The order may
+  // then have come, gone and come again, so it is checked only for its number of cancels and for
+  // not appearing before its first insert.
+  bool may_live_twice() const { return lives_ > 1 && first_cancel_began_ <= inserts_ended_; }
 
   bool may_overlap(Nanos began, Nanos ended) const {
-    return may_from_ <= ended && (began <= may_until_ || tangled());
+    return may_from_ <= ended && (began <= may_until_ || may_live_twice());
   }
-  Nanos must_from() const { return tangled() ? kNever : must_from_; }
+  Nanos must_from() const { return may_live_twice() ? kNever : must_from_; }
   Nanos must_until() const;
 
  private:

@@ -1,4 +1,4 @@
-#include "floor/check/lifetime.h"
+#include "floor/check/presence.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@ namespace farlist::floor {
 
 using Outcome = Operation::Outcome;
 
-void Lifetime::note_update(const Operation& operation) {
+void Presence::note_update(const Operation& operation) {
   const bool ok = operation.outcome == Outcome::kOk;
   const bool in_doubt = operation.outcome == Outcome::kInDoubt;
   if (operation.kind == Operation::Kind::kInsert) {
@@ -29,29 +29,30 @@ void Lifetime::note_update(const Operation& operation) {
   may_until_ = std::min(may_until_, operation.ended);
 }
 
-Nanos Lifetime::must_until() const { return std::max(first_cancel_began_, seen_until_); }
+Nanos Presence::must_until() const { return std::max(first_cancel_began_, seen_until_); }
 
-std::optional<Lifetime::Objection> Lifetime::objection() const {
+std::optional<Presence::Contradiction> Presence::contradiction() const {
   if (told_exists_ && !ever_in_doubt_) {
-    return Objection{Breach::kWrongAnswer, "was new, but its insert said `exists`"};
+    return Contradiction{Violation::kWrongAnswer, "was new, but its insert said `exists`"};
   }
-  if (cancels_ > (tangled() ? lives_ : std::min<uint16_t>(lives_, 1))) {
-    return Objection{Breach::kGhost, "was cancelled more often than it was inserted"};
+  if (cancels_ > (may_live_twice() ? lives_ : std::min<uint16_t>(lives_, 1))) {
+    return Contradiction{Violation::kGhost, "was cancelled more often than it was inserted"};
   }
-  if (may_until_ < may_from_) return Objection{Breach::kGhost, "was cancelled before its insert"};
+  if (may_until_ < may_from_)
+    return Contradiction{Violation::kGhost, "was cancelled before its insert"};
   return std::nullopt;
 }
 
-void Lifetime::note_sighting(Nanos began, Nanos ended) {
-  if (!may_overlap(began, ended)) return;  // The check of walks will object.
+void Presence::note_sighting(Nanos began, Nanos ended) {
+  if (!may_overlap(began, ended)) return;  // The check of walks reports this.
   must_from_ = std::min(must_from_, ended);
   seen_until_ = std::max(seen_until_, began);
 }
 
-std::optional<Lifetime::Objection> Lifetime::note_absence(Nanos began, Nanos ended) {
+std::optional<Presence::Contradiction> Presence::note_absence(Nanos began, Nanos ended) {
   if (began <= must_from()) return std::nullopt;
   if (ended < must_until()) {
-    return Objection{Breach::kLost, "was in its list, but a cancel said `absent`"};
+    return Contradiction{Violation::kLost, "was in its list, but a cancel said `absent`"};
   }
   may_until_ = std::min(may_until_, ended);
   return std::nullopt;
