@@ -11,9 +11,26 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # The first objects to an offsetof that both compilers support, and the second to a capture that is
+  # used only under an `if constexpr`.
+  add_compile_options(-Wno-invalid-offsetof -Wno-unused-lambda-capture)
+endif()
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   add_compile_options(-march=x86-64-v2)  # For popcnt, which every processor since 2009 has.
+endif()
+
+set(FARLIST_SANITIZERS "" CACHE STRING "What to give -fsanitize=; CMakePresets.json has the usual ones")
+if(FARLIST_SANITIZERS)
+  add_compile_options(-O1 -g1 -fno-omit-frame-pointer -fno-sanitize-recover=all)
+  add_compile_options(-fsanitize=${FARLIST_SANITIZERS})
+  add_link_options(-fsanitize=${FARLIST_SANITIZERS})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    # Under a sanitizer g++ raises the first two falsely, in every coroutine and in Abseil. The third
+    # says that the thread sanitizer cannot follow fences, which Asio and the shm transport use.
+    add_compile_options(-Wno-mismatched-new-delete -Wno-maybe-uninitialized -Wno-tsan)
+  endif()
 endif()
 
 find_package(Threads REQUIRED)
@@ -21,7 +38,7 @@ find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(tl-expected REQUIRED)
 
-# Each folder uses only those before it.
+# From the bottom up, as in tools/check_layers.py.
 add_subdirectory(src/base)
 add_subdirectory(src/fabric)
 add_subdirectory(src/directory)

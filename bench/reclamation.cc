@@ -13,7 +13,7 @@ constexpr Nanos kCancelPeriod = kMillisecond;
 constexpr size_t kRetiredPerScan = 40;  // As many as farlist stamps at a time at this rate.
 constexpr uint32_t kSlotsPerHome = 2000;
 constexpr uint32_t kPagesPerHome = 16;
-constexpr Temperament kNear{.latency = 5 * kMicrosecond};
+const Temperament kNear{.latency = 5 * kMicrosecond};
 
 class Scheme {
  public:

@@ -27,3 +27,5 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [one-host](one-host.md) | Other users, containers and floods: what was assumed of folders, pids, clocks and addresses |
 | [rivals](rivals.md) | Redis, and a lock for each list |
 | [library](library.md) | The public surface |
+| [log](log.md) | A log that never makes anybody wait |
+| [build](build.md) | Which coroutines g++ 12 miscompiles, and what debug information costs |

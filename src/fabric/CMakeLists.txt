@@ -13,5 +13,3 @@ target_link_libraries(farlist_server PUBLIC farlist_base OpenSSL::SSL)
 add_library(farlist_fabric STATIC
   ping.cc relay/transport.cc severable.cc shm/tenancy.cc shm/transport.cc tcp/transport.cc)
 target_link_libraries(farlist_fabric PUBLIC farlist_server PRIVATE absl::flat_hash_map)
-# The thread sanitizer cannot follow the fence in `flush`, whose other side is another process anyway.
-target_compile_options(farlist_fabric PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)

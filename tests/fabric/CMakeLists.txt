@@ -8,7 +8,7 @@ farlist_test(fabric_test
   LIBRARIES fabric_rig)
 
 # `.ci/run fuzz` builds and runs it.
-if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+if(FARLIST_SANITIZERS MATCHES "fuzzer-no-link")
   add_executable(fabric_fuzz fabric_fuzz.cc)
   target_link_libraries(fabric_fuzz PRIVATE farlist_server)
   target_link_options(fabric_fuzz PRIVATE -fsanitize=fuzzer)

@@ -129,7 +129,8 @@ Task<> Market::call(Caller& caller, Book& book) {
     const size_t age = dice_.spread(1, book.handles.size());
     co_await caller.cancel(book.handles[book.handles.size() - age]);
   } else if (choice < 25) {
-    const auto replaced = co_await caller.replace(*book.list, key, book.guesses[i], ++values_);
+    const uint64_t value = ++values_;
+    const auto replaced = co_await caller.replace(*book.list, key, book.guesses[i], value);
     if (replaced) book.guesses[i] = replaced->value;
   } else if (choice < 28) {
     co_await caller.find(*book.list, key);
