@@ -43,7 +43,12 @@ TEST_F(Accounting, AnErrorWaitedTheWholeDeadline) {
   EXPECT_EQ(counters_->waits().max, kDeadline);
 }
 
-TEST_F(Accounting, AHoldLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
+TEST_F(Accounting, AnErrorThatTookLongerThanTheDeadlineCountsItsOwnTime) {
+  count(200, 200 + 3 * kDeadline, false);
+  EXPECT_EQ(counters_->waits().max, 3 * kDeadline);
+}
+
+TEST_F(Accounting, AFaultWindowLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
   fault_window_.begin(300);
   fault_window_.end(400);
   count(290, 410);

@@ -12,6 +12,11 @@ void add(std::array<T, N>& totals, const std::array<T, N>& more) {
   for (size_t i = 0; i < N; ++i) totals[i] += more[i];
 }
 
+// A failure counts as at least the deadline, so that failing fast never improves a figure.
+Nanos counted_wait(Nanos due, Nanos done, bool succeeded) {
+  return succeeded ? done - due : std::max(done - due, kDeadline);
+}
+
 }  // namespace
 
 Schedule Schedule::of(Nanos start, Nanos warmup, Nanos measured) {
@@ -43,7 +48,7 @@ void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedul
 
   OfKind& kind = kinds[static_cast<size_t>(update.kind)];
   TimelineRow& row = timeline[schedule.row_of(update.due)];
-  const Nanos wait = update.acked ? update.done - update.due : kDeadline;
+  const Nanos wait = counted_wait(update.due, update.done, update.acked);
   kind.waits.add(wait);
   row.waits.add(wait);
   if (update.acked) {
