@@ -48,6 +48,18 @@ TEST_F(Accounting, AnErrorThatTookLongerThanTheDeadlineCountsItsOwnTime) {
   EXPECT_EQ(counters_->waits().max, 3 * kDeadline);
 }
 
+TEST_F(Accounting, AWalkWaitsFromWhenItWasDueAndLastsFromWhenItBegan) {
+  WalkCounters walks;
+  walks.count({.due = 50, .began = 60, .done = 800, .succeeded = true}, schedule_, fault_window_);
+  EXPECT_EQ(walks.waits.count, 0U);
+  walks.count({.due = 200, .began = 250, .done = 280, .succeeded = true}, schedule_, fault_window_);
+  EXPECT_EQ(walks.waits.max, 80U);
+  EXPECT_EQ(walks.durations.max, 30U);
+  walks.count({.due = 300, .began = 300, .done = 301, .succeeded = false}, schedule_,
+              fault_window_);
+  EXPECT_EQ(walks.waits.max, kDeadline);
+}
+
 TEST_F(Accounting, AFaultWindowLeavesOutWhatWasOpenOrDueAndAsLongAgain) {
   fault_window_.begin(300);
   fault_window_.end(400);

@@ -91,7 +91,16 @@ Histogram UpdateCounters::waits() const {
   return all;
 }
 
+void WalkCounters::count(const FinishedWalk& walk, const Schedule& schedule,
+                         const FaultWindow& fault_window) {
+  if (!schedule.measures(walk.began) || fault_window.covers(walk.due, walk.done)) return;
+  waits.add(counted_wait(walk.due, walk.done, walk.succeeded));
+  durations.add(counted_wait(walk.began, walk.done, walk.succeeded));
+}
+
 void WalkCounters::merge(const WalkCounters& other) {
+  waits.merge(other.waits);
+  durations.merge(other.durations);
   add(timeline, other.timeline);
   add(stats, other.stats);
   entries += other.entries;

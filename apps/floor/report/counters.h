@@ -116,7 +116,16 @@ struct UpdateCounters {
   uint64_t never_sent = 0;
 };
 
+struct FinishedWalk {
+  Nanos due;
+  Nanos began;
+  Nanos done;
+  bool succeeded;
+};
+
 struct WalkCounters {
+  // Counts the wait of a walk that began in the measured seconds.
+  void count(const FinishedWalk& walk, const Schedule& schedule, const FaultWindow& fault_window);
   void merge(const WalkCounters& other);
 
   std::array<uint64_t, kMaxTimelineRows> timeline{};  // Entries.
@@ -124,6 +133,8 @@ struct WalkCounters {
   uint64_t round_trips = 0;
   uint64_t errors = 0;
   Stats stats;
+  Histogram waits;       // From when a walk was due to its end.
+  Histogram durations;   // From its start to its end.
   uint64_t checked = 0;  // Walks, during the whole run.
 };
 

@@ -50,6 +50,19 @@ Report costs_of(const UpdateCounters::OfKind& kind) {
   return costs;
 }
 
+Report walks_of(const Results& results) {
+  const WalkCounters& counters = results.walks;
+  Report walks = {{"entries_per_s", ratio(counters.entries, to_seconds(results.info.measured))},
+                  {"entries_per_round_trip", ratio(counters.entries, counters.round_trips)},
+                  {"bytes_per_entry", ratio(counters.stats.bytes, counters.entries)},
+                  {"errors", counters.errors},
+                  {"count", counters.waits.count}};
+  walks.update(waits_of(counters.waits));
+  walks["duration_p50_us"] = micros(counters.durations.quantile(0.5));
+  walks["duration_p99_us"] = micros(counters.durations.quantile(0.99));
+  return walks;
+}
+
 Report answers_of(const UpdateCounters& counters) {
   Report answers = {{"never_sent", counters.never_sent}};
   for (size_t i = 0; i < kErrorKinds; ++i) {
@@ -66,7 +79,8 @@ Report fabric_of(const Results& results) {
   return {{"transport", results.info.transport},
           {"round_trip_us", micros(hosts.at(hosts.size() / 2).round_trip)},
           {"messages_per_update", ratio(counters.stats.messages, updates)},
-          {"verbs_per_update", ratio(counters.stats.verbs, updates)}};
+          {"verbs_per_update", ratio(counters.stats.verbs, updates)},
+          {"bytes_per_update", ratio(counters.stats.bytes, updates)}};
 }
 
 Report check_of(const Results& results) {
@@ -174,7 +188,7 @@ Report distribution_of(const Histogram& waits) {
 
 Report make_report(const Results& results) {
   const RunInfo& info = results.info;
-  const WalkCounters& walks = results.walks;
+
   Report report = {{"workload", info.workload},
                    {"seed", info.seed},
                    {"seconds", to_seconds(info.measured)},
@@ -182,9 +196,7 @@ Report make_report(const Results& results) {
   for (size_t i = 0; i < kUpdateNames.size(); ++i) {
     report[std::string(kUpdateNames.at(i))] = costs_of(results.updates.kinds.at(i));
   }
-  report["walks"] = {{"entries_per_s", ratio(walks.entries, to_seconds(info.measured))},
-                     {"entries_per_round_trip", ratio(walks.entries, walks.round_trips)},
-                     {"errors", walks.errors}};
+  report["walks"] = walks_of(results);
   report["fabric"] = fabric_of(results);
   report["memory"] = {{"awaiting_reuse_peak", results.memory.awaiting_reuse_peak},
                       {"leaked_slots", results.memory.leaked_slots},
@@ -195,7 +207,7 @@ Report make_report(const Results& results) {
       {"nodes", info.nodes}, {"gateways", info.gateways}, {"checkers", info.checkers}};
   report["answers"] = answers_of(results.updates);
   report["clients"] = {{"gateways", stats_of(results.updates.stats)},
-                       {"checkers", stats_of(walks.stats)}};
+                       {"checkers", stats_of(results.walks.stats)}};
   report["hosts"] = hosts_of(results);
   report["load"] = load_of(results);
   report["faults"] = faults_of(results);

@@ -46,16 +46,19 @@ std::string figures(const Report& report) {
                     count(kind["round_trips_p99"]), number(kind["failed_cas_mean"])));
   }
   if (const Report& walks = report["walks"]; report["processes"]["checkers"] != 0) {
-    text +=
-        line("walks",
-             fmt::format("{} entries/s, {} a round trip, {} errors", count(walks["entries_per_s"]),
-                         count(walks["entries_per_round_trip"]), count(walks["errors"])));
+    text += line("walks",
+                 fmt::format("{} entries/s, {} a round trip, {:.0f} bytes each; p99 {}, {} errors",
+                             count(walks["entries_per_s"]), count(walks["entries_per_round_trip"]),
+                             number(walks["bytes_per_entry"]), wait(walks["p99_us"]),
+                             count(walks["errors"])));
   }
   const Report& fabric = report["fabric"];
-  text += line("fabric",
-               fmt::format("{} a round trip when idle; {:.1f} messages and {:.0f} verbs an update",
-                           wait(fabric["round_trip_us"]), number(fabric["messages_per_update"]),
-                           number(fabric["verbs_per_update"])));
+  text += line(
+      "fabric",
+      fmt::format(
+          "{} a round trip when idle; {:.1f} messages, {:.0f} verbs and {:.0f} bytes an update",
+          wait(fabric["round_trip_us"]), number(fabric["messages_per_update"]),
+          number(fabric["verbs_per_update"]), number(fabric["bytes_per_update"])));
   if (const Report& memory = report["memory"]; memory["slots"] != 0) {
     text += line("memory", fmt::format("{} slots; at most {} awaited reuse, {} leaked",
                                        count(memory["slots"]), count(memory["awaiting_reuse_peak"]),

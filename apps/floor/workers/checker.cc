@@ -45,12 +45,13 @@ class Checker {
         co_await client_.sleep(std::chrono::nanoseconds(std::min(due, schedule_.until) - now));
         continue;
       }
-      // An empty list counts as one entry, so that it too is walked at a bounded rate.
-      const size_t entries = std::max<size_t>(co_await walk(next_book(now), now), 1);
-      const double pause = std::min(static_cast<double>(entries) * nanos_per_entry,
-                                    static_cast<double>(schedule_.until));
       // The backlog of the warm-up is dropped, because catching up would inflate the measured rate.
       if (now >= schedule_.from) due = std::max(due, schedule_.from);
+      const size_t delivered = co_await walk(next_book(now), settings_.rate == 0 ? now : due, now);
+      // An empty list counts as one entry, so that it too is walked at a bounded rate.
+      const size_t entries = std::max<size_t>(delivered, 1);
+      const double pause = std::min(static_cast<double>(entries) * nanos_per_entry,
+                                    static_cast<double>(schedule_.until));
       due = std::max(due, now - kMaxBacklog) + static_cast<Nanos>(pause);
     }
     meter_.take(schedule_, monotonic_now());
@@ -62,7 +63,7 @@ class Checker {
     return shared_.market().draw(random_, now - schedule_.start);
   }
 
-  Task<size_t> walk(BookId book, Nanos began) {
+  Task<size_t> walk(BookId book, Nanos due, Nanos began) {
     const size_t depth =
         settings_.depth == 0 ? std::numeric_limits<size_t>::max() : settings_.depth;
     const bool sampled = shared_.is_sampled(book);
@@ -81,6 +82,8 @@ class Checker {
       for (const Entry& entry : walker.batch()) shown_.push_back(entry.key);
     }
     ++state_.counters.checked;
+    state_.counters.count({due, began, now, outcome.has_value()}, schedule_,
+                          state_.worker.fault_window);
     if (sampled && walker.is_correct()) {
       record({.began = began,
               .ended = now,
@@ -103,8 +106,9 @@ class Checker {
       state_.worker.report(Violation::kWrongAnswer,
                            "a walk was answered " + std::string(code(error)));
     }
-    if (now >= schedule_.from && !state_.worker.fault_window.covers(asked, now))
+    if (now >= schedule_.from && !state_.worker.fault_window.covers(asked, now)) {
       ++state_.counters.errors;
+    }
   }
 
   // Logs a walk as its difference from the previous one. If the log is full the walk is left out,
