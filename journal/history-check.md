@@ -14,7 +14,7 @@ Processes are also killed at any instruction, and must not take their evidence w
 | --- | --- | --- |
 | order and garbage (`checked_walk.cc`) | every walk | a comparison and a checksum for each entry, on the spot |
 | the ledger (`check_ledger.cc`) | every order of every list | nothing for an order that its own gateway cancels |
-| the history (`check_history.cc`) | the busiest list, those of ranks 4, 16, 64..., and each that becomes the busiest | 48 bytes an operation |
+| the history (`check_history.cc`) | the lists of ranks 1, 2, 4, 8..., 100 spread evenly over all ranks, and each that becomes the busiest | 48 bytes an operation |
 
 **No search.** Every order has a key of its own, so it enters its list once and leaves at most once.
 Each answer is then a bound on one of two moments (`presence.h`), and the check is a sort and one sweep

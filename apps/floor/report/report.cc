@@ -92,6 +92,7 @@ Report check_of(const Results& results) {
                   {"walks_against_history", check_result.walks},
                   {"final_lists", check_result.lists},
                   {"unread_lists", results.info.lists - check_result.lists},
+                  {"history_lists", results.info.sampled_lists},
                   {"history_seconds", to_seconds(std::min(results.history.complete_until, traded))},
                   {"history_was_cut", results.history.complete_until != kNever},
                   {"clock_error_us", micros(results.clock_error)}};

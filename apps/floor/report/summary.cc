@@ -121,9 +121,9 @@ std::string describe_check(const Report& check) {
   if (check["final_lists"] == 0 && check["operations"] == 0) return "";
   std::string text = fmt::format(
       "No wrong answer: {} lists ended with just the orders that they should, {} walks were in "
-      "order,\nand {} operations and {} walks of the sampled lists agree with their history.\n",
+      "order,\nand {} operations and {} walks of {} sampled lists agree with their history.\n",
       count(check["final_lists"]), count(check["walks"]), count(check["operations"]),
-      count(check["walks_against_history"]));
+      count(check["walks_against_history"]), count(check["history_lists"]));
   if (check["history_was_cut"]) {
     text += fmt::format("There was room for only its first {:.1f} s.\n",
                         number(check["history_seconds"]));

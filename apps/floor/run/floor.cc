@@ -229,6 +229,7 @@ Answer<void> run_part(const Market& market, const FloorOptions& options, TestClu
   FARLIST_TRY(lanes);
   results.info.lanes = workload.books.lanes = *lanes;
   SharedState shared(workload, options.part);
+  results.info.sampled_lists = shared.sampled_books();
   return Floor(shared, cluster, rendezvous, results, options.calls).run();
 }
 

@@ -16,9 +16,6 @@ constexpr double kMaxForecast = 16e6;
 constexpr size_t kRoomFactor = 32;
 constexpr size_t kMinRoom = 1 << 20;
 
-constexpr int kMaxSampledPeriods = 32;
-constexpr uint32_t kSampleRankFactor = 4;
-
 }  // namespace
 
 SharedState::SharedState(const Workload& workload, Part part)
@@ -26,30 +23,12 @@ SharedState::SharedState(const Workload& workload, Part part)
       part_(part),
       start_(arena_.make<std::atomic<Nanos>>(kNever)),
       lists_(arena_.array<List>(market_.lists())),
-      sampled_(market_.books()) {
-  add_gateways(choose_sample());
+      sample_(choose_sample(market_)) {
+  add_gateways();
   add_checkers();
 }
 
-// The busiest book, those of ranks 4, 16, 64 and so on, and each that becomes the busiest later.
-// Returns their share of the traffic.
-double SharedState::choose_sample() {
-  const Workload::Books& books = workload().books;
-  double share = 0;
-  for (uint32_t rank = 1, turn = 0; rank <= books.instruments; rank *= kSampleRankFactor, ++turn) {
-    sampled_[market_.ranked(rank - 1, turn % books.sides, 0)] = true;
-    share += market_.share_of_rank(rank - 1);
-  }
-  const Nanos period = from_seconds(books.rerank_every_s);
-  const Nanos end = from_seconds(workload().total_seconds());
-  for (int turn = 1; period > 0 && turn * period < end && turn <= kMaxSampledPeriods; ++turn) {
-    sampled_[market_.ranked(0, 0, turn * period)] = true;
-    share += 1.0 / market_.books();
-  }
-  return std::min(share, 1.0);
-}
-
-void SharedState::add_gateways(double sampled_share) {
+void SharedState::add_gateways() {
   constexpr double kMargin = 1.25;
   const Workload::Gateways& settings = workload().gateways;
   const double gateways = market_.gateway_processes();
@@ -62,7 +41,7 @@ void SharedState::add_gateways(double sampled_share) {
   // that it took keeps that one's record too.
   const double records = resting + updates / 2 * (awaiting_cancel + settings.fills);
   const double lines = updates * settings.fills;
-  const double operations = (resting + updates * (1 + settings.fills)) * sampled_share;
+  const double operations = (resting + updates * (1 + settings.fills)) * sample_.traffic_share;
 
   const auto bounded = [&](double count, double most) {
     return static_cast<size_t>(std::min(count, most / here)) + settings.in_flight;

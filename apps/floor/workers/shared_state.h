@@ -11,6 +11,7 @@
 #include "farlist/lanes.h"
 #include "floor/check/check_result.h"
 #include "floor/check/history.h"
+#include "floor/check/sample.h"
 #include "floor/report/counters.h"
 #include "floor/workers/cpu_pinning.h"
 #include "floor/workers/open_orders.h"
@@ -100,7 +101,8 @@ class SharedState {
   List& list(uint32_t number) const { return lists_[number]; }
   List list_of(const Order& order) const { return lane_for(lanes(order.book), order.key); }
   // Whether this book's full history is kept.
-  bool is_sampled(BookId book) const { return sampled_[book]; }
+  bool is_sampled(BookId book) const { return sample_.has[book]; }
+  uint32_t sampled_books() const { return sample_.books; }
   const Forecast& forecast() const { return forecast_; }
   // A generous upper bound on the orders in all lists.
   size_t most_orders() const { return most_orders_; }
@@ -117,8 +119,7 @@ class SharedState {
   Schedule await_start(AsyncClient& client, WorkerState& state) const;
 
  private:
-  double choose_sample();
-  void add_gateways(double sampled_share);
+  void add_gateways();
   void add_checkers();
 
   Market market_;
@@ -126,7 +127,7 @@ class SharedState {
   Arena arena_;
   std::atomic<Nanos>& start_;
   std::span<List> lists_;
-  std::vector<bool> sampled_;
+  Sample sample_;
   CpuPinning pinning_;
   Forecast forecast_;
   size_t most_orders_ = 0;
