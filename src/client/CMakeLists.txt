@@ -6,7 +6,7 @@ target_link_libraries(farlist_engine PUBLIC farlist_upkeep)
 find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
 find_package(Boost REQUIRED)
 
-add_library(farlist_client STATIC client.cc client_metrics.cc connect.cc exporter.cc)
+add_library(farlist_client STATIC client.cc client_metrics.cc connect.cc exporter.cc huge_pages.cc)
 target_link_libraries(farlist_client
   PUBLIC farlist_engine farlist_directory farlist_fabric
   PRIVATE Boost::headers ${PROMETHEUS_CORE_LIBRARY})

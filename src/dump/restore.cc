@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <random>
 
+#include "base/side_by_side.h"
 #include "client/open_or_create.h"
-#include "client/side_by_side.h"
 #include "dump/dump.h"
 
 namespace farlist {

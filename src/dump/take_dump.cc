@@ -1,4 +1,4 @@
-#include "client/side_by_side.h"
+#include "base/side_by_side.h"
 #include "dump/dump.h"
 
 namespace farlist {

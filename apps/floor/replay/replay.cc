@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/side_by_side.h"
 #include "client/open_or_create.h"
-#include "client/side_by_side.h"
 #include "floor/replay/replayer.h"
 #include "floor/run/fixture.h"
 #include "floor/run/test_cluster.h"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/side_by_side.h"
 #include "client/open_or_create.h"
-#include "client/side_by_side.h"
 #include "cluster/survey.h"
 #include "floor/workers/checked_walk.h"
 

@@ -5,8 +5,8 @@
 
 #include <fmt/format.h>
 
-#include "client/side_by_side.h"
-#include "floor/workers/heap.h"
+#include "base/side_by_side.h"
+#include "farlist/huge_pages.h"
 #include "floor/workers/recording_client.h"
 
 namespace farlist::floor {
@@ -247,7 +247,7 @@ class Gateway {
 }  // namespace
 
 Answer<void> run_gateway(const SharedState& shared, GatewayState& state, UpdateCalls& calls) {
-  if (shared.workload().gateways.count <= kMaxWithHugePages) prefer_huge_pages_for_heap();
+  if (shared.workload().gateways.count <= kMaxWithHugePages) prefer_huge_pages();
   Gateway gateway(shared, state, calls);
   if (state.worker.incarnation == 0) {
     if (Answer<void> loaded = gateway.load_books(); !loaded) return loaded;

@@ -4,7 +4,8 @@
 #include <cstddef>
 
 #include "base/answer.h"
-#include "farlist/async_client.h"
+#include "farlist/task.h"
+#include "farlist/types.h"
 
 namespace farlist {
 namespace detail {
@@ -34,8 +35,9 @@ inline Answer<void> explained(const Result<void>& outcome) {
 }
 
 // Runs the tasks `job(0)` to `job(count - 1)`, `width` at a time, and starts none after an error.
-template <typename Job>
-Result<void> side_by_side(AsyncClient& client, size_t count, size_t width, Job job) {
+// `client` is the AsyncClient that they use.
+template <typename Client, typename Job>
+Result<void> side_by_side(Client& client, size_t count, size_t width, Job job) {
   detail::Jobs jobs = {.count = count, .takers = width};
   for (size_t i = 0; i < width; ++i) client.spawn(detail::take_jobs(jobs, job));
   while (jobs.takers > 0) {
