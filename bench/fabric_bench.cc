@@ -41,7 +41,7 @@ std::vector<Message> draw_messages(AddVerbs add_verbs, int64_t chains) {
 
 // The argument is the chains in a message.
 void serve(benchmark::State& state, AddVerbs add_verbs) {
-  Memory memory = Memory::create(kRegions, kRegionBytes).value();
+  NodeMemory memory = NodeMemory::create(kRegions, kRegionBytes).value();
   const std::vector<Message> messages = draw_messages(add_verbs, state.range(0));
   std::vector<uint64_t> reply(kMaxReplyBytes / sizeof(uint64_t));
   size_t next = 0;

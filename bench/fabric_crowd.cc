@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "fabric/pacer.h"
+#include "fabric/idle_strategy.h"
 #include "rig.h"
 
 namespace farlist::fabric {

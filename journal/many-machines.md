@@ -177,8 +177,8 @@ backlog clears sooner, and striking only machines that do not trade gave 1.0, 1.
 and a partition. A trace of the freeze showed all homes repaired after 0.8 s, of which the copying took 0.1. Clients had waited 0.23 to
 0.6 s to leave the relays, and as long again to suspect the node, because patience is four times a client's slowest reply.
 
-A relay hears from each neighbour in every tick, so it knows far sooner. It now returns parcels after 0.1 s of silence. That
-slanders nobody, since a returned parcel only sends the client to ask directly. The same three faults then cost 1.0,
+A relay hears from each neighbour in every tick, so it knows far sooner. It now returns envelopes after 0.1 s of silence. That
+slanders nobody, since a returned envelope only sends the client to ask directly. The same three faults then cost 1.0,
 0.9 and 1.2 s, in one run, and the p99.9 of the whole run fell from 830 to 630 ms. There were 170 repairs against 123.
 
 **The slot that had not come back** was most likely not leaked. A slot that a client left behind takes two sweeps, and eras and

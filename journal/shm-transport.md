@@ -11,16 +11,16 @@ The usual design is a byte ring each way for each pair. We did not build it: a r
 largest message, so a million pairs need 96 GiB, and each message lands on lines that no cache holds.
 
 Here a client has one huge page of blocks, reused last in, first out. A pair has one cache line of
-eight tickets. The node copies the message out, which it must do anyway to be safe from a client that
+eight ring entries. The node copies the message out, which it must do anyway to be safe from a client that
 scribbles, and writes the reply over it. A lone read takes 2.56 µs with 2 µs injected, and a page of
 128 reads 3.08 µs.
 
-- **No bell for replies.** A client knows which blocks it is waiting for, so it polls those. It does not
+- **No doorbell for replies.** A client knows which blocks it is waiting for, so it polls those. It does not
   look before the injected latency has passed, which would only take the line from the node. Nodes
   never wake clients, so a client cannot cost a node a system call.
-- **Bells stay rung for 100 µs**, so a busy client only reads the bell, from its own cache.
+- **Doorbells stay rung for 100 µs**, so a busy client only reads the doorbell, from its own cache.
 - **The latency is a time stamp** that the node puts on the reply after running the message. The reply's
-  trip between the cores overlaps with it. At first a ticket stayed taken until its reply was due, which
+  trip between the cores overlaps with it. At first a ring entry stayed taken until its reply was due, which
   would have limited a pair to 4,000 messages a second with 2 ms injected. It is now free once it has run.
   That cost 4 to 9% with 3 nodes and 4 clients (9.4M, 8.7M, 8.7M a second before; 8.5M, 8.4M, 8.3M after).
   A block still stayed taken, which limited a client to 564 messages in a round trip. When blocks run short, such
@@ -29,7 +29,7 @@ scribbles, and writes the reply over it. A lone read takes 2.56 µs with 2 µs i
 ## Several messages in a turn
 
 At first a node served one message of each client in a round. A profile showed it mostly waiting for the
-line of tickets. A turn now takes all of a client's small messages, and ends with the one that passes
+line of ring entries. A turn now takes all of a client's small messages, and ends with the one that passes
 2 KiB. With 8 nodes, 16 clients and 16 messages a round, run alternately:
 
 | a turn | messages/s | p99 of a round |
@@ -41,7 +41,7 @@ With 4 messages a round there is seldom a second one, and there was no differenc
 
 ## Huge pages
 
-Each node touches each client's place. `MADV_COLLAPSE` makes a place one huge page; where the kernel
+Each node touches each client's area. `MADV_COLLAPSE` makes an area one huge page; where the kernel
 cannot, all still works.
 
 | | small pages | huge pages |
@@ -57,13 +57,13 @@ A thousand nodes and a thousand clients start in 2.3 s.
 
 A node's serving thread holds a robust futex, which the kernel clears when the thread ends. So a client
 learns of a crash from one cached load, with no timeout and no system call. The same word counts the
-node's lives, and each ticket names one, so a restarted node ignores all that was meant for the old one.
+node's generations, and each ring entry names one, so a restarted node ignores all that was meant for the old one.
 
-A client's transport may move between threads, so its place is held by a file lock instead. A dead
-client's place cannot simply be reused: a frozen node may wake and write a reply into it. A newcomer
-checks that no living node has a ticket of that place left, and otherwise takes another. The first check
+A client's transport may move between threads, so its area is held by a file lock instead. A dead
+client's area cannot simply be reused: a frozen node may wake and write a reply into it. A newcomer
+checks that no living node has a ring entry of that area left, and otherwise takes another. The first check
 had a hole, found by reading: a node that freezes between writing a reply and counting it points at a
-ticket that its client may have replaced, and the place then looked settled.
+ring entry that its client may have replaced, and the area then looked drained.
 
 ## The verb loop
 

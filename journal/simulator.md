@@ -10,7 +10,7 @@ given instant once in millions of operations, and never again for whoever wants 
 
 ## What it is
 
-`tests/sim` runs the shipped client, from `AsyncClient` down, over the shipped `fabric::Memory`. It
+`tests/sim` runs the shipped client, from `AsyncClient` down, over the shipped `fabric::NodeMemory`. It
 replaces only the transport and the directory. Time is virtual, and all chance comes from one seed.
 A schedule has eight or more homes of a few slots each, and goes through four phases.
 

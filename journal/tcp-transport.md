@@ -16,7 +16,7 @@ The choices below were reasoned, and not measured against their alternatives.
 - **A node reads nothing from a client whose replies are waiting.** That bounds its buffers without any
   accounting, and lets TCP push back on the client.
 - **When descriptors run out, someone makes way.** Refusing newcomers would let idle connections lock
-  everybody out. Strangers displace strangers, and clients the client that has been silent longest.
+  everybody out. Unauthenticated callers displace each other, and clients the client that has been silent longest.
 - **Names are looked up on another thread**, because `getaddrinfo` blocks and `send` must not.
 
 The protocol (`tcp/session.h`) knows nothing of sockets, so the fuzzer drives both of its ends directly.

@@ -21,7 +21,7 @@ sender was given, or nowhere (rule F4).
 | way | what checks the identity |
 | --- | --- |
 | direct TCP | The pre-shared key is HKDF(secret, identity), so a handshake with any other process fails. |
-| relays | Each link is such a connection. Each parcel also carries a fingerprint of the identity, which the *target* checks, since a link may lead to a later incarnation than the client knows. |
+| relays | Each link is such a connection. Each envelope also carries a fingerprint of the identity, which the *target* checks, since a link may lead to a later incarnation than the client knows. |
 | shm | The server shows its fingerprint in the segment, and the client posts to no other. |
 
 So nobody can reach a process before its record exists, and a node now serves first and registers second. A
@@ -61,7 +61,7 @@ alternately, and every run is shown.
 
 **Encryption takes about a third of the flat-out rate over loopback.** OpenSSL has 17% of that run's samples, in
 which polling counts too, and most of it is the cipher itself: an update has about 150 verbs. Shared memory is
-unchanged, at 3.1 µs a read. A relayed parcel is encrypted once for each hop, which we have not measured.
+unchanged, at 3.1 µs a read. A relayed envelope is encrypted once for each hop, which we have not measured.
 
 The cipher and the buffers were chosen with two ends in one thread, by the CPU time to encrypt and decrypt a record:
 

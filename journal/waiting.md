@@ -1,7 +1,7 @@
 # How a process with nothing to do waits
 
 The same code must give a 2.5 µs round trip when every process has a core, keep 2,000 processes moving
-on 32 cores, and cost an idle cluster almost nothing. The policy is `src/fabric/pacer.h`.
+on 32 cores, and cost an idle cluster almost nothing. The policy is `src/fabric/idle_strategy.h`.
 
 All figures are from `bench/fabric_crowd`, on a shared 32-core virtual machine with Linux 6.18 at 250
 ticks a second. They are single runs of 2 s unless a range is given. In a *round* a client reads a slot
@@ -52,7 +52,7 @@ decides that a node has failed must bear such stalls.
 This kernel charges a yield as a whole time slice, 2.8 ms. Among threads that all yield, that is fair
 round robin: with 40 on a core, one that worked 200 µs a turn got as many turns as the others (3,723
 against 3,722). But a neighbour that never yields then keeps the core for a whole tick in every round.
-A thread may ask for a shorter slice, and the pacer does so at its first yield, so that all that yield
+A thread may ask for a shorter slice, and the idle strategy does so at its first yield, so that all that yield
 have the same one. With 8 nodes, 12 clients and two busy loops on 2 cores:
 
 | slice | messages/s | p50 | p99 |

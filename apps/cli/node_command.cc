@@ -22,7 +22,7 @@ std::string host_name() {
 }
 
 std::optional<bool> is_loopback(const std::string& endpoint) {
-  const Answer<fabric::tcp::Address> address = fabric::tcp::Address::resolve(endpoint);
+  const Answer<fabric::tcp::SocketAddress> address = fabric::tcp::SocketAddress::resolve(endpoint);
   return address ? std::optional(address->is_loopback()) : std::nullopt;
 }
 

@@ -120,7 +120,7 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   auto transport = make_transport(**directory, *settings, *secret, purpose);
   FARLIST_TRY(transport);
   if (on_tcp && cut_off != nullptr) {
-    *transport = fabric::make_severable(std::move(*transport), *cut_off);
+    *transport = fabric::make_partitionable(std::move(*transport), *cut_off);
   }
   const auto make_runner = location->on_etcd() ? make_threaded_runner : make_inline_runner;
   std::random_device entropy;

@@ -90,14 +90,14 @@ fabric::RelaySettings::Locator make_locator(const Location& location) {
   };
 }
 
-Answer<fabric::Memory> make_memory(uint32_t mib, size_t region_bytes) {
+Answer<fabric::NodeMemory> make_memory(uint32_t mib, size_t region_bytes) {
   const size_t regions = (size_t{mib} << 20) / region_bytes;
   if (regions == 0 || regions > fabric::kMaxRegions) {
     return failure(
         "a node of this cluster has from 1 to {} regions of {} KiB, which {} MiB are not",
         fabric::kMaxRegions, region_bytes >> 10, mib);
   }
-  return fabric::Memory::create(regions, region_bytes);
+  return fabric::NodeMemory::create(regions, region_bytes);
 }
 
 }  // namespace
@@ -116,7 +116,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   FARLIST_TRY(settings);
 
   const bool in_folder = !location->folder().empty();
-  Answer<fabric::Memory> memory = make_memory(options.memory_mib, settings->region_bytes);
+  Answer<fabric::NodeMemory> memory = make_memory(options.memory_mib, settings->region_bytes);
   Answer<Panel> panel = in_folder ? Panel::open(settings->shm_name) : Panel::unshared();
   FARLIST_TRY(memory);
   FARLIST_TRY(panel);

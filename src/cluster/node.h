@@ -31,7 +31,8 @@ class Node {
   // Requires that the cluster has its settings.
   static Answer<std::unique_ptr<Node>> join(const NodeOptions& options);
 
-  Node(fabric::Memory memory, Panel panel) : memory_(std::move(memory)), panel_(std::move(panel)) {}
+  Node(fabric::NodeMemory memory, Panel panel)
+      : memory_(std::move(memory)), panel_(std::move(panel)) {}
 
   const NodeInfo& info() const { return info_; }
 
@@ -43,7 +44,7 @@ class Node {
   Answer<void> serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp);
 
   NodeInfo info_;
-  fabric::Memory memory_;
+  fabric::NodeMemory memory_;
   Panel panel_;
   std::unique_ptr<fabric::Server> server_;
 };

@@ -2,8 +2,8 @@ find_package(OpenSSL 3.0 REQUIRED)
 
 # All that a node serves with. It links no list code.
 add_library(farlist_server STATIC
-  frames.cc identity.cc mapping.cc memory.cc pacer.cc refusal.cc
-  relay/dialler.cc relay/relay.cc
+  frames.cc identity.cc mapping.cc memory.cc idle_strategy.cc refusal.cc
+  relay/connector.cc relay/relay.cc relay/server.cc
   shm/layout.cc shm/segment_file.cc shm/server.cc
   tcp/acceptor.cc tcp/address.cc tcp/channel.cc tcp/handshake.cc tcp/server.cc tcp/session.cc
   tcp/socket.cc tcp/tls.cc)
@@ -11,5 +11,5 @@ target_link_libraries(farlist_server PUBLIC farlist_base OpenSSL::SSL)
 
 # The clients' side.
 add_library(farlist_fabric STATIC
-  ping.cc relay/transport.cc severable.cc shm/tenancy.cc shm/transport.cc tcp/transport.cc)
+  ping.cc relay/transport.cc partitionable.cc shm/area_owner.cc shm/transport.cc tcp/transport.cc)
 target_link_libraries(farlist_fabric PUBLIC farlist_server PRIVATE absl::flat_hash_map)

@@ -12,7 +12,7 @@
 
 namespace farlist::fabric {
 
-// Takes one of the segment's 4,096 places for clients, until it is destroyed or its process ends.
+// Takes one of the segment's 4,096 client areas, until it is destroyed or its process ends.
 // Nodes are found by their ids, so endpoints are ignored. Not for use across a fork.
 Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
                                                       const std::string& segment);
@@ -20,7 +20,7 @@ Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
 // `secret` is the nodes', or empty if they have none.
 Answer<std::unique_ptr<Transport>> make_tcp_transport(ClusterId cluster, const std::string& secret);
 
-// The same through the relays of a grid (relay/parcel.h), starting from the node `entry`.
+// The same through the relays of a grid (relay/envelope.h), starting from the node `entry`.
 Answer<std::unique_ptr<Transport>> make_relayed_transport(ClusterId cluster,
                                                           const std::string& secret, NodeId columns,
                                                           NodeId entry);
@@ -29,12 +29,12 @@ bool is_on_this_machine(const std::string& endpoint);
 
 // For injecting partitions. While `cut_off` is set, nothing is sent or heard. Afterwards what was
 // held up arrives late, as it does over TCP.
-std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
-                                          const std::atomic<bool>& cut_off);
+std::unique_ptr<Transport> make_partitionable(std::unique_ptr<Transport> inner,
+                                              const std::atomic<bool>& cut_off);
 
 // Sends each of `nodes` an empty message, which opens the connections to them, and returns how many
-// answered. Blocks for `patience` if none does, or twice that through relays. Once half have, it
+// answered. Blocks for `timeout` if none does, or twice that through relays. Once half have, it
 // waits only briefly for silent ones. Nothing else may be in flight.
-size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos patience);
+size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos timeout);
 
 }  // namespace farlist::fabric

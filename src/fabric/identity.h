@@ -20,14 +20,14 @@ using Incarnation = uint64_t;
 // A random cluster id or incarnation. Never zero, which stands for none.
 uint64_t draw_id();
 
-// One node process. The wire version is a fifth part, which is not stored as a program has one.
+// One node process. The wire version is a fifth part. It is not stored, being a constant.
 struct Identity {
   ClusterId cluster = 0;
   NodeId node = 0;
   std::string machine;
   Incarnation incarnation = 0;
 
-  // All five parts in one word, for parcels and for shm. It catches mistakes among those who are
+  // All five parts in one word, for envelopes and for shm. It catches mistakes among those who are
   // trusted already, and is not meant to resist forgery.
   uint64_t fingerprint() const;
 

@@ -11,7 +11,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "words are used as they come");
 
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr size_t kSmallestRegionBytes = kFloorOffset + kWordBytes;
+constexpr size_t kSmallestRegionBytes = kMinEraOffset + kWordBytes;
 constexpr size_t kLargestRegionBytes = size_t{1} << 30;  // What a verb can address.
 constexpr size_t kMostPrefetchBytes = 16 * kLineBytes;
 
@@ -58,7 +58,7 @@ std::optional<ChainSize> check_verbs(const std::byte*& next, const std::byte* en
 
 }  // namespace
 
-Answer<Memory> Memory::create(size_t regions, size_t region_bytes) {
+Answer<NodeMemory> NodeMemory::create(size_t regions, size_t region_bytes) {
   if (regions == 0 || regions > kMaxRegions) {
     return failure("a node has 1 to {} regions, not {}", kMaxRegions, regions);
   }
@@ -68,10 +68,10 @@ Answer<Memory> Memory::create(size_t regions, size_t region_bytes) {
   }
   Answer<Mapping> mapping = Mapping::anonymous(regions * (region_bytes + kStaggerBytes));
   FARLIST_TRY(mapping);
-  return Memory(std::move(*mapping), regions, region_bytes);
+  return NodeMemory(std::move(*mapping), regions, region_bytes);
 }
 
-std::optional<CheckedMessage> Memory::check(std::span<const std::byte> message) const {
+std::optional<CheckedMessage> NodeMemory::check(std::span<const std::byte> message) const {
   if (message.size() < sizeof(MessageHeader) || message.size() > kMaxMessageBytes) {
     return std::nullopt;
   }
@@ -83,10 +83,12 @@ std::optional<CheckedMessage> Memory::check(std::span<const std::byte> message) 
     if (static_cast<size_t>(end - next) < sizeof(ChainHeader)) return std::nullopt;
     const auto chain = take<ChainHeader>(next);
     const std::byte* region = start_of(chain.region < regions_ ? chain.region : 0);
-    __builtin_prefetch(region + kKeyOffset);
-    const std::optional<ChainSize> size = check_verbs(next, end, chain.verbs, region, region_bytes_);
+    __builtin_prefetch(region + kFenceKeyOffset);
+    const std::optional<ChainSize> size =
+        check_verbs(next, end, chain.verbs, region, region_bytes_);
     if (!size) return std::nullopt;
-    checked.reply_words += 1 + std::max<size_t>(size->fetched, 1);  // A refusal may carry the key.
+    checked.reply_words +=
+        1 + std::max<size_t>(size->fetched, 1);  // A refusal may carry the fence key.
     checked.verbs += size->words;
   }
   if (checked.reply_words * kWordBytes > std::min<size_t>(header.reply_bytes, kMaxReplyBytes)) {
@@ -95,18 +97,18 @@ std::optional<CheckedMessage> Memory::check(std::span<const std::byte> message) 
   return checked;
 }
 
-size_t Memory::run(const CheckedMessage& message, uint64_t* reply) {
+size_t NodeMemory::run(const CheckedMessage& message, uint64_t* reply) {
   Execution execution(*this, message, reply);
   execution.finish();
   return execution.reply().size();
 }
 
-size_t Memory::serve(std::span<const std::byte> message, uint64_t* reply) {
+size_t NodeMemory::serve(std::span<const std::byte> message, uint64_t* reply) {
   const std::optional<CheckedMessage> checked = check(message);
   return checked ? run(*checked, reply) : 0;
 }
 
-Execution::Execution(Memory& memory, const CheckedMessage& message, uint64_t* reply)
+Execution::Execution(NodeMemory& memory, const CheckedMessage& message, uint64_t* reply)
     : memory_(&memory),
       next_(message.bytes.data()),
       end_(next_ + message.bytes.size()),
@@ -125,22 +127,22 @@ inline void Execution::skip_verbs(size_t count) {
 inline void Execution::open_chain() {
   const auto chain = take<ChainHeader>(next_);
   if (chain.region >= memory_->regions()) {
-    *out_++ = Verdict(Verdict::kNoRegion, 0).word();
+    *out_++ = AccessResult(AccessResult::kNoRegion, 0).word();
     return skip_verbs(chain.verbs);
   }
   region_ = memory_->start_of(chain.region);
-  const uint64_t key = word_at(region_, kKeyOffset);
-  const uint64_t floor = word_at(region_, kFloorOffset);
-  if (chain.key != key) {
-    *out_++ = Verdict(Verdict::kWrongKey, 0).word();
-    *out_++ = key;
+  const uint64_t fence_key = word_at(region_, kFenceKeyOffset);
+  const uint64_t min_era = word_at(region_, kMinEraOffset);
+  if (chain.fence_key != fence_key) {
+    *out_++ = AccessResult(AccessResult::kWrongFenceKey, 0).word();
+    *out_++ = fence_key;
     return skip_verbs(chain.verbs);
   }
-  if (chain.era < floor) {
-    *out_++ = Verdict(Verdict::kExpired, floor).word();
+  if (chain.era < min_era) {
+    *out_++ = AccessResult(AccessResult::kExpired, min_era).word();
     return skip_verbs(chain.verbs);
   }
-  *out_++ = Verdict(Verdict::kServed, floor).word();
+  *out_++ = AccessResult(AccessResult::kServed, min_era).word();
   verbs_left_ = chain.verbs;
 }
 

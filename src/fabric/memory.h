@@ -1,7 +1,7 @@
 // A node's memory, and the one thing that can be done to it: serving a message (wire.h).
 //
-// F1: One thread serves, a message at a time, so nobody else changes a key or a floor between a
-//     check and the verbs that it covers.
+// F1: One thread serves, a message at a time, so nobody else changes a fence key or a minimum era
+//     between a check and the verbs that it covers.
 #pragma once
 
 #include <cstddef>
@@ -14,17 +14,17 @@
 
 namespace farlist::fabric {
 
-// A message that `Memory::check` found well formed. Its bytes must not change until it has run.
+// A message that `NodeMemory::check` found well formed. Its bytes must not change until it has run.
 struct CheckedMessage {
   std::span<const std::byte> bytes;
   size_t reply_words;  // The most that its reply can take.
   size_t verbs;        // Each word of a run counts.
 };
 
-class Memory {
+class NodeMemory {
  public:
   // Equal regions of zeros, resident from the start so that no verb waits for a page fault.
-  static Answer<Memory> create(size_t regions, size_t region_bytes);
+  static Answer<NodeMemory> create(size_t regions, size_t region_bytes);
 
   // Nothing for a malformed message. Starts to fetch the words that the verbs address, so checking
   // several messages before running any overlaps their cache misses.
@@ -50,7 +50,7 @@ class Memory {
   // compete for one set of the cache.
   static constexpr size_t kStaggerBytes = kLineBytes;
 
-  Memory(Mapping mapping, size_t regions, size_t region_bytes)
+  NodeMemory(Mapping mapping, size_t regions, size_t region_bytes)
       : mapping_(std::move(mapping)), regions_(regions), region_bytes_(region_bytes) {}
 
   std::byte* start_of(RegionId id) const {
@@ -66,7 +66,7 @@ class Memory {
 // nodes or to crash this one between two verbs. F1 is then the simulator's to keep.
 class Execution {
  public:
-  Execution(Memory& memory, const CheckedMessage& message, uint64_t* reply);
+  Execution(NodeMemory& memory, const CheckedMessage& message, uint64_t* reply);
 
   bool done() const { return next_ == end_; }
   bool between_chains() const { return verbs_left_ == 0; }
@@ -82,7 +82,7 @@ class Execution {
   void run_verbs(size_t count);
   void skip_verbs(size_t count);
 
-  Memory* memory_;
+  NodeMemory* memory_;
   const std::byte* next_;
   const std::byte* end_;
   uint64_t* reply_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Nanos kLeastWaitForStragglers = 100 * kMillisecond;
 
 // A message without chains. A client counts its ids up from zero, so it ignores a late reply.
-constexpr MessageHeader kAreYouThere{.id = UINT32_MAX, .reply_bytes = sizeof(uint64_t)};
+constexpr MessageHeader kEmptyMessage{.id = UINT32_MAX, .reply_bytes = sizeof(uint64_t)};
 
 class Ping final : private Receiver {
  public:
@@ -19,41 +19,41 @@ class Ping final : private Receiver {
         asked_(nodes.size()),
         began_(transport.now()) {}
 
-  size_t run(Nanos patience) {
-    listen(patience);
+  size_t run(Nanos timeout) {
+    listen(timeout);
     if (answered_ == 0) {
       // One silent relay can silence every node.
       for (const NodeId node : awaited_) {
-        if (transport_.try_another_way(node)) to_ask_.push_back(node);
+        if (transport_.try_another_path(node)) to_ask_.push_back(node);
       }
-      if (!to_ask_.empty()) listen(patience);
+      if (!to_ask_.empty()) listen(timeout);
     }
     return answered_;
   }
 
  private:
-  void listen(Nanos patience) {
+  void listen(Nanos timeout) {
     for (progress_at_ = transport_.now(); !awaited_.empty();) {
       for (const NodeId node : std::exchange(to_ask_, {})) {
-        transport_.send(node, std::as_bytes(std::span(&kAreYouThere, 1)));
+        transport_.send(node, std::as_bytes(std::span(&kEmptyMessage, 1)));
       }
       transport_.flush();
-      transport_.wait(give_up_at(patience) - transport_.now());
+      transport_.wait(give_up_at(timeout) - transport_.now());
       const Nanos looked_at = transport_.now();  // Before the poll, in case this process is paused.
       transport_.poll(*this);
       for (const NodeId node : awaited_) {
-        progress_at_ = std::max(progress_at_, transport_.shook_hands_at(node));
+        progress_at_ = std::max(progress_at_, transport_.handshake_sent_at(node));
       }
-      if (looked_at >= give_up_at(patience)) return;
+      if (looked_at >= give_up_at(timeout)) return;
     }
   }
 
   // One failed machine silences at most half of the nodes, and should not hold up every new client
   // for long. But when many clients start together, slow answers foretell more slow ones.
-  Nanos give_up_at(Nanos patience) const {
+  Nanos give_up_at(Nanos timeout) const {
     const bool only_stragglers = answered_ != 0 && 2 * awaited_.size() <= asked_;
     return progress_at_ +
-           (only_stragglers ? std::max(kLeastWaitForStragglers, progress_at_ - began_) : patience);
+           (only_stragglers ? std::max(kLeastWaitForStragglers, progress_at_ - began_) : timeout);
   }
 
   void on_reply(NodeId node, std::span<const uint64_t> /*reply*/) override {
@@ -74,8 +74,8 @@ class Ping final : private Receiver {
 
 }  // namespace
 
-size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos patience) {
-  return Ping(transport, nodes).run(patience);
+size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos timeout) {
+  return Ping(transport, nodes).run(timeout);
 }
 
 }  // namespace farlist::fabric

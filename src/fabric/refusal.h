@@ -1,7 +1,7 @@
 // Why a caller and the process at a node's address would not talk to each other.
 //
-// A refusal comes before either end has proved anything, so a stranger can forge one. It may choose
-// the words of an error, and never decides anything about data.
+// A refusal comes before either end has proved anything, so anyone can forge one. It only
+// chooses the text of an error, and never decides anything about data.
 #pragma once
 
 #include <array>
@@ -37,7 +37,7 @@ constexpr bool is_about_secret(Refusal refusal) {
 std::string_view tell_caller(Refusal refusal);
 
 // For a node, which logs whom it refuses and who refuses it. Each kind of refusal is logged at most
-// once in a few seconds, so that a stranger cannot fill a disk.
+// once in a few seconds, so that an attacker cannot fill a disk.
 class RefusalLog {
  public:
   void refused(const std::string& caller, Refusal refusal);

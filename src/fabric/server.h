@@ -1,4 +1,4 @@
-// How a process becomes a node: it makes a `Memory`, and starts a server on it.
+// How a process becomes a node: it makes a `NodeMemory`, and starts a server on it.
 #pragma once
 
 #include <atomic>
@@ -45,10 +45,10 @@ struct ShmServerSettings {
 };
 
 // Fails while another server of this node lives, even a stopped one.
-Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
-                                                 ServerCounters& counters);
+Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings,
+                                                 NodeMemory& memory, ServerCounters& counters);
 
-// A node's place among relays: see relay/parcel.h.
+// A node's position among relays: see relay/envelope.h.
 struct RelaySettings {
   // Says which process a node is now. It may block, and runs on threads that can outlive the
   // server.
@@ -71,7 +71,7 @@ struct TcpServerSettings {
 };
 
 // The endpoint is HOST:PORT, or [HOST]:PORT for an IPv6 address.
-Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
-                                                 ServerCounters& counters);
+Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings,
+                                                 NodeMemory& memory, ServerCounters& counters);
 
 }  // namespace farlist::fabric

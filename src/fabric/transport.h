@@ -19,14 +19,14 @@ class Receiver {
   // Nothing sent so far will be answered, though it may have run, or may yet. The next send
   // connects anew.
   virtual void on_broken(NodeId node) = 0;
-  // The same, but the fault was on the way, and says nothing about the node.
+  // The same, but the fault was at a relay, and says nothing about the node.
   virtual void on_lost(NodeId node) { on_broken(node); }
 
  protected:
   ~Receiver() = default;
 };
 
-// A client's only way to far memory and to the time: the seam at which the simulator enters.
+// A client's only way to far memory and to the time: the interface that the simulator replaces.
 // One thread at a time. Nothing but `wait` ever blocks, whatever any other process does.
 class Transport {
  public:
@@ -46,15 +46,16 @@ class Transport {
   // Gives up the processor until `poll` may find something, for at most `limit`. May return early.
   virtual void wait(Nanos limit) = 0;
 
-  // To be asked before an overdue node is suspected. True: the fault may have been on the way, and
-  // later messages take another. Nothing sent so far will then be answered.
-  virtual bool try_another_way(NodeId /*node*/) { return false; }
+  // To be asked before an overdue node is suspected. True: the fault may have been at a relay, and
+  // later messages take another path. Nothing sent so far will then be answered.
+  virtual bool try_another_path(NodeId /*node*/) { return false; }
 
-  // When this end last sent its part of a handshake on the way to `node`, or zero. Messages wait
+  // When this end last sent its part of a handshake on the path to `node`, or zero. Messages wait
   // for the handshake, so a node's silence counts from no earlier.
-  virtual Nanos shook_hands_at(NodeId /*node*/) const { return 0; }
+  virtual Nanos handshake_sent_at(NodeId /*node*/) const { return 0; }
 
-  // Why the latest attempt to connect to `node` was refused, if it was. For people only.
+  // Why the latest attempt to connect to `node` was refused, if it was. Only for the text of
+  // errors.
   virtual std::optional<Refusal> refusal(NodeId /*node*/) const { return std::nullopt; }
 
   virtual Nanos now() { return monotonic_now(); }

@@ -10,9 +10,9 @@
 //   verb     | Verb |   or   | Verb | value |   or   | Verb | expected | desired |
 //
 //   reply    | id | answer | answer | ...                   (8-byte words, an answer per chain)
-//   answer   | Verdict kServed | a word for each read and CAS: what the verb found |
-//        or  | Verdict kWrongKey | the region's key |
-//        or  | Verdict kExpired |   or   | Verdict kNoRegion |
+//   answer   | AccessResult kServed | a word for each read and CAS: what the verb found |
+//        or  | AccessResult kWrongFenceKey | the region's fence key |
+//        or  | AccessResult kExpired |   or   | AccessResult kNoRegion |
 //
 // A malformed message changes nothing and breaks the connection.
 #pragma once
@@ -22,7 +22,7 @@
 
 namespace farlist::fabric {
 
-// Raise it with any change to this file, to the handshake, to parcels or to the shm segment.
+// Raise it with any change to this file, to the handshake, to envelopes or to the shm segment.
 // Processes of different versions refuse each other.
 constexpr uint32_t kWireVersion = 3;
 
@@ -34,10 +34,11 @@ constexpr size_t kMaxRegions = 4096;  // Of one node.
 constexpr size_t kMaxMessageBytes = size_t{32} << 10;
 constexpr size_t kMaxReplyBytes = 2 * kMaxMessageBytes;
 
-// The access check: a chain runs only if its key equals the region's first word, and its era is at
-// least the second. Both are ordinary words to the verbs, and zero in a node that has just started.
-constexpr uint32_t kKeyOffset = 0;
-constexpr uint32_t kFloorOffset = 8;
+// The access check: a chain runs only if its fence key equals the region's first word, and its era
+// is at least the second. Both are ordinary words to the verbs, and zero in a node that has just
+// started.
+constexpr uint32_t kFenceKeyOffset = 0;
+constexpr uint32_t kMinEraOffset = 8;
 
 struct MessageHeader {
   uint32_t id;           // Echoed as the reply's first word.
@@ -46,11 +47,10 @@ struct MessageHeader {
 static_assert(sizeof(MessageHeader) == 8);
 
 struct [[gnu::packed]] ChainHeader {
-  uint64_t key;
+  uint64_t fence_key;
   uint64_t era;
   RegionId region;
-  uint16_t verbs;  // A run counts as one. May be zero: such a *probe* only asks whether the check
-                   // passes.
+  uint16_t verbs;  // A run counts as one. With none, the chain is a *probe*: only the check runs.
 };
 static_assert(sizeof(ChainHeader) == 20);
 
@@ -90,21 +90,21 @@ class Verb {
 };
 static_assert(sizeof(Verb) == 4);
 
-// High to low: | the floor that the chain's era was checked against 62 | status 2 |
-class Verdict {
+// High to low: | the minimum era that the chain's era was checked against 62 | status 2 |
+class AccessResult {
  public:
-  enum Status : uint8_t { kServed, kWrongKey, kExpired, kNoRegion };
+  enum Status : uint8_t { kServed, kWrongFenceKey, kExpired, kNoRegion };
 
-  explicit constexpr Verdict(uint64_t word) : word_(word) {}
-  constexpr Verdict(Status status, uint64_t floor) : word_(floor << 2 | status) {}
+  explicit constexpr AccessResult(uint64_t word) : word_(word) {}
+  constexpr AccessResult(Status status, uint64_t min_era) : word_(min_era << 2 | status) {}
 
   constexpr Status status() const { return static_cast<Status>(word_ & 3); }
-  constexpr uint64_t floor() const { return word_ >> 2; }  // Zero unless the key was right.
+  constexpr uint64_t min_era() const { return word_ >> 2; }  // Zero unless the fence key was right.
   constexpr uint64_t word() const { return word_; }
 
  private:
   uint64_t word_;
 };
-static_assert(sizeof(Verdict) == 8);
+static_assert(sizeof(AccessResult) == 8);
 
 }  // namespace farlist::fabric

@@ -8,7 +8,7 @@
 namespace farlist {
 namespace {
 
-using fabric::Verdict;
+using fabric::AccessResult;
 
 Nanos longest_hold(Urgency urgency, const RttEstimator& rtt) {
   const Nanos round_trips =
@@ -117,7 +117,7 @@ void Batcher::send(NodeId node) {
   Peer& peer = peers_[node];
   Message* message = std::exchange(peer.open, nullptr);
   if (message == nullptr) return;
-  // The id, and for each chain a verdict and either its results or a key.
+  // The id, and for each chain an access result and either its results or a key.
   const size_t reply_words = 1 + 2 * message->chain_count + message->reply_words;
   const fabric::MessageHeader header{peer.next_id++,
                                      static_cast<uint32_t>(reply_words * kWordBytes)};
@@ -240,19 +240,19 @@ void Batcher::deliver(NodeId node, Message* message, std::span<const uint64_t> a
   size_t done = 0;
   for (; done < message->chain_count && !answers.empty(); ++done) {
     const Pending& chain = message->chains[done];
-    const Verdict verdict(answers[0]);
-    const bool served = verdict.status() == Verdict::kServed;
+    const AccessResult access(answers[0]);
+    const bool served = access.status() == AccessResult::kServed;
     const size_t words =
-        served ? chain.words : static_cast<size_t>(verdict.status() == Verdict::kWrongKey);
+        served ? chain.words : static_cast<size_t>(access.status() == AccessResult::kWrongFenceKey);
     if (answers.size() <= words) break;
     const std::span<const uint64_t> found = answers.subspan(1, words);
     answers = answers.subspan(1 + words);
 
-    if (verdict.status() == Verdict::kWrongKey) {
+    if (access.status() == AccessResult::kWrongFenceKey) {
       fail(node, chain, Completion::kWrongKey, found[0]);
     } else if (!served) {
-      const bool expired = verdict.status() == Verdict::kExpired;
-      fail(node, chain, expired ? Completion::kExpired : Completion::kUnsent, verdict.floor());
+      const bool expired = access.status() == AccessResult::kExpired;
+      fail(node, chain, expired ? Completion::kExpired : Completion::kUnsent, access.min_era());
     } else {
       if (chain.results.scanner != nullptr) {
         chain.results.scanner(chain.results.target, found);
@@ -260,7 +260,7 @@ void Batcher::deliver(NodeId node, Message* message, std::span<const uint64_t> a
         std::memcpy(chain.results.target, found.data(), found.size_bytes());
       }
       if (chain.batch == nullptr) continue;
-      chain.batch->min_era_ = std::min(chain.batch->min_era_, verdict.floor());
+      chain.batch->min_era_ = std::min(chain.batch->min_era_, access.min_era());
       count_down(*chain.batch);
     }
   }
@@ -293,9 +293,9 @@ void Batcher::watch_timeouts() {
     const Peer& peer = peers_[oldest.node];
     if (peer.awaits(oldest.id)) {
       if (now - std::max(oldest.sent_at, peer.heard_at) < rtt().timeout()) return;
-      if (now - transport_.shook_hands_at(oldest.node) < rtt().timeout()) return;
+      if (now - transport_.handshake_sent_at(oldest.node) < rtt().timeout()) return;
       timely = false;
-      if (transport_.try_another_way(oldest.node)) {
+      if (transport_.try_another_path(oldest.node)) {
         on_lost(oldest.node);
       } else {
         suspect(oldest.node, "it does not answer");

@@ -9,6 +9,7 @@
 #include "fabric/relay/relay.h"
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/session.h"
+#include "message.h"
 
 namespace farlist::fabric {
 namespace {
@@ -16,16 +17,17 @@ namespace {
 using Bytes = std::span<const std::byte>;
 
 constexpr RegionId kRegions = 3;
-constexpr size_t kRegionBytes = 512;
+constexpr size_t kRegionBytes = 2560;  // Room for the longest run of reads.
 
 class Node {
  public:
-  Memory& wiped() {
+  NodeMemory& wiped() {
     std::ranges::fill(words(), 0);
     return memory_;
   }
+  // From the first region's start to the last one's end.
   std::span<uint64_t> words() const {
-    return {memory_.region(0).data(), kRegions * kRegionBytes / sizeof(uint64_t)};
+    return {memory_.region(0).data(), std::to_address(memory_.region(kRegions - 1).end())};
   }
   // The sanitizer does not watch mapped memory, so this looks for stray writes past its end.
   bool kept_within_bounds() const {
@@ -33,9 +35,9 @@ class Node {
   }
 
  private:
-  static constexpr ptrdiff_t kMargin = 256;  // Words, all within the last page.
+  static constexpr ptrdiff_t kMargin = 32;  // Words, all within the last page.
 
-  Memory memory_ = Memory::create(kRegions, kRegionBytes).value();
+  NodeMemory memory_ = NodeMemory::create(kRegions, kRegionBytes).value();
 };
 
 Node node;
@@ -54,7 +56,7 @@ struct Reader final : Receiver {
 
 // A message fits the room that its check announced, and does the same whole as step by step.
 void fuzz_message(Bytes input) {
-  Memory& memory = node.wiped();
+  NodeMemory& memory = node.wiped();
   const std::optional<CheckedMessage> message = memory.check(input);
   if (!message) return;
   FARLIST_CHECK(message->reply_words * sizeof(uint64_t) <= kMaxReplyBytes);
@@ -68,6 +70,33 @@ void fuzz_message(Bytes input) {
   FARLIST_CHECK(std::ranges::equal(node.words(), twin.words()));
 }
 
+// Random bits are hardly ever a verb that lies within a region, least of all a run. So this builds
+// a message from four bytes for each verb, and aims them at a region or just beyond its end.
+// High to low: | word 16 | length of a run 8 | unused 3 | region 2 | new chain 1 | kind 2 |
+void fuzz_verbs(Bytes input) {
+  constexpr uint32_t kWordsAimedAt = kRegionBytes / sizeof(uint64_t) + 2;
+  Message message = Message().chain(0);
+  for (uint32_t bits = 0; input.size() >= sizeof bits; input = input.subspan(sizeof bits)) {
+    std::memcpy(&bits, input.data(), sizeof bits);
+    if ((bits & 4) != 0) message.chain(bits >> 3 & 3);
+    const uint32_t offset = (bits >> 16) % kWordsAimedAt * sizeof(uint64_t);
+    switch (bits & 3) {
+      case Verb::kRead:
+        message.read(offset);
+        break;
+      case Verb::kWrite:
+        message.write(offset, bits);
+        break;
+      case Verb::kCas:
+        message.cas(offset, 0, bits);
+        break;
+      default:
+        message.verb(Verb::run(offset, (bits >> 8 & 0xff) + 1));
+    }
+  }
+  fuzz_message(message.bytes());
+}
+
 // Gives `input` to `take` in pieces, until that returns false.
 void in_pieces(Bytes input, size_t piece_bytes, const auto& take) {
   for (bool open = true; open && !input.empty();) {
@@ -79,26 +108,26 @@ void in_pieces(Bytes input, size_t piece_bytes, const auto& take) {
 
 // What an end that has proved itself can send: any plain bytes.
 void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
-  Memory& memory = node.wiped();
+  NodeMemory& memory = node.wiped();
   ServerCounters counters;
   Reader reader;
-  tcp::Pipes server;
+  tcp::PlainBuffers server;
   tcp::ClientSession client;
   for (int i = 0; i < 4; ++i) client.send({});  // So that it expects replies.
   in_pieces(input, piece_bytes, [&](Bytes piece) {
-    (to_server ? server : client.pipes()).in.append(piece);
+    (to_server ? server : client.buffers()).in.append(piece);
     return to_server ? serve_frames(server, memory, counters) == tcp::Served::kAll
                      : client.deliver(0, reader);
   });
 }
 
-// What a stranger can send, to an end that has come so many flights through a true handshake.
-// Whatever arrives, in whatever pieces, lets nobody in and yields no plain byte.
+// What a peer without the secret can send, to an end that has come so many flights through a true
+// handshake. Whatever arrives, in whatever pieces, lets nobody in and yields no plain byte.
 void fuzz_handshake(Bytes input, bool to_server, size_t flights, size_t piece_bytes) {
-  const tcp::Claim claim = tcp::Claim::on(identity, context);
+  const tcp::PskIdentity psk_identity = tcp::PskIdentity::of_client(identity, context);
   tcp::RecentHellos recent;
-  tcp::NodeCipher server(context, claim, recent);
-  tcp::CallerCipher client(context, claim);
+  tcp::NodeCipher server(context, psk_identity, recent);
+  tcp::CallerCipher client(context, psk_identity);
   const std::array<tcp::Cipher*, 2> hearers = {&server, &client};
   FrameQueue plain;
   FrameQueue flight;
@@ -133,39 +162,39 @@ class FarEnd {
   FarEnd(relay::Relay& relay, std::optional<NodeId> neighbour) {
     std::array<int, 2> ends{};
     FARLIST_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
-    line_.channel = {Descriptor(ends[0]), std::make_unique<NoCipher>()};
+    connection_.channel = {Descriptor(ends[0]), std::make_unique<NoCipher>()};
     relay.adopt({{Descriptor(ends[1]), std::make_unique<NoCipher>()}}, neighbour);
   }
 
   void send(Bytes bytes, bool as_frame) {
-    as_frame ? line_.pipes.out.push(bytes) : line_.pipes.out.append(bytes);
-    std::ignore = line_.transmit();  // The relay may have hung up.
+    as_frame ? connection_.buffers.out.push(bytes) : connection_.buffers.out.append(bytes);
+    std::ignore = connection_.transmit();  // The relay may have hung up.
   }
 
-  // Whatever it was sent itself, a relay sends only parcels that a relay would take.
+  // Whatever it was sent itself, a relay sends only envelopes that a relay would take.
   void check_arrivals() {
     std::array<std::byte, 4096> scratch{};
-    while (line_.receive(scratch).value_or(0) != 0) continue;
-    for (; line_.pipes.in.front(); line_.pipes.in.pop()) {
-      const Bytes parcel = *line_.pipes.in.front();
-      const std::optional<relay::Label> label = relay::label_of(parcel);
-      FARLIST_CHECK(label.has_value());
-      FARLIST_CHECK(parcel.size() <=
-                    (label->outbound() ? relay::kMaxRequestBytes : relay::kMaxParcelBytes));
+    while (connection_.receive(scratch).value_or(0) != 0) continue;
+    for (; connection_.buffers.in.front(); connection_.buffers.in.pop()) {
+      const Bytes envelope = *connection_.buffers.in.front();
+      const std::optional<relay::RouteHeader> route = relay::route_header_of(envelope);
+      FARLIST_CHECK(route.has_value());
+      FARLIST_CHECK(envelope.size() <=
+                    (route->outbound() ? tcp::kMaxRequestFrameBytes : tcp::kMaxReplyFrameBytes));
     }
   }
 
  private:
-  tcp::Line line_;
+  tcp::Connection connection_;
 };
 
-// A fuzzer could hardly guess the node's fingerprint, without which no parcel is served. So that is
-// what zero stands for.
+// A fuzzer could hardly guess the node's fingerprint, without which no envelope is served. So that
+// is what zero stands for.
 std::vector<std::byte> with_fingerprint(Bytes frame) {
   std::vector<std::byte> copy(frame.begin(), frame.end());
-  if (std::optional<relay::Label> label = relay::label_of(frame)) {
-    label->fingerprint ^= identity.fingerprint();
-    std::memcpy(copy.data(), &*label, sizeof *label);
+  if (std::optional<relay::RouteHeader> route = relay::route_header_of(frame)) {
+    route->fingerprint ^= identity.fingerprint();
+    std::memcpy(copy.data(), &*route, sizeof *route);
   }
   return copy;
 }
@@ -176,7 +205,7 @@ void fuzz_relay(Bytes input) {
   constexpr Nanos kTick = 100 * kMillisecond;
   ServerCounters counters;
   tcp::Poller poller = tcp::Poller::create().value();
-  // Node 0 dials nobody.
+  // Node 0 connects to nobody.
   relay::Relay relay(identity, {.columns = 2}, context, poller, node.wiped(), counters);
   std::array<FarEnd, 4> peers{{{relay, {}}, {relay, 1}, {relay, 2}, {relay, {}}}};
   Nanos now = 0;
@@ -187,7 +216,7 @@ void fuzz_relay(Bytes input) {
     input = input.subspan(piece.size());
     const bool framed = (header & 8) != 0;
     peers[header & 3].send(framed ? Bytes(with_fingerprint(piece)) : piece, framed);
-    for (const epoll_event& event : poller.ready()) relay.attend(event.data.u64);
+    for (const epoll_event& event : poller.ready()) relay.handle_event(event.data.u64);
     if ((header & 4) != 0) relay.tick(now += kTick);
   }
   relay.tick(now + kTick);
@@ -195,12 +224,13 @@ void fuzz_relay(Bytes input) {
 }
 
 // High to low: | log of the bytes in a piece 4 | stage 2 | to the server 1 | stream 1 |
-// What is not a stream is parcels for a relay if the second bit is set, and otherwise a message.
-// A stream is plain frames in stage 0. Otherwise it goes to a cipher, after one flight fewer than
-// the stage, or after the whole handshake in stage 3.
+// What is not a stream is envelopes for a relay if the second bit is set, and otherwise a message:
+// raw in an even stage, and built from verbs in an odd one. A stream is plain frames in stage 0.
+// Otherwise it goes to a cipher, after one flight fewer than the stage, or after the whole
+// handshake in stage 3.
 void fuzz(uint8_t choice, Bytes input) {
   if ((choice & 3) == 0) {
-    fuzz_message(input);
+    (choice & 4) != 0 ? fuzz_verbs(input) : fuzz_message(input);
   } else if ((choice & 3) == 2) {
     fuzz_relay(input);
   } else {

@@ -29,36 +29,36 @@ struct End {
   template <typename... Arguments>
   explicit End(Arguments&&... arguments) : cipher(std::forward<Arguments>(arguments)...) {}
 
-  bool hear(Bytes bytes) { return cipher.open(bytes, pipes.in, unsent); }
+  bool hear(Bytes bytes) { return cipher.open(bytes, buffers.in, unsent); }
   std::vector<std::byte> speak() {
-    EXPECT_TRUE(cipher.seal(pipes.out, unsent));
+    EXPECT_TRUE(cipher.seal(buffers.out, unsent));
     return take(unsent);
   }
 
   Kind cipher;
-  Pipes pipes;
+  PlainBuffers buffers;
   FrameQueue unsent;
 };
 
 class HandshakeTest : public testing::Test {
  protected:
-  HandshakeTest() { caller_.pipes.out.append(bytes_of(uint64_t{7})); }
+  HandshakeTest() { caller_.buffers.out.append(bytes_of(uint64_t{7})); }
 
-  bool shake_hands() {
+  bool advance_handshake() {
     return node_.hear(caller_.speak()) && caller_.hear(node_.speak()) &&
            node_.hear(caller_.speak());
   }
 
   const TlsContext context_ = TlsContext::create("sesame").value();
-  const Claim claim_ = Claim::on(kNode, context_);
+  const PskIdentity psk_identity_ = PskIdentity::of_client(kNode, context_);
   RecentHellos recent_;
-  End<CallerCipher> caller_{context_, claim_};
-  End<NodeCipher> node_{context_, claim_, recent_};
+  End<CallerCipher> caller_{context_, psk_identity_};
+  End<NodeCipher> node_{context_, psk_identity_, recent_};
 };
 
 TEST_F(HandshakeTest, TheFirstMessageRidesWithTheCallersFinished) {
-  ASSERT_TRUE(shake_hands());
-  EXPECT_EQ(node_.pipes.in.front_length(), 7);
+  ASSERT_TRUE(advance_handshake());
+  EXPECT_EQ(node_.buffers.in.front_length(), 7);
   EXPECT_TRUE(node_.speak().empty()) << "a ticket";
 }
 
@@ -68,22 +68,22 @@ TEST_F(HandshakeTest, BytesMayArriveOneAtATimeAndAfterAPrompt) {
     for (const std::byte byte : node_.speak()) ASSERT_TRUE(caller_.hear(bytes_of(byte)));
     for (const std::byte byte : caller_.speak()) ASSERT_TRUE(node_.hear(bytes_of(byte)));
   }
-  EXPECT_EQ(node_.pipes.in.front_length(), 7);
+  EXPECT_EQ(node_.buffers.in.front_length(), 7);
 }
 
 TEST_F(HandshakeTest, ANodeLearnsWhichNodeCalls) {
-  Claim claim = claim_;
+  PskIdentity claim = psk_identity_;
   claim.caller = 9;
   End<CallerCipher> neighbour(context_, claim);
   ASSERT_TRUE(node_.hear(neighbour.speak()) && neighbour.hear(node_.speak()) &&
               node_.hear(neighbour.speak()));
-  EXPECT_EQ(node_.cipher.claim().caller, 9);
+  EXPECT_EQ(node_.cipher.psk_identity().caller, 9);
 }
 
 TEST_F(HandshakeTest, AHelloForADeadNodeCannotBeReaddressedToALivingOne) {
-  const Claim on_dead = Claim::on({1, 5, "m5", 6}, context_);
+  const PskIdentity on_dead = PskIdentity::of_client({1, 5, "m5", 6}, context_);
   std::vector<std::byte> hello = End<CallerCipher>(context_, on_dead).speak();
-  std::ranges::copy(bytes_of(claim_), std::ranges::search(hello, bytes_of(on_dead)).begin());
+  std::ranges::copy(bytes_of(psk_identity_), std::ranges::search(hello, bytes_of(on_dead)).begin());
   EXPECT_FALSE(node_.hear(hello));
   EXPECT_EQ(node_.cipher.refusal(), Refusal::kWrongSecret);
 }
@@ -93,14 +93,14 @@ TEST_F(HandshakeTest, ARecordedConversationIsOfNoUseASecondTime) {
   ASSERT_TRUE(node_.hear(hello) && caller_.hear(node_.speak()));
   const std::vector<std::byte> rest = caller_.speak();
 
-  End<NodeCipher> mindful(context_, claim_, recent_);
+  End<NodeCipher> mindful(context_, psk_identity_, recent_);
   EXPECT_FALSE(mindful.hear(hello));
 
   RecentHellos none;
-  End<NodeCipher> forgetful(context_, claim_, none);
+  End<NodeCipher> forgetful(context_, psk_identity_, none);
   EXPECT_FALSE(forgetful.hear(hello) && forgetful.hear(rest));
   EXPECT_FALSE(forgetful.cipher.established());
-  EXPECT_TRUE(forgetful.pipes.in.empty());
+  EXPECT_TRUE(forgetful.buffers.in.empty());
 }
 
 TEST_F(HandshakeTest, NoByteOfAHelloCanBeChanged) {
@@ -109,7 +109,7 @@ TEST_F(HandshakeTest, NoByteOfAHelloCanBeChanged) {
     if (at == 1 || at == 2) continue;  // The record's legacy version, which TLS 1.3 ignores.
     std::vector<std::byte> changed = hello;
     changed[at] ^= std::byte{4};
-    End<NodeCipher> node(context_, claim_, recent_);
+    End<NodeCipher> node(context_, psk_identity_, recent_);
     node.hear(changed);
     EXPECT_FALSE(node.cipher.has_key()) << at;
   }
@@ -144,7 +144,7 @@ TEST_F(HandshakeTest, ACertificateIsNoSubstituteForTheSecret) {
 }
 
 TEST_F(HandshakeTest, AnotherWireVersionIsToldSoOnBothSides) {
-  Claim claim = claim_;
+  PskIdentity claim = psk_identity_;
   ++claim.wire_version;
   EXPECT_FALSE(node_.hear(End<CallerCipher>(context_, claim).speak()));
   EXPECT_EQ(node_.cipher.refusal(), Refusal::kOtherVersion);
@@ -161,33 +161,33 @@ TEST_F(HandshakeTest, ANodeOfTheFirstWireVersionIsKnownByItsChallenge) {
 }
 
 TEST_F(HandshakeTest, ALongConversationChangesKeys) {
-  ASSERT_TRUE(shake_hands());
-  take(node_.pipes.in);
+  ASSERT_TRUE(advance_handshake());
+  take(node_.buffers.in);
   std::set<size_t> sizes;
   for (uint64_t number = 0; number < 300'000; ++number) {
-    caller_.pipes.out.append(bytes_of(number));
+    caller_.buffers.out.append(bytes_of(number));
     const std::vector<std::byte> records = caller_.speak();
     sizes.insert(records.size());
     ASSERT_TRUE(node_.hear(records));
-    ASSERT_EQ(node_.pipes.in.front_length(), number);
-    node_.pipes.in.consume(sizeof number);
+    ASSERT_EQ(node_.buffers.in.front_length(), number);
+    node_.buffers.in.consume(sizeof number);
   }
   EXPECT_EQ(sizes.size(), 2) << "one message must have had a KeyUpdate in front";
 }
 
 // As in an application whose client is a global, and so outlives OpenSSL's own clean-up.
 TEST_F(HandshakeTest, AConnectionMayOutliveOpenSsl) {
-  ASSERT_TRUE(shake_hands());
+  ASSERT_TRUE(advance_handshake());
   EXPECT_EXIT(
       {
-        std::optional<End<CallerCipher>> late(std::in_place, context_, claim_);
+        std::optional<End<CallerCipher>> late(std::in_place, context_, psk_identity_);
         late->speak();
         OPENSSL_cleanup();
-        caller_.pipes.out.append(bytes_of(1));
-        const bool sealed = caller_.cipher.seal(caller_.pipes.out, caller_.unsent);
+        caller_.buffers.out.append(bytes_of(1));
+        const bool sealed = caller_.cipher.seal(caller_.buffers.out, caller_.unsent);
         late.reset();
-        late.emplace(context_, Claim::on(kNode, context_));
-        _exit(sealed || late->cipher.seal(late->pipes.out, late->unsent) ? 1 : 0);
+        late.emplace(context_, PskIdentity::of_client(kNode, context_));
+        _exit(sealed || late->cipher.seal(late->buffers.out, late->unsent) ? 1 : 0);
       },
       testing::ExitedWithCode(0), "");
 }

@@ -15,11 +15,12 @@ class Message {
  public:
   explicit Message(uint32_t id = 0) { append(MessageHeader{id, sizeof(uint64_t)}); }
 
-  Message& chain(RegionId region, uint64_t key = 0, uint64_t era = 0) {
+  Message& chain(RegionId region, uint64_t fence_key = 0, uint64_t era = 0) {
     chain_at_ = bytes_.size();
     fetched_ = 0;
-    append(ChainHeader{key, era, region, 0});
-    grow_reply(2);  // The verdict, and either the first word fetched or a refusal's key.
+    append(ChainHeader{fence_key, era, region, 0});
+    grow_reply(
+        2);  // The access result, and either the first word fetched or a refusal's fence key.
     return *this;
   }
   Message& read(uint32_t offset) { return verb({Verb::kRead, offset}); }

@@ -35,7 +35,7 @@ class RelayTest : public testing::Test {
   void await_relaying() {
     for (;;) {
       const bool answered = !caller_->call(kTarget, Message().chain(0)).empty();
-      if (caller_->transport().try_another_way(kTarget) && answered) return;
+      if (caller_->transport().try_another_path(kTarget) && answered) return;
     }
   }
 
@@ -52,7 +52,7 @@ class RelayTest : public testing::Test {
   uint32_t count_ = 0;
 };
 
-TEST_F(RelayTest, MessagesRunOnceAndInOrderWhileTheWayKeepsChanging) {
+TEST_F(RelayTest, MessagesRunOnceAndInOrderWhileThePathKeepsChanging) {
   constexpr int kChanges = 3;
   constexpr uint32_t kBurst = 50;
   for (int changes = 0; changes < kChanges; ++changes) {
@@ -75,7 +75,7 @@ TEST_F(RelayTest, MessagesRunOnceAndInOrderWhileTheWayKeepsChanging) {
 TEST_F(RelayTest, FrozenRelaysBlockNobody) {
   await_relaying();
   for (const NodeId node : {kEntry, kUsualVia, kOtherVia}) rig_.process(node).freeze();
-  caller_->transport().try_another_way(kTarget);
+  caller_->transport().try_another_path(kTarget);
   EXPECT_THAT(caller_->call(kTarget, increment()), ElementsAre(0, kServed, 0));
   EXPECT_EQ(caller_->breaks(kTarget), 0);
 }
@@ -121,11 +121,11 @@ TEST_F(RelayTest, ADeadTargetIsReportedByTheDirectConnection) {
   }));
 }
 
-TEST_F(RelayTest, AParcelForAnEarlierIncarnationDoesNotRunOnTheNext) {
+TEST_F(RelayTest, AnEnvelopeForAnEarlierIncarnationDoesNotRunOnTheNext) {
   await_relaying();
   rig_.kill(kTarget);
   rig_.start(kTarget, rig_.port(kTarget));
-  send_until_logged(rig_, kTarget, "Refused a parcel");
+  send_until_logged(rig_, kTarget, "Refused an envelope");
   EXPECT_EQ(rig_.counters(kTarget).messages, 0);
   caller_->transport().set_endpoint(kTarget, rig_.peer(kTarget));
   caller_->poll_for(0);
@@ -142,7 +142,7 @@ TEST_F(RelayTest, NorDoesAMessageForTheWrongMachineOnceTheRelaysAreLinked) {
   for (NodeId node = 0; node < kTarget; ++node)
     caller_->transport().set_endpoint(node, rig_.peer(node));
   caller_->transport().set_endpoint(kTarget, misplaced);
-  send_until_logged(rig_, kTarget, "Refused a parcel");
+  send_until_logged(rig_, kTarget, "Refused an envelope");
   EXPECT_EQ(rig_.counters(kTarget).messages, served);
 }
 
@@ -192,7 +192,7 @@ TEST(RelayWire, NoValueCrossesAnyHopInTheClear) {
   for (bool relayed = false; !relayed;) {
     const Caller::Reply reply =
         caller.call(kTarget, Message().chain(0).write(kWord, kValue).read(kWord));
-    relayed = caller.transport().try_another_way(kTarget) && !reply.empty();
+    relayed = caller.transport().try_another_path(kTarget) && !reply.empty();
   }
   for (const Wiretap& tap : taps) EXPECT_THAT(tap.recorded(), Not(HasSubstr("my price")));
   EXPECT_THAT(taps.front().recorded(), testing::StartsWith("\x16\x03"));  // A TLS handshake.

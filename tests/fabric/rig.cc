@@ -97,7 +97,7 @@ std::string Rig::log(NodeId node) const {
 
 void Rig::be_node(NodeId node, uint16_t port, Board& board) {
   if (settings_.session_per_node) setsid();
-  Memory memory = must(Memory::create(settings_.regions, settings_.region_bytes));
+  NodeMemory memory = must(NodeMemory::create(settings_.regions, settings_.region_bytes));
   const RelaySettings relay{settings_.relay_columns, [this](NodeId other) { return peer(other); }};
   const std::unique_ptr<Server> server = must(
       settings_.kind == Kind::kShm

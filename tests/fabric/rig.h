@@ -139,6 +139,6 @@ class Caller final : private Receiver {
   std::map<NodeId, size_t> losses_;
 };
 
-constexpr uint64_t kServed = Verdict(Verdict::kServed, 0).word();
+constexpr uint64_t kServed = AccessResult(AccessResult::kServed, 0).word();
 
 }  // namespace farlist::fabric

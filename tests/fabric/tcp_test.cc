@@ -25,8 +25,8 @@ class TcpTest : public testing::Test {
  protected:
   TcpTest() { rig_.start(0); }
 
-  Descriptor stranger() const {
-    return Address::resolve(rig_.endpoint(0)).and_then(connect_to).value();
+  Descriptor bare_socket() const {
+    return SocketAddress::resolve(rig_.endpoint(0)).and_then(connect_to).value();
   }
 
   bool gets_closed(const Descriptor& socket, FrameQueue out = {}) const {
@@ -159,7 +159,7 @@ TEST_F(TcpTest, NoValueCrossesTheWireInTheClear) {
 
 // It waits for a challenge, and answers that with a frame of 64 bytes.
 TEST_F(TcpTest, AClientOfTheFirstWireVersionIsRecognised) {
-  const Descriptor socket = stranger();
+  const Descriptor socket = bare_socket();
   std::array<std::byte, sizeof(Notice)> challenge{};
   ASSERT_TRUE(Caller(rig_.connect()).poll_until([&] { return receive(socket, challenge) != 0; }));
   EXPECT_EQ(std::memcmp(challenge.data(), "\x28\0\0\0\0\0\0\0farltcp1", 16), 0);
@@ -170,7 +170,7 @@ TEST_F(TcpTest, AClientOfTheFirstWireVersionIsRecognised) {
 }
 
 TEST(Listening, BeyondLoopbackNeedsASecretAndAnAddressToAdvertise) {
-  Memory memory = Memory::create(1, 4096).value();
+  NodeMemory memory = NodeMemory::create(1, 4096).value();
   ServerCounters counters;
   EXPECT_THAT(start_tcp_server({.host = "0.0.0.0"}, memory, counters).error(), HasSubstr("secret"));
   EXPECT_THAT(start_tcp_server({.host = "0.0.0.0", .secret = "s"}, memory, counters).error(),
@@ -178,7 +178,7 @@ TEST(Listening, BeyondLoopbackNeedsASecretAndAnAddressToAdvertise) {
 }
 
 TEST(Listening, AHostMayBeNamed) {
-  Memory memory = Memory::create(1, 4096).value();
+  NodeMemory memory = NodeMemory::create(1, 4096).value();
   ServerCounters counters;
   const auto server = start_tcp_server({.host = "localhost"}, memory, counters).value();
   EXPECT_THAT(server->endpoint(), testing::StartsWith("localhost:"));
@@ -199,41 +199,41 @@ TEST_F(TcpTest, ADeadNodeOrABadAddressIsNoRefusal) {
 TEST_F(TcpTest, AMessageInPlaceOfTheHandshakeClosesTheConnection) {
   FrameQueue out;
   out.push(probe().bytes());
-  EXPECT_TRUE(gets_closed(stranger(), std::move(out)));
+  EXPECT_TRUE(gets_closed(bare_socket(), std::move(out)));
   EXPECT_EQ(rig_.counters(0).messages, 0);
 }
 
-TEST_F(TcpTest, ASilentStrangerIsClosed) { EXPECT_TRUE(gets_closed(stranger())); }
+TEST_F(TcpTest, ASilentUnauthenticatedPeerIsClosed) { EXPECT_TRUE(gets_closed(bare_socket())); }
 
-TEST_F(TcpTest, StrangersNeitherEvictAClientNorKeepOneOut) {
+TEST_F(TcpTest, UnauthenticatedPeersNeitherEvictAClientNorKeepOneOut) {
   const rlimit few{.rlim_cur = 40, .rlim_max = 40};
   ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
   Caller regular(rig_.connect());
   regular.call(0, probe());
-  const Nanos first_handshake = regular.transport().shook_hands_at(0);
+  const Nanos first_handshake = regular.transport().handshake_sent_at(0);
 
   const auto hello = [&](const std::string& secret) {
     const TlsContext context = TlsContext::create(secret).value();
     FrameQueue nothing;
     FrameQueue bytes;
-    CallerCipher(context, Claim::on(rig_.identity(0), context)).seal(nothing, bytes);
+    CallerCipher(context, PskIdentity::of_client(rig_.identity(0), context)).seal(nothing, bytes);
     return std::vector(bytes.bytes().begin(), bytes.bytes().end());
   };
   const std::vector<std::byte> overheard = hello("sesame");
   const std::vector<std::byte> unfinished(overheard.begin(), overheard.end() - 1);
   const std::vector<std::byte> garbage(100, std::byte{'x'});
   for (const auto& words : {{}, unfinished, garbage, hello("guess"), overheard}) {
-    std::deque<Descriptor> strangers;
-    while (strangers.size() < 300) {
+    std::deque<Descriptor> peers;
+    while (peers.size() < 300) {
       FrameQueue out;
       out.append(words);
-      const Descriptor& socket = strangers.emplace_back(stranger());
+      const Descriptor& socket = peers.emplace_back(bare_socket());
       while (!out.empty() && transmit(socket, out)) continue;
     }
     EXPECT_THAT(Caller(rig_.connect()).call(0, probe()), ElementsAre(0, kServed));
     EXPECT_THAT(regular.call(0, probe()), ElementsAre(0, kServed));
   }
-  EXPECT_EQ(regular.transport().shook_hands_at(0), first_handshake);
+  EXPECT_EQ(regular.transport().handshake_sent_at(0), first_handshake);
   EXPECT_LT(std::ranges::count(rig_.log(0), '\n'), 50);
 }
 

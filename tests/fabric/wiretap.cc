@@ -20,9 +20,11 @@ void await(const Descriptor& socket, short events) {
 Wiretap::Wiretap(const std::string& target, uint16_t port)
     : tape_(memfd_create("tape", 0)),
       orders_(static_cast<std::atomic<Meddling>*>(shared_zeros(2 * sizeof(*orders_)))) {
-  const Descriptor listener =
-      tcp::Address::resolve(tcp::make_endpoint("127.0.0.1", port)).and_then(tcp::listen_at).value();
-  endpoint_ = tcp::make_endpoint("127.0.0.1", tcp::Address::of_socket(listener.get())->port());
+  const Descriptor listener = tcp::SocketAddress::resolve(tcp::make_endpoint("127.0.0.1", port))
+                                  .and_then(tcp::listen_at)
+                                  .value();
+  endpoint_ =
+      tcp::make_endpoint("127.0.0.1", tcp::SocketAddress::of_socket(listener.get())->port());
   process_.emplace([&] { run(listener, target); });
 }
 
@@ -43,10 +45,10 @@ void Wiretap::run(const Descriptor& listener, const std::string& target) const {
       sockets.insert(sockets.end(), {{call.caller.get(), POLLIN}, {call.node.get(), POLLIN}});
     }
     poll(sockets.data(), sockets.size(), -1);
-    tcp::Address from;
+    tcp::SocketAddress from;
     if (Descriptor caller = tcp::accept_from(listener, from)) {
-      calls.push_back(
-          {std::move(caller), tcp::Address::resolve(target).and_then(tcp::connect_to).value()});
+      calls.push_back({std::move(caller),
+                       tcp::SocketAddress::resolve(target).and_then(tcp::connect_to).value()});
     }
     std::erase_if(calls, [&](const Call& call) {
       return !pass(call.caller, call.node, kToNode) || !pass(call.node, call.caller, kToCaller);

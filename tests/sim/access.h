@@ -45,7 +45,7 @@ class Cursor {
 
   void open_chain() {
     const auto chain = take<fabric::ChainHeader>();
-    access_ = {chain.region, FenceKey(chain.key), chain.era};
+    access_ = {chain.region, FenceKey(chain.fence_key), chain.era};
     verbs_left_ = chain.verbs;
   }
   // A run is given as one read after another.

@@ -6,15 +6,16 @@ namespace farlist::sim {
 namespace {
 
 // Mapping fresh memory would cost more than a whole schedule.
-thread_local std::vector<fabric::Memory> spare_memories;
+thread_local std::vector<fabric::NodeMemory> spare_memories;
 
-fabric::Memory memory_of(size_t regions, size_t region_bytes) {
-  const auto spare = std::ranges::find_if(spare_memories, [&](const fabric::Memory& memory) {
+fabric::NodeMemory memory_of(size_t regions, size_t region_bytes) {
+  const auto spare = std::ranges::find_if(spare_memories, [&](const fabric::NodeMemory& memory) {
     return memory.regions() == regions && memory.region_bytes() == region_bytes;
   });
-  if (spare == spare_memories.end()) return fabric::Memory::create(regions, region_bytes).value();
+  if (spare == spare_memories.end())
+    return fabric::NodeMemory::create(regions, region_bytes).value();
   std::swap(*spare, spare_memories.back());
-  fabric::Memory memory = std::move(spare_memories.back());
+  fabric::NodeMemory memory = std::move(spare_memories.back());
   spare_memories.pop_back();
   return memory;
 }

@@ -23,7 +23,7 @@ struct Node {
 
   NodeInfo info;
   size_t machine;
-  fabric::Memory memory;
+  fabric::NodeMemory memory;
   State state = kUp;
   bool was_frozen = false;
   std::vector<Connection*> connections;

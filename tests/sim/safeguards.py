@@ -46,7 +46,7 @@ SAFEGUARDS = {
     "doubt-without-an-answer": [Edit(VERSIONED, "|| (unanswered && sending.left)", "")],
     "settling-before-absent": [Edit("src/list/harris.cc", "at.deciding_entry().settled()", "true")],
     "wrap-guard": [Edit("src/list/harris.cc", "Eras::begins_segment(desired) &&", "false &&")],
-    "minimum-era": [Edit("src/fabric/memory.cc", "chain.era < floor", "false")],
+    "minimum-era": [Edit("src/fabric/memory.cc", "chain.era < min_era", "false")],
     "fresh-retire-era": [Edit("src/slots/allocator.cc", "retired_in(now.era())", "retired_in(attempt.era())")],
     "claim": [Edit("src/slots/allocator.cc", "if (!request.won) continue;", "")],
     "staged-claim": [Edit("src/slots/new_entry.cc", "&& claim_.won()", "")],

@@ -15,10 +15,10 @@ constexpr size_t kReadBytes = 4 * kMaxReplyBytes;
 constexpr Nanos kCheckPeriod = 25 * kMillisecond;
 constexpr uint32_t kSilentChecksUntilAvoided = 4;
 constexpr uint32_t kSilentChecksUntilClosed = 60;
-constexpr Nanos kDialPeriod = 250 * kMillisecond;
-constexpr Nanos kDialStepPeriod = 2 * kMillisecond;
+constexpr Nanos kConnectPeriod = 250 * kMillisecond;
+constexpr Nanos kConnectStepPeriod = 2 * kMillisecond;
 
-// Leaves room to count upwards for ever.
+// The first client number (Y3). It is small enough that counting up from it never overflows.
 uint64_t random_start() {
   std::random_device entropy;
   return std::uniform_int_distribution<uint64_t>()(entropy) >> 2;
@@ -27,7 +27,7 @@ uint64_t random_start() {
 }  // namespace
 
 Relay::Relay(const Identity& self, const RelaySettings& settings, const tcp::TlsContext& context,
-             tcp::Poller& poller, Memory& memory, ServerCounters& counters)
+             tcp::Poller& poller, NodeMemory& memory, ServerCounters& counters)
     : self_(self.node),
       fingerprint_(self.fingerprint()),
       grid_{settings.columns},
@@ -38,118 +38,120 @@ Relay::Relay(const Identity& self, const RelaySettings& settings, const tcp::Tls
       scratch_(std::make_unique_for_overwrite<std::byte[]>(kReadBytes)),
       next_tag_(kLeastTag + random_start()) {
   for (NodeId node = 0; node < self_; ++node) {
-    if (grid_.linked(node, self_)) diallers_.emplace_back(self, node, settings.locate, context);
+    if (grid_.linked(node, self_)) connectors_.emplace_back(self, node, settings.locate, context);
   }
 }
 
-Relay::Link* Relay::find(uint64_t tag) {
+Relay::RelayLink* Relay::find(uint64_t tag) {
   const auto found = links_.find(tag);
   return found == links_.end() ? nullptr : &found->second;
 }
 
-Relay::Link* Relay::link_to(NodeId neighbour) {
+Relay::RelayLink* Relay::link_to(NodeId neighbour) {
   const auto found = neighbours_.find(neighbour);
   return found == neighbours_.end() ? nullptr : find(found->second);
 }
 
-void Relay::befriend(Link& link, NodeId neighbour) {
-  if (const Link* old = link_to(neighbour)) close(*old);  // Y2
+void Relay::register_neighbour(RelayLink& link, NodeId neighbour) {
+  if (const RelayLink* old = link_to(neighbour)) close(*old);  // Y2
   link.neighbour = neighbour;
   neighbours_[neighbour] = link.tag;
 }
 
-void Relay::close(const Link& link) {
+void Relay::close(const RelayLink& link) {
   if (link.neighbour) neighbours_.erase(*link.neighbour);
   links_.erase(uint64_t{link.tag});
 }
 
-void Relay::adopt(tcp::Line line, std::optional<NodeId> neighbour) {
+void Relay::adopt(tcp::Connection connection, std::optional<NodeId> neighbour) {
   if (neighbour == self_) return;
   const uint64_t tag = next_tag_++;
-  Link& link = links_.emplace(tag, Link{tag, std::move(line)}).first->second;
-  if (neighbour) befriend(link, *neighbour);
-  link.listed = true;  // It may be owed something still.
+  RelayLink& link = links_.emplace(tag, RelayLink{tag, std::move(connection)}).first->second;
+  if (neighbour) register_neighbour(link, *neighbour);
+  link.listed = true;  // Replies may already be waiting in its buffer.
   unsent_.push_back(tag);
-  if (!poller_.watch(link.line.channel.socket(), EPOLLIN, tag) || !unpack(link)) close(link);
+  if (!poller_.watch(link.connection.channel.socket(), EPOLLIN, tag) || !unpack(link)) close(link);
 }
 
-void Relay::attend(uint64_t tag) {
-  Link* link = find(tag);
+void Relay::handle_event(uint64_t tag) {
+  RelayLink* link = find(tag);
   if (link == nullptr) return;
   link->silent_checks = 0;
-  if (!link->line.receive({scratch_.get(), kReadBytes}) || !unpack(*link)) {
+  if (!link->connection.receive({scratch_.get(), kReadBytes}) || !unpack(*link)) {
     close(*link);
   }
 }
 
-// False means close it.
-bool Relay::unpack(Link& link) {
-  for (FrameQueue& in = link.line.pipes.in; in.front_length() <= kMaxParcelBytes; in.pop()) {
+// Handles each whole envelope that has arrived. False means that the link must be closed.
+bool Relay::unpack(RelayLink& link) {
+  for (FrameQueue& in = link.connection.buffers.in; in.front_length() <= tcp::kMaxReplyFrameBytes;
+       in.pop()) {
     const auto frame = in.front();
     if (!frame) return true;
-    const std::optional<Label> label = label_of(*frame);
-    if (!label || !accept(link, *label, frame->subspan(sizeof(Label)))) return false;
+    const std::optional<RouteHeader> route = route_header_of(*frame);
+    if (!route || !accept(link, *route, frame->subspan(sizeof(RouteHeader)))) return false;
   }
   return false;
 }
 
-bool Relay::accept(Link& from, Label label, std::span<const std::byte> contents) {
-  if (label.kind == Label::kGreeting) return from.neighbour == label.origin;
-  if (label.outbound()) {
+bool Relay::accept(RelayLink& from, RouteHeader route, std::span<const std::byte> contents) {
+  if (route.kind == RouteHeader::kHeartbeat) return from.neighbour == route.origin;
+  if (route.outbound()) {
     if (contents.size() > kMaxMessageBytes) return false;
     if (!from.neighbour) {
-      if (label.origin != self_) return false;
-      label.client = from.tag;
+      if (route.origin != self_) return false;
+      route.client = from.tag;
     }
-    pass_on(label, contents);
+    forward(route, contents);
   } else {
     if (!from.neighbour) return false;
-    pass_back(label, contents);
+    send_back(route, contents);
   }
   return true;
 }
 
-void Relay::pass_on(Label label, std::span<const std::byte> contents) {
-  if (label.target == self_) return serve(label, contents);
-  Link* next = link_to(label.via == self_ ? label.target : label.via);
+void Relay::forward(RouteHeader route, std::span<const std::byte> contents) {
+  if (route.target == self_) return serve(route, contents);
+  RelayLink* next = link_to(route.via == self_ ? route.target : route.via);
   if (next != nullptr && next->silent_checks <= kSilentChecksUntilAvoided) {  // Y1
-    return put(*next, label, contents);
+    return put(*next, route, contents);
   }
-  label.kind = Label::kReturned;
-  pass_back(label, {});
+  route.kind = RouteHeader::kReturned;
+  send_back(route, {});
 }
 
-void Relay::pass_back(const Label& label, std::span<const std::byte> contents) {
-  Link* next = label.origin == self_ ? find(label.client)
-                                     : link_to(label.via == self_ ? label.origin : label.via);
-  if (next != nullptr) put(*next, label, contents);
+void Relay::send_back(const RouteHeader& route, std::span<const std::byte> contents) {
+  RelayLink* next = route.origin == self_ ? find(route.client)
+                                          : link_to(route.via == self_ ? route.origin : route.via);
+  if (next != nullptr) put(*next, route, contents);
 }
 
-void Relay::serve(Label label, std::span<const std::byte> message) {
+void Relay::serve(RouteHeader route, std::span<const std::byte> message) {
   size_t words = 0;
-  if (label.fingerprint != fingerprint_) {  // Y4
-    log_.refused(fmt::format("a parcel from a client of node {}", label.origin),
+  if (route.fingerprint != fingerprint_) {  // Y4
+    log_.refused(fmt::format("an envelope from a client of node {}", route.origin),
                  Refusal::kOtherIncarnation);
-    label.kind = Label::kReturned;
-  } else if (label.kind == Label::kProbe) {
-    label.kind = Label::kEcho;
+    route.kind = RouteHeader::kReturned;
+  } else if (route.kind == RouteHeader::kProbe) {
+    route.kind = RouteHeader::kEcho;
   } else if (const std::optional<CheckedMessage> checked = memory_.check(message)) {
     words = memory_.run(*checked, reply_.data());
     counters_.add(1, checked->verbs);
-    label.kind = Label::kReply;
+    route.kind = RouteHeader::kReply;
   } else {
-    label.kind = Label::kReturned;  // The link is shared, so one client's fault must not break it.
+    route.kind =
+        RouteHeader::kReturned;  // The link is shared, so one client's fault must not break it.
   }
-  pass_back(label, std::as_bytes(std::span(reply_).first(words)));
+  send_back(route, std::as_bytes(std::span(reply_).first(words)));
 }
 
-void Relay::put(Link& link, const Label& label, std::span<const std::byte> contents) {
-  FrameQueue& out = link.line.pipes.out;
+void Relay::put(RelayLink& link, const RouteHeader& route, std::span<const std::byte> contents) {
+  FrameQueue& out = link.connection.buffers.out;
   if (out.bytes().size() >= kMaxBacklogBytes) return;
-  std::byte* frame = out.reserve_frame(sizeof label + contents.size());
-  std::memcpy(frame, &label, sizeof label);
-  std::ranges::copy(contents, frame + sizeof label);
-  out.commit_frame(sizeof label + contents.size());
+  std::byte* frame = out.reserve_frame(sizeof route + contents.size());
+  std::memcpy(frame, &route, sizeof route);
+  std::ranges::copy(contents, frame + sizeof route);
+  out.commit_frame(sizeof route + contents.size());
   if (!std::exchange(link.listed, true)) unsent_.push_back(link.tag);
 }
 
@@ -158,45 +160,48 @@ Nanos Relay::tick(Nanos now) {
     next_check_ = now + kCheckPeriod;
     check_neighbours();
   }
-  if (now >= next_dial_) next_dial_ = now + (dial(now) ? kDialStepPeriod : kDialPeriod);
+  if (now >= next_connect_)
+    next_connect_ = now + (connect_neighbours(now) ? kConnectStepPeriod : kConnectPeriod);
   if (now >= next_send_ && !unsent_.empty()) {
     next_send_ = now + kTickPerNeighbour * std::max<Nanos>(1, std::ssize(neighbours_));
     send_gathered();
   }
-  return std::min({next_check_, next_dial_, unsent_.empty() ? next_check_ : next_send_});
+  return std::min({next_check_, next_connect_, unsent_.empty() ? next_check_ : next_send_});
 }
 
 void Relay::send_gathered() {
   std::erase_if(unsent_, [&](uint64_t tag) {
-    Link* link = find(tag);
+    RelayLink* link = find(tag);
     if (link == nullptr) return true;
-    if (link->line.pipes.out.bytes().size() >= kMaxBacklogBytes || !link->line.transmit()) {
+    if (link->connection.buffers.out.bytes().size() >= kMaxBacklogBytes ||
+        !link->connection.transmit()) {
       close(*link);  // Y1
       return true;
     }
-    link->listed = !link->line.all_sent();
+    link->listed = !link->connection.all_sent();
     return !link->listed;
   });
 }
 
 void Relay::check_neighbours() {
-  std::vector<const Link*> silent;
+  std::vector<const RelayLink*> silent;
   for (const auto& [neighbour, tag] : neighbours_) {
-    Link& link = *find(tag);
-    put(link, {.origin = self_, .target = neighbour, .kind = Label::kGreeting});
+    RelayLink& link = *find(tag);
+    put(link, {.origin = self_, .target = neighbour, .kind = RouteHeader::kHeartbeat});
     if (++link.silent_checks > kSilentChecksUntilClosed) silent.push_back(&link);
   }
-  for (const Link* link : silent) close(*link);  // Y1
+  for (const RelayLink* link : silent) close(*link);  // Y1
 }
 
 // Returns whether any attempt is under way.
-bool Relay::dial(Nanos now) {
+bool Relay::connect_neighbours(Nanos now) {
   bool busy = false;
-  for (Dialler& dialler : diallers_) {
-    const NodeId neighbour = dialler.neighbour();
+  for (Connector& connector : connectors_) {
+    const NodeId neighbour = connector.neighbour();
     if (neighbours_.contains(neighbour)) continue;
-    if (std::optional<tcp::Line> line = dialler.step(now, log_)) adopt(std::move(*line), neighbour);
-    busy |= dialler.busy();
+    if (std::optional<tcp::Connection> connection = connector.step(now, log_))
+      adopt(std::move(*connection), neighbour);
+    busy |= connector.busy();
   }
   return busy;
 }

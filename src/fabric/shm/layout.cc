@@ -5,13 +5,13 @@
 
 namespace farlist::fabric::shm {
 
-void NodeSign::rouse() {
+void NodeStatus::wake() {
   Sleep expected = kAsleep;
-  sleep.compare_exchange_strong(expected, kRoused);
+  sleep.compare_exchange_strong(expected, kWoken);
   syscall(SYS_futex, &sleep, FUTEX_WAKE, 1, nullptr, nullptr, 0);
 }
 
-void NodeSign::sleep_until_roused() {
+void NodeStatus::sleep_until_woken() {
   while (sleep.load() == kAsleep) {
     syscall(SYS_futex, &sleep, FUTEX_WAIT, kAsleep, nullptr, nullptr, 0);
   }

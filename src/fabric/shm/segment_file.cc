@@ -11,24 +11,25 @@ namespace {
 
 constexpr int kAdviseCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1, which glibc 2.36 does not name.
 
-using Heading = std::array<uint64_t, 2>;
-constexpr Heading kHeading = {shm::Lobby::kMagic, kWireVersion};
+using Preamble = std::array<uint64_t, 2>;
+constexpr Preamble kPreamble = {shm::SegmentHeader::kMagic, kWireVersion};
 
 std::string path_of(const std::string& name) { return "/dev/shm/" + name; }
 
-bool set_lock(const Descriptor& file, shm::PlaceId place, short type) {
-  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = place, .l_len = 1};
+bool set_lock(const Descriptor& file, shm::AreaId area, short type) {
+  struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = area, .l_len = 1};
   return fcntl(file.get(), F_OFD_SETLK, &range) == 0;
 }
 
 // Anybody can make a file of this name once ours has gone, as it has after a reboot.
 bool is_our_segment(const Descriptor& file) {
   struct stat status = {};
-  Heading heading{};
+  Preamble preamble{};
   return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
          status.st_uid == geteuid() && status.st_nlink == 1 &&
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
-         pread(file.get(), &heading, sizeof(heading), 0) == sizeof(heading) && heading == kHeading;
+         pread(file.get(), &preamble, sizeof(preamble), 0) == sizeof(preamble) &&
+         preamble == kPreamble;
 }
 
 }  // namespace
@@ -37,8 +38,8 @@ Answer<void> create_shm_segment(const std::string& name) {
   const Descriptor file(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file) return system_failure("cannot create {}", path_of(name));
   if (ftruncate(file.get(), shm::kSegmentBytes) != 0 ||
-      fallocate(file.get(), 0, 0, offsetof(shm::Lobby, desks)) != 0 ||
-      pwrite(file.get(), &kHeading, sizeof(kHeading), 0) != sizeof(kHeading)) {
+      fallocate(file.get(), 0, 0, offsetof(shm::SegmentHeader, inboxes)) != 0 ||
+      pwrite(file.get(), &kPreamble, sizeof(kPreamble), 0) != sizeof(kPreamble)) {
     auto failed = system_failure("cannot set up {}", path_of(name));
     remove_shm_segment(name);
     return failed;
@@ -56,9 +57,9 @@ Answer<SegmentFile> SegmentFile::open(const std::string& name) {
   if (!is_our_segment(file)) {
     return failure("{} is not a private segment of this version of farlist", path_of(name));
   }
-  Answer<Mapping> lobby = Mapping::of_file(file.get(), 0, sizeof(Lobby));
-  FARLIST_TRY(lobby);
-  return SegmentFile(std::move(file), std::move(*lobby));
+  Answer<Mapping> header = Mapping::of_file(file.get(), 0, sizeof(SegmentHeader));
+  FARLIST_TRY(header);
+  return SegmentFile(std::move(file), std::move(*header));
 }
 
 Answer<void> SegmentFile::allocate(size_t offset, size_t bytes) const {
@@ -78,9 +79,9 @@ Answer<void> SegmentFile::allocate_huge_page(size_t offset) const {
   });
 }
 
-bool SegmentFile::try_hold(PlaceId place) const { return set_lock(file_, place, F_WRLCK); }
+bool SegmentFile::try_hold(AreaId area) const { return set_lock(file_, area, F_WRLCK); }
 
-void SegmentFile::release(PlaceId place) const { set_lock(file_, place, F_UNLCK); }
+void SegmentFile::release(AreaId area) const { set_lock(file_, area, F_UNLCK); }
 
 }  // namespace shm
 }  // namespace farlist::fabric

@@ -9,12 +9,12 @@
 
 namespace farlist::fabric::shm {
 
-// An open segment, with its lobby mapped.
+// An open segment, with its header mapped.
 class SegmentFile {
  public:
   static Answer<SegmentFile> open(const std::string& name);
 
-  Lobby& lobby() const { return *reinterpret_cast<Lobby*>(lobby_.data()); }
+  SegmentHeader& header() const { return *reinterpret_cast<SegmentHeader*>(header_.data()); }
 
   Answer<Mapping> map(size_t offset, size_t bytes) const {
     return Mapping::of_file(file_.get(), offset, bytes);
@@ -25,15 +25,16 @@ class SegmentFile {
   // The same for the huge page around `offset`, which becomes one if the kernel can make it so.
   Answer<void> allocate_huge_page(size_t offset) const;
 
-  // Never waits. The kernel releases a place when this file is closed or its process ends.
-  bool try_hold(PlaceId place) const;
-  void release(PlaceId place) const;
+  // Never waits. The kernel releases an area when this file is closed or its process ends.
+  bool try_hold(AreaId area) const;
+  void release(AreaId area) const;
 
  private:
-  SegmentFile(Descriptor file, Mapping lobby) : file_(std::move(file)), lobby_(std::move(lobby)) {}
+  SegmentFile(Descriptor file, Mapping header)
+      : file_(std::move(file)), header_(std::move(header)) {}
 
   Descriptor file_;
-  Mapping lobby_;
+  Mapping header_;
 };
 
 }  // namespace farlist::fabric::shm

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "fabric/pacer.h"
+#include "fabric/idle_strategy.h"
 #include "fabric/shm/clock.h"
 #include "fabric/shm/layout.h"
 #include "fabric/shm/segment_file.h"
@@ -27,8 +27,8 @@ constexpr size_t kPrefetchBytes = 16 * kLineBytes;  // The processor's own prefe
 // A client's turn ends with the message that passes this, so a bulk sender delays others by one.
 constexpr size_t kTurnBytes = 2048;
 
-// A bell stays rung this long, so that a busy client need not ring it for each message.
-constexpr Nanos kBellRingsFor = 100 * kMicrosecond;
+// A doorbell stays rung this long, so that a busy client need not ring it for each message.
+constexpr Nanos kDoorbellRingsFor = 100 * kMicrosecond;
 
 constexpr Nanos kMaxLatency = kSecond;
 
@@ -38,20 +38,20 @@ void prefetch_block(const Block& block, size_t payload_bytes) {
 
 class ShmServer final : public Server {
  public:
-  ShmServer(const ShmServerSettings& settings, SegmentFile file, Mapping places, Memory& memory,
+  ShmServer(const ShmServerSettings& settings, SegmentFile file, Mapping areas, NodeMemory& memory,
             ServerCounters& counters)
       : settings_(settings),
         node_(settings.identity.node),
         file_(std::move(file)),
-        places_(std::move(places)),
-        sign_(file_.lobby().signs[settings.identity.node]),
-        desk_(file_.lobby().desks[settings.identity.node]),
+        areas_(std::move(areas)),
+        status_(file_.header().statuses[settings.identity.node]),
+        inbox_(file_.header().inboxes[settings.identity.node]),
         memory_(memory),
         counters_(counters) {}
 
   ~ShmServer() override {
     stopping_ = true;
-    sign_.rouse();
+    status_.wake();
     if (thread_.joinable()) thread_.join();
   }
 
@@ -61,7 +61,7 @@ class ShmServer final : public Server {
     std::promise<Answer<void>> promise;
     std::future<Answer<void>> started = promise.get_future();
     thread_ = std::thread([this, promise = std::move(promise)]() mutable {
-      const Answer<void> begun = begin_life();
+      const Answer<void> begun = begin_generation();
       promise.set_value(begun);
       if (begun) serve();
     });
@@ -69,107 +69,109 @@ class ShmServer final : public Server {
   }
 
  private:
-  struct Job {
-    PlaceId place;
-    Ticket ticket;
+  struct Request {
+    AreaId area;
+    RingEntry entry;
     std::optional<CheckedMessage> message;
   };
 
-  // Has the kernel end the life when this thread ends. That displaces the C library's list of
+  // Has the kernel end the generation when this thread ends. That displaces the C library's list of
   // robust mutexes, of which this thread takes none.
-  Answer<void> begin_life() {
-    const auto to_life =
-        reinterpret_cast<intptr_t>(&sign_.life) - reinterpret_cast<intptr_t>(&obituary_);
-    obituary_.next = &obituaries_.list;
-    obituaries_ = {.list = {&obituary_}, .futex_offset = to_life, .list_op_pending = nullptr};
-    if (syscall(SYS_set_robust_list, &obituaries_, sizeof(obituaries_)) != 0) {
+  Answer<void> begin_generation() {
+    const auto to_generation = reinterpret_cast<intptr_t>(&status_.generation) -
+                               reinterpret_cast<intptr_t>(&robust_entry_);
+    robust_entry_.next = &robust_list_.list;
+    robust_list_ = {
+        .list = {&robust_entry_}, .futex_offset = to_generation, .list_op_pending = nullptr};
+    if (syscall(SYS_set_robust_list, &robust_list_, sizeof(robust_list_)) != 0) {
       return system_failure("cannot register a robust futex");
     }
-    Life last = sign_.life.load();
-    life_ = Life(last.number() + 1, gettid());
-    if (last.ended()) sign_.latency_ns = settings_.latency;
-    if (!last.ended() || !sign_.life.compare_exchange_strong(last, life_)) {
+    Generation last = status_.generation.load();
+    generation_ = Generation(last.number() + 1, gettid());
+    if (last.ended()) status_.latency_ns = settings_.latency;
+    if (!last.ended() || !status_.generation.compare_exchange_strong(last, generation_)) {
       return failure("node {} is running already", node_);
     }
-    sign_.sleep = NodeSign::kAwake;
-    file_.lobby().badges[node_] = Lobby::badge_of(life_, settings_.identity.fingerprint());
+    status_.sleep = NodeStatus::kAwake;
+    file_.header().identity_tags[node_] =
+        SegmentHeader::identity_tag(generation_, settings_.identity.fingerprint());
     return {};
   }
 
   void serve() {
-    Pacer pacer;
-    Nanos bells_cleared = 0;
+    IdleStrategy idle_strategy;
+    Nanos doorbells_cleared = 0;
     while (!stopping_.load(std::memory_order_relaxed)) {
-      const bool clear_bells = now_ - bells_cleared > kBellRingsFor;
-      if (clear_bells) bells_cleared = now_;
-      if (serve_round(clear_bells)) {
-        pacer.note_work(now_);
-      } else if (pacer.tired(now_)) {
+      const bool clear_doorbells = now_ - doorbells_cleared > kDoorbellRingsFor;
+      if (clear_doorbells) doorbells_cleared = now_;
+      if (serve_round(clear_doorbells)) {
+        idle_strategy.note_work(now_);
+      } else if (idle_strategy.should_sleep(now_)) {
         sleep();
-        pacer.note_work(now_);
+        idle_strategy.note_work(now_);
       } else {
-        now_ = pacer.relax(now_);
+        now_ = idle_strategy.spin_or_yield(now_);
       }
     }
   }
 
   void sleep() {
-    sign_.sleep = NodeSign::kAsleep;
-    if (!serve_round(true) && !stopping_) sign_.sleep_until_roused();
-    sign_.sleep = NodeSign::kAwake;
+    status_.sleep = NodeStatus::kAsleep;
+    if (!serve_round(true) && !stopping_) status_.sleep_until_woken();
+    status_.sleep = NodeStatus::kAwake;
     now_ = monotonic_now();
   }
 
   // Gives each client that has anything one turn.
-  bool serve_round(bool clear_bells) {
-    list_callers(clear_bells);
-    for (const PlaceId caller : callers_) take_turn(caller);
+  bool serve_round(bool clear_doorbells) {
+    list_clients(clear_doorbells);
+    for (const AreaId client : clients_) take_turn(client);
     if (batch_.empty()) return false;
     serve_batch();
     return true;
   }
 
-  void take_turn(PlaceId caller) {
-    Ring& ring = place(caller).ring(node_);
-    Sequence next = desk_.next[caller].load(std::memory_order_relaxed);
-    for (size_t taken = 0, bytes = 0; taken < kRingTickets && bytes < kTurnBytes; ++taken, ++next) {
-      const Ticket ticket = ring[next].load();
-      if (!ticket.is(life_, next)) return;
-      add_to_batch(caller, ticket);
-      bytes += ticket.message_bytes();
+  void take_turn(AreaId client) {
+    RequestRing& ring = area(client).ring(node_);
+    Sequence next = inbox_.next[client].load(std::memory_order_relaxed);
+    for (size_t taken = 0, bytes = 0; taken < kRingEntries && bytes < kTurnBytes; ++taken, ++next) {
+      const RingEntry entry = ring[next].load();
+      if (!entry.is(generation_, next)) return;
+      add_to_batch(client, entry);
+      bytes += entry.message_bytes();
     }
-    may_have_more_[NodeDesk::bell_of(caller)] |= NodeDesk::bit_of(caller);
+    may_have_more_[NodeInbox::doorbell_of(client)] |= NodeInbox::bit_of(client);
   }
 
-  void list_callers(bool clear_bells) {
-    callers_.clear();
-    const size_t opened = std::min<size_t>(file_.lobby().places_opened.load(), kMaxPlaces);
-    for (size_t bell = 0; bell * NodeDesk::kPlacesPerBell < opened; ++bell) {
-      uint64_t bits = desk_.bells[bell].load();
-      if (clear_bells && bits != 0) bits = desk_.bells[bell].exchange(0);
-      for (bits |= std::exchange(may_have_more_[bell], 0); bits != 0; bits &= bits - 1) {
-        callers_.push_back(bell * NodeDesk::kPlacesPerBell + std::countr_zero(bits));
-        __builtin_prefetch(&place(callers_.back()).ring(node_));
+  void list_clients(bool clear_doorbells) {
+    clients_.clear();
+    const size_t opened = std::min<size_t>(file_.header().areas_opened.load(), kMaxAreas);
+    for (size_t doorbell = 0; doorbell * NodeInbox::kAreasPerDoorbell < opened; ++doorbell) {
+      uint64_t bits = inbox_.doorbells[doorbell].load();
+      if (clear_doorbells && bits != 0) bits = inbox_.doorbells[doorbell].exchange(0);
+      for (bits |= std::exchange(may_have_more_[doorbell], 0); bits != 0; bits &= bits - 1) {
+        clients_.push_back(doorbell * NodeInbox::kAreasPerDoorbell + std::countr_zero(bits));
+        __builtin_prefetch(&area(clients_.back()).ring(node_));
       }
     }
   }
 
-  void add_to_batch(PlaceId caller, Ticket ticket) {
+  void add_to_batch(AreaId client, RingEntry entry) {
     if (batch_.size() == kBatchMessages || batch_bytes_ >= kMaxMessageBytes) serve_batch();
-    prefetch_block(place(caller).block(ticket.block_offset()), ticket.message_bytes());
-    Job& job = batch_.emplace_back();
-    job.place = caller;
-    job.ticket = ticket;
-    batch_bytes_ += ticket.message_bytes();
+    prefetch_block(area(client).block(entry.block_offset()), entry.message_bytes());
+    Request& request = batch_.emplace_back();
+    request.area = client;
+    request.entry = entry;
+    batch_bytes_ += entry.message_bytes();
   }
 
   void serve_batch() {
     std::byte* copy = copies_.data();
-    for (Job& job : batch_) job.message = copy_and_check(job, copy);
+    for (Request& request : batch_) request.message = copy_and_check(request, copy);
     size_t verbs = 0;
-    for (const Job& job : batch_) {
-      answer(job);
-      verbs += job.message ? job.message->verbs : 0;
+    for (const Request& request : batch_) {
+      answer(request);
+      verbs += request.message ? request.message->verbs : 0;
     }
     counters_.add(batch_.size(), verbs);
     batch_.clear();
@@ -177,10 +179,10 @@ class ShmServer final : public Server {
   }
 
   // Only the copy is trusted, since the client can change its block at any moment.
-  std::optional<CheckedMessage> copy_and_check(const Job& job, std::byte*& copy) {
-    Block& block = block_of(job);
-    const size_t bytes = job.ticket.message_bytes();
-    const size_t room = kPlaceBytes - job.ticket.block_offset() - sizeof(Block);
+  std::optional<CheckedMessage> copy_and_check(const Request& request, std::byte*& copy) {
+    Block& block = block_of(request);
+    const size_t bytes = request.entry.message_bytes();
+    const size_t room = kAreaBytes - request.entry.block_offset() - sizeof(Block);
     if (bytes > std::min(room, kMaxMessageBytes)) return std::nullopt;
     std::memcpy(copy, block.message(), bytes);
     const std::optional<CheckedMessage> message = memory_.check({copy, bytes});
@@ -190,40 +192,40 @@ class ShmServer final : public Server {
     return message;
   }
 
-  void answer(const Job& job) {
-    Block& block = block_of(job);
+  void answer(const Request& request) {
+    Block& block = block_of(request);
     const uint64_t outcome =
-        job.message ? memory_.run(*job.message, block.reply()) : Block::kMalformed;
+        request.message ? memory_.run(*request.message, block.reply()) : Block::kMalformed;
     now_ = monotonic_now();
     block.due = now_ - clock_offset_ + settings_.latency;
     block.outcome.store(outcome, std::memory_order_release);
-    std::atomic<Sequence>& next = desk_.next[job.place];  // Last, for S4.
+    std::atomic<Sequence>& next = inbox_.next[request.area];  // Last, for S4.
     next.store(next.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
-  Place place(PlaceId id) const { return {id, places_.data() + id * kPlaceBytes}; }
-  Block& block_of(const Job& job) const {
-    return place(job.place).block(job.ticket.block_offset());
+  ClientArea area(AreaId id) const { return {id, areas_.data() + id * kAreaBytes}; }
+  Block& block_of(const Request& request) const {
+    return area(request.area).block(request.entry.block_offset());
   }
 
   const ShmServerSettings settings_;
   const NodeId node_;
   const SegmentFile file_;
-  const Mapping places_;
-  NodeSign& sign_;
-  NodeDesk& desk_;
-  Memory& memory_;
+  const Mapping areas_;
+  NodeStatus& status_;
+  NodeInbox& inbox_;
+  NodeMemory& memory_;
   ServerCounters& counters_;
 
-  Life life_;
-  robust_list_head obituaries_{};
-  robust_list obituary_{};
+  Generation generation_;
+  robust_list_head robust_list_{};
+  robust_list robust_entry_{};
 
   const Nanos clock_offset_ = clock_offset();
   Nanos now_ = 0;
-  std::array<uint64_t, kMaxPlaces / NodeDesk::kPlacesPerBell> may_have_more_{};
-  std::vector<PlaceId> callers_;
-  std::vector<Job> batch_;
+  std::array<uint64_t, kMaxAreas / NodeInbox::kAreasPerDoorbell> may_have_more_{};
+  std::vector<AreaId> clients_;
+  std::vector<Request> batch_;
   size_t batch_bytes_ = 0;
   std::vector<std::byte> copies_ = std::vector<std::byte>(2 * kMaxMessageBytes);
 
@@ -231,17 +233,17 @@ class ShmServer final : public Server {
   std::thread thread_;
 };
 
-Answer<void> allocate_desk(const SegmentFile& file, NodeId node) {
-  const size_t start = offsetof(Lobby, desks) + node * sizeof(NodeDesk);
+Answer<void> allocate_inbox(const SegmentFile& file, NodeId node) {
+  const size_t start = offsetof(SegmentHeader, inboxes) + node * sizeof(NodeInbox);
   return file.allocate_huge_page(start).and_then(
-      [&] { return file.allocate(start, sizeof(NodeDesk)); });
+      [&] { return file.allocate(start, sizeof(NodeInbox)); });
 }
 
 }  // namespace
 }  // namespace shm
 
-Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings, Memory& memory,
-                                                 ServerCounters& counters) {
+Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settings,
+                                                 NodeMemory& memory, ServerCounters& counters) {
   if (settings.identity.node >= kMaxNodes) {
     return failure("node ids must be below {}", kMaxNodes);
   }
@@ -250,11 +252,11 @@ Answer<std::unique_ptr<Server>> start_shm_server(const ShmServerSettings& settin
   }
   Answer<shm::SegmentFile> file = shm::SegmentFile::open(settings.segment);
   FARLIST_TRY(file);
-  Answer<Mapping> places = shm::allocate_desk(*file, settings.identity.node).and_then([&] {
-    return file->map(shm::place_offset(0), shm::kMaxPlaces * shm::kPlaceBytes);
+  Answer<Mapping> areas = shm::allocate_inbox(*file, settings.identity.node).and_then([&] {
+    return file->map(shm::area_offset(0), shm::kMaxAreas * shm::kAreaBytes);
   });
-  FARLIST_TRY(places);
-  auto server = std::make_unique<shm::ShmServer>(settings, std::move(*file), std::move(*places),
+  FARLIST_TRY(areas);
+  auto server = std::make_unique<shm::ShmServer>(settings, std::move(*file), std::move(*areas),
                                                  memory, counters);
   FARLIST_TRY(server->start());
   return server;

@@ -13,17 +13,17 @@
 #include "base/check.h"
 #include "fabric/connect.h"
 #include "fabric/frames.h"
-#include "fabric/pacer.h"
+#include "fabric/idle_strategy.h"
+#include "fabric/shm/area_owner.h"
 #include "fabric/shm/clock.h"
 #include "fabric/shm/layout.h"
-#include "fabric/shm/tenancy.h"
 
 namespace farlist::fabric {
 namespace shm {
 namespace {
 
 constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
-constexpr Nanos kReplyPatience = kMillisecond;  // Covers the waking of a node that slept.
+constexpr Nanos kReplyPollTime = kMillisecond;  // Covers the waking of a node that slept.
 constexpr Nanos kLatenessPerNap = 8;
 constexpr Nanos kLongestNap = 5 * kMillisecond;
 constexpr Nanos kCrowdedTurn = 300 * kMicrosecond;
@@ -36,8 +36,8 @@ size_t room_for(std::span<const std::byte> message) {
   return std::max(message.size(), std::min<size_t>(header.reply_bytes, kMaxReplyBytes));
 }
 
-// The header has just been written. A wider read across it would wait for every store before it,
-// and so for the last message's block to come from its node.
+// Copies a message, its header separately. The caller has just stored the header, and a wider load
+// across that store would stall until all earlier stores are done, which include cache misses.
 void copy_fresh(std::span<const std::byte> message, std::byte* to) {
   constexpr size_t kHeader = sizeof(MessageHeader);
   if (message.size() >= kHeader) {
@@ -51,7 +51,7 @@ void copy_fresh(std::span<const std::byte> message, std::byte* to) {
 // A message that a node has, or whose reply is still in its block. One for each block.
 struct Posted {
   Nanos due = 0;  // No reply can be due before. Looking earlier would take the line from the node.
-  Tenancy::Loan loan;
+  AreaOwner::BlockRef ref;
   uint16_t prefetch_bytes = 0;
   BlockId newer = 0;  // The next message to the same node.
 };
@@ -62,86 +62,87 @@ struct Parked {
   std::vector<uint64_t> reply;
 };
 
-// What a client has going with one node. Small, so that hundreds of them stay in the cache.
-struct Link {
+// A client's state for one node. Small, so that hundreds of them stay in the cache.
+struct QueuePair {
   bool idle() const { return posted == 0 && !backlogged && !parked; }
 
-  Life life;
+  Generation generation;
   uint32_t latency_ns = 0;
   uint16_t posted = 0;
-  uint16_t disowned = 0;  // So many of the oldest were reported broken, though the node has them.
+  uint16_t ignored = 0;  // The oldest so many were reported broken. Their replies are dropped.
   BlockId oldest = 0;
   BlockId newest = 0;
-  BlockId oldest_ticket = 0;  // Of the last `tickets` messages, which may not have run yet.
-  uint8_t tickets = 0;
+  BlockId oldest_entry = 0;  // Of the last `entries` messages, which may not have run yet.
+  uint8_t entries = 0;
   Sequence next = 0;
   bool listed = false;  // In `waiting_`.
   bool backlogged = false;
-  bool meant = false;   // `life` is the process that the client was told of (S5).
-  bool failed = false;  // To be reported broken, though `life` may go on.
-  bool parked = false;  // Has replies in `parked_`.
+  bool expected = false;  // `generation` is the process that the client was told of (S5).
+  bool failed = false;    // To be reported broken, though `generation` may go on.
+  bool parked = false;    // Has replies in `parked_`.
 };
-static_assert(sizeof(Link) == kLineBytes / 2);
+static_assert(sizeof(QueuePair) == kLineBytes / 2);
 
 class ShmTransport final : public Transport {
  public:
-  ShmTransport(ClusterId cluster, Tenancy tenancy)
+  ShmTransport(ClusterId cluster, AreaOwner owner)
       : cluster_(cluster),
-        tenancy_(std::move(tenancy)),
-        lobby_(tenancy_.lobby()),
-        place_(tenancy_.place()) {}
+        owner_(std::move(owner)),
+        header_(owner_.header()),
+        area_(owner_.area()) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override {
     FARLIST_CHECK(node < kMaxNodes);
-    if (node >= links_.size()) add_links(node);
+    if (node >= pairs_.size()) add_pairs(node);
     const uint64_t wanted = peer.identity(cluster_, node).fingerprint();
     if (std::exchange(fingerprints_[node], wanted) == wanted) return;
-    Link& link = links_[node];
-    link.meant = is_meant(node, link.life);
-    link.failed |= !link.idle();
+    QueuePair& pair = pairs_[node];
+    pair.expected = is_expected(node, pair.generation);
+    pair.failed |= !pair.idle();
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
     FARLIST_CHECK(node < kMaxNodes && message.size() <= kMaxMessageBytes);
-    if (node >= links_.size()) add_links(node);
-    Link& link = links_[node];
+    if (node >= pairs_.size()) add_pairs(node);
+    QueuePair& pair = pairs_[node];
     worked_ = true;
-    if (!link.listed) {
-      connect(node, link);
-      link.listed = true;
+    if (!pair.listed) {
+      connect(node, pair);
+      pair.listed = true;
       waiting_.push_back(node);
     }
-    link.failed |= !link.meant;
-    if (link.failed) return;
-    if (!link.backlogged && try_post(node, link, message)) return;
-    link.backlogged = true;
+    pair.failed |= !pair.expected;
+    if (pair.failed) return;
+    if (!pair.backlogged && try_post(node, pair, message)) return;
+    pair.backlogged = true;
     FrameQueue& backlog = backlogs_[node];
     if (backlog.bytes().size() < kMaxBacklogBytes) backlog.push(message);
   }
 
   void flush() override {
     if (to_ring_.empty()) return;
-    // Either the node sees the tickets after it clears its bells, or we see the bells cleared.
+    // Either the node sees the entries after it clears its doorbells, or we see the doorbells
+    // cleared.
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    for (const NodeId node : to_ring_) lobby_.ring_bell(node, place_.id());
+    for (const NodeId node : to_ring_) header_.ring_doorbell(node, area_.id());
     to_ring_.clear();
   }
 
   void poll(Receiver& receiver) override {
     if (waiting_.empty() || too_soon(now())) return;
-    for (const NodeId node : waiting_) look(links_[node]);  // Starts all the cache misses at once.
+    for (const NodeId node : waiting_) look(pairs_[node]);  // Starts all the cache misses at once.
     std::erase_if(waiting_, [&](NodeId node) {
-      Link& link = links_[node];
-      deliver(node, link, receiver);
-      if (has_ended(node, link)) {
-        abandon(node, link);
+      QueuePair& pair = pairs_[node];
+      deliver(node, pair, receiver);
+      if (has_ended(node, pair)) {
+        abandon(node, pair);
         receiver.on_broken(node);
-      } else if (link.failed) {
-        disown(node, link, receiver);
+      } else if (pair.failed) {
+        report_broken(node, pair, receiver);
       }
-      post_backlog(node, link);
-      link.listed = !link.idle();
-      return !link.listed;
+      post_backlog(node, pair);
+      pair.listed = !pair.idle();
+      return !pair.listed;
     });
     flush();
   }
@@ -150,161 +151,164 @@ class ShmTransport final : public Transport {
     flush();
     const Nanos began = now();
     const bool worked = std::exchange(worked_, false);
-    if (worked) pacer_.note_work(began);
-    if (worked && pacer_.owes_yield(began)) relax();
+    if (worked) idle_strategy_.note_work(began);
+    if (worked && idle_strategy_.owes_yield(began)) spin_or_yield();
     while (now_ - began < limit) {
-      const Outlook outlook = look_ahead();
+      const PollResult result = look_ahead();
       flush();
-      if (outlook.ready) return;
+      if (result.ready) return;
       const Nanos left = limit - (now_ - began);
-      const Nanos nap = nap_length(outlook, left);
+      const Nanos nap = nap_length(result, left);
       if (nap > 0) {
         const timespec span = to_timespec(nap);
         nanosleep(&span, nullptr);
-        pacer_.begin_turn(now());
+        idle_strategy_.begin_turn(now());
         return;
       }
-      relax();
+      spin_or_yield();
     }
   }
 
   std::optional<Refusal> refusal(NodeId node) const override {
     const bool other =
-        node < links_.size() && !has_ended(node, links_[node]) && !links_[node].meant;
+        node < pairs_.size() && !has_ended(node, pairs_[node]) && !pairs_[node].expected;
     return other ? std::optional(Refusal::kOtherIncarnation) : std::nullopt;
   }
 
-  bool crowded() const { return pacer_.crowded(); }
+  bool crowded() const { return idle_strategy_.crowded(); }
   Nanos now() override { return now_ = monotonic_now(); }
 
  private:
-  struct Outlook {
+  struct PollResult {
     bool ready = false;         // `poll` has something to do.
     Nanos next_due = kNever;    // The soonest reply that is not due yet.
-    Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free ticket.
+    Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free entry.
   };
 
-  // On a crowded machine no reply comes within a short turn, and looking only slows the nodes.
+  // Whether to skip a poll. On a crowded machine no reply comes within a short turn, and looking
+  // only slows the nodes.
   bool too_soon(Nanos now) const {
-    return now < posted_at_ + kCrowdedTurn && crowded() && pacer_.owes_yield(now);
+    return now < posted_at_ + kCrowdedTurn && crowded() && idle_strategy_.owes_yield(now);
   }
 
-  void relax() {
-    now_ = pacer_.relax(now_, !waiting_.empty());
+  void spin_or_yield() {
+    now_ = idle_strategy_.spin_or_yield(now_, !waiting_.empty());
     posted_at_ = 0;
-    if (!crowded() || pacer_.keeps_core(now_)) return;
-    prefetch_table(links_, waiting_.size());
+    if (!crowded() || idle_strategy_.keeps_core(now_)) return;
+    prefetch_table(pairs_, waiting_.size());
     for (const NodeId node : waiting_) {
-      const Posted& oldest = posted_[links_[node].oldest];
+      const Posted& oldest = posted_[pairs_[node].oldest];
       prefetch_to_write(&block_of(oldest), oldest.prefetch_bytes);
     }
   }
 
-  void add_links(NodeId last) {
-    links_.resize(last + 1);
+  void add_pairs(NodeId last) {
+    pairs_.resize(last + 1);
     fingerprints_.resize(last + 1);
   }
 
-  bool is_meant(NodeId node, Life life) const {
-    return lobby_.badges[node].load() == Lobby::badge_of(life, fingerprints_[node]);
+  bool is_expected(NodeId node, Generation generation) const {
+    return header_.identity_tags[node].load() ==
+           SegmentHeader::identity_tag(generation, fingerprints_[node]);
   }
 
-  // The node's count of tickets trails its replies, so it is read only for a new life.
-  void connect(NodeId node, Link& link) {
-    const Life life = lobby_.signs[node].life.load();
-    if (life == link.life) return;
-    link.life = life;
-    link.meant = is_meant(node, life);
-    link.latency_ns = lobby_.signs[node].latency_ns.load();
-    link.next = life.ended() ? 0 : lobby_.desks[node].next[place_.id()].load();
+  // The node's count of entries trails its replies, so it is read only for a new generation.
+  void connect(NodeId node, QueuePair& pair) {
+    const Generation generation = header_.statuses[node].generation.load();
+    if (generation == pair.generation) return;
+    pair.generation = generation;
+    pair.expected = is_expected(node, generation);
+    pair.latency_ns = header_.statuses[node].latency_ns.load();
+    pair.next = generation.ended() ? 0 : header_.inboxes[node].next[area_.id()].load();
   }
 
-  bool has_ended(NodeId node, const Link& link) const {
-    return link.life.ended() || lobby_.signs[node].life.load() != link.life;
+  bool has_ended(NodeId node, const QueuePair& pair) const {
+    return pair.generation.ended() || header_.statuses[node].generation.load() != pair.generation;
   }
 
-  Block& block_of(const Posted& posted) const { return place_.block(posted.loan.offset); }
+  Block& block_of(const Posted& posted) const { return area_.block(posted.ref.offset); }
 
-  void free_ticket(Link& link) const {
-    link.oldest_ticket = posted_[link.oldest_ticket].newer;
-    --link.tickets;
+  void free_entry(QueuePair& pair) const {
+    pair.oldest_entry = posted_[pair.oldest_entry].newer;
+    --pair.entries;
   }
 
-  // A ticket is free again once its message has run, though the reply may not be due for long.
-  bool has_ticket(Link& link) const {
-    if (link.tickets < kRingTickets) return true;
-    const Block& holder = block_of(posted_[link.oldest_ticket]);
+  // An entry is free again once its message has run, though the reply may not be due for long.
+  bool has_entry(QueuePair& pair) const {
+    if (pair.entries < kRingEntries) return true;
+    const Block& holder = block_of(posted_[pair.oldest_entry]);
     if (holder.outcome.load(std::memory_order_acquire) == Block::kPending) return false;
-    free_ticket(link);
+    free_entry(pair);
     return true;
   }
 
-  bool try_post(NodeId node, Link& link, std::span<const std::byte> message) {
-    if (!has_ticket(link) || link.life.ended()) return false;
+  bool try_post(NodeId node, QueuePair& pair, std::span<const std::byte> message) {
+    if (!has_entry(pair) || pair.generation.ended()) return false;
     const size_t room = room_for(message);
-    Tenancy::Loan loan = tenancy_.borrow(room, link.posted);
-    while (!loan && park_oldest(node, link)) loan = tenancy_.borrow(room, link.posted);
-    if (!loan) return false;
-    std::atomic<Ticket>& ticket = place_.ring(node)[link.next];
-    prefetch_to_write(&ticket);
-    if (pacer_.shares_core()) prefetch_to_write(&lobby_.bell_of(node, place_.id()));
-    Block& block = place_.block(loan.offset);
+    AreaOwner::BlockRef ref = owner_.allocate(room, pair.posted);
+    while (!ref && park_oldest(node, pair)) ref = owner_.allocate(room, pair.posted);
+    if (!ref) return false;
+    std::atomic<RingEntry>& entry = area_.ring(node)[pair.next];
+    prefetch_to_write(&entry);
+    if (idle_strategy_.shares_core()) prefetch_to_write(&header_.doorbell_of(node, area_.id()));
+    Block& block = area_.block(ref.offset);
     prefetch_to_write(&block, std::min(sizeof(Block) + message.size(), kPrefetchBytes));
     block.outcome.store(Block::kPending, std::memory_order_relaxed);
     copy_fresh(message, block.message());
-    ticket.store({link.life, link.next++, loan.offset, message.size()}, std::memory_order_release);
+    entry.store({pair.generation, pair.next++, ref.offset, message.size()},
+                std::memory_order_release);
     to_ring_.push_back(node);
 
-    Posted& posted = posted_[loan.id];
-    posted.due = now_ + link.latency_ns;
-    posted.loan = loan;
+    Posted& posted = posted_[ref.id];
+    posted.due = now_ + pair.latency_ns;
+    posted.ref = ref;
     posted.prefetch_bytes = std::min(sizeof(Block) + room, kPrefetchBytes);
-    (link.posted++ == 0 ? link.oldest : posted_[link.newest].newer) = loan.id;
-    link.newest = loan.id;
-    if (link.tickets++ == 0) link.oldest_ticket = loan.id;
+    (pair.posted++ == 0 ? pair.oldest : posted_[pair.newest].newer) = ref.id;
+    pair.newest = ref.id;
+    if (pair.entries++ == 0) pair.oldest_entry = ref.id;
     if (posted_at_ == 0) posted_at_ = now_;
     return true;
   }
 
-  // Frees the link's oldest block by copying out its reply, if only the injected latency holds that
+  // Frees the pair's oldest block by copying out its reply, if only the injected latency holds that
   // back. Otherwise a client could send no more messages in a round trip than it has blocks, a
   // limit that a real network does not have.
-  bool park_oldest(NodeId node, Link& link) {
-    if (link.posted == 0 || link.disowned != 0) return false;
-    Block& block = block_of(posted_[link.oldest]);
+  bool park_oldest(NodeId node, QueuePair& pair) {
+    if (pair.posted == 0 || pair.ignored != 0) return false;
+    Block& block = block_of(posted_[pair.oldest]);
     const uint64_t words = block.outcome.load(std::memory_order_acquire);
     if (words == Block::kPending || words == Block::kMalformed || block.due <= now_) return false;
     parked_[node].push_back({block.due, {block.reply(), block.reply() + words}});
-    link.parked = true;
-    take_oldest(link);
+    pair.parked = true;
+    take_oldest(pair);
     return true;
   }
 
   // Delivers the parked replies that are due. Returns whether none is left.
-  bool deliver_parked(NodeId node, Link& link, Receiver& receiver) {
+  bool deliver_parked(NodeId node, QueuePair& pair, Receiver& receiver) {
     std::deque<Parked>& parked = parked_[node];
     for (; !parked.empty() && parked.front().due <= now_; parked.pop_front()) {
       worked_ = true;
       receiver.on_reply(node, parked.front().reply);
     }
-    link.parked = !parked.empty();
+    pair.parked = !parked.empty();
     return parked.empty();
   }
 
-  void post_backlog(NodeId node, Link& link) {
-    if (!link.backlogged) return;
+  void post_backlog(NodeId node, QueuePair& pair) {
+    if (!pair.backlogged) return;
     FrameQueue& backlog = backlogs_[node];
     while (const auto message = backlog.front()) {
-      if (!try_post(node, link, *message)) return;
+      if (!try_post(node, pair, *message)) return;
       backlog.pop();
     }
-    link.backlogged = false;
+    pair.backlogged = false;
   }
 
-  // The outcome of the link's oldest message, which stays pending until the reply is due.
-  uint64_t look(const Link& link) {
-    Posted& oldest = posted_[link.oldest];
-    if (link.posted == 0 || now_ < oldest.due) return Block::kPending;
+  // The outcome of the pair's oldest message, which stays pending until the reply is due.
+  uint64_t look(const QueuePair& pair) {
+    Posted& oldest = posted_[pair.oldest];
+    if (pair.posted == 0 || now_ < oldest.due) return Block::kPending;
     const Block& block = block_of(oldest);
     const uint64_t outcome = block.outcome.load(std::memory_order_acquire);
     if (outcome == Block::kPending) return outcome;
@@ -313,89 +317,89 @@ class ShmTransport final : public Transport {
     return now_ < oldest.due ? Block::kPending : outcome;
   }
 
-  // Only the next post can write over the block.
-  const Posted& take_oldest(Link& link) {
-    const Posted& oldest = posted_[link.oldest];
-    if (link.tickets == link.posted) free_ticket(link);
-    link.oldest = oldest.newer;
-    --link.posted;
-    tenancy_.give_back(oldest.loan);
+  // Frees the oldest block. Its reply stays readable until the next post.
+  const Posted& take_oldest(QueuePair& pair) {
+    const Posted& oldest = posted_[pair.oldest];
+    if (pair.entries == pair.posted) free_entry(pair);
+    pair.oldest = oldest.newer;
+    --pair.posted;
+    owner_.release(oldest.ref);
     return oldest;
   }
 
-  void deliver(NodeId node, Link& link, Receiver& receiver) {
-    if (link.parked && !deliver_parked(node, link, receiver)) return;
-    for (uint64_t outcome = look(link); outcome != Block::kPending; outcome = look(link)) {
-      Block& block = block_of(take_oldest(link));
+  void deliver(NodeId node, QueuePair& pair, Receiver& receiver) {
+    if (pair.parked && !deliver_parked(node, pair, receiver)) return;
+    for (uint64_t outcome = look(pair); outcome != Block::kPending; outcome = look(pair)) {
+      Block& block = block_of(take_oldest(pair));
       worked_ = true;
-      if (link.disowned > 0) {
-        --link.disowned;
+      if (pair.ignored > 0) {
+        --pair.ignored;
       } else if (outcome == Block::kMalformed) {
-        disown(node, link, receiver);
+        report_broken(node, pair, receiver);
       } else {
         receiver.on_reply(node, {block.reply(), outcome});
       }
     }
   }
 
-  // Reports a link broken whose node lives on, and so keeps the blocks that it has.
-  void disown(NodeId node, Link& link, Receiver& receiver) {
-    link.disowned = link.posted;
-    link.failed = false;
-    link.parked = false;
+  // Reports a node broken although it lives. It may still write its blocks, so they stay posted.
+  void report_broken(NodeId node, QueuePair& pair, Receiver& receiver) {
+    pair.ignored = pair.posted;
+    pair.failed = false;
+    pair.parked = false;
     parked_.erase(node);
     backlogs_.erase(node);
     receiver.on_broken(node);
   }
 
-  // S2: the blocks of a life that has ended are ours again.
-  void abandon(NodeId node, Link& link) {
-    while (link.posted != 0) take_oldest(link);
+  // S2: the blocks of a generation that has ended are ours again.
+  void abandon(NodeId node, QueuePair& pair) {
+    while (pair.posted != 0) take_oldest(pair);
     backlogs_.erase(node);
     parked_.erase(node);
-    link = {};
+    pair = {};
   }
 
-  Outlook look_ahead() {
-    Outlook outlook;
+  PollResult look_ahead() {
+    PollResult result;
     for (const NodeId node : waiting_) {
-      Link& link = links_[node];
-      if (look(link) != Block::kPending || link.failed || has_ended(node, link))
+      QueuePair& pair = pairs_[node];
+      if (look(pair) != Block::kPending || pair.failed || has_ended(node, pair))
         return {.ready = true};
-      post_backlog(node, link);
-      if (link.posted == 0 && !link.parked) continue;
-      const Nanos due = link.parked ? parked_[node].front().due : posted_[link.oldest].due;
-      if (link.parked && due <= now_) return {.ready = true};
-      if (now_ < due && !link.backlogged) {
-        outlook.next_due = std::min(outlook.next_due, due);
+      post_backlog(node, pair);
+      if (pair.posted == 0 && !pair.parked) continue;
+      const Nanos due = pair.parked ? parked_[node].front().due : posted_[pair.oldest].due;
+      if (pair.parked && due <= now_) return {.ready = true};
+      if (now_ < due && !pair.backlogged) {
+        result.next_due = std::min(result.next_due, due);
       } else {
-        outlook.least_late = std::min(outlook.least_late, std::max<Nanos>(now_ - due, 0));
+        result.least_late = std::min(result.least_late, std::max<Nanos>(now_ - due, 0));
       }
     }
-    return outlook;
+    return result;
   }
 
   // Zero to keep polling.
-  Nanos nap_length(const Outlook& outlook, Nanos left) const {
-    const Nanos nap = pacer_.safe_sleep(now_, std::min(left, outlook.next_due - now_));
-    if (outlook.least_late == kNever) return nap;
-    if (!pacer_.tired(now_, kReplyPatience)) return 0;
-    return std::min({nap, outlook.least_late / kLatenessPerNap, kLongestNap});
+  Nanos nap_length(const PollResult& result, Nanos left) const {
+    const Nanos nap = idle_strategy_.safe_sleep(now_, std::min(left, result.next_due - now_));
+    if (result.least_late == kNever) return nap;
+    if (!idle_strategy_.should_sleep(now_, kReplyPollTime)) return 0;
+    return std::min({nap, result.least_late / kLatenessPerNap, kLongestNap});
   }
 
   const ClusterId cluster_;
-  Tenancy tenancy_;
-  Lobby& lobby_;
-  const Place place_;
-  std::vector<Link> links_;                                              // By node.
-  std::vector<uint64_t> fingerprints_;                                   // By node.
-  std::vector<Posted> posted_ = std::vector<Posted>(Tenancy::blocks());  // By block.
-  std::vector<NodeId> waiting_;  // Nodes whose links are not idle.
+  AreaOwner owner_;
+  SegmentHeader& header_;
+  const ClientArea area_;
+  std::vector<QueuePair> pairs_;                                           // By node.
+  std::vector<uint64_t> fingerprints_;                                     // By node.
+  std::vector<Posted> posted_ = std::vector<Posted>(AreaOwner::blocks());  // By block.
+  std::vector<NodeId> waiting_;  // Nodes whose queue pairs are not idle.
   std::vector<NodeId> to_ring_;
-  // Messages for which there was no ticket or no block.
+  // Messages for which there was no entry or no block.
   absl::flat_hash_map<NodeId, FrameQueue> backlogs_;
   absl::flat_hash_map<NodeId, std::deque<Parked>> parked_;  // Older than any reply in a block.
-  Pacer pacer_;
+  IdleStrategy idle_strategy_;
   const Nanos clock_offset_ = clock_offset();
   bool worked_ = false;  // Since the last `wait`.
   Nanos now_ = 0;        // As last read, so never ahead.
@@ -407,9 +411,9 @@ class ShmTransport final : public Transport {
 
 Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
                                                       const std::string& segment) {
-  Answer<shm::Tenancy> tenancy = shm::Tenancy::begin(segment);
-  FARLIST_TRY(tenancy);
-  return std::make_unique<shm::ShmTransport>(cluster, std::move(*tenancy));
+  Answer<shm::AreaOwner> owner = shm::AreaOwner::acquire(segment);
+  FARLIST_TRY(owner);
+  return std::make_unique<shm::ShmTransport>(cluster, std::move(*owner));
 }
 
 }  // namespace farlist::fabric

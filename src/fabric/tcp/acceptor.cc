@@ -10,8 +10,8 @@ namespace farlist::fabric::tcp {
 namespace {
 
 // A true caller sends its ClientHello as soon as it has connected, so it is displaced only if this
-// many strangers arrive in between.
-constexpr size_t kMaxStrangers = 4096;
+// many unauthenticated callers arrive in between.
+constexpr size_t kMaxUnauthenticated = 4096;
 constexpr size_t kMaxFinishing = 8192;
 constexpr size_t kAcceptsPerTurn = 16;
 // Left for the rest of the process, which opens the directory and links to relays.
@@ -31,10 +31,10 @@ Acceptor::Acceptor(Descriptor listener, Poller poller, const TlsContext& context
                    const Identity& self, const std::atomic<bool>* cut_off)
     : listener_(std::move(listener)),
       stop_(eventfd(0, EFD_CLOEXEC)),
-      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       poller_(std::move(poller)),
       context_(context),
-      own_(Claim::on(self, context)),
+      own_(PskIdentity::of_client(self, context)),
       cut_off_(cut_off),
       next_tag_(kFirstCallerTag) {}
 
@@ -59,7 +59,7 @@ Acceptor::~Acceptor() {
 
 std::vector<Admitted> Acceptor::take_admitted() {
   eventfd_t rings = 0;
-  eventfd_read(bell_.get(), &rings);
+  eventfd_read(doorbell_.get(), &rings);
   const std::scoped_lock lock(mutex_);
   return std::exchange(admitted_, {});
 }
@@ -75,7 +75,7 @@ void Acceptor::run() {
       if (is_cut_off()) break;
       if (event.data.u64 == kListenerTag) accept_some();
       const auto found = callers_.find(event.data.u64);
-      if (found != callers_.end()) attend(found->second);
+      if (found != callers_.end()) handle_event(found->second);
     }
     const Nanos idle = expire();
     if (events.empty()) poller_.sleep(idle);
@@ -85,18 +85,18 @@ void Acceptor::run() {
 void Acceptor::accept_some() {
   const size_t limit = descriptor_limit();
   for (size_t i = 0; i < kAcceptsPerTurn; ++i) {
-    Address address;
+    SocketAddress address;
     Descriptor socket = accept_from(listener_, address);
     if (!socket) {
       // Only the first try is known to have had a caller: the kernel looks for a descriptor first.
       const bool exhausted = i == 0 && (errno == EMFILE || errno == ENFILE);
-      if (exhausted && !drop_oldest_stranger()) std::this_thread::sleep_for(kNap);
+      if (exhausted && !drop_oldest_unauthenticated()) std::this_thread::sleep_for(kNap);
       return;
     }
     // The kernel gives the lowest free descriptor, so a high one shows that few are left.
-    if (arrived_.size() + prompted_.size() >= kMaxStrangers ||
+    if (arrived_.size() + prompted_.size() >= kMaxUnauthenticated ||
         socket.get() + kSpareDescriptors >= limit) {
-      drop_oldest_stranger();  // A2
+      drop_oldest_unauthenticated();  // A2
     }
     const uint64_t tag = next_tag_++;
     if (!poller_.watch(socket, EPOLLIN, tag)) continue;
@@ -108,13 +108,13 @@ void Acceptor::accept_some() {
                         handshake,
                         &arrived_,
                         monotonic_now()});
-    attend(callers_[tag] = std::prev(arrived_.end()));
+    handle_event(callers_[tag] = std::prev(arrived_.end()));
   }
 }
 
 // The node's part of the handshake is far smaller than a socket's buffer, so it is never blocked.
-void Acceptor::attend(Queue::iterator caller) {
-  if (!caller->line.receive(scratch_) || !caller->line.transmit()) {
+void Acceptor::handle_event(Queue::iterator caller) {
+  if (!caller->connection.receive(scratch_) || !caller->connection.transmit()) {
     if (const std::optional<Refusal> refusal = caller->cipher->refusal()) {
       log_.refused("a connection from " + caller->address.host(), *refusal);
     }
@@ -128,14 +128,15 @@ void Acceptor::attend(Queue::iterator caller) {
 }
 
 void Acceptor::admit(Queue::iterator caller) {
-  poller_.forget(caller->line.channel.socket());
+  poller_.forget(caller->connection.channel.socket());
   std::optional<NodeId> neighbour;
-  if (const uint32_t id = caller->cipher->claim().caller; id < Claim::kClient) neighbour = id;
+  if (const uint32_t id = caller->cipher->psk_identity().caller; id < PskIdentity::kClient)
+    neighbour = id;
   {
     const std::scoped_lock lock(mutex_);
-    admitted_.push_back({std::move(caller->line), neighbour});
+    admitted_.push_back({std::move(caller->connection), neighbour});
   }
-  eventfd_write(bell_.get(), 1);
+  eventfd_write(doorbell_.get(), 1);
   drop(caller);
 }
 
@@ -150,7 +151,7 @@ void Acceptor::drop(Queue::iterator caller) {
   caller->queue->erase(caller);
 }
 
-bool Acceptor::drop_oldest_stranger() {
+bool Acceptor::drop_oldest_unauthenticated() {
   Queue& oldest = prompted_.empty() ? arrived_ : prompted_;
   if (oldest.empty()) return false;
   drop(oldest.begin());
@@ -167,7 +168,7 @@ Nanos Acceptor::expire() {
     const auto caller = arrived_.begin();
     move(caller, prompted_);
     caller->cipher->prompt();
-    attend(caller);
+    handle_event(caller);
   }
   while (left(prompted_, kHandshakeLimit) <= 0) drop(prompted_.begin());
   while (left(finishing_, kHandshakeLimit) <= 0) drop(finishing_.begin());

@@ -1,9 +1,9 @@
 // The thread that accepts a node's connections and shakes hands, so that the serving thread never
-// meets a caller who has not proved itself. A *stranger* is a caller who has not yet sent a
+// meets a caller who has not proved itself. A caller is *unauthenticated* until it has sent a
 // ClientHello that was made with the secret.
 //
-// A1: A stranger costs constant time, and no cryptography unless it can name this process.
-// A2: A stranger displaces only strangers, the oldest first. They never take the last descriptors.
+// A1: Such a caller costs constant time, and no cryptography unless it can name this process.
+// A2: They displace only each other, the oldest first, and never take the last descriptors.
 // A3: Every caller has a few seconds to finish.
 #pragma once
 
@@ -20,7 +20,7 @@
 namespace farlist::fabric::tcp {
 
 struct Admitted {
-  Line line;                        // Its first messages may have arrived already.
+  Connection connection;            // Its first messages may have arrived already.
   std::optional<NodeId> neighbour;  // If the caller is a node, and not a client.
 };
 
@@ -33,7 +33,7 @@ class Acceptor {
   ~Acceptor();
 
   // Readable when `take_admitted` has something.
-  const Descriptor& bell() const { return bell_; }
+  const Descriptor& doorbell() const { return doorbell_; }
   std::vector<Admitted> take_admitted();
 
  private:
@@ -42,9 +42,9 @@ class Acceptor {
 
   struct Caller {
     uint64_t tag;
-    Address address;
-    Line line;
-    NodeCipher* cipher;  // The line's.
+    SocketAddress address;
+    Connection connection;
+    NodeCipher* cipher;  // Owned by `connection`.
     Queue* queue;
     Nanos since;  // In that queue.
   };
@@ -55,23 +55,23 @@ class Acceptor {
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
   void run();
   void accept_some();
-  void attend(Queue::iterator caller);
+  void handle_event(Queue::iterator caller);
   void admit(Queue::iterator caller);
   void move(Queue::iterator caller, Queue& to);
   void drop(Queue::iterator caller);
-  bool drop_oldest_stranger();
+  bool drop_oldest_unauthenticated();
   Nanos expire();
 
   const Descriptor listener_;
   const Descriptor stop_;
-  const Descriptor bell_;
+  const Descriptor doorbell_;
   Poller poller_;
   const TlsContext context_;
-  const Claim own_;
+  const PskIdentity own_;
   const std::atomic<bool>* const cut_off_;
 
-  Queue arrived_;    // Strangers who came a moment ago.
-  Queue prompted_;   // Strangers who have been here for longer.
+  Queue arrived_;    // Unauthenticated callers who came a moment ago.
+  Queue prompted_;   // Unauthenticated callers who have been here for longer.
   Queue finishing_;  // Callers who have only their Finished left to send.
   // By tags that never repeat, so that a late event cannot be taken for a newer caller's.
   std::unordered_map<uint64_t, Queue::iterator> callers_;

@@ -12,7 +12,7 @@
 
 namespace farlist::fabric::tcp {
 
-Answer<Address> Address::look_up(const std::string& endpoint, int flags) {
+Answer<SocketAddress> SocketAddress::look_up(const std::string& endpoint, int flags) {
   const std::optional<HostPort> parsed = HostPort::parse(endpoint);
   if (!parsed) return failure("'{}' is not HOST:PORT", endpoint);
   const std::string& host = parsed->host;
@@ -27,17 +27,19 @@ Answer<Address> Address::look_up(const std::string& endpoint, int flags) {
   const addrinfo* chosen = found;
   while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
   if (chosen == nullptr) chosen = found;
-  Address address;
+  SocketAddress address;
   std::memcpy(&address.v6_, chosen->ai_addr, chosen->ai_addrlen);
   return address;
 }
 
-Answer<Address> Address::resolve(const std::string& endpoint) { return look_up(endpoint, 0); }
+Answer<SocketAddress> SocketAddress::resolve(const std::string& endpoint) {
+  return look_up(endpoint, 0);
+}
 
-std::future<Answer<Address>> Address::resolve_soon(const std::string& endpoint) {
-  std::promise<Answer<Address>> promise;
-  std::future<Answer<Address>> future = promise.get_future();
-  if (Answer<Address> numeric = look_up(endpoint, AI_NUMERICHOST)) {
+std::future<Answer<SocketAddress>> SocketAddress::resolve_soon(const std::string& endpoint) {
+  std::promise<Answer<SocketAddress>> promise;
+  std::future<Answer<SocketAddress>> future = promise.get_future();
+  if (Answer<SocketAddress> numeric = look_up(endpoint, AI_NUMERICHOST)) {
     promise.set_value(std::move(numeric));
   } else {
     // Not std::async, whose future would wait for the name server when destroyed.
@@ -48,31 +50,31 @@ std::future<Answer<Address>> Address::resolve_soon(const std::string& endpoint) 
   return future;
 }
 
-Answer<Address> Address::of_socket(int fd) {
-  Address address;
+Answer<SocketAddress> SocketAddress::of_socket(int fd) {
+  SocketAddress address;
   socklen_t size = sizeof(address.v6_);
   if (getsockname(fd, &address.any_, &size) != 0) return system_failure("cannot learn the port");
   return address;
 }
 
-std::string Address::host() const {
+std::string SocketAddress::host() const {
   std::array<char, INET6_ADDRSTRLEN> text{};
   const void* number = is_v4() ? static_cast<const void*>(&v4_.sin_addr) : &v6_.sin6_addr;
   inet_ntop(family(), number, text.data(), text.size());
   return text.data();
 }
 
-bool Address::is_loopback() const {
+bool SocketAddress::is_loopback() const {
   if (is_v4()) return ntohl(v4_.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
   return IN6_IS_ADDR_LOOPBACK(&v6_.sin6_addr);
 }
 
-bool Address::is_wildcard() const {
+bool SocketAddress::is_wildcard() const {
   return is_v4() ? v4_.sin_addr.s_addr == INADDR_ANY : IN6_IS_ADDR_UNSPECIFIED(&v6_.sin6_addr);
 }
 
-bool Address::is_local() const {
-  Address any_port = *this;
+bool SocketAddress::is_local() const {
+  SocketAddress any_port = *this;
   (is_v4() ? any_port.v4_.sin_port : any_port.v6_.sin6_port) = 0;
   const Descriptor trial(socket(family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   return trial && bind(trial.get(), any_port.get(), size()) == 0;

@@ -13,15 +13,15 @@
 namespace farlist::fabric::tcp {
 
 // An IPv4 or IPv6 address with a port.
-class Address {
+class SocketAddress {
  public:
   // Blocks to look up a name. Of several addresses it takes the first of IPv4, so that both ends of
   // "localhost" agree.
-  static Answer<Address> resolve(const std::string& endpoint);
+  static Answer<SocketAddress> resolve(const std::string& endpoint);
   // Never blocks: a numeric address is ready at once, and a name is left to another thread.
-  static std::future<Answer<Address>> resolve_soon(const std::string& endpoint);
+  static std::future<Answer<SocketAddress>> resolve_soon(const std::string& endpoint);
   // Where a socket is bound.
-  static Answer<Address> of_socket(int fd);
+  static Answer<SocketAddress> of_socket(int fd);
 
   const sockaddr* get() const { return &any_; }
   socklen_t size() const { return is_v4() ? sizeof(v4_) : sizeof(v6_); }
@@ -34,9 +34,9 @@ class Address {
   bool is_local() const;
 
  private:
-  friend Descriptor accept_from(const Descriptor& listener, Address& caller);
+  friend Descriptor accept_from(const Descriptor& listener, SocketAddress& caller);
 
-  static Answer<Address> look_up(const std::string& endpoint, int flags);
+  static Answer<SocketAddress> look_up(const std::string& endpoint, int flags);
 
   bool is_v4() const { return family() == AF_INET; }
 

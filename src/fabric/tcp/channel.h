@@ -56,21 +56,21 @@ class Channel {
 };
 
 // The plain bytes of a connection.
-struct Pipes {
+struct PlainBuffers {
   FrameQueue in;
   FrameQueue out;
 };
 
 // A connection on which both ends have proved themselves, as it passes from one owner to the next.
-struct Line {
+struct Connection {
   Answer<size_t> receive(std::span<std::byte> scratch) {
-    return channel.receive(pipes.in, scratch);
+    return channel.receive(buffers.in, scratch);
   }
-  Answer<void> transmit() { return channel.transmit(pipes.out); }
-  bool all_sent() const { return pipes.out.empty() && !channel.blocked(); }
+  Answer<void> transmit() { return channel.transmit(buffers.out); }
+  bool all_sent() const { return buffers.out.empty() && !channel.blocked(); }
 
   Channel channel;
-  Pipes pipes;
+  PlainBuffers buffers;
 };
 
 }  // namespace farlist::fabric::tcp

@@ -33,25 +33,25 @@ T read_as(Bytes bytes) {
 }
 
 // Searches instead of parsing, which is safe as TLS then accepts no other PSK identity.
-std::optional<Claim> find_claim(Bytes hello) {
+std::optional<PskIdentity> find_psk_identity(Bytes hello) {
   const void* found = memmem(hello.data(), hello.size(), &kMagic, sizeof kMagic);
   if (found == nullptr) return std::nullopt;
-  return read_as<Claim>(hello.subspan(static_cast<const std::byte*>(found) - hello.data()));
+  return read_as<PskIdentity>(hello.subspan(static_cast<const std::byte*>(found) - hello.data()));
 }
 
-std::optional<Refusal> compare(const Claim& claim, const Claim& own) {
-  if (claim.wire_version != own.wire_version) return Refusal::kOtherVersion;
-  if (claim.cluster != own.cluster) return Refusal::kOtherCluster;
-  if (claim.node != own.node) return Refusal::kOtherNode;
-  if (claim.incarnation != own.incarnation) return Refusal::kOtherIncarnation;
-  if (claim.machine != own.machine) return Refusal::kOtherMachine;
-  if (claim.has_secret == own.has_secret) return std::nullopt;
+std::optional<Refusal> compare(const PskIdentity& identity, const PskIdentity& own) {
+  if (identity.wire_version != own.wire_version) return Refusal::kOtherVersion;
+  if (identity.cluster != own.cluster) return Refusal::kOtherCluster;
+  if (identity.node != own.node) return Refusal::kOtherNode;
+  if (identity.incarnation != own.incarnation) return Refusal::kOtherIncarnation;
+  if (identity.machine != own.machine) return Refusal::kOtherMachine;
+  if (identity.has_secret == own.has_secret) return std::nullopt;
   return own.has_secret != 0 ? Refusal::kCallerHasNoSecret : Refusal::kNodeHasNoSecret;
 }
 
 }  // namespace
 
-Claim Claim::on(const Identity& wanted, const TlsContext& context) {
+PskIdentity PskIdentity::of_client(const Identity& wanted, const TlsContext& context) {
   return {.has_secret = context.has_secret() ? 1U : 0U,
           .cluster = wanted.cluster,
           .incarnation = wanted.incarnation,
@@ -68,7 +68,7 @@ bool TlsCipher::seal(FrameQueue& plain, FrameQueue& to_send) {
 }
 
 bool TlsCipher::pass_to_tls(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
-  if (!established() && !stream_->shake_hands(arrived, to_send)) {
+  if (!established() && !stream_->advance_handshake(arrived, to_send)) {
     return fail(Refusal::kBadHandshake);
   }
   return !established() || stream_->decrypt(arrived, plain);
@@ -79,15 +79,15 @@ bool TlsCipher::fail(Refusal refusal) {
   return false;
 }
 
-bool CallerCipher::say_hello(FrameQueue& to_send) {
+bool CallerCipher::send_hello(FrameQueue& to_send) {
   if (stream_) return true;
   Bytes nothing;
-  return stream_.emplace(context_, TlsStream::Role::kClient, bytes_of(claim_))
-      .shake_hands(nothing, to_send);
+  return stream_.emplace(context_, TlsStream::Role::kClient, bytes_of(identity_))
+      .advance_handshake(nothing, to_send);
 }
 
 bool CallerCipher::seal(FrameQueue& plain, FrameQueue& to_send) {
-  return say_hello(to_send) && TlsCipher::seal(plain, to_send);
+  return send_hello(to_send) && TlsCipher::seal(plain, to_send);
 }
 
 bool CallerCipher::open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
@@ -95,15 +95,15 @@ bool CallerCipher::open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
   preamble_.append(arrived);
   while (!preamble_.empty() && preamble_.bytes().front() == kNoticeStart) {
     if (preamble_.bytes().size() < sizeof(Notice)) return true;
-    if (!heed(read_as<Notice>(preamble_.bytes()))) return false;
+    if (!handle_notice(read_as<Notice>(preamble_.bytes()))) return false;
     preamble_.consume(sizeof(Notice));
   }
   if (preamble_.empty()) return true;
   node_speaks_tls_ = true;
-  return say_hello(to_send) && pass_to_tls(std::exchange(preamble_, {}).bytes(), plain, to_send);
+  return send_hello(to_send) && pass_to_tls(std::exchange(preamble_, {}).bytes(), plain, to_send);
 }
 
-bool CallerCipher::heed(const Notice& notice) {
+bool CallerCipher::handle_notice(const Notice& notice) {
   if (notice.first_magic != Notice().first_magic) return fail(Refusal::kBadHandshake);
   if (notice.magic != kMagic || notice.wire_version != kWireVersion) {
     return fail(Refusal::kOtherVersion);
@@ -142,16 +142,16 @@ bool NodeCipher::open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) {
 }
 
 std::optional<Refusal> NodeCipher::answer_hello(Bytes record, FrameQueue& to_send) {
-  const std::optional<Claim> claim = find_claim(record);
-  if (!claim) return Refusal::kBadHandshake;
-  if (const std::optional<Refusal> mismatch = compare(*claim, claim_)) return mismatch;
+  const std::optional<PskIdentity> identity = find_psk_identity(record);
+  if (!identity) return Refusal::kBadHandshake;
+  if (const std::optional<Refusal> mismatch = compare(*identity, identity_)) return mismatch;
   const auto random = read_as<uint64_t>(record.subspan(kHelloRandomOffset));
   if (recent_.contains(random)) return Refusal::kBadHandshake;
 
-  claim_ = *claim;
+  identity_ = *identity;
   FrameQueue answer;  // Or an alert, in whose place the caller gets a notice.
-  stream_.emplace(context_, TlsStream::Role::kServer, bytes_of(claim_));
-  if (!stream_->shake_hands(record, answer) || !stream_->key_accepted()) {
+  stream_.emplace(context_, TlsStream::Role::kServer, bytes_of(identity_));
+  if (!stream_->advance_handshake(record, answer) || !stream_->key_accepted()) {
     return Refusal::kWrongSecret;
   }
   recent_.add(random);

@@ -1,17 +1,17 @@
 // How a TCP connection begins. The *caller* is a client, or a node that links to a relay.
 //
-//   caller  ClientHello   its PSK identity is a `Claim`: whom it wants, and who it is
+//   caller  ClientHello   with a `PskIdentity`: whom it wants, and who it is
 //   node    ServerHello, EncryptedExtensions, Finished;   or a `Notice` of refusal
 //   caller  Finished, and its first messages
 //
-// The pre-shared key is derived from the cluster's secret and the whole claim, and a node accepts
-// only a claim that names it. So a finished handshake proves to the caller that it has reached the
-// very process that it meant (F4), and to the node that the caller knows the secret. Whoever passes
-// the handshake along between the two learns no key, and can neither read nor alter what follows.
-// An empty secret takes the same steps.
+// The pre-shared key is derived from the cluster's secret and the whole PSK identity, and a node
+// accepts only one that names it. So a finished handshake proves to the caller that it has reached
+// the very process that it meant (F4), and to the node that the caller knows the secret. Whoever
+// passes the handshake along between the two learns no key, and can neither read nor alter what
+// follows. An empty secret takes the same steps.
 //
-// Claims and notices travel in the clear. Every wire version must keep their first fields, up to
-// the version, so that two versions can tell each other why they do not talk.
+// PSK identities and notices travel in the clear. Every wire version must keep their first fields,
+// up to the version, so that two versions can tell each other why they do not talk.
 #pragma once
 
 #include <array>
@@ -27,11 +27,12 @@ namespace farlist::fabric::tcp {
 
 constexpr uint64_t kMagic = 0x21'7473'696c'7261'66;  // "farlist!"
 
-struct Claim {
+// The name of the pre-shared key, which the caller sends in its ClientHello.
+struct PskIdentity {
   static constexpr NodeId kClient = kMaxNodes;
 
-  // As a client that wants this process.
-  static Claim on(const Identity& wanted, const TlsContext& context);
+  // The one that a client presents to reach the process `wanted`.
+  static PskIdentity of_client(const Identity& wanted, const TlsContext& context);
 
   uint64_t magic = kMagic;
   uint32_t wire_version = kWireVersion;
@@ -43,7 +44,8 @@ struct Claim {
   uint32_t caller = kClient;  // Or the id of the node that calls.
   Incarnation caller_incarnation = 0;
 };
-static_assert(std::has_unique_object_representations_v<Claim>, "padding would go into the key");
+static_assert(std::has_unique_object_representations_v<PskIdentity>,
+              "padding would go into the key");
 
 // Wire version 1 had no TLS, and its node spoke first, with a frame of 40 bytes. A notice is such a
 // frame too. That makes a caller of version 1 speak, which shows the node what it is.
@@ -84,18 +86,18 @@ class TlsCipher : public Cipher {
 
 class CallerCipher final : public TlsCipher {
  public:
-  CallerCipher(TlsContext context, const Claim& claim)
-      : TlsCipher(std::move(context)), claim_(claim) {}
+  CallerCipher(TlsContext context, const PskIdentity& identity)
+      : TlsCipher(std::move(context)), identity_(identity) {}
 
   bool open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) override;
   // The first call makes the ClientHello, so a dead node's closed port need not cost one.
   bool seal(FrameQueue& plain, FrameQueue& to_send) override;
 
  private:
-  bool say_hello(FrameQueue& to_send);
-  bool heed(const Notice& notice);
+  bool send_hello(FrameQueue& to_send);
+  bool handle_notice(const Notice& notice);
 
-  const Claim claim_;
+  const PskIdentity identity_;
   bool node_speaks_tls_ = false;
 };
 
@@ -116,9 +118,10 @@ class RecentHellos {
 // directory and in no notice.
 class NodeCipher final : public TlsCipher {
  public:
-  // `own` is the claim that a client would make on this node. `recent` is used until `has_key`.
-  NodeCipher(TlsContext context, const Claim& own, RecentHellos& recent)
-      : TlsCipher(std::move(context)), claim_(own), recent_(recent) {}
+  // `own` is the identity that a client would present to this node. `recent` is used until
+  // `has_key`.
+  NodeCipher(TlsContext context, const PskIdentity& own, RecentHellos& recent)
+      : TlsCipher(std::move(context)), identity_(own), recent_(recent) {}
 
   bool open(Bytes arrived, FrameQueue& plain, FrameQueue& to_send) override;
   bool seal(FrameQueue& plain, FrameQueue& to_send) override;
@@ -128,13 +131,13 @@ class NodeCipher final : public TlsCipher {
   // Whether the caller has sent a ClientHello that was made with the secret.
   bool has_key() const { return has_key_; }
   // Requires `established`.
-  const Claim& claim() const { return claim_; }
+  const PskIdentity& psk_identity() const { return identity_; }
 
  private:
   std::optional<Refusal> answer_hello(Bytes record, FrameQueue& to_send);
   bool refuse(Refusal refusal, FrameQueue& to_send);
 
-  Claim claim_;
+  PskIdentity identity_;
   RecentHellos& recent_;
   bool owes_prompt_ = false;
   bool has_key_ = false;

@@ -3,7 +3,7 @@
 // T2: Nothing is read from a connection while its replies are waiting to leave.
 // T3: It sees only callers that have proved themselves (acceptor.h). When those are too many, the
 //     client that has been silent longest makes way.
-#include "fabric/server.h"
+#include "fabric/tcp/server.h"
 
 #include <sys/eventfd.h>
 
@@ -13,14 +13,12 @@
 #include <unordered_map>
 #include <vector>
 
-#include "fabric/pacer.h"
-#include "fabric/relay/relay.h"
+#include "fabric/idle_strategy.h"
 #include "fabric/tcp/acceptor.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
 
-namespace farlist::fabric {
-namespace tcp {
+namespace farlist::fabric::tcp {
 namespace {
 
 constexpr size_t kTurnBytes = kMaxMessageBytes + 256;  // With the frame's and the records' headers.
@@ -37,18 +35,15 @@ class TcpServer final : public Server {
  public:
   TcpServer(std::string endpoint, bool on_loopback, std::unique_ptr<Acceptor> acceptor,
             Poller poller, const TlsContext& context, const TcpServerSettings& settings,
-            Memory& memory, ServerCounters& counters)
+            NodeMemory& memory, ServerCounters& counters, const ExtensionFactory& make_extension)
       : endpoint_(std::move(endpoint)),
         on_loopback_(on_loopback),
         acceptor_(std::move(acceptor)),
         poller_(std::move(poller)),
         cut_off_(settings.cut_off),
         memory_(memory),
-        counters_(counters) {
-    if (settings.relay.columns != 0) {
-      relay_.emplace(settings.identity, settings.relay, context, poller_, memory, counters);
-    }
-  }
+        counters_(counters),
+        extension_(make_extension ? make_extension(context, poller_) : nullptr) {}
 
   ~TcpServer() override {
     stopping_ = true;
@@ -59,22 +54,22 @@ class TcpServer final : public Server {
   std::string endpoint() const override { return endpoint_; }
 
   Answer<void> start() {
-    return poller_.watch(acceptor_->bell(), EPOLLIN, kAcceptorTag)
+    return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
         .and_then([&] { return poller_.watch(stop_, EPOLLIN, kStopTag); })
         .map([&] { thread_ = std::thread([this] { serve(); }); });
   }
 
  private:
-  struct Connection {
-    Line line;
-    Nanos heard;
+  struct ClientConnection {
+    Connection connection;
+    Nanos heard_at;
     uint32_t watched = EPOLLIN;
   };
 
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
 
   void serve() {
-    Pacer pacer;
+    IdleStrategy idle_strategy;
     while (!stopping_.load(std::memory_order_relaxed)) {
       if (is_cut_off()) {
         std::this_thread::sleep_for(kCutOffNap);
@@ -82,13 +77,13 @@ class TcpServer final : public Server {
       }
       const bool worked = serve_round();
       now_ = monotonic_now();
-      const Nanos due = relay_ ? relay_->tick(now_) : now_ + kLongestSleep;
+      const Nanos due = extension_ ? extension_->tick(now_) : now_ + kLongestSleep;
       if (worked) {
-        pacer.note_work(now_);
-      } else if (!on_loopback_ || pacer.tired(now_)) {
+        idle_strategy.note_work(now_);
+      } else if (!on_loopback_ || idle_strategy.should_sleep(now_)) {
         poller_.sleep(std::max<Nanos>(0, due - monotonic_now()));
       } else {
-        pacer.relax(now_);
+        idle_strategy.spin_or_yield(now_);
       }
     }
   }
@@ -99,9 +94,9 @@ class TcpServer final : public Server {
       if (is_cut_off()) break;
       const uint64_t tag = event.data.u64;
       if (tag == kAcceptorTag) {
-        for (Admitted& caller : acceptor_->take_admitted()) welcome(std::move(caller));
+        for (Admitted& caller : acceptor_->take_admitted()) add_connection(std::move(caller));
       }
-      if (relay::Relay::owns(tag)) relay_->attend(tag);
+      if (tag >= Extension::kLeastTag) extension_->handle_event(tag);
       const auto found = connections_.find(tag);
       if (found != connections_.end() && !take_turn(tag, found->second)) connections_.erase(found);
     }
@@ -109,63 +104,63 @@ class TcpServer final : public Server {
   }
 
   // This and `answer` return false if the server is done with the connection.
-  bool take_turn(uint64_t tag, Connection& connection) {
-    if (connection.line.all_sent()) {  // T2.
-      if (!connection.line.receive(scratch_)) return false;
-      connection.heard = now_;
+  bool take_turn(uint64_t tag, ClientConnection& client) {
+    if (client.connection.all_sent()) {  // T2.
+      if (!client.connection.receive(scratch_)) return false;
+      client.heard_at = now_;
     }
-    return answer(tag, connection);
+    return answer(tag, client);
   }
 
-  bool answer(uint64_t tag, Connection& connection) {
-    Line& line = connection.line;
-    const Served served = serve_frames(line.pipes, memory_, counters_);
-    if (served == Served::kUpToParcel) {
-      poller_.forget(line.channel.socket());
-      if (relay_) relay_->adopt(std::move(line), std::nullopt);
+  bool answer(uint64_t tag, ClientConnection& client) {
+    Connection& connection = client.connection;
+    const Served served = serve_frames(connection.buffers, memory_, counters_);
+    if (served == Served::kUpToExtensionFrame) {
+      poller_.forget(connection.channel.socket());
+      if (extension_) extension_->adopt(std::move(connection), std::nullopt);
       return false;
     }
     // The messages before a malformed one have run, and get their replies.
-    if (!line.transmit() || served == Served::kUpToMalformed) return false;
-    const uint32_t wanted = line.all_sent() ? EPOLLIN : EPOLLOUT;
-    return std::exchange(connection.watched, wanted) == wanted ||
-           poller_.rewatch(line.channel.socket(), wanted, tag);
+    if (!connection.transmit() || served == Served::kUpToMalformed) return false;
+    const uint32_t wanted = connection.all_sent() ? EPOLLIN : EPOLLOUT;
+    return std::exchange(client.watched, wanted) == wanted ||
+           poller_.rewatch(connection.channel.socket(), wanted, tag);
   }
 
-  void welcome(Admitted caller) {
+  void add_connection(Admitted caller) {
     make_room();
     if (caller.neighbour) {
-      if (relay_) relay_->adopt(std::move(caller.line), caller.neighbour);
+      if (extension_) extension_->adopt(std::move(caller.connection), caller.neighbour);
       return;
     }
     const uint64_t tag = next_tag_++;
-    Connection connection{std::move(caller.line), monotonic_now()};
-    if (poller_.watch(connection.line.channel.socket(), EPOLLIN, tag) && answer(tag, connection)) {
-      connections_.emplace(tag, std::move(connection));
+    ClientConnection client{std::move(caller.connection), monotonic_now()};
+    if (poller_.watch(client.connection.channel.socket(), EPOLLIN, tag) && answer(tag, client)) {
+      connections_.emplace(tag, std::move(client));
     }
   }
 
-  // T3
+  // T3: closes the most silent connection if there is no room for another.
   void make_room() {
-    const size_t held = connections_.size() + (relay_ ? relay_->links() : 0);
+    const size_t held = connections_.size() + (extension_ ? extension_->connections() : 0);
     if (held < kMaxConnections && held + kSpareDescriptors < descriptor_limit()) return;
     const auto victim = std::ranges::min_element(
-        connections_, {}, [](const auto& entry) { return entry.second.heard; });
+        connections_, {}, [](const auto& entry) { return entry.second.heard_at; });
     if (victim != connections_.end()) connections_.erase(victim);
   }
 
   const std::string endpoint_;
-  const bool on_loopback_;  // Beyond it, polling would take cores from the network's own work.
+  const bool on_loopback_;  // Otherwise it never spins: the network stack needs the cores.
   const std::unique_ptr<Acceptor> acceptor_;
   const Descriptor stop_{eventfd(0, EFD_CLOEXEC)};
   Poller poller_;
   const std::atomic<bool>* const cut_off_;
-  Memory& memory_;
+  NodeMemory& memory_;
   ServerCounters& counters_;
-  std::optional<relay::Relay> relay_;
+  const std::unique_ptr<Extension> extension_;  // May be null.
 
   // By tags that never repeat, so that a late event cannot be taken for a newer connection's.
-  std::unordered_map<uint64_t, Connection> connections_;
+  std::unordered_map<uint64_t, ClientConnection> connections_;
   uint64_t next_tag_ = kFirstConnectionTag;
   Nanos now_ = 0;
   std::vector<std::byte> scratch_ = std::vector<std::byte>(kTurnBytes);
@@ -175,7 +170,8 @@ class TcpServer final : public Server {
 };
 
 Answer<Descriptor> listen_as_told(const TcpServerSettings& settings) {
-  const Answer<Address> address = Address::resolve(make_endpoint(settings.host, settings.port));
+  const Answer<SocketAddress> address =
+      SocketAddress::resolve(make_endpoint(settings.host, settings.port));
   FARLIST_TRY(address);
   if (!address->is_loopback() && settings.secret.empty()) {
     return failure("a node that listens beyond loopback, on {}, needs the cluster's secret",
@@ -188,29 +184,29 @@ Answer<Descriptor> listen_as_told(const TcpServerSettings& settings) {
 }
 
 }  // namespace
-}  // namespace tcp
 
-Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings, Memory& memory,
-                                                 ServerCounters& counters) {
-  const Answer<tcp::TlsContext> context = tcp::TlsContext::create(settings.secret);
+Answer<std::unique_ptr<Server>> start_server(const TcpServerSettings& settings, NodeMemory& memory,
+                                             ServerCounters& counters,
+                                             const ExtensionFactory& make_extension) {
+  const Answer<TlsContext> context = TlsContext::create(settings.secret);
   FARLIST_TRY(context);
-  Answer<Descriptor> listener = tcp::listen_as_told(settings);
+  Answer<Descriptor> listener = listen_as_told(settings);
   FARLIST_TRY(listener);
-  const Answer<tcp::Address> bound = tcp::Address::of_socket(listener->get());
+  const Answer<SocketAddress> bound = SocketAddress::of_socket(listener->get());
   FARLIST_TRY(bound);
-  Answer<tcp::Poller> poller = tcp::Poller::create();
+  Answer<Poller> poller = Poller::create();
   FARLIST_TRY(poller);
   auto acceptor =
-      tcp::Acceptor::start(std::move(*listener), *context, settings.identity, settings.cut_off);
+      Acceptor::start(std::move(*listener), *context, settings.identity, settings.cut_off);
   FARLIST_TRY(acceptor);
 
   const std::string& host =
       settings.advertised_host.empty() ? settings.host : settings.advertised_host;
-  auto server = std::make_unique<tcp::TcpServer>(
-      tcp::make_endpoint(host, bound->port()), bound->is_loopback(), std::move(*acceptor),
-      std::move(*poller), *context, settings, memory, counters);
+  auto server = std::make_unique<TcpServer>(
+      make_endpoint(host, bound->port()), bound->is_loopback(), std::move(*acceptor),
+      std::move(*poller), *context, settings, memory, counters, make_extension);
   FARLIST_TRY(server->start());
   return server;
 }
 
-}  // namespace farlist::fabric
+}  // namespace farlist::fabric::tcp

@@ -1,33 +1,31 @@
 #include "fabric/tcp/session.h"
 
-#include "fabric/relay/parcel.h"
-
 namespace farlist::fabric::tcp {
 
-Served serve_frames(Pipes& pipes, Memory& memory, ServerCounters& counters) {
-  for (; pipes.in.front_length() <= relay::kMaxRequestBytes; pipes.in.pop()) {
-    const auto frame = pipes.in.front();
+Served serve_frames(PlainBuffers& buffers, NodeMemory& memory, ServerCounters& counters) {
+  for (; buffers.in.front_length() <= kMaxRequestFrameBytes; buffers.in.pop()) {
+    const auto frame = buffers.in.front();
     if (!frame) return Served::kAll;
-    if (relay::label_of(*frame)) return Served::kUpToParcel;
+    if (is_extension_frame(*frame)) return Served::kUpToExtensionFrame;
     const std::optional<CheckedMessage> message = memory.check(*frame);
     if (!message) break;
-    std::byte* reply = pipes.out.reserve_frame(message->reply_words * sizeof(uint64_t));
+    std::byte* reply = buffers.out.reserve_frame(message->reply_words * sizeof(uint64_t));
     const size_t words = memory.run(*message, reinterpret_cast<uint64_t*>(reply));
-    pipes.out.commit_frame(words * sizeof(uint64_t));
+    buffers.out.commit_frame(words * sizeof(uint64_t));
     counters.add(1, message->verbs);
   }
   return Served::kUpToMalformed;
 }
 
 void ClientSession::send(std::span<const std::byte> message) {
-  if (pipes_.out.bytes().size() >= kMaxBacklogBytes) return;
-  pipes_.out.push(message);
+  if (buffers_.out.bytes().size() >= kMaxBacklogBytes) return;
+  buffers_.out.push(message);
   ++unanswered_;
 }
 
 bool ClientSession::deliver(NodeId node, Receiver& receiver) {
-  for (; pipes_.in.front_length() <= relay::kMaxParcelBytes; pipes_.in.pop()) {
-    const auto frame = pipes_.in.front();
+  for (; buffers_.in.front_length() <= kMaxReplyFrameBytes; buffers_.in.pop()) {
+    const auto frame = buffers_.in.front();
     if (!frame) return true;
     if (!awaits_reply() || frame->empty() || frame->size() % sizeof(uint64_t) != 0) return false;
     --unanswered_;

@@ -9,14 +9,27 @@
 
 namespace farlist::fabric::tcp {
 
+// An *extension frame* begins with a header that is not a message's. It has a zero where a message
+// has its `reply_bytes`, and is left to the server's extension (server.h).
+constexpr size_t kExtensionHeaderBytes = 32;
+constexpr size_t kMaxRequestFrameBytes = kExtensionHeaderBytes + kMaxMessageBytes;
+constexpr size_t kMaxReplyFrameBytes = kExtensionHeaderBytes + kMaxReplyBytes;
+
+inline bool is_extension_frame(std::span<const std::byte> frame) {
+  if (frame.size() < kExtensionHeaderBytes) return false;
+  MessageHeader header{};
+  std::memcpy(&header, frame.data(), sizeof header);
+  return header.reply_bytes == 0;
+}
+
 enum class Served : uint8_t {
   kAll,
-  kUpToParcel,     // Which is left for a relay.
-  kUpToMalformed,  // Close the connection.
+  kUpToExtensionFrame,  // That frame is still in `in`.
+  kUpToMalformed,       // Close the connection.
 };
 
 // A node's end. Answers every whole frame that has arrived.
-Served serve_frames(Pipes& pipes, Memory& memory, ServerCounters& counters);
+Served serve_frames(PlainBuffers& buffers, NodeMemory& memory, ServerCounters& counters);
 
 class ClientSession {
  public:
@@ -27,11 +40,11 @@ class ClientSession {
   bool deliver(NodeId node, Receiver& receiver);
 
   bool awaits_reply() const { return unanswered_ > 0; }
-  Pipes& pipes() { return pipes_; }
+  PlainBuffers& buffers() { return buffers_; }
 
  private:
   size_t unanswered_ = 0;
-  Pipes pipes_;
+  PlainBuffers buffers_;
 };
 
 }  // namespace farlist::fabric::tcp

@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <sys/resource.h>
 
-#include "fabric/pacer.h"
+#include "fabric/idle_strategy.h"
 #include "fabric/wire.h"
 
 namespace farlist::fabric::tcp {
@@ -20,7 +20,7 @@ void set_option(const Descriptor& socket, int level, int name, T value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
 
-Descriptor make_socket(const Address& address) {
+Descriptor make_socket(const SocketAddress& address) {
   Descriptor result(socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (result) set_option(result, IPPROTO_TCP, TCP_NODELAY, kOn);
   return result;
@@ -30,7 +30,7 @@ bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-Answer<Descriptor> listen_at(const Address& address) {
+Answer<Descriptor> listen_at(const SocketAddress& address) {
   Descriptor socket = make_socket(address);
   if (!socket) return system_failure("cannot open a socket");
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, kOn);  // So that a node can restart on its port.
@@ -45,12 +45,12 @@ Answer<Descriptor> listen_at(const Address& address) {
   return socket;
 }
 
-Descriptor accept_from(const Descriptor& listener, Address& caller) {
+Descriptor accept_from(const Descriptor& listener, SocketAddress& caller) {
   socklen_t size = sizeof(caller.v6_);
   return Descriptor(accept4(listener.get(), &caller.any_, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
-Answer<Descriptor> connect_to(const Address& address) {
+Answer<Descriptor> connect_to(const SocketAddress& address) {
   Descriptor socket = make_socket(address);
   if (!socket) return system_failure("cannot open a socket (see ulimit -n)");
   // Closing discards what is unsent. It would only arrive stale, once a partition has healed.
@@ -88,7 +88,7 @@ Answer<Poller> Poller::create() {
   return Poller(std::move(epoll));
 }
 
-// A client hears from all its nodes in one call, so it never takes one for silent that is not.
+// One call has room for an event from every node, so a reply that has arrived is never missed.
 Poller::Poller(Descriptor epoll) : epoll_(std::move(epoll)), events_(kMaxNodes) {}
 
 Answer<void> Poller::watch(const Descriptor& source, uint32_t events, uint64_t tag) {

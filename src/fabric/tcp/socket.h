@@ -15,11 +15,11 @@
 namespace farlist::fabric::tcp {
 
 // Connections that it accepts inherit its options.
-Answer<Descriptor> listen_at(const Address& address);
+Answer<Descriptor> listen_at(const SocketAddress& address);
 // None, with `errno` set, if nobody is waiting or no descriptor is left.
-Descriptor accept_from(const Descriptor& listener, Address& caller);
+Descriptor accept_from(const Descriptor& listener, SocketAddress& caller);
 // A failure to connect may show only at the first `receive`.
-Answer<Descriptor> connect_to(const Address& address);
+Answer<Descriptor> connect_to(const SocketAddress& address);
 
 // How many descriptors this process may have.
 size_t descriptor_limit();

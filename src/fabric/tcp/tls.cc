@@ -192,7 +192,7 @@ bool TlsStream::usable() const { return ssl_ != nullptr && openssl_is_running();
 
 bool TlsStream::key_accepted() const { return usable() && SSL_session_reused(ssl_) == 1; }
 
-bool TlsStream::shake_hands(Bytes& arrived, FrameQueue& to_send) {
+bool TlsStream::advance_handshake(Bytes& arrived, FrameQueue& to_send) {
   if (!usable()) return false;
   source_ = arrived;
   sink_ = &to_send;

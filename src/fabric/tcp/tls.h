@@ -51,7 +51,7 @@ class TlsStream {
   ~TlsStream();
 
   // Takes the handshake as far as it can. Leaves in `arrived` what follows the handshake.
-  bool shake_hands(Bytes& arrived, FrameQueue& to_send);
+  bool advance_handshake(Bytes& arrived, FrameQueue& to_send);
   // Whether the ClientHello was made with the right key. It may still be a replay.
   bool key_accepted() const;
   bool established() const { return established_; }

@@ -7,8 +7,7 @@
 
 #include "base/check.h"
 #include "fabric/connect.h"
-#include "fabric/pacer.h"
-#include "fabric/relay/parcel.h"
+#include "fabric/idle_strategy.h"
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
@@ -25,23 +24,23 @@ constexpr uint32_t kSilentChecksAllowed = 10;
 constexpr uint32_t kSilentChecksInHandshake = 30;
 constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
 // After a failed attempt, so that clients do not hammer a dead node's machine.
-constexpr Nanos kRedialDelay = 5 * kMillisecond;
-// A refusal costs both ends far more than a closed port, and is as lasting. So for this long after
-// one, messages fail at once without another attempt.
-constexpr Nanos kRefusalStands = 100 * kMillisecond;
+constexpr Nanos kReconnectDelay = 5 * kMillisecond;
+// After a refusal, messages fail at once for this long, without another attempt. A refused
+// handshake costs both ends far more than a closed port, and is as likely to happen again.
+constexpr Nanos kRefusalBackoff = 100 * kMillisecond;
 constexpr Nanos kStalledCheckPeriod = kMillisecond;
 constexpr size_t kReadBytes = 2 * kMaxReplyBytes;
 constexpr uint32_t kEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 
-struct Link {
+struct NodeConnection {
   std::string endpoint;
   Identity wanted;
-  std::future<Answer<Address>> address;  // Being looked up, for the next attempt.
+  std::future<Answer<SocketAddress>> address;  // Being looked up, for the next attempt.
   Channel channel;
   ClientSession session;
-  uint32_t silent_checks = 0;  // While it was owed a reply.
-  Nanos redial_at = 0;
-  Nanos shook_hands_at = 0;
+  uint32_t silent_checks = 0;  // In a row, while a reply was awaited.
+  Nanos reconnect_at = 0;
+  Nanos handshake_sent_at = 0;
   std::optional<Refusal> refusal;  // Of the latest attempt that has ended.
   bool connected = false;          // The channel's socket has had an event.
   bool unflushed = false;
@@ -53,47 +52,47 @@ class TcpTransport final : public DirectTransport {
       : cluster_(cluster), context_(std::move(context)), poller_(std::move(poller)) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override {
-    aim(node, peer.endpoint, peer.identity(cluster_, node));
+    set_target(node, peer.endpoint, peer.identity(cluster_, node));
   }
 
-  void aim(NodeId node, const std::string& endpoint, const Identity& wanted) override {
-    Link& link = link_to(node);
-    if (link.endpoint == endpoint && link.wanted == wanted) return;
-    hang_up(node);
-    link.endpoint = endpoint;
-    link.wanted = wanted;
-    link.address = {};
-    link.redial_at = 0;
-    link.refusal.reset();
+  void set_target(NodeId node, const std::string& endpoint, const Identity& wanted) override {
+    NodeConnection& connection = connection_to(node);
+    if (connection.endpoint == endpoint && connection.wanted == wanted) return;
+    disconnect(node);
+    connection.endpoint = endpoint;
+    connection.wanted = wanted;
+    connection.address = {};
+    connection.reconnect_at = 0;
+    connection.refusal.reset();
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
-    FARLIST_CHECK(message.size() <= relay::kMaxRequestBytes);
-    Link& link = link_to(node);
-    if (!link.session.awaits_reply()) {
-      link.silent_checks = 0;
-      ++links_owed_;
+    FARLIST_CHECK(message.size() <= kMaxRequestFrameBytes);
+    NodeConnection& connection = connection_to(node);
+    if (!connection.session.awaits_reply()) {
+      connection.silent_checks = 0;
+      ++awaiting_reply_;
     }
-    link.session.send(message);
+    connection.session.send(message);
     worked_ = true;
-    if (!std::exchange(link.unflushed, true)) unflushed_.push_back(node);
+    if (!std::exchange(connection.unflushed, true)) unflushed_.push_back(node);
   }
 
   void flush() override {
     std::erase_if(unflushed_, [&](NodeId node) {
-      links_[node].unflushed = !try_flush(node);
-      return !links_[node].unflushed;
+      connections_[node].unflushed = !try_flush(node);
+      return !connections_[node].unflushed;
     });
   }
 
   void poll(Receiver& receiver) override {
     for (const epoll_event& event : poller_.ready()) {
-      attend(static_cast<NodeId>(event.data.u64), event.events, receiver);
+      handle_event(static_cast<NodeId>(event.data.u64), event.events, receiver);
     }
-    if (now() >= next_silence_check_) hang_up_silent();
+    if (now() >= next_silence_check_) disconnect_silent();
     flush();
     for (const NodeId node : std::exchange(broken_, {})) {
-      forget_messages(links_[node]);
+      forget_messages(connections_[node]);
       receiver.on_broken(node);
     }
   }
@@ -101,124 +100,129 @@ class TcpTransport final : public DirectTransport {
   void wait(Nanos limit) override {
     if (limit <= 0 || !broken_.empty()) return;
     const Nanos began = now();
-    if (std::exchange(worked_, false)) pacer_.note_work(began);
-    if (links_owed_ > 0) {
+    if (std::exchange(worked_, false)) idle_strategy_.note_work(began);
+    if (awaiting_reply_ > 0) {
       limit = std::min(limit, unflushed_.empty() ? kSilenceCheckPeriod : kStalledCheckPeriod);
     }
-    const bool expects_reply = links_owed_ > 0 && !pacer_.tired(began);
-    const Nanos safe = expects_reply ? 0 : pacer_.safe_sleep(began, limit);
+    const bool expects_reply = awaiting_reply_ > 0 && !idle_strategy_.should_sleep(began);
+    const Nanos safe = expects_reply ? 0 : idle_strategy_.safe_sleep(began, limit);
     const Nanos nap = beyond_loopback_ ? limit : safe;
     if (nap > 0) {
       poller_.sleep(nap);
     } else {
-      pacer_.relax(began);
+      idle_strategy_.spin_or_yield(began);
     }
   }
 
   bool awaits_reply(NodeId node) const override {
-    return node < links_.size() && links_[node].session.awaits_reply();
+    return node < connections_.size() && connections_[node].session.awaits_reply();
   }
 
-  Nanos shook_hands_at(NodeId node) const override {
-    return node < links_.size() ? links_[node].shook_hands_at : 0;
+  Nanos handshake_sent_at(NodeId node) const override {
+    return node < connections_.size() ? connections_[node].handshake_sent_at : 0;
   }
 
   std::optional<Refusal> refusal(NodeId node) const override {
-    return node < links_.size() ? links_[node].refusal : std::nullopt;
+    return node < connections_.size() ? connections_[node].refusal : std::nullopt;
   }
 
  private:
-  Link& link_to(NodeId node) {
+  NodeConnection& connection_to(NodeId node) {
     FARLIST_CHECK(node <= kMaxNodes);
-    if (links_.size() <= node) links_.resize(node + 1);
-    return links_[node];
+    if (connections_.size() <= node) connections_.resize(node + 1);
+    return connections_[node];
   }
 
-  // False if the link has to wait before it can connect.
+  // False if the connection has to wait before it can connect.
   bool try_flush(NodeId node) {
-    Link& link = links_[node];
-    if (!link.session.awaits_reply() || std::ranges::count(broken_, node) > 0) return true;
-    if (link.channel) {
-      if (link.connected && !link.channel.transmit(link.session.pipes().out)) hang_up(node);
+    NodeConnection& connection = connections_[node];
+    if (!connection.session.awaits_reply() || std::ranges::count(broken_, node) > 0) return true;
+    if (connection.channel) {
+      if (connection.connected && !connection.channel.transmit(connection.session.buffers().out))
+        disconnect(node);
       return true;
     }
-    if (now() < link.redial_at) {
-      if (link.refusal) broken_.push_back(node);
-      return link.refusal.has_value();
+    if (now() < connection.reconnect_at) {
+      if (connection.refusal) broken_.push_back(node);
+      return connection.refusal.has_value();
     }
-    if (!link.address.valid()) link.address = Address::resolve_soon(link.endpoint);
-    if (link.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
-    const Answer<Address> address = link.address.get();
+    if (!connection.address.valid())
+      connection.address = SocketAddress::resolve_soon(connection.endpoint);
+    if (connection.address.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      return false;
+    const Answer<SocketAddress> address = connection.address.get();
     beyond_loopback_ |= address && !address->is_loopback();
     Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
-      link.channel = {std::move(*socket),
-                      std::make_unique<CallerCipher>(context_, Claim::on(link.wanted, context_))};
+      connection.channel = {std::move(*socket),
+                            std::make_unique<CallerCipher>(
+                                context_, PskIdentity::of_client(connection.wanted, context_))};
     } else {
-      hang_up(node);
+      disconnect(node);
     }
     return true;
   }
 
-  void attend(NodeId node, uint32_t events, Receiver& receiver) {
-    Link& link = links_[node];
-    if (!link.channel) return;
-    const bool was_owed = link.session.awaits_reply();
-    const bool was_connected = std::exchange(link.connected, true);
-    const bool was_established = link.channel.established();
+  void handle_event(NodeId node, uint32_t events, Receiver& receiver) {
+    NodeConnection& connection = connections_[node];
+    if (!connection.channel) return;
+    const bool was_owed = connection.session.awaits_reply();
+    const bool was_connected = std::exchange(connection.connected, true);
+    const bool was_established = connection.channel.established();
     const bool sound = exchange(node, events, receiver);
-    if (was_owed && !link.session.awaits_reply()) --links_owed_;
-    if ((events & EPOLLIN) != 0 && link.channel.established()) link.silent_checks = 0;
+    if (was_owed && !connection.session.awaits_reply()) --awaiting_reply_;
+    if ((events & EPOLLIN) != 0 && connection.channel.established()) connection.silent_checks = 0;
     worked_ = true;
-    if (!sound) return hang_up(node);
-    if (link.channel.established() != was_established) link.refusal.reset();
-    if (link.channel.established() != was_established || !was_connected)
-      link.shook_hands_at = now();
+    if (!sound) return disconnect(node);
+    if (connection.channel.established() != was_established) connection.refusal.reset();
+    if (connection.channel.established() != was_established || !was_connected)
+      connection.handshake_sent_at = now();
   }
 
   // Reads and writes all that the socket allows, as an edge-triggered watch requires.
   bool exchange(NodeId node, uint32_t events, Receiver& receiver) {
-    Link& link = links_[node];
+    NodeConnection& connection = connections_[node];
     const bool closing = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     for (bool more = closing || (events & EPOLLIN) != 0; more;) {
       const Answer<size_t> count =
-          link.channel.receive(link.session.pipes().in, {scratch_.get(), kReadBytes});
-      if (!count || !link.session.deliver(node, receiver)) return false;
+          connection.channel.receive(connection.session.buffers().in, {scratch_.get(), kReadBytes});
+      if (!count || !connection.session.deliver(node, receiver)) return false;
       more = closing ? *count > 0 : *count == kReadBytes;
     }
-    return link.channel.transmit(link.session.pipes().out).has_value();
+    return connection.channel.transmit(connection.session.buffers().out).has_value();
   }
 
-  void hang_up_silent() {
+  void disconnect_silent() {
     next_silence_check_ = now() + kSilenceCheckPeriod;
-    for (size_t node = 0; node < links_.size(); ++node) {
-      Link& link = links_[node];
-      if (!link.session.awaits_reply()) continue;
-      const bool in_handshake = link.connected && !link.channel.established();
-      if (++link.silent_checks > (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed))
-        hang_up(node);
+    for (size_t node = 0; node < connections_.size(); ++node) {
+      NodeConnection& connection = connections_[node];
+      if (!connection.session.awaits_reply()) continue;
+      const bool in_handshake = connection.connected && !connection.channel.established();
+      if (++connection.silent_checks >
+          (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed))
+        disconnect(node);
     }
   }
 
   // What is sent from now until the receiver has been told is lost too, as `on_broken` promises.
-  void hang_up(NodeId node) {
-    Link& link = links_[node];
-    link.refusal = link.channel.refusal();
-    if (!link.channel.established()) {
-      link.redial_at = now() + (link.refusal ? kRefusalStands : kRedialDelay);
+  void disconnect(NodeId node) {
+    NodeConnection& connection = connections_[node];
+    connection.refusal = connection.channel.refusal();
+    if (!connection.channel.established()) {
+      connection.reconnect_at = now() + (connection.refusal ? kRefusalBackoff : kReconnectDelay);
     }
-    link.channel = {};
-    link.connected = false;
-    if (!link.session.awaits_reply()) {
-      forget_messages(link);
+    connection.channel = {};
+    connection.connected = false;
+    if (!connection.session.awaits_reply()) {
+      forget_messages(connection);
     } else if (std::ranges::count(broken_, node) == 0) {
       broken_.push_back(node);
     }
   }
 
-  void forget_messages(Link& link) {
-    if (link.session.awaits_reply()) --links_owed_;
-    link.session = {};
+  void forget_messages(NodeConnection& connection) {
+    if (connection.session.awaits_reply()) --awaiting_reply_;
+    connection.session = {};
   }
 
   const ClusterId cluster_;
@@ -226,14 +230,15 @@ class TcpTransport final : public DirectTransport {
   Poller poller_;
   const std::unique_ptr<std::byte[]> scratch_ =
       std::make_unique_for_overwrite<std::byte[]>(kReadBytes);
-  std::vector<Link> links_;  // By node.
+  std::vector<NodeConnection> connections_;  // By node.
   std::vector<NodeId> unflushed_;
-  std::vector<NodeId> broken_;  // Hung up with messages unanswered, and not reported yet.
-  size_t links_owed_ = 0;
+  std::vector<NodeId> broken_;  // Disconnected with messages unanswered, and not reported yet.
+  size_t awaiting_reply_ = 0;   // How many connections await a reply.
   Nanos next_silence_check_ = 0;
-  Pacer pacer_;
+  IdleStrategy idle_strategy_;
   bool worked_ = false;  // Since the last `wait`.
-  // Polling would then gain little of a round trip, and take cores from the network's own work.
+  // Whether any node is on another machine. The client then sleeps instead of spinning, which would
+  // save little of a round trip and take cores from the network stack.
   bool beyond_loopback_ = false;
 };
 
@@ -256,7 +261,7 @@ Answer<std::unique_ptr<Transport>> make_tcp_transport(ClusterId cluster,
 }
 
 bool is_on_this_machine(const std::string& endpoint) {
-  return tcp::Address::resolve(endpoint).map(&tcp::Address::is_local) == true;
+  return tcp::SocketAddress::resolve(endpoint).map(&tcp::SocketAddress::is_local) == true;
 }
 
 }  // namespace farlist::fabric

@@ -8,11 +8,11 @@
 
 namespace farlist::fabric::tcp {
 
-// A connection to each node, and what relaying needs to know of them.
+// A connection to each node, with the extra calls that a transport which wraps it needs.
 class DirectTransport : public Transport {
  public:
   // As `set_endpoint`, but the connection's number need not be the id of the node at its end.
-  virtual void aim(NodeId link, const std::string& endpoint, const Identity& wanted) = 0;
+  virtual void set_target(NodeId number, const std::string& endpoint, const Identity& wanted) = 0;
   // Whether something sent is neither answered nor reported broken.
   virtual bool awaits_reply(NodeId node) const = 0;
 };

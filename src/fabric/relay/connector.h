@@ -10,11 +10,11 @@
 
 namespace farlist::fabric::relay {
 
-// Makes a line to the process that the directory names as one neighbour, a step at a time, and
-// never blocks.
-class Dialler {
+// Makes a connection to the process that the directory names as one neighbour, a step at a time,
+// and never blocks.
+class Connector {
  public:
-  Dialler(Identity self, NodeId neighbour, RelaySettings::Locator locate, tcp::TlsContext context)
+  Connector(Identity self, NodeId neighbour, RelaySettings::Locator locate, tcp::TlsContext context)
       : self_(std::move(self)),
         neighbour_(neighbour),
         locate_(std::move(locate)),
@@ -22,27 +22,27 @@ class Dialler {
 
   NodeId neighbour() const { return neighbour_; }
   // Whether an attempt is under way, so that the next step should come soon.
-  bool busy() const { return whereabouts_.valid() || line_.channel; }
-  // Gives the line once it is made. A further step starts on another.
-  std::optional<tcp::Line> step(Nanos now, RefusalLog& log);
+  bool busy() const { return location_.valid() || connection_.channel; }
+  // Gives the connection once it is made. A further step starts on another.
+  std::optional<tcp::Connection> step(Nanos now, RefusalLog& log);
 
  private:
-  struct Whereabouts {
+  struct Location {
     Peer peer;
-    tcp::Address address;
+    tcp::SocketAddress address;
   };
 
   void look_up();
-  void call(const Whereabouts& found);
-  bool shake_hands();
+  void start_connection(const Location& found);
+  bool advance_handshake();
 
   Identity self_;
   NodeId neighbour_;
   RelaySettings::Locator locate_;
   tcp::TlsContext context_;
-  std::future<Answer<Whereabouts>> whereabouts_;
+  std::future<Answer<Location>> location_;
   std::string endpoint_;  // Of the latest attempt.
-  tcp::Line line_;
+  tcp::Connection connection_;
   Nanos next_attempt_ = 0;
 };
 

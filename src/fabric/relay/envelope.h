@@ -10,9 +10,10 @@
 // link within one tick shares a packet, whichever client it belongs to and whether it is a request
 // or a reply.
 //
-// A *parcel* is a message or a reply with its route in front. Relays remember nothing about it, and
-// never look inside. One may be lost, but is never repeated, and those of one route stay in order.
-// Each link has its own keys, so a relay could read what it carries. It knows the secret anyway.
+// An *envelope* is a message or a reply with a `RouteHeader` in front. Relays remember nothing
+// about it, and never look inside. One may be lost, but is never repeated, and those of one route
+// stay in order. Each link has its own keys, so a relay could read what it carries. It knows the
+// secret anyway.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +21,7 @@
 #include <optional>
 #include <span>
 
+#include "fabric/tcp/session.h"
 #include "fabric/wire.h"
 
 namespace farlist::fabric::relay {
@@ -36,39 +38,36 @@ struct Grid {
   constexpr NodeId corner(NodeId a, NodeId b) const { return row(a) * columns + column(b); }
 };
 
-struct Label {
+struct RouteHeader {
   enum Kind : uint16_t {
     kRequest,
     kProbe,  // Asks whether the route works.
     kReply,
-    kEcho,      // Of a probe.
-    kReturned,  // A request or a probe could go no further.
-    kGreeting,  // From `origin` to its neighbour, to keep their link alive.
+    kEcho,       // Of a probe.
+    kReturned,   // A request or a probe could go no further.
+    kHeartbeat,  // From `origin` to its neighbour, to keep their link alive.
   };
 
-  uint32_t trip = 0;         // The client's own, and sent back to it.
-  uint32_t zero = 0;         // Where a message has its `reply_bytes`, which cannot be zero.
+  uint32_t generation = 0;   // Of the client's path to the target. Relays only echo it.
+  uint32_t zero = 0;         // Marks an extension frame (tcp/session.h).
   uint64_t client = 0;       // The origin's number for the client's connection.
   uint64_t fingerprint = 0;  // Of the process that the client means by `target`.
   NodeId origin = 0;
-  NodeId via = 0;  // The target, if that is a neighbour.
+  NodeId via = 0;  // The relay in between, or the target if it is the origin's neighbour.
   NodeId target = 0;
   Kind kind = kRequest;
 
   bool outbound() const { return kind == kRequest || kind == kProbe; }
 };
-static_assert(sizeof(Label) == 32 && offsetof(Label, zero) == offsetof(MessageHeader, reply_bytes));
+static_assert(sizeof(RouteHeader) == tcp::kExtensionHeaderBytes &&
+              offsetof(RouteHeader, zero) == offsetof(MessageHeader, reply_bytes));
 
-constexpr size_t kMaxRequestBytes = sizeof(Label) + kMaxMessageBytes;
-constexpr size_t kMaxParcelBytes = sizeof(Label) + kMaxReplyBytes;
-
-// Nothing if the frame is not a parcel.
-inline std::optional<Label> label_of(std::span<const std::byte> frame) {
-  Label label;
-  if (frame.size() < sizeof label) return std::nullopt;
-  std::memcpy(&label, frame.data(), sizeof label);
-  if (label.zero != 0) return std::nullopt;
-  return label;
+// Nothing if the frame is not an envelope.
+inline std::optional<RouteHeader> route_header_of(std::span<const std::byte> frame) {
+  RouteHeader route;
+  if (!tcp::is_extension_frame(frame)) return std::nullopt;
+  std::memcpy(&route, frame.data(), sizeof route);
+  return route;
 }
 
 }  // namespace farlist::fabric::relay

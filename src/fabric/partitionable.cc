@@ -9,9 +9,9 @@
 namespace farlist::fabric {
 namespace {
 
-class Severable final : public Transport {
+class Partitionable final : public Transport {
  public:
-  Severable(std::unique_ptr<Transport> inner, const std::atomic<bool>& cut_off)
+  Partitionable(std::unique_ptr<Transport> inner, const std::atomic<bool>& cut_off)
       : inner_(std::move(inner)), cut_off_(cut_off) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override { inner_->set_endpoint(node, peer); }
@@ -45,8 +45,8 @@ class Severable final : public Transport {
     }
   }
 
-  bool try_another_way(NodeId node) override { return inner_->try_another_way(node); }
-  Nanos shook_hands_at(NodeId node) const override { return inner_->shook_hands_at(node); }
+  bool try_another_path(NodeId node) override { return inner_->try_another_path(node); }
+  Nanos handshake_sent_at(NodeId node) const override { return inner_->handshake_sent_at(node); }
   std::optional<Refusal> refusal(NodeId node) const override { return inner_->refusal(node); }
 
  private:
@@ -59,9 +59,9 @@ class Severable final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> make_severable(std::unique_ptr<Transport> inner,
-                                          const std::atomic<bool>& cut_off) {
-  return std::make_unique<Severable>(std::move(inner), cut_off);
+std::unique_ptr<Transport> make_partitionable(std::unique_ptr<Transport> inner,
+                                              const std::atomic<bool>& cut_off) {
+  return std::make_unique<Partitionable>(std::move(inner), cut_off);
 }
 
 }  // namespace farlist::fabric

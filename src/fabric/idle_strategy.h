@@ -10,31 +10,31 @@
 
 namespace farlist::fabric {
 
-class Pacer {
+class IdleStrategy {
  public:
   // Long enough for the next round trip of the same operation to arrive.
-  static constexpr Nanos kShortPatience = 50 * kMicrosecond;
+  static constexpr Nanos kShortPollTime = 50 * kMicrosecond;
 
   void note_work(Nanos now);
 
-  // Whether to stop polling and sleep. A thread that has been busy lately polls on well beyond
-  // `patience`, which counts from its last work.
-  bool tired(Nanos now, Nanos patience = kShortPatience) const;
+  // Whether to stop polling and sleep: true once `poll_time` has passed since the last work. A
+  // thread that has been busy lately polls for much longer.
+  bool should_sleep(Nanos now, Nanos poll_time = kShortPollTime) const;
 
   // How long a thread that has nothing to do for `idle` can sleep without being late. May be zero.
   Nanos safe_sleep(Nanos now, Nanos idle) const;
 
   // Passes a moment between two polls, and returns the time. The first call shortens the thread's
   // time slice.
-  Nanos relax(Nanos now, bool awaits_reply = false);
+  Nanos spin_or_yield(Nanos now, bool awaits_reply = false);
 
-  // Whether to relax even though there may be work. Among many, a thread that went on would hold
-  // the core until the kernel's next tick, and then wait for a tick of each of the others.
+  // Whether to yield even though there may be work. When many threads share a core, one that never
+  // yields keeps it until the kernel's next tick, and then waits a tick for each of the others.
   bool owes_yield(Nanos now) const;
 
-  // Whether `relax` would spin for a reply, crowded though the core is.
+  // Whether `spin_or_yield` would spin for a reply although the core is crowded.
   bool keeps_core(Nanos now) const;
-  // The thread has its core back, after a yield or a sleep.
+  // Begins a *turn*: the time for which the thread has its core, after a yield or a sleep.
   void begin_turn(Nanos now);
 
   bool shares_core() const { return quick_yields_ < kQuickYieldsWhenAlone; }

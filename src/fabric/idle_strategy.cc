@@ -1,4 +1,4 @@
-#include "fabric/pacer.h"
+#include "fabric/idle_strategy.h"
 
 #include <sched.h>
 #include <sys/syscall.h>
@@ -11,16 +11,16 @@
 namespace farlist::fabric {
 namespace {
 
-// Busy means work in this many of the last 64 milliseconds. A count of messages would not do: the
-// upkeep of an idle cluster comes in bursts of many.
+// A thread is busy if it had work in this many of the last 64 milliseconds. A count of messages
+// would not do: the upkeep of an idle cluster comes in bursts of many.
 constexpr int kBusyMilliseconds = 16;
-constexpr Nanos kBusyPatience = 20 * kMillisecond;
+constexpr Nanos kBusyPollTime = 20 * kMillisecond;
 
 constexpr Nanos kQuickYield = 1'500;
 constexpr Nanos kLongYield = 100 * kMicrosecond;
 constexpr Nanos kSpinBetweenYields = 20 * kMicrosecond;
 
-// On a crowded core one yield can outlast any patience. Sleeping then would only add the cost of
+// On a crowded core one yield can outlast any `poll_time`. Sleeping then would only add the cost of
 // waking to the overload, so idleness is also counted in turns.
 constexpr uint32_t kYieldsBeforeSleep = 4;
 
@@ -63,47 +63,49 @@ void shorten_time_slice() {
 
 }  // namespace
 
-void Pacer::note_work(Nanos now) {
+void IdleStrategy::note_work(Nanos now) {
   const Nanos passed = now / kMillisecond - last_work_ / kMillisecond;
   worked_ = (passed < 64 ? worked_ << passed : 0) | 1;
   last_work_ = now;
   yields_since_work_ = 0;
 }
 
-bool Pacer::busy() const { return std::popcount(worked_) >= kBusyMilliseconds; }
+bool IdleStrategy::busy() const { return std::popcount(worked_) >= kBusyMilliseconds; }
 
-bool Pacer::tired(Nanos now, Nanos patience) const {
+bool IdleStrategy::should_sleep(Nanos now, Nanos poll_time) const {
   if (yields_since_work_ < kYieldsBeforeSleep) return false;
   const Nanos idle = now - last_work_;
-  return idle > patience && (idle > kBusyPatience || !busy());
+  return idle > poll_time && (idle > kBusyPollTime || !busy());
 }
 
-Nanos Pacer::safe_sleep(Nanos now, Nanos idle) const {
+Nanos IdleStrategy::safe_sleep(Nanos now, Nanos idle) const {
   if (idle <= kOversleep) return 0;
-  if (tired(now, 0)) return idle;
+  if (should_sleep(now, 0)) return idle;
   return idle > 2 * kWorstOversleep ? idle - kWorstOversleep : 0;
 }
 
-// A thread that is behind has long turns, and may go on while it is warm. The gain is unproven.
-bool Pacer::owes_yield(Nanos now) const {
+// On a crowded core a long turn shows that the thread is behind, so it may keep the core, and its
+// warm caches, up to kLongestKeeping. No measurement has shown that this helps.
+bool IdleStrategy::owes_yield(Nanos now) const {
   const Nanos turn = now - turn_began_;
   return crowded() ? turn < kShortTurn || turn > kLongestKeeping : turn > kLongestTurn;
 }
 
-// A thread that has filled the caches with its own data spends up to as long again on keeping them.
-// So does one whose next turn is so far off that its era would end first.
-bool Pacer::keeps_core(Nanos now) const {
+// Yielding a crowded core loses the caches. So a thread that has worked long in this turn spins for
+// its replies, for at most as long as it has worked. So does a thread whose last yield was very
+// long, since its era could expire before its next turn.
+bool IdleStrategy::keeps_core(Nanos now) const {
   const Nanos turn = now - turn_began_;
   const Nanos worth = std::max(turn - spun_, away_ / kShareOfAbsence);
   return crowded() && worth > kWorthKeeping && spun_ < worth && turn < kLongestKeeping;
 }
 
-void Pacer::begin_turn(Nanos now) {
+void IdleStrategy::begin_turn(Nanos now) {
   turn_began_ = now;
   spun_ = 0;
 }
 
-Nanos Pacer::relax(Nanos now, bool awaits_reply) {
+Nanos IdleStrategy::spin_or_yield(Nanos now, bool awaits_reply) {
   if (now < spin_until_ || (awaits_reply && keeps_core(now))) {
     pause_core();
     const Nanos after = monotonic_now();
