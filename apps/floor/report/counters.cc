@@ -34,7 +34,11 @@ void StatsMeter::take(const Schedule& schedule, Nanos now) {
   }
   taken_ = running_;
   taken_at_ = now;
-  next_ = now + kMillisecond;
+  constexpr Nanos kPeriod = 20 * kMillisecond;
+  next_ = now + kPeriod;
+  for (const Nanos boundary : {schedule.from, schedule.until}) {
+    if (now < boundary) next_ = std::min(next_, boundary);
+  }
 }
 
 void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedule,

@@ -54,7 +54,8 @@ class FaultWindow {
   Nanos began_at_ = 0;
 };
 
-// Adds to `total` what a client does during the measured seconds, a millisecond at a time.
+// Adds to `total` what a client does during the measured seconds. It does so as the run goes,
+// so that little is lost if the process is killed.
 class StatsMeter {
  public:
   StatsMeter(const Stats& running, Stats& total) : running_(running), total_(total) {}
@@ -80,8 +81,8 @@ constexpr std::array<std::string_view, 3> kUpdateNames = {"inserts", "cancels", 
 struct UpdateCounters {
   struct OfKind {
     Histogram waits;
+    uint64_t failed_cas = 0;  // Shares a cache line with the first fields of `round_trips`.
     Histogram round_trips;
-    uint64_t failed_cas = 0;
 
     OfKind& operator+=(const OfKind& other);
   };
@@ -105,8 +106,6 @@ struct UpdateCounters {
   void merge(const UpdateCounters& other);
   Histogram waits() const;
 
-  std::array<OfKind, kUpdateNames.size()> kinds;
-  std::array<TimelineRow, kMaxTimelineRows> timeline;
   uint64_t acked = 0;
   uint64_t acked_while_held = 0;
   uint64_t errors = 0;
@@ -114,6 +113,10 @@ struct UpdateCounters {
   // These cover the whole run, its warm-up included.
   std::array<uint64_t, kErrorKinds> answers{};  // By Error.
   uint64_t never_sent = 0;
+
+  // The large arrays come last, so that the fields above share a page with the worker's state.
+  std::array<OfKind, kUpdateNames.size()> kinds;
+  std::array<TimelineRow, kMaxTimelineRows> timeline;
 };
 
 struct FinishedWalk {

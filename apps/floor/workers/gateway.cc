@@ -21,16 +21,17 @@ constexpr Nanos kBehind = 20 * kMillisecond;
 // Huge pages cost each process some megabytes, which is too much when there are hundreds.
 constexpr uint32_t kMaxWithHugePages = 64;
 
+using Status = PendingUpdate::Status;
+
 // The cancel that is to follow an insert.
 struct ScheduledCancel {
+  // Puts the earliest on top of a priority queue.
+  bool operator<(const ScheduledCancel& other) const { return due > other.due; }
+
   Nanos due = 0;
   OrderId order = 0;
   RecordId record = 0;
   BookId book = 0;
-
-  bool operator<(const ScheduledCancel& other) const {
-    return due > other.due;
-  }  // Earliest on top.
 };
 
 class Gateway {
@@ -131,12 +132,15 @@ class Gateway {
   Task<Result<void>> insert_resting(Order order) {
     constexpr int kAttempts = 3;
     for (int attempt = 1;; ++attempt) {
-      RecordingClient::Measurement call = {.clock = monotonic_now()};
-      recorder_.give_up_at(call.clock + kAttempts * kDeadline);
-      const Result<RecordId> record = co_await recorder_.insert(order, call);
-      if (record) co_return Result<void>();
-      if (record.error() != Error::kUnavailable || attempt == kAttempts) {
-        co_return tl::unexpected(record.error());
+      PendingUpdate update = {.clock = monotonic_now()};
+      recorder_.give_up_at(update.clock + kAttempts * kDeadline);
+      for (recorder_.begin_insert(update, order); update.pending();) {
+        const Result<Handle> answer = co_await recorder_.send_insert(update);
+        recorder_.on_insert(update, answer);
+      }
+      if (update.status == Status::kDone) co_return Result<void>();
+      if (update.error != Error::kUnavailable || attempt == kAttempts) {
+        co_return tl::unexpected(update.error);
       }
     }
   }
@@ -155,9 +159,8 @@ class Gateway {
     next_insert_ = elapsed == kNever ? kNever : schedule_.start + elapsed;
   }
 
-  Nanos next_cancel() const { return scheduled_.empty() ? kNever : scheduled_.top().due; }
   Nanos next_due(Nanos now) const {
-    return flow_.flat_out() ? now : std::min(next_insert_, next_cancel());
+    return flow_.flat_out() ? now : std::min(next_insert_, next_cancel_);
   }
 
   // Starts the updates that are due, oldest first, up to `in_flight`. The others need no queue:
@@ -168,21 +171,27 @@ class Gateway {
     for (uint32_t started = 0; started < in_flight_ && open_ < in_flight_;) {
       const Nanos due = next_due(now);
       if (due > now || due >= schedule_.until) return;
-      const bool is_cancel = next_cancel() <= due;
+      const bool is_cancel = next_cancel_ <= due;
       // During the run a late cancel is still sent, or the lists would grow without end.
       const bool too_late = now - due > kDeadline && (!is_cancel || now >= schedule_.until);
       if (too_late) {
         ++state_.counters.never_sent;
-        count(is_cancel ? Update::kCancel : Update::kInsert, due, {.clock = now}, false);
+        count(is_cancel ? Update::kCancel : Update::kInsert, due,
+              {.clock = now, .status = Status::kFailed});
       } else {
         ++started;
         ++open_;
       }
       if (is_cancel) {
         const ScheduledCancel scheduled = scheduled_.top();
+        recorder_.open_orders().prefetch(scheduled.book, scheduled.record);
         scheduled_.pop();
-        if (!scheduled_.empty())
+        next_cancel_ = scheduled_.empty() ? kNever : scheduled_.top().due;
+        // A gateway that is behind starts the next cancel soon.
+        if (next_cancel_ <= now) {
           recorder_.open_orders().prefetch(scheduled_.top().book, scheduled_.top().record);
+        }
+
         if (!too_late) client_.spawn(cancel(scheduled, due, now));
       } else {
         if (!flow_.flat_out()) advance_arrival(due);
@@ -192,42 +201,62 @@ class Gateway {
   }
 
   Task<> insert(Nanos due, Nanos now) {
-    const Order order = flow_.next_order(due - schedule_.start, state_.next_serial++);
-    RecordingClient::Measurement call = {.clock = now};
-    const Result<RecordId> record = co_await recorder_.insert(order, call);
-    count(Update::kInsert, due, call, record.has_value());
-    if (record)
-      scheduled_.push({call.clock + flow_.next_lifetime(), order.key.id, *record, order.book});
+    PendingUpdate update = {.clock = now};
+    recorder_.begin_insert(update, flow_.next_order(due - schedule_.start, state_.next_serial++));
+    while (update.pending()) {
+      const Result<Handle> answer = co_await recorder_.send_insert(update);
+      recorder_.on_insert(update, answer);
+    }
+    count(Update::kInsert, due, update);
+    if (update.status == Status::kDone) {
+      schedule({update.clock + flow_.next_lifetime(), update.order.key.id, update.record,
+                update.order.book});
+    }
     --open_;
+  }
+
+  void schedule(const ScheduledCancel& cancel) {
+    scheduled_.push(cancel);
+    next_cancel_ = std::min(next_cancel_, cancel.due);
   }
 
   // A cancel that finds its order gone is followed by another. Each draws its victim anew.
   // Otherwise all gateways that lost the race for one first entry would race for the next.
   Task<> cancel(ScheduledCancel scheduled, Nanos due, Nanos now) {
-    RecordingClient::Cancelled outcome = RecordingClient::Cancelled::kMissed;
-    while (outcome == RecordingClient::Cancelled::kMissed && due < schedule_.until) {
-      RecordingClient::Measurement call = {.clock = now};
-      outcome = co_await cancel_one(scheduled, flow_.next_victim(), call);
-      count(Update::kCancel, due, call, outcome != RecordingClient::Cancelled::kFailed);
-      due = now = call.clock;
+    while (due < schedule_.until) {
+      PendingUpdate update = {.clock = now};
+      if (const std::optional<RecordId> own = find_own(scheduled, flow_.next_victim())) {
+        const bool by_key = flow_.next_is_by_key();
+        for (recorder_.begin_cancel(update, *own); update.pending();) {
+          const Result<void> answer = co_await recorder_.send_cancel(update, by_key);
+          recorder_.on_cancel(update, answer);
+        }
+      } else {
+        // Also if the gateway has no order left in the book, so that the book keeps its depth.
+        co_await recorder_.fill(update, scheduled.book);
+      }
+      count(Update::kCancel, due, update);
+      if (update.status != Status::kMissed) break;
+      due = now = update.clock;
     }
     --open_;
   }
 
-  // A gateway that has no order left on the list takes the first, so that the list keeps its depth.
-  Task<RecordingClient::Cancelled> cancel_one(const ScheduledCancel& scheduled, Victim victim,
-                                              RecordingClient::Measurement& call) {
-    const std::pmr::vector<RecordId>& own = recorder_.open_orders().resting(scheduled.book);
-    if (victim == Victim::kFirst || own.empty()) return recorder_.fill(scheduled.book, call);
-    const bool young = victim == Victim::kYoung &&
-                       recorder_.open_orders().is_resting(scheduled.record, scheduled.order);
-    const RecordId record = young ? scheduled.record : own[flow_.pick(own.size())];
-    return recorder_.cancel(record, flow_.next_is_by_key(), call);
+  // The gateway's own order that `victim` stands for, if there is one.
+  std::optional<RecordId> find_own(const ScheduledCancel& scheduled, Victim victim) {
+    const OpenOrders& orders = recorder_.open_orders();
+    if (victim == Victim::kFirst) return std::nullopt;
+    if (victim == Victim::kYoung && orders.is_resting(scheduled.record, scheduled.order)) {
+      return scheduled.record;
+    }
+    const std::span<const RecordId> own = orders.resting(scheduled.book);
+    if (own.empty()) return std::nullopt;
+    return own[flow_.pick(own.size())];
   }
 
-  void count(Update kind, Nanos due, const RecordingClient::Measurement& call, bool acked) {
-    state_.counters.count({kind, due, call.clock, acked, call.cost}, schedule_,
-                          state_.worker.fault_window);
+  void count(Update kind, Nanos due, const PendingUpdate& update) {
+    state_.counters.count({kind, due, update.clock, update.status != Status::kFailed, update.cost},
+                          schedule_, state_.worker.fault_window);
   }
 
   const SharedState& shared_;
@@ -239,6 +268,7 @@ class Gateway {
   std::priority_queue<ScheduledCancel> scheduled_;
   Schedule schedule_;
   Nanos next_insert_ = kNever;
+  Nanos next_cancel_ = kNever;  // Saves the loop a cache miss on the top of `scheduled_`.
   uint32_t open_ = 0;
   Random random_{state_.worker.number};
   Nanos stays_until_ = 0;

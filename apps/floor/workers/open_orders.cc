@@ -1,42 +1,31 @@
 #include "floor/workers/open_orders.h"
 
+#include <utility>
+
 namespace farlist::floor {
-namespace {
-
-// Vectors that double leave as much behind as they hold, and are half empty.
-constexpr size_t kPoolBytesPerRecord = 4 * sizeof(RecordId);
-constexpr uint32_t kSpareRecordsPerBook = 2;
-
-}  // namespace
 
 OpenOrders::OpenOrders(const Market& market, uint32_t gateway, AppendLog<OrderRecord>& records,
                        size_t expected_records)
-    : records_(records),
-      free_(expected_records),
-      buffer_((expected_records + market.books()) * kPoolBytesPerRecord),
-      pool_(buffer_.data(), buffer_.size()) {
+    : records_(records), books_(market.books()) {
   records.prefault_first(expected_records);
-  free_.clear();  // Its pages stay.
-  resting_.reserve(market.books());
   for (BookId book = 0; book < market.books(); ++book) {
     const uint32_t share = market.resting_share(gateway, book);
-    resting_.emplace_back(&pool_).reserve(share + share / 2 + kSpareRecordsPerBook);
+    books_[book].resting.reserve(share + share / 2);
   }
   // A record that a killed incarnation left in flight stays so, and the final check treats its
   // order as in doubt.
   for (RecordId id = 0; id < records.size(); ++id) {
     if (records[id].state == OrderRecord::State::kResting) add_to_book(id);
-    if (records[id].state == OrderRecord::State::kFree) free_.push_back(id);
+    if (records[id].state == OrderRecord::State::kFree) release(id);
   }
 }
 
 RecordId OpenOrders::begin_insert(const Order& order) {
-  if (free_.empty()) {
-    free_.push_back(static_cast<RecordId>(records_.size()));
+  if (first_free_ == kNone) {
     records_.append({});
+    release(static_cast<RecordId>(records_.size() - 1));
   }
-  const RecordId id = free_.back();
-  free_.pop_back();
+  const RecordId id = std::exchange(first_free_, records_[first_free_].place);
   OrderRecord& record = records_[id];
   record.handle.key = order.key;
   record.book = order.book;
@@ -47,7 +36,7 @@ RecordId OpenOrders::begin_insert(const Order& order) {
 void OpenOrders::begin_cancel(RecordId id) {
   OrderRecord& record = records_[id];
   store_ordered(record.state, OrderRecord::State::kInFlight);
-  std::pmr::vector<RecordId>& of_book = resting_[record.book];
+  auto& of_book = books_[record.book].resting;
   records_[of_book.back()].place = record.place;
   of_book[record.place] = of_book.back();
   of_book.pop_back();
@@ -61,11 +50,11 @@ void OpenOrders::set_resting(RecordId id, const Handle& handle) {
 
 void OpenOrders::release(RecordId id) {
   store_ordered(records_[id].state, OrderRecord::State::kFree);
-  free_.push_back(id);
+  records_[id].place = std::exchange(first_free_, id);
 }
 
 void OpenOrders::add_to_book(RecordId id) {
-  std::pmr::vector<RecordId>& of_book = resting_[records_[id].book];
+  auto& of_book = books_[records_[id].book].resting;
   records_[id].place = static_cast<uint32_t>(of_book.size());
   of_book.push_back(id);
 }

@@ -4,27 +4,33 @@
 #pragma once
 
 #include <cstdint>
-#include <memory_resource>
+#include <span>
 #include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "floor/check/history.h"
 #include "floor/workers/shared_memory.h"
 
 namespace farlist::floor {
 
-struct OrderRecord {
+using RecordId = uint32_t;
+
+struct alignas(64) OrderRecord {
   enum class State : uint8_t { kFree, kResting, kInFlight };
 
   Handle handle;
   BookId book = 0;
-  uint32_t place = 0;  // Its index in `OpenOrders::resting(book)`.
+  // If resting, its index in `OpenOrders::resting(book)`. If free, the next free record.
+  uint32_t place = 0;
   State state = State::kFree;
 };
-using RecordId = uint32_t;
 
+// The library's work evicts these tables from the cache, so they are laid out for an update to
+// touch only two cache lines: its order's record, and its book's entry.
 class OpenOrders {
  public:
-  // Has room for about `expected_tickets` without allocating.
+  // Prefaults the memory of `expected_records`.
   OpenOrders(const Market& market, uint32_t gateway, AppendLog<OrderRecord>& records,
              size_t expected_records);
 
@@ -33,15 +39,12 @@ class OpenOrders {
     return records_[id].state == OrderRecord::State::kResting &&
            records_[id].handle.key.id == order;
   }
-  const std::pmr::vector<RecordId>& resting(BookId book) const { return resting_[book]; }
+  std::span<const RecordId> resting(BookId book) const { return books_[book].resting; }
 
-  // The library's work evicts these tables from the cache, and the misses are most of the floor's
-  // own cost for an update.
-  void prefetch(BookId book) const { __builtin_prefetch(&resting_[book]); }
+  void prefetch(BookId book) const { __builtin_prefetch(&books_[book]); }
   void prefetch(BookId book, RecordId id) const {
     prefetch(book);
-    __builtin_prefetch(&records_[id].handle);
-    __builtin_prefetch(&records_[id].state);
+    __builtin_prefetch(&records_[id]);
   }
 
   // A record is kInFlight from `begin_insert` or `begin_cancel` until `set_resting` or `release`.
@@ -51,13 +54,18 @@ class OpenOrders {
   void release(RecordId id);
 
  private:
+  static constexpr RecordId kNone = ~RecordId{0};
+
+  // In all but the few deepest books, a gateway's orders fit into the entry itself.
+  struct alignas(32) Book {
+    absl::InlinedVector<RecordId, 6> resting;
+  };
+
   void add_to_book(RecordId id);
 
   AppendLog<OrderRecord>& records_;
-  std::vector<RecordId> free_;
-  std::vector<std::byte> buffer_;
-  std::pmr::monotonic_buffer_resource pool_;
-  std::vector<std::pmr::vector<RecordId>> resting_;  // By book.
+  RecordId first_free_ = kNone;
+  std::vector<Book> books_;
 };
 
 }  // namespace farlist::floor

@@ -7,6 +7,7 @@ namespace {
 
 using Line = LedgerLine::Kind;
 using Outcome = Operation::Outcome;
+using Status = PendingUpdate::Status;
 
 Outcome outcome_of(Error error) {
   switch (error) {
@@ -34,125 +35,142 @@ RecordingClient::RecordingClient(const SharedState& shared, GatewayState& state,
   void_lines_.reserve(shared.workload().gateways.in_flight);
 }
 
-Task<Result<RecordId>> RecordingClient::insert(Order order, Measurement& call) {
-  const List list = shared_.list_of(order);
-  const RecordId id = open_orders_.begin_insert(order);
+void RecordingClient::begin_insert(PendingUpdate& update, const Order& order) {
   open_orders_.prefetch(order.book);
-  for (bool in_doubt = false;;) {
-    Operation* const operation = begin(Operation::Kind::kInsert, order, call);
-    const Result<Handle> answer =
-        co_await calls_.insert(list, order.key, value_of(order.book, order.key), &call.cost);
-    end(operation, answer, order, call);
-    if (answer || (in_doubt && answer.error() == Error::kExists)) {
-      open_orders_.set_resting(id, answer.value_or(Handle{.list = list, .key = order.key}));
-      co_return id;
-    }
-    in_doubt |= answer.error() == Error::kUnknown;
-    if (answer.error() == Error::kExists) {
-      report(Violation::kWrongAnswer, order, "was new, yet `exists`");
-    }
-    if (!should_repeat(answer.error(), in_doubt, call)) {
-      if (!in_doubt) open_orders_.release(id);
-      co_return tl::unexpected(answer.error());
-    }
-    if (answer.error() == Error::kUnknown) note(order, Line::kRepeated);
+  update.order = order;
+  update.list = shared_.list_of(order);
+  update.record = open_orders_.begin_insert(order);
+}
+
+Task<Result<Handle>> RecordingClient::send_insert(PendingUpdate& update) {
+  log_call(Operation::Kind::kInsert, update);
+  const Order& order = update.order;
+  return calls_.insert(update.list, order.key, value_of(order.book, order.key), &update.cost);
+}
+
+void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& answer) {
+  open_orders_.prefetch(update.order.book, update.record);
+  log_answer(update, answer);
+  if (answer || (update.in_doubt && answer.error() == Error::kExists)) {
+    open_orders_.set_resting(update.record,
+                             answer.value_or(Handle{.list = update.list, .key = update.order.key}));
+    update.status = Status::kDone;
+    return;
+  }
+  if (answer.error() == Error::kExists) {
+    report(Violation::kWrongAnswer, update.order, "was new, yet `exists`");
+  }
+  if (fails_on(answer.error(), update)) {
+    if (!update.in_doubt) open_orders_.release(update.record);
+  } else if (answer.error() == Error::kUnknown) {
+    add_line(update.order, Line::kRepeated);
   }
 }
 
-Task<RecordingClient::Cancelled> RecordingClient::cancel(RecordId id, bool by_key,
-                                                         Measurement& call) {
-  const Handle handle = open_orders_[id].handle;
-  const Order order = {open_orders_[id].book, handle.key};
+void RecordingClient::begin_cancel(PendingUpdate& update, RecordId id) {
+  const OrderRecord& record = open_orders_[id];
+  update.order = {record.book, record.handle.key};
+  update.list = record.handle.list;
+  update.record = id;
   open_orders_.begin_cancel(id);
-  for (bool in_doubt = false;;) {
-    Operation* const operation = begin(Operation::Kind::kCancel, order, call);
-    Task<Result<void>> task = by_key ? calls_.cancel(handle.list, handle.key, &call.cost)
-                                     : calls_.cancel(handle, &call.cost);
-    const Result<void> answer = co_await task;
-    end(operation, answer, order, call);
-    if (answer || answer.error() == Error::kAbsent) {
-      if (!answer) note(order, in_doubt ? Line::kGoneInDoubt : Line::kMissed);
-      open_orders_.release(id);
-      co_return answer || in_doubt ? Cancelled::kDone : Cancelled::kMissed;
-    }
-    in_doubt |= answer.error() == Error::kUnknown;
-    if (!should_repeat(answer.error(), in_doubt, call)) {
-      if (!in_doubt) open_orders_.set_resting(id, handle);
-      co_return Cancelled::kFailed;
-    }
+}
+
+Task<Result<void>> RecordingClient::send_cancel(PendingUpdate& update, bool by_key) {
+  log_call(Operation::Kind::kCancel, update);
+  return by_key ? calls_.cancel(update.list, update.order.key, &update.cost)
+                : calls_.cancel(open_orders_[update.record].handle, &update.cost);
+}
+
+void RecordingClient::on_cancel(PendingUpdate& update, const Result<void>& answer) {
+  log_answer(update, answer);
+  if (answer || answer.error() == Error::kAbsent) {
+    if (!answer) add_line(update.order, update.in_doubt ? Line::kGoneInDoubt : Line::kMissed);
+    open_orders_.release(update.record);
+    update.status = answer || update.in_doubt ? Status::kDone : Status::kMissed;
+  } else if (fails_on(answer.error(), update) && !update.in_doubt) {
+    open_orders_.set_resting(update.record, open_orders_[update.record].handle);
   }
 }
 
-Task<RecordingClient::Cancelled> RecordingClient::fill(BookId book, Measurement& call) {
-  Order order = {.book = book};
-  Operation* const look = begin(Operation::Kind::kFirst, order, call);
-  const Result<Entry> first = co_await first_of(calls_.client(), shared_.lanes(book), &call.cost);
-  if (first) order.key = first->key;
-  end(look, first, order, call);
-  if (!first) co_return first.error() == Error::kAbsent ? Cancelled::kDone : Cancelled::kFailed;
-  if (first->value != value_of(book, first->key)) report(Violation::kGarbage, order, "is garbage");
+Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
+  update.order = {.book = book};
+  log_call(Operation::Kind::kFirst, update);
+  const Result<Entry> first = co_await first_of(calls_.client(), shared_.lanes(book), &update.cost);
+  if (first) update.order.key = first->key;
+  log_answer(update, first);
+  if (!first) {
+    update.status = first.error() == Error::kAbsent ? Status::kDone : Status::kFailed;
+    co_return;
+  }
+  if (first->value != value_of(book, first->key)) {
+    report(Violation::kGarbage, update.order, "is garbage");
+  }
 
-  const List list = shared_.list_of(order);
-  LedgerLine& line = note(order, Line::kFillInDoubt);
-  for (bool in_doubt = false;;) {
-    Operation* const operation = begin(Operation::Kind::kCancel, order, call);
-    const Result<void> answer = co_await calls_.cancel(list, order.key, &call.cost);
-    end(operation, answer, order, call);
+  update.list = shared_.list_of(update.order);
+  LedgerLine& line = add_line(update.order, Line::kFillInDoubt);
+  while (update.pending()) {
+    const Result<void> answer = co_await send_cancel(update, true);
+    log_answer(update, answer);
     if (answer) {
       store_ordered(line.kind, Line::kFilled);
-      co_return Cancelled::kDone;
+      update.status = Status::kDone;
+    } else if (answer.error() == Error::kAbsent) {
+      update.status = update.in_doubt ? Status::kDone : Status::kMissed;
+    } else {
+      fails_on(answer.error(), update);
     }
-    in_doubt |= answer.error() == Error::kUnknown;
-    if (should_repeat(answer.error(), in_doubt, call)) continue;
-    if (!in_doubt) {
-      store_ordered(line.kind, Line::kVoid);
-      void_lines_.push_back(&line);
-    }
-    if (answer.error() != Error::kAbsent) co_return Cancelled::kFailed;
-    co_return in_doubt ? Cancelled::kDone : Cancelled::kMissed;
+  }
+  if (update.status != Status::kDone && !update.in_doubt) {
+    store_ordered(line.kind, Line::kVoid);
+    void_lines_.push_back(&line);
   }
 }
 
-bool RecordingClient::should_repeat(Error error, bool in_doubt, const Measurement& call) const {
-  return in_doubt && is_passing(error) && call.clock < give_up_at_;
+// Only an update in doubt is repeated: after any temporary error, until `give_up_at_`.
+bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
+  update.error = error;
+  update.in_doubt |= error == Error::kUnknown;
+  if (update.in_doubt && is_passing(error) && update.clock < give_up_at_) return false;
+  update.status = Status::kFailed;
+  return true;
 }
 
 // Logs a call before it is made, as in doubt, so that the log is right even if the gateway is
-// killed during the call. Returns null if the call is not logged.
-Operation* RecordingClient::begin(Operation::Kind kind, const Order& order,
-                                  const Measurement& call) {
-  if (!shared_.is_sampled(order.book)) return nullptr;
+// killed during the call.
+void RecordingClient::log_call(Operation::Kind kind, PendingUpdate& update) {
+  const Order& order = update.order;
+  update.operation = nullptr;
+  if (!shared_.is_sampled(order.book)) return;
   if (state_.operations.room_left() == 0) {
-    state_.operations_full_at = std::min(state_.operations_full_at, call.clock);
-    return nullptr;
+    state_.operations_full_at = std::min(state_.operations_full_at, update.clock);
+    return;
   }
-  return &state_.operations.append(
-      {.key = order.key, .began = call.clock, .book = order.book, .kind = kind});
+  update.operation = &state_.operations.append(
+      {.key = order.key, .began = update.clock, .book = order.book, .kind = kind});
 }
 
 template <typename T>
-void RecordingClient::end(Operation* operation, const Result<T>& answer, const Order& order,
-                          Measurement& call) {
-  call.clock = monotonic_now();
+void RecordingClient::log_answer(PendingUpdate& update, const Result<T>& answer) {
+  update.clock = monotonic_now();
   if (!answer) {
     const Error error = answer.error();
     ++state_.counters.answers.at(static_cast<size_t>(error));
     if (error == Error::kInvalid || error == Error::kNoSuchList) {
-      report(Violation::kWrongAnswer, order, fmt::format("was answered `{}`", code(error)));
+      report(Violation::kWrongAnswer, update.order, fmt::format("was answered `{}`", code(error)));
     }
   }
   const Outcome outcome = answer ? Outcome::kOk : outcome_of(answer.error());
-  if (operation == nullptr || outcome == Outcome::kInDoubt) return;
-  operation->key = order.key;
-  operation->ended = call.clock;
-  store_ordered(operation->outcome, outcome);
+  if (update.operation == nullptr || outcome == Outcome::kInDoubt) return;
+  update.operation->key = update.order.key;
+  update.operation->ended = update.clock;
+  store_ordered(update.operation->outcome, outcome);
 }
 
 void RecordingClient::report(Violation violation, const Order& order, std::string_view why) {
   state_.worker.report(violation, fmt::format("{} {}", describe(order), why));
 }
 
-LedgerLine& RecordingClient::note(const Order& order, Line kind) {
+LedgerLine& RecordingClient::add_line(const Order& order, Line kind) {
   if (void_lines_.empty()) return state_.ledger.append({order.key.id, order.book, kind});
   LedgerLine& line = *void_lines_.back();
   void_lines_.pop_back();

@@ -1,5 +1,5 @@
-// Makes a gateway's updates, repeats each until its outcome is known, and records every call for
-// the check.
+// Makes a gateway's calls, decides from each answer whether the update must be repeated, and
+// records every call for the check.
 #pragma once
 
 #include <vector>
@@ -9,47 +9,70 @@
 
 namespace farlist::floor {
 
-class RecordingClient {
- public:
-  enum class Cancelled : uint8_t {
-    kDone,    // The order is gone, perhaps by this very cancel; or there was none to fill.
-    kMissed,  // Somebody else had taken it.
+// One update, from its first call until its outcome is known.
+struct PendingUpdate {
+  enum class Status : uint8_t {
+    kPending,  // It needs another call.
+    kDone,     // For a cancel: the order is gone, perhaps by this cancel, or the list was empty.
+    kMissed,   // Another gateway's fill had taken the order.
     kFailed,
   };
 
-  // One update, from when it is sent to when its outcome is known.
-  struct Measurement {
-    Nanos clock = 0;  // At first, no later than the sending. Afterwards, when the last answer came.
-    Cost cost;
-  };
+  bool pending() const { return status == Status::kPending; }
 
+  Nanos clock = 0;  // At first, no later than the first call. Later, when the last answer came.
+  Cost cost;
+  Order order;
+  List list;
+  RecordId record = 0;
+  Operation* operation = nullptr;  // The history's entry for the current call, if it has one.
+  Status status = Status::kPending;
+  Error error = Error::kUnavailable;  // The last one.
+  bool in_doubt = false;              // One of its calls ended `unknown`.
+};
+
+// The caller awaits the library's task itself, because a coroutine in between would cost cache
+// misses on every update:
+//
+//   recorder.begin_insert(update, order);
+//   while (update.pending()) {
+//     const Result<Handle> answer = co_await recorder.send_insert(update);
+//     recorder.on_insert(update, answer);
+//   }
+class RecordingClient {
+ public:
   RecordingClient(const SharedState& shared, GatewayState& state, UpdateCalls& calls);
 
   const OpenOrders& open_orders() const { return open_orders_; }
   // After `time`, an update whose outcome is unknown is no longer repeated.
   void give_up_at(Nanos time) { give_up_at_ = time; }
 
-  Task<Result<RecordId>> insert(Order order, Measurement& call);
+  void begin_insert(PendingUpdate& update, const Order& order);
+  Task<Result<Handle>> send_insert(PendingUpdate& update);
+  void on_insert(PendingUpdate& update, const Result<Handle>& answer);
+
   // Requires: the record is resting.
-  Task<Cancelled> cancel(RecordId id, bool by_key, Measurement& call);
-  // Cancels the list's first entry.
-  Task<Cancelled> fill(BookId book, Measurement& call);
+  void begin_cancel(PendingUpdate& update, RecordId id);
+  Task<Result<void>> send_cancel(PendingUpdate& update, bool by_key);
+  void on_cancel(PendingUpdate& update, const Result<void>& answer);
+
+  // Cancels the book's first entry, whoever inserted it. The task ends when the update has.
+  Task<> fill(PendingUpdate& update, BookId book);
 
  private:
-  // An update whose outcome is unknown is repeated after any temporary error, until `give_up_at_`.
-  bool should_repeat(Error error, bool in_doubt, const Measurement& call) const;
-
-  Operation* begin(Operation::Kind kind, const Order& order, const Measurement& call);
+  void log_call(Operation::Kind kind, PendingUpdate& update);
   template <typename T>
-  void end(Operation* operation, const Result<T>& answer, const Order& order, Measurement& call);
+  void log_answer(PendingUpdate& update, const Result<T>& answer);
+  // Takes in an error that does not settle the update, and returns whether the update has failed.
+  bool fails_on(Error error, PendingUpdate& update) const;
   void report(Violation violation, const Order& order, std::string_view why);
-  LedgerLine& note(const Order& order, LedgerLine::Kind kind);
+  LedgerLine& add_line(const Order& order, LedgerLine::Kind kind);
 
   const SharedState& shared_;
   GatewayState& state_;
   UpdateCalls& calls_;
   OpenOrders open_orders_;
-  std::vector<LedgerLine*> void_lines_;
+  std::vector<LedgerLine*> void_lines_;  // Ledger lines that can be used again.
   Nanos give_up_at_ = kNever;
 };
 

@@ -65,8 +65,9 @@ class OrderFlow {
   int64_t best_bid(uint32_t instrument, Nanos when);
 
   const Market& market_;
-  const Workload::Books& books_;
-  const Workload::Gateways& settings_;
+  // Copies, which are in the same page as the rest of a gateway's state.
+  Workload::Books books_;
+  Workload::Gateways settings_;
   uint32_t gateway_;
   Random random_;
   Nanos skew_;
