@@ -24,6 +24,13 @@ same order was about: it may have lived twice, and is held only to its number of
 **Walks as differences.** A checker records how a walk differs from its own previous one of that list.
 A `first` is checked as a walk of one entry.
 
+**Replaces.** An order's value is a checksum of its key plus its revision, the number of replaces so far. Only its
+own gateway replaces it, so each revision is one more moment to bound (`revisions.h`), and a reader must show a
+revision that was current at some time during its walk. The ledger compares each order's last acknowledged
+revision with the final read. The revision fits in spare bits of the existing records. Replaces are drawn as
+follow-ups of inserts, not as arrivals of their own: in Harlow's shallow lists a gateway usually has no order
+to replace.
+
 **The ledger.** Most orders are inserted and then cancelled by the same gateway, both
 acknowledged. Such an order needs no record: if it turns up in a fill or in the last walk, it has no
 line, and that is the violation. Only the others are written down, so the ledger's size follows the
@@ -74,7 +81,7 @@ To try the recording too, three faults were put into a scratch copy of the clien
 - Anything but order, garbage and the ledger after 40 million operations, when the history is cut. The
   report says so. Only one list at millions of updates a second gets there.
 - A checker's walks once its share of 128 million differences is used up.
-- `replace`, `find`, and two lives of one key, none of which the floor uses. The simulator and the
+- `find`, two gateways that replace one order, and two lives of one key, none of which the floor uses. The simulator and the
   system tests do.
 
 ## Wrong guesses

@@ -66,6 +66,7 @@ def redis(shards, gateways=0, checkers=0, in_flight=16384):
 
 
 def against(*rivals, **settings):
+    settings |= {"gateways.replaces": 0}  # As for Redis, whose gateways make none.
     return [Farlist(f"farlist, {kind}", settings, kind) for kind in ("shm", "tcp")] + list(rivals)
 
 

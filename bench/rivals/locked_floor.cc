@@ -1,4 +1,4 @@
-// The floor, with a lock for each list around the very same inserts and cancels.
+// The floor, with a lock for each list around the very same updates.
 //
 // Every choice favours the lock. It is one word, and not mirrored. Taking it is one CAS, and an
 // update is acknowledged before its release. Readers go without it. A gateway's own operations
@@ -60,6 +60,10 @@ class LockedCalls : public floor::UpdateCalls {
   }
   Task<Result<void>> cancel(Handle handle, Cost* cost) override {
     return locked(handle.list, UpdateCalls::cancel(handle, cost), *cost);
+  }
+  Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
+                                 Cost* cost) override {
+    return locked(list, UpdateCalls::replace(list, key, expected, value, cost), *cost);
   }
 
  private:

@@ -1,5 +1,6 @@
 // The floor on Redis. --cluster names the sockets of each shard: its primary's, then its replica's.
-// Gateways and checkers are threads. Faults and the checkers' `depth` are not implemented.
+// Gateways and checkers are threads. Faults and the checkers' `depth` are not implemented. Nor are
+// replaces: the whole rate goes to inserts and cancels.
 #include <sys/prctl.h>
 
 #include <thread>
@@ -80,7 +81,9 @@ Answer<Json> trade(const floor::Workload& workload, const std::vector<std::strin
   }
   std::vector<Shard> pairs;
   for (size_t i = 0; i < sockets.size(); i += 2) pairs.push_back({sockets[i], sockets[i + 1]});
-  const floor::Market market(workload);
+  floor::Workload without_replaces = workload;
+  without_replaces.gateways.replaces = 0;
+  const floor::Market market(without_replaces);
   const Shards shards(market, pairs);
 
   prctl(PR_SET_TIMERSLACK, 1);  // Or each wait for the next order would overshoot by 50 us.

@@ -135,7 +135,7 @@ void RedisGateway::acknowledge(Update update, Nanos now) {
   if (update.kind == floor::Update::kInsert) {
     ++balance_;
     open_orders_.set_resting(update.record, open_orders_[update.record].handle);
-    update.due = now + flow_.next_lifetime();
+    update.due = now + flow_.next_delay();
     if (schedule_.until != 0) scheduled_.push(update);
   } else if (!update.missed) {
     --balance_;

@@ -31,6 +31,14 @@ class Story {
     return add(Kind::kFirst, order, span, outcome);
   }
 
+  Story& replace(OrderId order, Revision revision, Span span, Outcome outcome = Outcome::kOk) {
+    return add(Kind::kReplace, order, span, outcome).with_revision(revision);
+  }
+  Story& with_revision(Revision revision) {
+    history_.operations.back().revision = revision;
+    return *this;
+  }
+
   Story& walk(const std::set<OrderId>& shown, Span span, bool whole = true, uint32_t walker = 0) {
     std::vector<OrderId>& changes = history_.changes;
     WalkRecord walk = {.began = span.began, .ended = span.ended, .walker = walker, .whole = whole};
@@ -49,7 +57,7 @@ class Story {
     return *this;
   }
 
-  // The kinds of breach that were found, such as "lost", or "" for none.
+  // The kinds of violation that were found, such as "lost", or "" for none.
   std::string violations(Nanos clock_error = 0) const {
     const CheckResult result = check_history(history_, clock_error);
     std::string kinds;
@@ -180,6 +188,48 @@ TEST(First, IsTheBeginningOfAWalk) {
   EXPECT_EQ(with_orders_1_2_3().cancel(1, {12, 15}).first(1, {20, 30}).violations(), "ghost");
 }
 
+constexpr ShownOrder kReplacedOnce = shown_order(1, 1);
+
+Story with_order_1() { return Story().insert(1, {0, 10}); }
+
+TEST(Replaces, AWalkShowsNoValueThatWasReplacedBeforeItBegan) {
+  EXPECT_EQ(with_order_1().replace(1, 1, {20, 45}).walk({1}, {40, 50}).violations(), "");
+  EXPECT_EQ(with_order_1().replace(1, 1, {20, 30}).walk({1}, {40, 50}).violations(), "lost");
+  const Story replaced = with_order_1().walk({1}, {12, 14}).replace(1, 1, {20, 30});
+  EXPECT_EQ(Story(replaced).walk({kReplacedOnce}, {40, 50}).violations(), "");
+  EXPECT_EQ(Story(replaced).replace(1, 2, {32, 34}).walk({kReplacedOnce}, {40, 50}).violations(),
+            "lost");
+  EXPECT_EQ(Story(replaced).first(1, {40, 50}).with_revision(1).violations(), "");
+  EXPECT_EQ(Story(replaced).first(1, {40, 50}).violations(), "lost");
+}
+
+TEST(Replaces, AWalkShowsNoValueThatWasWrittenLaterOrNever) {
+  const Story shown = with_order_1().walk({kReplacedOnce}, {20, 30});
+  EXPECT_EQ(Story(shown).replace(1, 1, {25, 50}).violations(), "");
+  EXPECT_EQ(Story(shown).replace(1, 1, {40, 50}).violations(), "garbage");
+  EXPECT_EQ(Story(shown).replace(1, 1, {12, 15}, Outcome::kFailed).violations(), "garbage");
+  EXPECT_EQ(shown.violations(), "garbage");
+}
+
+TEST(Replaces, OneInDoubtThatWasSeenHasHappened) {
+  const Story doubted = with_order_1().replace(1, 1, {20}, Outcome::kInDoubt);
+  EXPECT_EQ(Story(doubted).walk({1}, {50, 60}).violations(), "");
+  EXPECT_EQ(Story(doubted).walk({kReplacedOnce}, {30, 40}).walk({1}, {50, 60}).violations(),
+            "lost");
+}
+
+TEST(Replaces, NeverHideTheOrder) {
+  EXPECT_EQ(with_order_1().replace(1, 1, {20, 50}).walk({}, {30, 40}).violations(), "skipped");
+}
+
+TEST(Replaces, SucceedOnlyWhileTheOrderIsPresent) {
+  EXPECT_EQ(with_order_1().cancel(1, {15, 25}).replace(1, 1, {20, 30}).violations(), "");
+  EXPECT_EQ(with_order_1().cancel(1, {15, 18}).replace(1, 1, {20, 30}).violations(), "ghost");
+  const Story missed = with_order_1().replace(1, 1, {20, 30}, Outcome::kAbsent);
+  EXPECT_EQ(Story(missed).cancel(1, {25, 50}).violations(), "");
+  EXPECT_EQ(missed.violations(), "lost");
+}
+
 TEST(Clocks, TheStatedErrorExcusesThatMuchAndNoMore) {
   const Story skipped = Story().insert(1, {0, 10}).walk({}, {20, 30});
   EXPECT_EQ(skipped.violations(10), "");
@@ -200,12 +250,12 @@ TEST(Random, AHistoryOfACorrectListPasses) {
   for (Nanos now = 100; now < 20'000; ++now) {
     const Span span = {now - static_cast<Nanos>(random.below(50)),
                        now + static_cast<Nanos>(random.below(50))};
-    const OrderId order = mix(now - random.below(40)) >> 1;
+    const OrderId order = mix(now - random.below(40)) >> kRevisionBits;
     if (random.one_in(50)) {
       story.walk(list, span, true, now);
     } else if (random.one_in(2)) {
-      list.insert(mix(now) >> 1);
-      story.insert(mix(now) >> 1, span);
+      list.insert(mix(now) >> kRevisionBits);
+      story.insert(mix(now) >> kRevisionBits, span);
     } else {
       story.cancel(order, span, list.erase(order) > 0 ? Outcome::kOk : Outcome::kAbsent);
     }

@@ -7,10 +7,13 @@ namespace {
 
 using enum LedgerLine::Kind;
 
-// The breach that these lines about one order amount to, or "" for none.
-std::string_view violation_in(std::initializer_list<LedgerLine::Kind> kinds) {
+// The violation that these lines about one order amount to, or "" for none.
+std::string_view violation_in(std::initializer_list<LedgerLine::Kind> kinds,
+                              Revision acknowledged = 0, Revision present = 0) {
   std::vector<LedgerLine> ledger = {{1, 0, kKept}, {1, 0, kPresent}};
-  for (const LedgerLine::Kind kind : kinds) ledger.push_back({7, 3, kind});
+  for (const LedgerLine::Kind kind : kinds) {
+    ledger.push_back({7, 3, kind, kind == kPresent ? present : acknowledged});
+  }
   const CheckResult check_result = check_ledger(ledger);
   for (size_t i = 0; i < kViolationNames.size(); ++i) {
     if (check_result.by_kind.at(i) > 0) return kViolationNames.at(i);
@@ -52,6 +55,21 @@ TEST(Ledger, AnOrderInDoubtIsWhollyThereOrWhollyNot) {
 TEST(Ledger, ARepeatedInsertMayBeFilledOnceMoreButNotOutliveItsCancel) {
   EXPECT_EQ(violation_in({kRepeated, kKept, kFilled, kPresent}), "");
   EXPECT_EQ(violation_in({kRepeated, kPresent}), "ghost");
+}
+
+TEST(Ledger, AnOrderEndsWithTheValueOfItsLastReplace) {
+  EXPECT_EQ(violation_in({kKept, kPresent}, 2, 2), "");
+  EXPECT_EQ(violation_in({kKept, kFilled}, 2), "");
+  EXPECT_EQ(violation_in({kKept, kPresent}, 2, 1), "lost");
+  EXPECT_EQ(violation_in({kInDoubt, kPresent}, 2, 1), "lost");
+  EXPECT_EQ(violation_in({kKept, kPresent}, 2, 3), "garbage");
+}
+
+TEST(Ledger, AReplaceInDoubtLeavesTheOrderWithEitherValue) {
+  EXPECT_EQ(violation_in({kKept, kReplaceInDoubt, kPresent}, 2, 2), "");
+  EXPECT_EQ(violation_in({kKept, kReplaceInDoubt, kPresent}, 2, 3), "");
+  EXPECT_EQ(violation_in({kKept, kReplaceInDoubt, kPresent}, 2, 4), "garbage");
+  EXPECT_EQ(violation_in({kKept, kReplaceInDoubt}, 2), "lost");
 }
 
 TEST(Ledger, AnUnreadListProvesNoLossButAMissStillDoes) {

@@ -65,7 +65,8 @@ TEST(OrderFlow, TheGatewaysRestingOrdersAddUpToEachDepth) {
 }
 
 TEST(OrderFlow, InsertsAreHalfTheRateAndMoreInBursts) {
-  const Market market = harlow_with({"gateways.burst_factor=3", "gateways.burst_ms=250"});
+  const Market market =
+      harlow_with({"gateways.burst_factor=3", "gateways.burst_ms=250", "gateways.replaces=0"});
   OrderFlow flow(market, 0);
   double bursting = 0;
   double calm = 0;
@@ -74,6 +75,24 @@ TEST(OrderFlow, InsertsAreHalfTheRateAndMoreInBursts) {
   }
   EXPECT_NEAR(calm / 15, 2500, 50);
   EXPECT_NEAR(bursting / 5, 7500, 150);
+}
+
+TEST(OrderFlow, ReplacesKeepTheRateAndTheTimeUntilACancel) {
+  const Market market = harlow_with({"gateways.burst_factor=1", "gateways.replaces=0.3"});
+  OrderFlow flow(market, 0);
+  double inserts = 0;
+  double replaces = 0;
+  double seconds_until_cancel = 0;
+  for (Nanos at = flow.next_arrival(0); at < 20 * kSecond; at = flow.next_arrival(at)) {
+    ++inserts;
+    seconds_until_cancel += to_seconds(flow.next_delay());
+    for (; flow.next_is_replace(); ++replaces)
+      seconds_until_cancel += to_seconds(flow.next_delay());
+  }
+  const double updates = 2 * inserts + replaces;
+  EXPECT_NEAR(updates / 20, 5000, 100);
+  EXPECT_NEAR(replaces / updates, 0.3, 0.01);
+  EXPECT_NEAR(seconds_until_cancel / inserts, 0.02, 0.0005);
 }
 
 TEST(OrderFlow, PricesFallBehindTheBestAsTheWorkloadSays) {

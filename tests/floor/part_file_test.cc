@@ -10,12 +10,12 @@ Results some_results() {
   results.info = {.workload = "w", .parts = 2, .run = 5};
   results.hosts = {{.part = 1}};
   results.updates.kinds[1].waits.add(12'345);
-  results.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kFilled}};
+  results.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kKept, 7}};
   results.history = {
       .operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
-                     {.key = Key::max(), .began = 5'001}},
+                     {.key = Key::max(), .began = 5'001, .revision = 3}},
       .walks = {{.began = 10, .ended = 20, .added = 2, .removed = 1}},
-      .changes = {order_id(1, 0), 5, 3}};
+      .changes = {shown_order(order_id(1, 0), kMaxRevision), 5, 3}};
   return results;
 }
 
@@ -26,13 +26,16 @@ TEST(PartFile, KeepsEverythingAndOnlyWidensSpans) {
   EXPECT_EQ(got.hosts.at(0).part, 1U);
   EXPECT_EQ(got.updates.waits().max, 12'345U);
   EXPECT_EQ(got.ledger.at(0).order, order_id(3, 9));
-  EXPECT_THAT(got.history.changes, testing::ElementsAre(5, order_id(1, 0), 3));
+  EXPECT_THAT(got.history.changes,
+              testing::ElementsAre(5, shown_order(order_id(1, 0), kMaxRevision), 3));
+  EXPECT_EQ(got.ledger.at(0).revision, 7);
   const std::vector<Operation>& operations = got.history.operations;
   EXPECT_EQ(operations.at(0).key, sent.history.operations[0].key);
   EXPECT_EQ(operations.at(0).began, -5'120);
   EXPECT_EQ(operations.at(0).ended, -2'048);
   EXPECT_EQ(operations.at(1).key, Key::max());
   EXPECT_EQ(operations.at(1).ended, kNever);
+  EXPECT_EQ(operations.at(1).revision, 3);
 }
 
 TEST(PartFile, RefusesAnyDamage) {

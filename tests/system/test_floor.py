@@ -81,7 +81,11 @@ def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, t
     assert report["updates"]["acked_per_s"] > 0
     assert report["check"]["operations"] > 200
     assert report["check"]["walks_against_history"] > 0
-    assert report["check"]["final_lists"] == 10
+    assert report["check"]["final_lists"] == report["check"]["history_lists"] == 10
+    assert report["replaces"]["count"] > 0
+    assert report["walks"]["p99_us"] >= report["walks"]["duration_p99_us"] > 0
+    assert report["walks"]["bytes_per_entry"] > 0
+    assert report["fabric"]["bytes_per_update"] > 0
     assert report["memory"]["leaked_slots"] == 0
     assert "Chart.js" in page.read_text() and "GOES_HERE" not in page.read_text()
 
@@ -96,6 +100,7 @@ def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, t
         "books.price_levels=1 books.drift_ticks_per_s=0 gateways.cancel_by_key=1",
         "books.rerank_every_s=0.2 books.drift_ticks_per_s=1000 gateways.clock_skew_us=20000",
         "books.lanes=8 gateways.fills=0.5 checkers.depth=20",
+        "books.deepest=3 books.shallowest=3 gateways.replaces=0.8 gateways.fills=0.5 gateways.rate=0",
     ],
 )
 def test_rough_flow_gives_no_wrong_answer(workload, report_of, overrides):
@@ -112,6 +117,15 @@ def test_each_fault_befalls_each_target(workload, report_of, kind, transport):
     report = report_of("floor", workload(*faults), "--transport", transport)
     targets = [happened["target"].split()[0] for happened in report["faults"]]
     assert targets == ["gateway", "checker", "janitor", "machine", "gateway"]
+    assert report["memory"]["leaked_slots"] == 0
+
+
+@pytest.mark.parametrize("kind", ["pause", "kill"])
+def test_replaces_keep_the_promises_through_faults(workload, report_of, kind):
+    faults = [fault(0.2, kind, "gateway", 300), fault(0.6, kind, "busiest_machine", 500)]
+    busy = ["--set=gateways.replaces=0.6", "--set=gateways.rate=0", "--set=gateways.in_flight=8"]
+    report = report_of("floor", workload(*faults), *busy)
+    assert report["replaces"]["count"] > 0
     assert report["memory"]["leaked_slots"] == 0
 
 

@@ -10,6 +10,7 @@
 
 #include "floor/check/check.h"
 #include "floor/check/presence.h"
+#include "floor/check/revisions.h"
 
 namespace farlist::floor {
 namespace {
@@ -23,12 +24,20 @@ using KeyRank = uint32_t;
 // The time from which an order must be present, and the order.
 using Arrival = std::pair<Nanos, KeyRank>;
 
+// An order that an observation showed.
+struct Sighting {
+  KeyRank rank;
+  Revision revision;
+
+  auto operator<=>(const Sighting&) const = default;
+};
+
 // A walk, or a `first`, which is a walk that stops after one entry.
 struct Observation {
   Nanos began;
   Nanos ended;
   const WalkRecord* walk;
-  const OrderId* changes;
+  const ShownOrder* changes;
   const Operation* first;
 };
 
@@ -62,10 +71,15 @@ class BookCheck {
       if (keys_.empty() || *keys_.back() != operation.key) keys_.push_back(&operation.key);
     }
     presences_.resize(keys_.size());
+    replaced_.resize(keys_.size());
   }
 
   static bool names_a_key(const Operation& operation) {
     return operation.kind != Kind::kFirst || operation.outcome == Outcome::kOk;
+  }
+
+  static bool is_replace_done(const Operation& operation) {
+    return operation.kind == Kind::kReplace && operation.outcome == Outcome::kOk;
   }
 
   void check_keys() {
@@ -83,11 +97,16 @@ class BookCheck {
     Presence& presence = presences_[rank];
     bool complete = true;
     for (const Operation* operation : operations) {
-      if (operation->kind != Kind::kFirst) presence.note_update(*operation);
+      if (operation->kind == Kind::kReplace) {
+        replaced_[rank] = true;
+        revisions_[rank].note_replace(*operation);
+      } else if (operation->kind != Kind::kFirst) {
+        presence.note_update(*operation);
+      }
       complete &= operation->ended < complete_until_ || complete_until_ == kNever;
     }
     for (const Operation* operation : operations) {
-      if (operation->kind == Kind::kFirst) {
+      if (operation->kind == Kind::kFirst || is_replace_done(*operation)) {
         presence.note_sighting(operation->began, operation->ended);
       }
     }
@@ -95,6 +114,12 @@ class BookCheck {
     for (const Operation* operation : operations) {
       if (contradiction || operation->outcome != Outcome::kAbsent) continue;
       contradiction = presence.note_absence(operation->began, operation->ended);
+    }
+    for (const Operation* operation : operations) {
+      if (contradiction || !is_replace_done(*operation)) continue;
+      if (!presence.may_overlap(operation->began, operation->ended)) {
+        contradiction = {Violation::kGhost, "was absent throughout a replace that succeeded"};
+      }
     }
     if (complete) result_.operations += operations.size();
     if (complete && contradiction) report(contradiction->violation, rank, contradiction->why);
@@ -118,7 +143,7 @@ class BookCheck {
                           observation.walk->whole);
         ++result_.walks;
       } else if (observation.first->outcome == Outcome::kOk) {
-        const KeyRank found = rank_of(observation.first->key);
+        const Sighting found = {rank_of(observation.first->key), observation.first->revision};
         check_observation(observation, {&found, 1}, false);
       } else {
         check_observation(observation, {}, true);
@@ -133,9 +158,10 @@ class BookCheck {
     return next != observations.end() && next->began < presence.must_until();
   }
 
-  void check_observation(const Observation& observation, std::span<const KeyRank> shown,
+  void check_observation(const Observation& observation, std::span<const Sighting> shown,
                          bool whole) {
-    for (const KeyRank rank : shown) {
+    for (const auto [rank, revision] : shown) {
+      if (revision != 0 || replaced_[rank]) check_revision(observation, {rank, revision});
       Presence& presence = presences_[rank];
       if (!presence.may_overlap(observation.began, observation.ended)) {
         report(Violation::kGhost, rank, "was absent throughout a walk that showed it",
@@ -148,9 +174,9 @@ class BookCheck {
     }
     auto next_shown = shown.begin();
     for (auto next = present_.begin(); next != present_.end();) {
-      while (next_shown != shown.end() && *next_shown < *next) ++next_shown;
+      while (next_shown != shown.end() && next_shown->rank < *next) ++next_shown;
       if (next_shown == shown.end() && !whole) break;
-      if (next_shown != shown.end() && *next_shown == *next) {
+      if (next_shown != shown.end() && next_shown->rank == *next) {
         ++next;
         continue;
       }
@@ -163,11 +189,20 @@ class BookCheck {
     }
   }
 
+  void check_revision(const Observation& observation, Sighting sighting) {
+    const std::optional<Presence::Contradiction> contradiction =
+        revisions_[sighting.rank].note_sighting(sighting.revision, observation.began,
+                                                observation.ended);
+    if (contradiction) {
+      report(contradiction->violation, sighting.rank, contradiction->why, &observation);
+    }
+  }
+
   // Rebuilds what a walk showed, by applying its changes to its walker's previous walk.
-  const std::vector<KeyRank>& replay(const WalkRecord& walk, const OrderId* changes) {
-    const std::vector<KeyRank> added = ranks_of({changes, walk.added}, true);
-    const std::vector<KeyRank> removed = ranks_of({changes + walk.added, walk.removed}, false);
-    std::vector<KeyRank>& shown = last_walks_[walk.walker];
+  const std::vector<Sighting>& replay(const WalkRecord& walk, const ShownOrder* changes) {
+    const std::vector<Sighting> added = sightings_of({changes, walk.added}, true);
+    const std::vector<Sighting> removed = sightings_of({changes + walk.added, walk.removed}, false);
+    std::vector<Sighting>& shown = last_walks_[walk.walker];
     scratch_.clear();
     std::ranges::set_difference(shown, removed, std::back_inserter(scratch_));
     shown.clear();
@@ -175,23 +210,24 @@ class BookCheck {
     return shown;
   }
 
-  std::vector<KeyRank> ranks_of(std::span<const OrderId> orders, bool newly_shown) {
+  std::vector<Sighting> sightings_of(std::span<const ShownOrder> orders, bool newly_shown) {
     if (by_id_.empty()) {
       by_id_.reserve(keys_.size());
       for (KeyRank rank = 0; rank < keys_.size(); ++rank) by_id_.emplace(keys_[rank]->id, rank);
     }
-    std::vector<KeyRank> ranks;
-    for (const OrderId order : orders) {
+    std::vector<Sighting> sightings;
+    for (const ShownOrder shown : orders) {
+      const OrderId order = shown_id(shown);
       if (const auto found = by_id_.find(order); found != by_id_.end()) {
-        ranks.push_back(found->second);
+        sightings.push_back({found->second, shown_revision(shown)});
       } else if (newly_shown) {
         result_.report(
             Violation::kGarbage,
             fmt::format("a walk of book {} showed order {}, which nobody inserted", book_, order));
       }
     }
-    if (!std::ranges::is_sorted(ranks)) std::ranges::sort(ranks);
-    return ranks;
+    if (!std::ranges::is_sorted(sightings)) std::ranges::sort(sightings);
+    return sightings;
   }
 
   KeyRank rank_of(const Key& key) const {
@@ -217,11 +253,13 @@ class BookCheck {
 
   std::vector<const Key*> keys_;     // By rank.
   std::vector<Presence> presences_;  // By rank.
+  std::vector<bool> replaced_;       // By rank: whether any replace was sent for it.
+  absl::flat_hash_map<KeyRank, Revisions> revisions_;
   absl::flat_hash_map<OrderId, KeyRank> by_id_;
   std::priority_queue<Arrival, std::vector<Arrival>, std::greater<>> arrivals_;
   absl::btree_set<KeyRank> present_;
-  absl::flat_hash_map<uint32_t, std::vector<KeyRank>> last_walks_;
-  std::vector<KeyRank> scratch_;
+  absl::flat_hash_map<uint32_t, std::vector<Sighting>> last_walks_;
+  std::vector<Sighting> scratch_;
 };
 
 // Every comparison in the check is of one span's end with another's start. Moving each end later by
@@ -238,7 +276,7 @@ void allow_for(Nanos clock_error, History& history) {
 CheckResult check_history(History history, Nanos clock_error) {
   allow_for(clock_error, history);
   std::map<BookId, std::vector<Observation>> observations;
-  const OrderId* changes = history.changes.data();
+  const ShownOrder* changes = history.changes.data();
   for (const WalkRecord& walk : history.walks) {
     if (walk.ended < history.complete_until) {
       observations[walk.book].push_back({walk.began, walk.ended, &walk, changes, nullptr});

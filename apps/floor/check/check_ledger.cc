@@ -14,7 +14,12 @@ using Kind = LedgerLine::Kind;
 // All the ledger's lines about one order.
 class OrderLines {
  public:
-  void add(Kind kind) { ++lines_.at(static_cast<size_t>(kind)); }
+  void add(const LedgerLine& line) {
+    ++lines_.at(static_cast<size_t>(line.kind));
+    if (line.kind == Kind::kKept || line.kind == Kind::kInDoubt)
+      acknowledged_revision_ = line.revision;
+    if (line.kind == Kind::kPresent) present_revision_ = line.revision;
+  }
 
   void check(const LedgerLine& about, bool list_was_read, CheckResult& result) const {
     const auto report = [&](Violation violation, std::string_view why) {
@@ -33,10 +38,14 @@ class OrderLines {
                                     ? "was cancelled or never inserted, but is there"
                                     : "was cancelled more often than inserted");
     } else if (of(Kind::kMissed) + of(Kind::kGoneInDoubt) > 0 && of(Kind::kPresent) > 0) {
-      report(Violation::kGhost, "is there, although its cancel said `absent`");
+      report(Violation::kGhost, "is there, although an update said `absent`");
     } else if (accounted_for + of(Kind::kFillInDoubt) < least_entered &&
                (list_was_read || of(Kind::kMissed) > 0)) {
       report(Violation::kLost, "was acknowledged and never cancelled, but is gone");
+    } else if (of(Kind::kPresent) > 0 && present_revision_ < acknowledged_revision_) {
+      report(Violation::kLost, "was replaced, but has an earlier value");
+    } else if (present_revision_ > acknowledged_revision_ + of(Kind::kReplaceInDoubt)) {
+      report(Violation::kGarbage, "has a value that its gateway did not write");
     }
   }
 
@@ -44,6 +53,8 @@ class OrderLines {
   int of(Kind kind) const { return lines_.at(static_cast<size_t>(kind)); }
 
   std::array<int, static_cast<size_t>(Kind::kUnread)> lines_{};
+  Revision acknowledged_revision_ = 0;
+  Revision present_revision_ = 0;
 };
 
 }  // namespace
@@ -62,7 +73,7 @@ CheckResult check_ledger(std::vector<LedgerLine> ledger) {
     const LedgerLine& first = *line;
     OrderLines lines;
     for (; line != ledger.end() && subject(*line) == subject(first); ++line) {
-      lines.add(line->kind);
+      lines.add(*line);
     }
     lines.check(first, !unread.contains(first.book), result);
   }

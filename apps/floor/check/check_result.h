@@ -11,7 +11,7 @@ namespace farlist::floor {
 
 // The ways in which an answer can be wrong.
 enum class Violation : uint8_t {
-  kLost,      // An acknowledged order was missing.
+  kLost,      // An acknowledged order was missing, or an acknowledged replace undone.
   kSkipped,   // A walk left out an order that was there throughout.
   kDisorder,  // A walk was not strictly ascending.
   kGarbage,   // An entry that nobody inserted, or a torn one.

@@ -11,7 +11,7 @@ namespace farlist::floor {
 // One call on a sampled list. `began` is no later than the call, and `ended` no earlier than its
 // answer. Every order has an ID of its own, so an ID names a key.
 struct Operation {
-  enum class Kind : uint8_t { kInsert, kCancel, kFirst };
+  enum class Kind : uint8_t { kInsert, kCancel, kFirst, kReplace };
   enum class Outcome : uint8_t {
     kInDoubt,  // `unknown`, or no answer at all.
     kOk,
@@ -26,7 +26,17 @@ struct Operation {
   BookId book = 0;
   Kind kind = Kind::kInsert;
   Outcome outcome = Outcome::kInDoubt;
+  Revision revision = 0;  // The one that a kReplace writes, or that a kFirst found.
 };
+
+// An order as a walk showed it, high to low: | revision 10 | the order's ID 54 |
+using ShownOrder = uint64_t;
+constexpr int kShownIdBits = 64 - kRevisionBits;
+constexpr ShownOrder shown_order(OrderId order, Revision revision) {
+  return (uint64_t{revision} << kShownIdBits) | order;
+}
+constexpr OrderId shown_id(ShownOrder shown) { return shown << kRevisionBits >> kRevisionBits; }
+constexpr Revision shown_revision(ShownOrder shown) { return shown >> kShownIdBits; }
 
 // One walk of a sampled list. To save memory it is stored as the difference from the previous walk
 // of that list by the same walker, which is one incarnation of a checker.
@@ -42,8 +52,8 @@ struct WalkRecord {
 
 struct History {
   std::vector<Operation> operations;
-  std::vector<WalkRecord> walks;  // Each walker's are in the order in which it made them.
-  std::vector<OrderId> changes;
+  std::vector<WalkRecord> walks;    // Each walker's are in the order in which it made them.
+  std::vector<ShownOrder> changes;  // A replaced order is removed, and added in its new revision.
   // A gateway's log was full from this time on, so nothing that ended later can be checked.
   Nanos complete_until = kNever;
 };
@@ -53,21 +63,23 @@ struct History {
 // cancel of a list's first order, by any gateway.
 struct LedgerLine {
   enum class Kind : uint8_t {
-    kKept,         // Its insert was acknowledged, and its gateway never cancelled it.
-    kMissed,       // Its insert was acknowledged, and its gateway's cancel found it absent.
-    kInDoubt,      // Its gateway does not know whether it left the order in the list.
-    kGoneInDoubt,  // Its gateway found it absent after a cancel that may have taken effect.
-    kRepeated,     // An insert in doubt was repeated, so the order may have lived once more.
-    kFilled,       // A fill's cancel of it was acknowledged.
-    kFillInDoubt,  // A fill's cancel of it may have taken effect.
-    kPresent,      // The last walk of the list showed it.
-    kVoid,         // A line to ignore: its fill's cancel changed nothing.
-    kUnread,       // The last walk of `book` failed. `order` is unused.
+    kKept,            // Its insert was acknowledged, and its gateway never cancelled it.
+    kMissed,          // Its insert was acknowledged, and its gateway later found it absent.
+    kInDoubt,         // Its gateway does not know whether it left the order in the list.
+    kGoneInDoubt,     // Its gateway found it absent after a cancel that may have taken effect.
+    kRepeated,        // An insert in doubt was repeated, so the order may have lived once more.
+    kFilled,          // A fill's cancel of it was acknowledged.
+    kFillInDoubt,     // A fill's cancel of it may have taken effect.
+    kReplaceInDoubt,  // Beside kKept: the order may be one revision further.
+    kPresent,         // The last walk of the list showed it.
+    kVoid,            // A line to ignore: its fill's cancel changed nothing.
+    kUnread,          // The last walk of `book` failed. `order` is unused.
   };
 
   OrderId order = 0;
   BookId book = 0;
   Kind kind = Kind::kKept;
+  Revision revision = 0;  // For kKept, kInDoubt and kPresent.
 };
 
 }  // namespace farlist::floor

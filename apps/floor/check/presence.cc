@@ -52,7 +52,7 @@ void Presence::note_sighting(Nanos began, Nanos ended) {
 std::optional<Presence::Contradiction> Presence::note_absence(Nanos began, Nanos ended) {
   if (began <= must_from()) return std::nullopt;
   if (ended < must_until()) {
-    return Contradiction{Violation::kLost, "was in its list, but a cancel said `absent`"};
+    return Contradiction{Violation::kLost, "was in its list, but an update said `absent`"};
   }
   may_until_ = std::min(may_until_, ended);
   return std::nullopt;

@@ -26,6 +26,7 @@ class Presence {
     std::string_view why;
   };
 
+  // Takes an insert or a cancel.
   void note_update(const Operation& operation);
   // The order was in its list at some moment of this span.
   void note_sighting(Nanos began, Nanos ended);

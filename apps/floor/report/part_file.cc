@@ -70,6 +70,7 @@ void describe_history(Archive& archive, History& history) {
   column(archive, operations, &Operation::book);
   column(archive, operations, &Operation::kind);
   column(archive, operations, &Operation::outcome);
+  column(archive, operations, &Operation::revision);
   span_columns(archive, operations);
 
   archive.size(history.walks);
@@ -111,6 +112,7 @@ void describe_results(Archive& archive, Results& results) {
   archive.size(results.ledger);
   column(archive, results.ledger, &LedgerLine::kind);
   column(archive, results.ledger, &LedgerLine::book);
+  column(archive, results.ledger, &LedgerLine::revision);
   id_columns(archive, results.ledger, &LedgerLine::order);
   describe_history(archive, results.history);
 }

@@ -14,8 +14,11 @@ void collect_ledger(const GatewayState& gateway, std::vector<LedgerLine>& ledger
                        [](const LedgerLine& line) { return line.kind != Kind::kVoid; });
   for (const OrderRecord& record : gateway.records.items()) {
     if (record.state == OrderRecord::State::kFree) continue;
-    const Kind kind = record.state == OrderRecord::State::kResting ? Kind::kKept : Kind::kInDoubt;
-    ledger.push_back({record.handle.key.id, record.book, kind});
+    const Kind kind = record.state == OrderRecord::State::kInFlight ? Kind::kInDoubt : Kind::kKept;
+    ledger.push_back({record.handle.key.id, record.book, kind, record.revision});
+    if (record.state == OrderRecord::State::kReplacing) {
+      ledger.push_back({record.handle.key.id, record.book, Kind::kReplaceInDoubt});
+    }
   }
 }
 
@@ -40,7 +43,7 @@ void collect_walks(const CheckerState& checker, Nanos start, History& history) {
     changes += walk.added + walk.removed;
     history.walks.push_back(walk);
   }
-  const std::span<const OrderId> orders = checker.changes.items().first(changes);
+  const std::span<const ShownOrder> orders = checker.changes.items().first(changes);
   history.changes.insert(history.changes.end(), orders.begin(), orders.end());
 }
 

@@ -175,14 +175,17 @@ Answer<void> Fixture::read_books(AsyncClient& client) {
 }
 
 Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
-  const auto note = [&](OrderId order, LedgerLine::Kind kind) {
-    if (!noted_before_.contains({order, book, kind})) state_.ledger.append({order, book, kind});
+  const auto note = [&](OrderId order, LedgerLine::Kind kind, Revision revision = 0) {
+    if (!noted_before_.contains({order, book, kind}))
+      state_.ledger.append({order, book, kind, revision});
   };
   std::vector<Entry> buffer;
   CheckedWalk walker(shared_, state_.worker, client, book, buffer);
   for (int failures = 0; !walker.at_end() && walker.is_correct();) {
     const Result<void> outcome = co_await walker.advance(kWholeList, nullptr);
-    for (const Entry& entry : walker.batch()) note(entry.key.id, LedgerLine::Kind::kPresent);
+    for (const Entry& entry : walker.batch()) {
+      note(entry.key.id, LedgerLine::Kind::kPresent, revision_of(book, entry).value_or(0));
+    }
     if (!outcome && (!is_passing(outcome.error()) || ++failures == kAttempts)) break;
   }
   if (!walker.at_end()) note(0, LedgerLine::Kind::kUnread);

@@ -21,7 +21,7 @@ void CheckedWalk::check_batch() {
     correct_ = false;
   };
   for (const Entry& entry : batch_) {
-    if (entry.value != value_of(book_, entry.key)) {
+    if (!revision_of(book_, entry)) {
       report(Violation::kGarbage, entry.key, "whose value is not its checksum");
     }
     if (entry.key <= last_) report(Violation::kDisorder, entry.key, "twice or out of order");

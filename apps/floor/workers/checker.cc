@@ -4,7 +4,6 @@
 #include <limits>
 
 #include <absl/container/flat_hash_map.h>
-#include <boost/iterator/function_output_iterator.hpp>
 
 #include "floor/workers/checked_walk.h"
 
@@ -79,7 +78,7 @@ class Checker {
       count(walker.batch().size(), cost, now);
       if (!outcome) count_error(outcome.error(), asked, now);
       if (!sampled) continue;
-      for (const Entry& entry : walker.batch()) shown_.push_back(entry.key);
+      shown_.insert(shown_.end(), walker.batch().begin(), walker.batch().end());
     }
     ++state_.counters.checked;
     state_.counters.count({due, began, now, outcome.has_value()}, schedule_,
@@ -114,20 +113,25 @@ class Checker {
   // Logs a walk as its difference from the previous one. If the log is full the walk is left out,
   // which does not weaken the check of the other walks.
   void record(WalkRecord walk) {
-    std::vector<Key>& previous = previous_[walk.book];
+    std::vector<Entry>& previous = previous_[walk.book];
     if (state_.walks.room_left() == 0) return;
     if (state_.changes.room_left() < shown_.size() + previous.size()) return;
-    walk.added = record_those_of(shown_, previous);
-    walk.removed = record_those_of(previous, shown_);
+    walk.added = record_difference(walk.book, shown_, previous);
+    walk.removed = record_difference(walk.book, previous, shown_);
     state_.walks.append(walk);
     previous = shown_;
   }
 
-  uint32_t record_those_of(const std::vector<Key>& keys, const std::vector<Key>& but_not_of) {
+  // Logs the entries of `these` that are not in `others` with the same value, and returns how many.
+  uint32_t record_difference(BookId book, const std::vector<Entry>& these,
+                             const std::vector<Entry>& others) {
     const size_t before = state_.changes.size();
-    const auto append = [this](const Key& key) { state_.changes.append(key.id); };
-    std::set_difference(keys.begin(), keys.end(), but_not_of.begin(), but_not_of.end(),
-                        boost::make_function_output_iterator(append));
+    auto other = others.begin();
+    for (const Entry& entry : these) {
+      while (other != others.end() && other->key < entry.key) ++other;
+      if (other != others.end() && *other == entry) continue;
+      state_.changes.append(shown_order(entry.key.id, *revision_of(book, entry)));
+    }
     return state_.changes.size() - before;
   }
 
@@ -141,8 +145,8 @@ class Checker {
   Random random_;
   uint64_t turn_;
   std::vector<Entry> buffer_;
-  std::vector<Key> shown_;
-  absl::flat_hash_map<BookId, std::vector<Key>> previous_;
+  std::vector<Entry> shown_;
+  absl::flat_hash_map<BookId, std::vector<Entry>> previous_;
 };
 
 }  // namespace

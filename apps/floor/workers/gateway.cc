@@ -23,10 +23,11 @@ constexpr uint32_t kMaxWithHugePages = 64;
 
 using Status = PendingUpdate::Status;
 
-// The cancel that is to follow an insert.
-struct ScheduledCancel {
+// The next update that is to follow an insert: a replace, which has another follow-up, or the
+// cancel.
+struct FollowUp {
   // Puts the earliest on top of a priority queue.
-  bool operator<(const ScheduledCancel& other) const { return due > other.due; }
+  bool operator<(const FollowUp& other) const { return due > other.due; }
 
   Nanos due = 0;
   OrderId order = 0;
@@ -43,7 +44,7 @@ class Gateway {
         recorder_(shared, state, calls),
         flow_(shared.market(), state.worker.number, state.worker.incarnation),
         in_flight_(shared.workload().gateways.in_flight),
-        scheduled_(std::less<ScheduledCancel>(), prefaulted_vector(shared.forecast().records)) {}
+        follow_ups_(std::less<FollowUp>(), prefaulted_vector(shared.forecast().records)) {}
 
   Answer<void> load_books() {
     // All gateways load at once. While the lists are short, many inserts in flight would only
@@ -109,8 +110,8 @@ class Gateway {
   }
 
  private:
-  static std::vector<ScheduledCancel> prefaulted_vector(size_t count) {
-    std::vector<ScheduledCancel> room(count);
+  static std::vector<FollowUp> prefaulted_vector(size_t count) {
+    std::vector<FollowUp> room(count);
     room.clear();
     return room;
   }
@@ -160,7 +161,7 @@ class Gateway {
   }
 
   Nanos next_due(Nanos now) const {
-    return flow_.flat_out() ? now : std::min(next_insert_, next_cancel_);
+    return flow_.flat_out() ? now : std::min(next_insert_, next_follow_up_);
   }
 
   // Starts the updates that are due, oldest first, up to `in_flight`. The others need no queue:
@@ -171,28 +172,31 @@ class Gateway {
     for (uint32_t started = 0; started < in_flight_ && open_ < in_flight_;) {
       const Nanos due = next_due(now);
       if (due > now || due >= schedule_.until) return;
-      const bool is_cancel = next_cancel_ <= due;
-      // During the run a late cancel is still sent, or the lists would grow without end.
-      const bool too_late = now - due > kDeadline && (!is_cancel || now >= schedule_.until);
+      const bool is_follow_up = next_follow_up_ <= due;
+      Update kind = Update::kInsert;
+      if (is_follow_up) kind = flow_.next_is_replace() ? Update::kReplace : Update::kCancel;
+      // During the run a late follow-up is still sent, or the lists would grow without end.
+      const bool too_late = now - due > kDeadline && (!is_follow_up || now >= schedule_.until);
       if (too_late) {
         ++state_.counters.never_sent;
-        count(is_cancel ? Update::kCancel : Update::kInsert, due,
-              {.clock = now, .status = Status::kFailed});
+        count(kind, due, {.clock = now, .status = Status::kFailed});
       } else {
         ++started;
         ++open_;
       }
-      if (is_cancel) {
-        const ScheduledCancel scheduled = scheduled_.top();
-        recorder_.open_orders().prefetch(scheduled.book, scheduled.record);
-        scheduled_.pop();
-        next_cancel_ = scheduled_.empty() ? kNever : scheduled_.top().due;
-        // A gateway that is behind starts the next cancel soon.
-        if (next_cancel_ <= now) {
-          recorder_.open_orders().prefetch(scheduled_.top().book, scheduled_.top().record);
+      if (is_follow_up) {
+        const FollowUp follow_up = follow_ups_.top();
+        recorder_.open_orders().prefetch(follow_up.book, follow_up.record);
+        follow_ups_.pop();
+        next_follow_up_ = follow_ups_.empty() ? kNever : follow_ups_.top().due;
+        // A gateway that is behind starts the next one soon.
+        if (next_follow_up_ <= now) {
+          recorder_.open_orders().prefetch(follow_ups_.top().book, follow_ups_.top().record);
         }
 
-        if (!too_late) client_.spawn(cancel(scheduled, due, now));
+        if (too_late) continue;
+        client_.spawn(kind == Update::kCancel ? cancel(follow_up, due, now)
+                                              : replace(follow_up, due, now));
       } else {
         if (!flow_.flat_out()) advance_arrival(due);
         if (!too_late) client_.spawn(insert(due, now));
@@ -209,23 +213,23 @@ class Gateway {
     }
     count(Update::kInsert, due, update);
     if (update.status == Status::kDone) {
-      schedule({update.clock + flow_.next_lifetime(), update.order.key.id, update.record,
+      schedule({update.clock + flow_.next_delay(), update.order.key.id, update.record,
                 update.order.book});
     }
     --open_;
   }
 
-  void schedule(const ScheduledCancel& cancel) {
-    scheduled_.push(cancel);
-    next_cancel_ = std::min(next_cancel_, cancel.due);
+  void schedule(const FollowUp& follow_up) {
+    follow_ups_.push(follow_up);
+    next_follow_up_ = std::min(next_follow_up_, follow_up.due);
   }
 
   // A cancel that finds its order gone is followed by another. Each draws its victim anew.
   // Otherwise all gateways that lost the race for one first entry would race for the next.
-  Task<> cancel(ScheduledCancel scheduled, Nanos due, Nanos now) {
+  Task<> cancel(FollowUp follow_up, Nanos due, Nanos now) {
     while (due < schedule_.until) {
       PendingUpdate update = {.clock = now};
-      if (const std::optional<RecordId> own = find_own(scheduled, flow_.next_victim())) {
+      if (const std::optional<RecordId> own = find_own(follow_up, flow_.next_victim())) {
         const bool by_key = flow_.next_is_by_key();
         for (recorder_.begin_cancel(update, *own); update.pending();) {
           const Result<void> answer = co_await recorder_.send_cancel(update, by_key);
@@ -233,7 +237,7 @@ class Gateway {
         }
       } else {
         // Also if the gateway has no order left in the book, so that the book keeps its depth.
-        co_await recorder_.fill(update, scheduled.book);
+        co_await recorder_.fill(update, follow_up.book);
       }
       count(Update::kCancel, due, update);
       if (update.status != Status::kMissed) break;
@@ -242,14 +246,31 @@ class Gateway {
     --open_;
   }
 
+  // Does nothing but schedule the next follow-up if the gateway has no order in the book that can
+  // be replaced.
+  Task<> replace(FollowUp follow_up, Nanos due, Nanos now) {
+    PendingUpdate update = {.clock = now};
+    const std::optional<RecordId> own = find_own(follow_up, flow_.next_own_victim());
+    if (own && recorder_.open_orders()[*own].revision < kMaxRevision) {
+      for (recorder_.begin_replace(update, *own); update.pending();) {
+        const Result<Replaced> answer = co_await recorder_.send_replace(update);
+        recorder_.on_replace(update, answer);
+      }
+      count(Update::kReplace, due, update);
+    }
+    follow_up.due = update.clock + flow_.next_delay();
+    schedule(follow_up);
+    --open_;
+  }
+
   // The gateway's own order that `victim` stands for, if there is one.
-  std::optional<RecordId> find_own(const ScheduledCancel& scheduled, Victim victim) {
+  std::optional<RecordId> find_own(const FollowUp& follow_up, Victim victim) {
     const OpenOrders& orders = recorder_.open_orders();
     if (victim == Victim::kFirst) return std::nullopt;
-    if (victim == Victim::kYoung && orders.is_resting(scheduled.record, scheduled.order)) {
-      return scheduled.record;
+    if (victim == Victim::kYoung && orders.is_resting(follow_up.record, follow_up.order)) {
+      return follow_up.record;
     }
-    const std::span<const RecordId> own = orders.resting(scheduled.book);
+    const std::span<const RecordId> own = orders.resting(follow_up.book);
     if (own.empty()) return std::nullopt;
     return own[flow_.pick(own.size())];
   }
@@ -265,10 +286,10 @@ class Gateway {
   RecordingClient recorder_;
   OrderFlow flow_;
   uint32_t in_flight_;
-  std::priority_queue<ScheduledCancel> scheduled_;
+  std::priority_queue<FollowUp> follow_ups_;
   Schedule schedule_;
   Nanos next_insert_ = kNever;
-  Nanos next_cancel_ = kNever;  // Saves the loop a cache miss on the top of `scheduled_`.
+  Nanos next_follow_up_ = kNever;  // Saves the loop a cache miss on the top of `follow_ups_`.
   uint32_t open_ = 0;
   Random random_{state_.worker.number};
   Nanos stays_until_ = 0;

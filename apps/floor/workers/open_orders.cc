@@ -29,13 +29,29 @@ RecordId OpenOrders::begin_insert(const Order& order) {
   OrderRecord& record = records_[id];
   record.handle.key = order.key;
   record.book = order.book;
+  record.revision = 0;
   store_ordered(record.state, OrderRecord::State::kInFlight);
   return id;
 }
 
 void OpenOrders::begin_cancel(RecordId id) {
-  OrderRecord& record = records_[id];
-  store_ordered(record.state, OrderRecord::State::kInFlight);
+  store_ordered(records_[id].state, OrderRecord::State::kInFlight);
+  remove_from_book(id);
+}
+
+void OpenOrders::begin_replace(RecordId id) {
+  store_ordered(records_[id].state, OrderRecord::State::kReplacing);
+  remove_from_book(id);
+}
+
+void OpenOrders::set_replaced(RecordId id) {
+  ++records_[id].revision;
+  store_ordered(records_[id].state, OrderRecord::State::kResting);
+  add_to_book(id);
+}
+
+void OpenOrders::remove_from_book(RecordId id) {
+  const OrderRecord& record = records_[id];
   auto& of_book = books_[record.book].resting;
   records_[of_book.back()].place = record.place;
   of_book[record.place] = of_book.back();

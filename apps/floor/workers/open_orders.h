@@ -17,12 +17,18 @@ namespace farlist::floor {
 using RecordId = uint32_t;
 
 struct alignas(64) OrderRecord {
-  enum class State : uint8_t { kFree, kResting, kInFlight };
+  enum class State : uint8_t {
+    kFree,
+    kResting,
+    kInFlight,   // It is being inserted or cancelled, so it may or may not be in its list.
+    kReplacing,  // It is in its list, with `revision` or the next one.
+  };
 
   Handle handle;
   BookId book = 0;
   // If resting, its index in `OpenOrders::resting(book)`. If free, the next free record.
   uint32_t place = 0;
+  Revision revision = 0;
   State state = State::kFree;
 };
 
@@ -47,10 +53,13 @@ class OpenOrders {
     __builtin_prefetch(&records_[id]);
   }
 
-  // A record is kInFlight from `begin_insert` or `begin_cancel` until `set_resting` or `release`.
+  // Each `begin_` call is followed by `set_resting`, `set_replaced` or `release`, unless the update
+  // stays in doubt. Until then the record is not among its book's resting ones.
   RecordId begin_insert(const Order& order);
   void begin_cancel(RecordId id);
+  void begin_replace(RecordId id);
   void set_resting(RecordId id, const Handle& handle);
+  void set_replaced(RecordId id);
   void release(RecordId id);
 
  private:
@@ -62,6 +71,7 @@ class OpenOrders {
   };
 
   void add_to_book(RecordId id);
+  void remove_from_book(RecordId id);
 
   AppendLog<OrderRecord>& records_;
   RecordId first_free_ = kNone;

@@ -68,10 +68,7 @@ void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& ans
 }
 
 void RecordingClient::begin_cancel(PendingUpdate& update, RecordId id) {
-  const OrderRecord& record = open_orders_[id];
-  update.order = {record.book, record.handle.key};
-  update.list = record.handle.list;
-  update.record = id;
+  select(update, id);
   open_orders_.begin_cancel(id);
 }
 
@@ -92,19 +89,52 @@ void RecordingClient::on_cancel(PendingUpdate& update, const Result<void>& answe
   }
 }
 
+void RecordingClient::begin_replace(PendingUpdate& update, RecordId id) {
+  select(update, id);
+  update.revision = open_orders_[id].revision + 1;
+  open_orders_.begin_replace(id);
+}
+
+Task<Result<Replaced>> RecordingClient::send_replace(PendingUpdate& update) {
+  log_call(Operation::Kind::kReplace, update);
+  const uint64_t value = value_of(update.order.book, update.order.key, update.revision);
+  return calls_.replace(update.list, update.order.key, value - 1, value, &update.cost);
+}
+
+void RecordingClient::on_replace(PendingUpdate& update, const Result<Replaced>& answer) {
+  log_answer(update, answer);
+  if (answer) {
+    // Nobody else replaces this order. So only an earlier call that ended `unknown` can have
+    // changed its value, and only to the one that this call wants.
+    const uint64_t wanted = value_of(update.order.book, update.order.key, update.revision);
+    if (answer->value != wanted || !(answer->done || update.in_doubt)) {
+      report(Violation::kWrongAnswer, update.order,
+             "did not have the value that its gateway last wrote");
+    }
+    open_orders_.set_replaced(update.record);
+    update.status = Status::kDone;
+  } else if (answer.error() == Error::kAbsent) {
+    add_line(update.order, Line::kMissed);
+    open_orders_.release(update.record);
+    update.status = Status::kMissed;
+  } else if (fails_on(answer.error(), update) && !update.in_doubt) {
+    open_orders_.set_resting(update.record, open_orders_[update.record].handle);
+  }
+}
+
 Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   update.order = {.book = book};
   log_call(Operation::Kind::kFirst, update);
   const Result<Entry> first = co_await first_of(calls_.client(), shared_.lanes(book), &update.cost);
+  const std::optional<Revision> revision = first ? revision_of(book, *first) : std::nullopt;
   if (first) update.order.key = first->key;
+  update.revision = revision.value_or(0);
   log_answer(update, first);
   if (!first) {
     update.status = first.error() == Error::kAbsent ? Status::kDone : Status::kFailed;
     co_return;
   }
-  if (first->value != value_of(book, first->key)) {
-    report(Violation::kGarbage, update.order, "is garbage");
-  }
+  if (!revision) report(Violation::kGarbage, update.order, "is garbage");
 
   update.list = shared_.list_of(update.order);
   LedgerLine& line = add_line(update.order, Line::kFillInDoubt);
@@ -135,6 +165,13 @@ bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
   return true;
 }
 
+void RecordingClient::select(PendingUpdate& update, RecordId id) const {
+  const OrderRecord& record = open_orders_[id];
+  update.order = {record.book, record.handle.key};
+  update.list = record.handle.list;
+  update.record = id;
+}
+
 // Logs a call before it is made, as in doubt, so that the log is right even if the gateway is
 // killed during the call.
 void RecordingClient::log_call(Operation::Kind kind, PendingUpdate& update) {
@@ -145,8 +182,11 @@ void RecordingClient::log_call(Operation::Kind kind, PendingUpdate& update) {
     state_.operations_full_at = std::min(state_.operations_full_at, update.clock);
     return;
   }
-  update.operation = &state_.operations.append(
-      {.key = order.key, .began = update.clock, .book = order.book, .kind = kind});
+  update.operation = &state_.operations.append({.key = order.key,
+                                                .began = update.clock,
+                                                .book = order.book,
+                                                .kind = kind,
+                                                .revision = update.revision});
 }
 
 template <typename T>
@@ -162,6 +202,7 @@ void RecordingClient::log_answer(PendingUpdate& update, const Result<T>& answer)
   const Outcome outcome = answer ? Outcome::kOk : outcome_of(answer.error());
   if (update.operation == nullptr || outcome == Outcome::kInDoubt) return;
   update.operation->key = update.order.key;
+  update.operation->revision = update.revision;
   update.operation->ended = update.clock;
   store_ordered(update.operation->outcome, outcome);
 }

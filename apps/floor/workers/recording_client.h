@@ -26,6 +26,7 @@ struct PendingUpdate {
   List list;
   RecordId record = 0;
   Operation* operation = nullptr;  // The history's entry for the current call, if it has one.
+  Revision revision = 0;           // The one that a replace writes, or that a fill found.
   Status status = Status::kPending;
   Error error = Error::kUnavailable;  // The last one.
   bool in_doubt = false;              // One of its calls ended `unknown`.
@@ -56,10 +57,16 @@ class RecordingClient {
   Task<Result<void>> send_cancel(PendingUpdate& update, bool by_key);
   void on_cancel(PendingUpdate& update, const Result<void>& answer);
 
+  // Gives the order its next revision. Requires: the record is resting, below kMaxRevision.
+  void begin_replace(PendingUpdate& update, RecordId id);
+  Task<Result<Replaced>> send_replace(PendingUpdate& update);
+  void on_replace(PendingUpdate& update, const Result<Replaced>& answer);
+
   // Cancels the book's first entry, whoever inserted it. The task ends when the update has.
   Task<> fill(PendingUpdate& update, BookId book);
 
  private:
+  void select(PendingUpdate& update, RecordId id) const;
   void log_call(Operation::Kind kind, PendingUpdate& update);
   template <typename T>
   void log_answer(PendingUpdate& update, const Result<T>& answer);

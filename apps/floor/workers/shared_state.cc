@@ -67,7 +67,7 @@ void SharedState::add_checkers() {
   for (uint32_t number = part_.index; number < count; number += part_.count) {
     checkers_.push_back(
         &arena_.make<CheckerState>(AppendLog(arena_.array<WalkRecord>(kMaxWalks / here)),
-                                   AppendLog(arena_.array<OrderId>(kMaxChanges / here))));
+                                   AppendLog(arena_.array<ShownOrder>(kMaxChanges / here))));
     checkers_.back()->worker.number = number;
   }
 }

@@ -74,7 +74,7 @@ struct GatewayState {
 
 struct CheckerState {
   AppendLog<WalkRecord> walks;
-  AppendLog<OrderId> changes;
+  AppendLog<ShownOrder> changes;
   WorkerState worker;
   WalkCounters counters;
 };

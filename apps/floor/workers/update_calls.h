@@ -25,6 +25,10 @@ class UpdateCalls {
   virtual Task<Result<void>> cancel(Handle handle, Cost* cost) {
     return client_.cancel(handle, cost);
   }
+  virtual Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
+                                         Cost* cost) {
+    return client_.replace(list, key, expected, value, cost);
+  }
 
  private:
   AsyncClient& client_;

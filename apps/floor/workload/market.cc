@@ -110,7 +110,9 @@ uint32_t enough_memory_mib(const Market& market) {
   const Workload& workload = market.workload();
   const double open_seconds =
       std::min(workload.gateways.cancel_after_ms / 1000, workload.total_seconds());
-  const double in_passing = expected_rate(workload) / 2 * (kSecondsAwaitingReuse + open_seconds);
+  // Each insert and each replace takes a slot.
+  const double slots_per_second = expected_rate(workload) * (1 + workload.gateways.replaces) / 2;
+  const double in_passing = slots_per_second * (kSecondsAwaitingReuse + open_seconds);
   const double at_rest = static_cast<double>(market.resting_orders()) +
                          market.lists() * kSlotsPerList +
                          market.gateway_processes() * kSlotsInStock;

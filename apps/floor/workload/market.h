@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,17 +17,30 @@ namespace farlist::floor {
 // and instrument i has the books from i * sides on.
 using BookId = uint32_t;
 
-// An order's ID, high to low: | gateway 24 | serial number 40 |
+// An order's ID, high to low: | zero 10 | gateway 14 | serial number 40 |
 using OrderId = uint64_t;
 constexpr int kSerialBits = 40;
 constexpr OrderId order_id(uint32_t gateway, uint64_t serial) {
   return (uint64_t{gateway} << kSerialBits) | serial;
 }
 
-// Every order's value is a checksum, so that any reader can tell a torn or misplaced entry.
-constexpr uint64_t value_of(BookId book, const Key& key) {
+// How often an order has been replaced.
+using Revision = uint16_t;
+constexpr int kRevisionBits = 10;
+constexpr Revision kMaxRevision = (1 << kRevisionBits) - 1;
+
+// An order's value is a checksum plus its revision, so that any reader can detect a torn or
+// misplaced entry, and the check can detect a stale one.
+constexpr uint64_t value_of(BookId book, const Key& key, Revision revision = 0) {
   return mix(mix(key.id + 0x9e3779b97f4a7c15 * (book + 1ULL)) ^
-             (key.time + 0xd1b54a32d192ed03 * static_cast<uint64_t>(key.price)));
+             (key.time + 0xd1b54a32d192ed03 * static_cast<uint64_t>(key.price))) +
+         revision;
+}
+
+// Nothing if the entry is garbage.
+constexpr std::optional<Revision> revision_of(BookId book, const Entry& entry) {
+  const uint64_t revision = entry.value - value_of(book, entry.key);
+  return revision <= kMaxRevision ? std::optional<Revision>(revision) : std::nullopt;
 }
 
 class Market {

@@ -28,14 +28,20 @@ std::string describe(const Order& order) {
                      order.book);
 }
 
+// If a share r of the updates are replaces, then (1 - r) / 2 are inserts and as many are cancels,
+// so 2r / (1 + r) of the follow-ups are replaces. The delays are shortened by that share. An
+// order's delays then add up to an exponential time whose mean is `cancel_after_ms`, whatever r is.
 OrderFlow::OrderFlow(const Market& market, uint32_t gateway, uint32_t incarnation)
     : market_(market),
       books_(market.workload().books),
       settings_(market.workload().gateways),
       gateway_(gateway),
       random_(mix(seed_of(market, gateway) + incarnation)),
-      mean_gap_(flat_out() ? 0 : 2.0 * kSecond * settings_.count / settings_.rate),
-      mean_lifetime_(settings_.cancel_after_ms * kMillisecond),
+      mean_gap_(flat_out() ? 0
+                           : 2.0 * kSecond * settings_.count /
+                                 (settings_.rate * (1 - settings_.replaces))),
+      replace_chance_(2 * settings_.replaces / (1 + settings_.replaces)),
+      mean_delay_(settings_.cancel_after_ms * kMillisecond * (1 - replace_chance_)),
       near_scale_(scale_for_geometric(books_.near_best_ticks)),
       drifts_(books_.instruments) {
   Random of_gateway(seed_of(market, gateway));
@@ -82,6 +88,10 @@ Order OrderFlow::next_order(Nanos due, uint64_t serial) {
 
 Victim OrderFlow::next_victim() {
   if (chance(random_, settings_.fills)) return Victim::kFirst;
+  return next_own_victim();
+}
+
+Victim OrderFlow::next_own_victim() {
   return chance(random_, settings_.cancel_young) ? Victim::kYoung : Victim::kAny;
 }
 

@@ -21,10 +21,10 @@ struct Order {
 
 std::string describe(const Order& order);
 
-// Which order a cancel takes.
+// Which order a cancel or a replace is for.
 enum class Victim : uint8_t {
   kFirst,  // The list's first, whoever entered it: a fill.
-  kYoung,  // The one whose insert this cancel follows.
+  kYoung,  // The one whose insert this update follows.
   kAny,    // Any of this gateway's on the list.
 };
 
@@ -46,8 +46,12 @@ class OrderFlow {
   // Where most orders will go when trading begins.
   Key end_of_best_level(BookId book);
 
-  // From an insert's acknowledgement to its cancel.
-  Nanos next_lifetime() { return static_cast<Nanos>(exponential(random_, mean_lifetime_)); }
+  // Each insert has follow-ups: any number of replaces, and then one cancel. This is the time from
+  // the acknowledgement of the insert, or of a replace, until the next follow-up is due.
+  Nanos next_delay() { return static_cast<Nanos>(exponential(random_, mean_delay_)); }
+  bool next_is_replace() { return chance(random_, replace_chance_); }
+  // A replace is never of the list's first order, only of the gateway's own.
+  Victim next_own_victim();
   Victim next_victim();
   bool next_is_by_key() { return chance(random_, settings_.cancel_by_key); }
   uint32_t pick(uint32_t among) { return static_cast<uint32_t>(random_.below(among)); }
@@ -72,7 +76,8 @@ class OrderFlow {
   Random random_;
   Nanos skew_;
   double mean_gap_;
-  double mean_lifetime_;
+  double replace_chance_;
+  double mean_delay_;
   double near_scale_;
   std::vector<Drift> drifts_;
 };

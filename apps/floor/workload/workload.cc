@@ -22,7 +22,7 @@ constexpr double kMaxSeconds = 86'400;
 constexpr double kMaxMillis = kMaxSeconds * 1000;
 constexpr double kMinPeriodSeconds = 0.001;
 constexpr double kMaxRate = 1e10;
-constexpr double kMaxProcesses = 10'000;
+constexpr double kMaxProcesses = 10'000;  // An order's ID has 14 bits for its gateway.
 constexpr double kMaxEntries = 100'000'000;
 constexpr double kMinMemoryMib = 4;
 
@@ -171,6 +171,7 @@ void read_gateways(Section in, Workload::Gateways& gateways) {
   in.read("rate", gateways.rate, {0, kMaxRate});
   in.read("in_flight", gateways.in_flight, {1, 1 << 16});
   in.read("cancel_after_ms", gateways.cancel_after_ms, {0, kMaxMillis});
+  in.read("replaces", gateways.replaces, {0, 0.9});
   in.read("fills", gateways.fills, kShare);
   in.read("cancel_young", gateways.cancel_young, kShare);
   in.read("cancel_by_key", gateways.cancel_by_key, kShare);

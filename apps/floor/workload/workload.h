@@ -62,6 +62,7 @@ struct Workload {
     double rate = 2'000'000;
     uint32_t in_flight = 64;
     double cancel_after_ms = 20;
+    double replaces = 0.02;
     double fills = 0.04;
     double cancel_young = 0.8;
     double cancel_by_key = 0.1;
