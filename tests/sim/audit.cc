@@ -71,7 +71,15 @@ class Auditor {
         primary.owner.as_linked().word() != mirror.owner.as_linked().word() || !close) {
       note(audit_.damage, primary.self, "differs between its copies");
     }
-    if (primary.link != mirror.link) untidy_.push_back(primary);
+    if (primary.link == mirror.link) return;
+    untidy_.push_back(primary);
+    // The loss of the mirror would make the primary's link the true one.
+    const Pointer target = primary.link.target();
+    if (!target || !world_.sound(target.home())) return;
+    const Slot next = world_.slot(world_.route(target.home()).at.mirror, target);
+    if (!next.claim.held() || !next.intact()) {
+      note(audit_.damage, target, "is linked on a primary, and retired or reused");
+    }
   }
 
   void follow(List list) {

@@ -224,9 +224,13 @@ Task<> Market::demand_reads(Process& process) {
   for (Book& book : books_) {
     co_await demand_walk(caller, book);
     for (size_t i = 0; book.list && i < book.keys.size(); ++i) {
-      const std::function find = [&] { return caller.find(*book.list, book.keys[i]); };
+      Nanos began = 0;
+      const std::function find = [&] {
+        began = world_.timeline().now();
+        return caller.find(*book.list, book.keys[i]);
+      };
       co_await insist(caller, "a find", find);
-      ++finds_answered_;
+      time_in_answered_finds_ += world_.timeline().now() - began;
     }
   }
 }

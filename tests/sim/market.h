@@ -30,7 +30,7 @@ class Market {
   Task<> demand_reads(Process& process);
   // What those are waiting for.
   const std::string& demand() const { return demand_; }
-  size_t finds_answered() const { return finds_answered_; }
+  Nanos time_in_answered_finds() const { return time_in_answered_finds_; }
 
  private:
   enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor };
@@ -71,7 +71,7 @@ class Market {
   size_t calls_left_;
   uint64_t values_ = 0;
   std::string demand_;
-  size_t finds_answered_ = 0;
+  Nanos time_in_answered_finds_ = 0;
 };
 
 }  // namespace farlist::sim

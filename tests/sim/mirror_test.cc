@@ -79,6 +79,31 @@ TEST(Mirror, M2_HalfThatWasWonInAnOlderEpochIsDoneAgainAndSoIsOnBothCopies) {
   EXPECT_EQ(story.walk(), (Prices{10, 20, 30}));
 }
 
+TEST(Mirror, M2_ValueThatWasReadInAnOlderEpochIsNotFinished) {
+  Story story({10, 30});
+  leave_insert_on(Story::kMirror, story, 20);
+  const Pointer pred = story.slot_of(10);
+  Caller& reader = story.new_puppet();
+  story.befall(reader, Story::read_of(pred), Fate::kDelivered);
+  bool sent = false;
+  story.before(reader, Story::read_of(pred), [&] {
+    sent = true;
+    return Fate::kDelivered;
+  });
+  const auto walked = story.start(reader, reader.walk(story.list()));
+  story.run_until([&] { return sent; });
+  reader.process().pause();  // The replies of both copies wait for it.
+  story.await_cues();
+  story.lose_and_mend(story.placement(pred).mirror);
+
+  // As another of its calls might tell it.
+  reader.process().engine().memory().homes().learn(pred.home(), story.placement(pred));
+  reader.process().resume();
+  EXPECT_EQ(story.finish(walked)->size(), 2U);
+  story.lose_and_mend(story.placement(pred).mirror);
+  EXPECT_EQ(story.walk(), (Prices{10, 30}));
+}
+
 TEST(Mirror, M3_UnansweredCasIsRepeatedAndKnowsItsOwnValue) {
   Story story({10, 30});
   Caller& client = story.new_client();
@@ -102,14 +127,19 @@ TEST(Mirror, M3_CasThatMayYetLandIsUnknownAndNotUnavailable) {
 }
 
 TEST(Mirror, M4_SlotWithAnUnansweredWriteIsAbandoned) {
-  Story story({10, 30});
-  Caller& client = story.new_client();
-  story.befall(client, story.slot_write(), Fate::kHeld);
-  EXPECT_EQ(story.insert(client, 20), "ok");
-  EXPECT_EQ(story.insert(client, 25), "ok");
-  story.world().network().release();  // In the slot of 20, this would cut 25 out.
-  story.await_cues();
-  EXPECT_EQ(story.walk(), (Prices{10, 20, 25, 30}));
+  for (const bool on_mirror : {true, false}) {
+    Story story({10, 30});
+    Caller& client = story.new_client();
+    const auto write = [on_mirror, cue = story.slot_write()](const Access& access) {
+      return cue(access) && access.on_mirror() == on_mirror;
+    };
+    story.befall(client, write, Fate::kHeld);
+    EXPECT_EQ(story.insert(client, 20), "ok");
+    EXPECT_EQ(story.insert(client, 25), "ok");
+    story.world().network().release();  // In the slot of 20, this would cut 25 out.
+    story.await_cues();
+    EXPECT_EQ(story.walk(), (Prices{10, 20, 25, 30}));
+  }
 }
 
 TEST(Mirror, M5_MarkedEntryLeadsToItsReplacement) {
@@ -216,6 +246,7 @@ TEST(Mirror, V5_CancelInDoubtDoesNotTakeARivalsMarkForItsOwn) {
       start_with(Fate::kLost, Fate::kLost, story, client, client.cancel(story.list(), at(20)));
   EXPECT_EQ(story.cancel(story.new_client(), 20), "ok");
   EXPECT_EQ(answer(story.finish(cancelled)), "unknown");
+  EXPECT_EQ(stats(client).doubts, 1U);
 }
 
 TEST(Mirror, V5_InserterInDoubtKnowsItsOwnMarkFromARivals) {
@@ -230,6 +261,7 @@ TEST(Mirror, V5_InserterInDoubtKnowsItsOwnMarkFromARivals) {
       EXPECT_EQ(story.cancel(story.new_client(), 20), "ok");
     }
     EXPECT_EQ(answer(story.finish(cancelled)), rival ? "absent" : "ok");
+    EXPECT_EQ(stats(owner).doubts, 1U);
   }
 }
 

@@ -102,6 +102,10 @@ void Monitor::on_primary(const Access& access) {
 void Monitor::on_link(const Effect& effect) {
   const Access& access = effect.access;
   if (Link(access.expected).marked()) world_.timeline().fail("a marked link changed");
+  // Readers follow the mirror's link, which may change after the primary's.
+  if (access.key == world_.route(access.key.home()).mirror().key) {
+    reachable_in_[Link(access.expected).target().block()] = era_;
+  }
   const Link link(access.desired);
   tally_[Rare::kVersionWrap] += static_cast<uint64_t>(link.version() == 0);
   tally_[Rare::kBump] += static_cast<uint64_t>(access.desired == next_version(access.expected));

@@ -58,6 +58,7 @@ SAFEGUARDS = {
         Edit("src/slots/new_entry.cc", "FARLIST_CHECK(attempt_.era() <= block.claim.era());", ""),
     ],
     "sweep-waits-for-the-safe-era": [Edit("src/upkeep/sweep.cc", "block.claim.era() >= safe_era ||", "")],
+    "sweep-settles": [Edit("src/upkeep/sweep.cc", "co_await list_.find_settled(attempt, at);", "")],
     "seal": [
         Edit("src/mirror/repair.cc", "if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;", ""),
         Edit("src/mirror/repair.cc", "survivor.key = FenceKey::sealed(route.home, route.at.epoch);", ""),
@@ -75,6 +76,9 @@ SAFEGUARDS = {
 STORIES = {
     "Mirror.M1_ValueOnTheMirrorAloneIsCompletedBeforeItIsShown": [
         Edit("src/slots/slot.h", "witness.decides(link.word())", "true")
+    ],
+    "Mirror.M2_ValueThatWasReadInAnOlderEpochIsNotFinished": [
+        Edit(VERSIONED, "homes_.moved_since(address.home, read.news_before_)", "false")
     ],
     "Mirror.V1_LinkIsDecidedBeforeItIsChangedAgain": [
         Edit("src/list/calls.cc", "if (!victim.decided()) co_await finish_link(round, victim);", "")
@@ -140,6 +144,9 @@ STORIES = {
     ],
     "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
         Edit("src/upkeep/sweep.cc", "claim != head.claim.word()", "false")
+    ],
+    "Sweep.LateFlagOfAHeadIsRefused": [
+        Edit("src/upkeep/sweep.cc", "set_linked_bit(memory_, attempt.era(),", "set_linked_bit(memory_, kTimeless,")
     ],
     "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
         Edit(

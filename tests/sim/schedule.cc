@@ -84,13 +84,14 @@ class Schedule {
 
   bool await_demand(Process& process, Task<> demand) {
     timeline_.trace("p{} must make progress", process.id);
-    // The wait begins anew while finds are being answered: without an index, one for every key
-    // takes long.
-    size_t answered = market_.finds_answered();
+    // Without an index, a find for every key takes long. So the time of each call that answers one
+    // is given back. Calls that fail still count.
+    Nanos given_back = market_.time_in_answered_finds();
     bool ended = complete(process, std::move(demand));
-    while (!ended && !timeline_.stopped() &&
-           std::exchange(answered, market_.finds_answered()) != market_.finds_answered()) {
-      ended = timeline_.run_until([this] { return ended_; }, kLongestWait);
+    while (!ended && !timeline_.stopped() && given_back != market_.time_in_answered_finds()) {
+      const Nanos more = market_.time_in_answered_finds() - given_back;
+      given_back += more;
+      ended = timeline_.run_until([this] { return ended_; }, more);
     }
     if (ended) return true;
     if (!timeline_.stopped()) timeline_.fail("p{} is stuck in {}", process.id, market_.demand());

@@ -199,6 +199,10 @@ TEST_P(SlowMassCancel, KeepsItsPaceAndHoldsUpNoOtherList) {
   // entries to the sweep.
   EXPECT_LE(unburied(), in_flight < kEntries / 4 ? 0 : kEntries / 50);
   expect_undisturbed(quiet);
+  for (Nanos waited = 0; unburied() != 0; waited += kSecond) {
+    ASSERT_LT(waited, 30 * kSecond) << "the sweep does not take them";
+    timeline_.run_for(kSecond);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -61,6 +61,22 @@ TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
   EXPECT_EQ(story.on_primary(head).owner.word(), owner);
 }
 
+TEST(Sweep, LateFlagOfAHeadIsRefused) {
+  Story story({});
+  const Slot head = story.on_primary(head_of(story.list()));
+  const Address block = head.address();
+  story.unflag(block);
+  Caller& sweeper = start_judging(story, [&](const Access& access) {
+    return access.writes() && access.key.home() == block.home && access.offset() == block.offset;
+  });
+  story.pass_eras(kLag + 1);
+  const uint64_t owner = reuse(story, block, head.owner, head.claim);
+  finish_judging(story, sweeper);
+  for (const Site site : {story.placement(head.self).primary, story.placement(head.self).mirror}) {
+    EXPECT_EQ(story.world().slot(site, head.self).owner.word(), owner);
+  }
+}
+
 TEST(Sweep, FlagsNoHeadWhoseSlotWasReusedWithinItsEra) {
   Story story({});
   const Slot head = story.on_primary(head_of(story.list()));
