@@ -73,12 +73,12 @@ Answer<std::optional<Member>> read_process_file(const std::filesystem::path& pat
     // Had the holder ended meanwhile, its pid could have passed to a stranger.
     if (lock_holder(file->get()) != holder) continue;
     if (*holder == 0 || identity.fate() == ProcessIdentity::Fate::kUnknown) {
-      return Member{Member::State::kHidden, out_of_reach};
+      return Member{Member::State::kHidden, out_of_reach, named};
     }
-    return Member{Member::State::kInReach, Process(identity)};
+    return Member{Member::State::kInReach, Process(identity), named};
   }
   if (Process(named).alive()) return std::nullopt;
-  return Member{Member::State::kEnded, out_of_reach};
+  return Member{Member::State::kEnded, out_of_reach, named};
 }
 
 }  // namespace

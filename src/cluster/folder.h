@@ -33,7 +33,8 @@ struct Member {
   bool ended() const { return state == State::kEnded; }
 
   State state = State::kEnded;
-  Process process;  // Unless it is in reach, this has a pid to show and signals nobody.
+  Process process;        // Unless it is in reach, this has a pid to show and signals nobody.
+  ProcessIdentity named;  // What its file says, which is how the process saw itself.
 };
 
 class Folder {

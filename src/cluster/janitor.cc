@@ -15,21 +15,34 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
 
-void record_ends(ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
+// Whether the process that `registered` as a node is certain to have ended. The folder decides,
+// since any user can write a local etcd. The record only says which process is meant: a node
+// registers just before it writes its file, so for a moment the folder still describes its
+// predecessor.
+//
+// A node in another pid namespace stands for one on another machine, and is left to the roll call.
+bool has_ended(const Folder& folder, const Registration& registered) {
+  const Answer<Member> member = folder.member(Role::kNode, registered.node.id);
+  return member && member->ended() && member->named == registered.process &&
+         member->named.fate() == ProcessIdentity::Fate::kEnded;
+}
+
+void record_ends(const Folder& folder, ClusterDirectory& directory,
+                 const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     const std::optional<Registration> last = directory.registration(node).value_or(std::nullopt);
-    if (last && !last->node.ended && last->process.fate() == ProcessIdentity::Fate::kEnded) {
-      if (!directory.declare_ended(last->node)) continue;
-      log::warn("The process of node {}, incarnation {:016x}, has ended.", node,
-                last->node.incarnation);
-    }
+    if (!last || last->node.ended || !has_ended(folder, *last)) continue;
+    // This changes nothing if a new incarnation has registered since `last` was read.
+    if (!directory.declare_ended(last->node)) continue;
+    log::warn("The process of node {}, incarnation {:016x}, has ended.", node,
+              last->node.incarnation);
   }
 }
 
 // `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
 // that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
 // for an operator. The directory may block, so it is left to another thread.
-Task<> supervise(Memory& memory, std::unique_ptr<ClusterDirectory> directory) {
+Task<> supervise(Memory& memory, Folder folder, std::unique_ptr<ClusterDirectory> directory) {
   for (std::future<void> recording;;) {
     co_await memory.scheduler().sleep(kSupervisionPeriod);
     if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
@@ -38,8 +51,8 @@ Task<> supervise(Memory& memory, std::unique_ptr<ClusterDirectory> directory) {
       if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node.id);
     }
     if (silent.empty()) continue;
-    recording =
-        std::async(std::launch::async, record_ends, std::ref(*directory), std::move(silent));
+    recording = std::async(std::launch::async, record_ends, folder, std::ref(*directory),
+                           std::move(silent));
   }
 }
 
@@ -60,7 +73,9 @@ Answer<void> serve_as_janitor(const std::string& cluster, const Options& options
   if (index) {
     auto directory = open_directory(cluster);
     FARLIST_TRY(directory);
-    (*engine)->scheduler().spawn(supervise((*engine)->memory(), std::move(*directory)));
+    const Answer<Folder> folder = Folder::open(cluster);
+    FARLIST_TRY(folder);
+    (*engine)->scheduler().spawn(supervise((*engine)->memory(), *folder, std::move(*directory)));
   }
   for (;;) {
     if (!(*engine)->poll()) (*engine)->wait(kSecond);

@@ -44,12 +44,12 @@ Answer<void> tear_down(const Folder& folder) {
   const Answer<std::vector<Member>> members = folder.all_members();
   FARLIST_TRY(members);
   std::vector<Process> processes;
-  for (const auto& [state, process] : *members) {
-    if (state == Member::State::kHidden) {
+  for (const Member& member : *members) {
+    if (member.state == Member::State::kHidden) {
       return failure("the cluster in {} has processes in another pid namespace; stop it from there",
                      folder.path().string());
     }
-    processes.push_back(process);
+    processes.push_back(member.process);
   }
   FARLIST_TRY(kill_all(processes));
   fabric::remove_shm_segment(*shm_name);

@@ -3,6 +3,7 @@
 import secrets
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -109,3 +110,22 @@ def test_a_cluster_of_another_version_is_not_touched_but_can_be_stopped(up, tran
         assert "another version of farlist" in complaint and "version 999" in complaint
     assert etcdctl("get", "--prefix", f"/farlist/{name}/") == before
     cluster.run("down")
+
+
+def test_a_janitor_does_not_take_the_directorys_word_that_a_process_has_ended(up):
+    cluster = filled(up(transport="tcp", directory="etcd"))
+    node = cluster.status()["nodes"][0]
+    members, name = Path(cluster.address, "directory").read_text().removeprefix("etcd://").split("/")
+    etcdctl, key = ["etcdctl", f"--endpoints={members}"], f"/farlist/{name}/node/0"
+    record = subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).strip()
+    fields = record.split("\t")
+    fields[5] += "1"  # A process with the node's pid and another start time, which has thus ended.
+    subprocess.check_output([*etcdctl, "put", key, "\t".join(fields)])
+
+    send(signal.SIGSTOP, [node])
+    cluster.await_mirrors()
+    time.sleep(1)  # Many of the janitors' looks at a silent node.
+    assert subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).endswith("false\n")
+    subprocess.check_output([*etcdctl, "put", key, record])  # Else `status` would not ask the node.
+    send(signal.SIGCONT, [node])
+    cluster.await_share(0)
