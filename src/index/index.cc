@@ -96,6 +96,7 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   // An entry that this search came to unlink loses its hint now, unless it is in a run of marked
   // ones. Their hints are all that lets anybody get past such a run faster than a hop at a time.
   if (is_victim && !in_run) {
+    query.erased_hint = true;
     erase_cell(attempt, {query.leaf.page, 0, scan.cells[LeafScan::kAt], Cell::of(victim)});
     if (!scan.leftmost)
       tree_.merge_if_sparse(query.list, 0, query.leaf.page, --query.leaf.occupied);
@@ -184,6 +185,33 @@ bool Index::erase_if_dead(Attempt attempt, List list, const CellRef& hint, const
 void Index::remove(Round& round, const CellRef& hint, std::span<uint64_t, 2> found) {
   round.change_hints(hint.page.home(), found.data(),
                      [&](Chain&& chain) { change_cell(chain, hint, Cell()); });
+}
+
+// In pieces of about a leaf, side by side.
+void Index::remove_all(std::span<const Slot> entries) {
+  while (!entries.empty()) {
+    const auto piece = entries.first(std::min<size_t>(entries.size(), tuning::split_at(0)));
+    entries = entries.subspan(piece.size());
+    memory_.try_in_background(Urgency::kSoon, memory_.homes().era(),
+                              [this, piece = std::vector(piece.begin(), piece.end())](
+                                  Attempt attempt) { return erase_hints(attempt, piece); });
+  }
+}
+
+Task<> Index::erase_hints(Attempt attempt, std::span<const Slot> entries) {
+  const List list = entries.front().owner.list();
+  for (Page leaf; !entries.empty();) {
+    const bool found = co_await tree_.fetch(attempt, list, 0, entries.front().key, leaf);
+    if (!found) co_return;
+    uint32_t left = 0;
+    for_each_bit(leaf.occupied(), [&](uint32_t i) {
+      const bool unlinked = std::ranges::count(entries, leaf.hint(i).slot(), &Slot::self) != 0;
+      if (unlinked) erase_cell(attempt, leaf.cell_ref(i));
+      left += static_cast<uint32_t>(!unlinked);
+    });
+    if (!leaf.leftmost()) tree_.merge_if_sparse(list, 0, leaf.self, left);
+    while (!entries.empty() && entries.front().key <= leaf.high) entries = entries.subspan(1);
+  }
 }
 
 void Index::note_next(Attempt attempt, const Leaf& leaf, const Slot& next) {

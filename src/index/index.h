@@ -1,8 +1,9 @@
-// The index as the list uses it. It *proposes* entries near a key, from which a search starts, and is
-// told of entries that were linked or unlinked. A *hint* is a key's prefix and a pointer to its slot.
+// The index as the list uses it. It *proposes* entries near a key, from which a search starts, and
+// is told of entries that were linked or unlinked. A *hint* is a key's prefix and a pointer to its
+// slot.
 //
-// The chain of links is the only truth. A hint may be missing, stale or garbage, which costs time and
-// nothing else: an entry is proposed only if its own slot shows that it is in the list (H1).
+// The chain of links is the only truth. A hint may be missing, stale or garbage, which costs time
+// and nothing else: an entry is proposed only if its own slot shows that it is in the list (H1).
 #pragma once
 
 #include <vector>
@@ -17,7 +18,8 @@ namespace farlist {
 // A search, as far as the index is concerned.
 struct Query {
   List list;
-  bool wants_pred = true;  // False if a live entry with the key will do by itself.
+  bool wants_pred = true;    // False if a live entry with the key will do by itself.
+  bool erased_hint = false;  // Of a marked entry with the key, which was in the read set already.
   Key key;
   NewEntry* entry = nullptr;  // If it is for an insert. Its steps then share the search's rounds.
   Leaf leaf;
@@ -26,7 +28,7 @@ struct Query {
 
 // How busy an insert found its place to be, which decides how carefully its hint is stored.
 enum class Contention : uint8_t {
-  kNone,   // The entry before it is old, and it met no rival.
+  kNone,  // The entry before it is old, and it met no rival.
   kSome,
   kAtEnd,  // It met rivals at the end of a price level, so the next insert is close behind.
 };
@@ -35,8 +37,8 @@ class Index {
  public:
   Index(Memory& memory, Tree& tree) : memory_(memory), tree_(tree) {}
 
-  // Adds to the query's read set the entries around its key, until one is unmarked and before it, or
-  // the hints run out. Usually two round trips.
+  // Adds to the query's read set the entries around its key, until one is unmarked and before it,
+  // or the hints run out. Usually two round trips.
   Task<> propose(Attempt attempt, Query& query);
   // Adds the hinted entries from `from` to the end of its leaf. Two round trips.
   Task<> read_ahead(Attempt attempt, Query& query, Key from);
@@ -48,6 +50,8 @@ class Index {
   bool add(Era era, const Slot& entry, const Leaf& leaf, Contention contention);
   // The same for entries that a search found without hints, if the client has time for it.
   void restore(Era era, std::vector<Slot> entries);
+  // Erases the hints of entries of one list that have been unlinked, given by rising key.
+  void remove_all(std::span<const Slot> entries);
   // Tells the leaf which entry a search found next, if that lies beyond it.
   void note_next(Attempt attempt, const Leaf& leaf, const Slot& next);
   // Erases a hint if `slot`, which was read by it, shows that it will never be of use.
@@ -66,6 +70,7 @@ class Index {
   Task<> scan_slowly(Attempt attempt, LeafScan& scan);
   Task<> propose_widely(Attempt attempt, Query& query, Key key);
   Task<bool> read_cells(Attempt attempt, Query& query, const Page& page, uint64_t cells);
+  Task<> erase_hints(Attempt attempt, std::span<const Slot> entries);
   Task<> put_all(std::vector<Slot> entries);
 
   Memory& memory_;

@@ -10,11 +10,17 @@ class Calls {
  public:
   Calls(Memory& memory, Allocator& slots, Locality& locality, Index& index, Search& search,
         HarrisList& list)
-      : memory_(memory), slots_(slots), locality_(locality), index_(index), search_(search), list_(list),
-        unlinker_(memory, slots, search, list) {}
+      : memory_(memory),
+        slots_(slots),
+        locality_(locality),
+        index_(index),
+        search_(search),
+        list_(list),
+        unlinker_(memory, slots, index, search, list) {}
 
   // No chain that links the entry is newer than `latest`.
-  Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry, Era latest = kTimeless);
+  Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry,
+                              Era latest = kTimeless);
   // The handle's slot, if it is not null, says where the entry was put.
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);

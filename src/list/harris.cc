@@ -14,7 +14,7 @@ Task<bool> HarrisList::find(Attempt attempt, Position& at) {
       if (at.has_entry()) co_return true;
       continue;
     }
-    if (current == at.victim) co_return at.stop_at(entry->link.target(), nullptr);
+    if (at.is_victim(*entry)) co_return at.stop_past_victim();
     if (!entry->link.marked()) {
       if (entry->key >= at.key) co_return at.stop_at(current, entry);
       at.set_pred(*entry);
@@ -27,8 +27,8 @@ Task<bool> HarrisList::find(Attempt attempt, Position& at) {
   co_return at.stop_at(Pointer(), nullptr);
 }
 
-// One look is enough. A change that was left half done before this attempt began has blocked its link
-// ever since, so that link is the deciding one. Later changes are concurrent with this call.
+// One look is enough. A change that was left half done before this attempt began has blocked its
+// link ever since, so that link is the deciding one. Later changes are concurrent with this call.
 Task<bool> HarrisList::find_settled(Attempt attempt, Position& at) {
   const bool present = co_await find(attempt, at);
   if (at.deciding_entry().settled()) co_return present;
@@ -61,7 +61,8 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
   }
 }
 
-Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark, NewEntry* replacement) {
+Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark,
+                              NewEntry* replacement) {
   for (Round round(attempt); !victim.link.marked();) {
     Pointer target = victim.link.target();
     if (replacement != nullptr) {
@@ -70,8 +71,8 @@ Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark, Ne
       target = replacement->slot().self;
     }
 
-    // The linearization point, if it wins. A crash after it leaves a marked entry, which every search
-    // passes over, and which an insert beside it or the sweep unlinks.
+    // The linearization point, if it wins. A crash after it leaves a marked entry, which every
+    // search passes over, and which an insert beside it or the sweep unlinks.
     const Link marked = victim.link.pointing_to(target, mark);
     const bool anonymous = mark == Link::kAnonymous && replacement == nullptr;
     const CasResult cas = co_await cas_link(round, victim, marked, anonymous);

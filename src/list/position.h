@@ -7,8 +7,8 @@
 
 namespace farlist {
 
-// Where a key is in a list, as one attempt has found out: Harris's two neighbours, `pred` and `next`,
-// and the copies of entries that led to them.
+// Where a key is in a list, as one attempt has found out: Harris's two neighbours, `pred` and
+// `next`, and the copies of entries that led to them.
 //
 // I1: `pred` is the head, or was unmarked and in the list at some time during this attempt.
 // I2: `pred.key < key <= next.key`, and only marked entries lay between the two.
@@ -32,6 +32,7 @@ class Position : public Query {
   Slot* found() { return found_ == kNone ? nullptr : &seen[found_]; }
   // The entry whose link says whether the key is present.
   Slot& deciding_entry() { return seen[found_ == kNone ? pred_ : found_]; }
+  bool passed_victim() const { return passed_victim_; }
   bool passed_marked() { return pred().link.target() != next_; }
 
   // Where a new entry at the key belongs: with its leaf, or else with the list's head.
@@ -58,11 +59,20 @@ class Position : public Query {
     });
     return slot != seen.end() && stop_at(slot->self, slot);
   }
+  bool is_victim(const Slot& copy) const {
+    return copy.self == victim.pointer && copy.claim == victim.claim;
+  }
+  bool stop_past_victim() {
+    stop_at(past_victim, nullptr);
+    passed_victim_ = true;
+    return false;
+  }
   void set_pred(const Slot& copy) { pred_ = &copy - seen.data(); }
   // Ends the search, and returns whether `copy` is the entry with the key.
   bool stop_at(Pointer next, const Slot* copy) {
     const bool present = copy != nullptr && copy->key == key && !copy->link.marked();
     next_ = next;
+    passed_victim_ = false;
     found_ = present ? copy - seen.data() : kNone;
     return present;
   }
@@ -71,8 +81,11 @@ class Position : public Query {
   bool just_begun = false;       // The index has been asked, and no start has been chosen since.
   uint32_t hops = 0;             // Links followed without a hint.
   uint32_t hops_until_seek = 4;  // When the index is asked again.
-  Pointer victim;                // If set, the search ends just past this marked entry.
-  std::vector<Slot> unhinted;    // Passed by hops, and in need of hints.
+  // If the search comes to this marked entry, it ends there, with `past_victim` for `next`.
+  Held victim;
+  Pointer past_victim;
+
+  std::vector<Slot> unhinted;  // Passed by hops, and in need of hints.
 
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};
@@ -80,6 +93,7 @@ class Position : public Query {
   uint32_t pred_ = 0;
   uint32_t found_ = kNone;
   Pointer next_;
+  bool passed_victim_ = false;
 };
 
 }  // namespace farlist

@@ -33,99 +33,140 @@ Task<> Unlinker::unlink_as_remembered(RecentInsert insert) {
   }
 }
 
-void Unlinker::enqueue(const PendingUnlink& pending) {
-  FARLIST_CHECK(pending.victim.link.marked());
-  Backlog& backlog = backlogs_[pending.victim.owner.list().id];
+void Unlinker::enqueue(const Victim& victim) {
+  FARLIST_CHECK(victim.slot.link.marked());
+  const List list = victim.slot.owner.list();
+  Backlog& backlog = backlogs_[list.id];
   // With two, one search that keeps losing to inserts does not stop the list's other unlinks.
   if (backlog.workers < tuning::kUnlinkWorkersOfAList) {
     ++backlog.workers;
-    memory_.scheduler().spawn_background(work_off_backlog(pending));
+    memory_.scheduler().spawn_background(work_off_backlog(list, {victim}));
   } else {
-    backlog.waiting.push_back(pending);
-    ++backlog.size;
+    backlog.waiting.push_back(victim);
   }
 }
 
 bool Unlinker::is_behind(List list) const {
-  const auto backlog = backlogs_.find(list.id);
-  return backlog != backlogs_.end() && backlog->second.size >= tuning::kLongestBacklog;
+  const auto found = backlogs_.find(list.id);
+  if (found == backlogs_.end()) return false;
+  return found->second.waiting.size() + found->second.stuck.size() >= tuning::kLongestBacklog;
 }
 
-// One of a list's workers. It unlinks `first`, and then all that has arrived in the meantime.
-Task<> Unlinker::work_off_backlog(PendingUnlink first) {
-  const uint32_t list = first.victim.owner.list().id;
-  co_await unlink_alone(first);
-  // The map may move its values whenever this task waits.
-  while (!backlogs_[list].waiting.empty()) {
-    std::vector<PendingUnlink> batch = std::exchange(backlogs_[list].waiting, {});
-    const size_t size = batch.size();
-    co_await unlink_batch(std::move(batch));
-    backlogs_[list].size -= size;
+void Unlinker::forget_if_idle(List list) {
+  const auto found = backlogs_.find(list.id);
+  if (found->second.workers == 0 && !found->second.freeing_stuck) backlogs_.erase(found);
+}
+
+std::vector<Unlinker::Run> Unlinker::split_into_runs(std::vector<Victim> victims) {
+  std::ranges::sort(victims, {}, [](const Victim& victim) { return victim.slot.key; });
+  std::vector<Run> runs;
+  for (const Victim& victim : victims) {
+    // A slot is reused at most once an era, so between close eras a pointer names only one use.
+    const Victim* const last = runs.empty() ? nullptr : &runs.back().back();
+    const bool follows = last != nullptr && last->slot.link.target() == victim.slot.self &&
+                         std::max(last->era, victim.era) - std::min(last->era, victim.era) + 1 <
+                             Pointer::kGenerations;
+    (follows ? runs.back() : runs.emplace_back()).push_back(victim);
   }
-  const auto backlog = backlogs_.find(list);
-  if (--backlog->second.workers == 0) backlogs_.erase(backlog);
+  return runs;
 }
 
-// Takes the batch for one run, and unlinks it piece by piece from its lowest key. As soon as a
-// piece proves not to be one run, every entry that is left gets a search of its own.
-Task<> Unlinker::unlink_batch(std::vector<PendingUnlink> batch) {
-  std::ranges::sort(batch, {}, [](const PendingUnlink& pending) { return pending.victim.key; });
-  Scheduler& scheduler = memory_.scheduler();
-  std::span<const PendingUnlink> rest = batch;
-  for (bool one_run = true; one_run && !rest.empty();) {
-    const auto piece = rest.first(std::min(tuning::kLongestRunAtOnce, rest.size()));
-    rest = rest.subspan(piece.size());
-    const Key last = piece.back().victim.key;
-    const Result<Key> before = co_await unlink_run(piece.back(), memory_.begin(Urgency::kSoon));
-    for (const PendingUnlink& pending : piece.first(piece.size() - 1)) {
-      // These were marked before the search began, so it left none of them linked between its two
-      // ends (I4). An entry with the last key may be a replacement, which lies beyond that end.
-      if (before && *before < pending.victim.key && pending.victim.key < last) {
-        slots_.retire(pending.victim.held());
-      } else {
-        one_run = false;
-        scheduler.spawn_background(unlink_alone(pending));
-      }
+// One of a list's workers. It unlinks `first`, and then all that has arrived in the meantime. The
+// map of backlogs may move its values whenever a task waits.
+Task<> Unlinker::work_off_backlog(List list, Run first) {
+  co_await unlink_or_set_aside(std::move(first));
+  while (!backlogs_[list.id].waiting.empty()) {
+    std::vector<Run> runs = split_into_runs(std::exchange(backlogs_[list.id].waiting, {}));
+    for (Run& run : std::span(runs).subspan(1)) {
+      memory_.scheduler().spawn_background(unlink_or_set_aside(std::move(run)));
     }
+    co_await unlink_or_set_aside(std::move(runs.front()));
   }
-  for (const PendingUnlink& pending : rest) scheduler.spawn_background(unlink_alone(pending));
+  --backlogs_[list.id].workers;
+  forget_if_idle(list);
 }
 
-// Scattered entries grow together into runs as a list empties, and then many searches would each
-// read the same run. So a slow search gives its entry back to the backlog, though only once.
-Task<> Unlinker::unlink_alone(PendingUnlink pending) {
-  Operation operation = memory_.begin(Urgency::kSoon);
-  const bool may_return = !std::exchange(pending.was_alone, true);
-  if (may_return) {
-    operation.deadline = memory_.scheduler().active_time() +
-                         tuning::kRoundTripsOfALoneUnlink * memory_.rtt().round_trip();
-  }
-  const Result<Key> before = co_await unlink_run(pending, operation);
-  if (!before && may_return) enqueue(pending);
+Task<> Unlinker::unlink_or_set_aside(Run run) {
+  const Nanos limit = tuning::kRoundTripsUntilStuck * memory_.rtt().round_trip();
+  std::ignore = co_await unlink(run, Urgency::kSoon, limit);
+  set_aside(run);
 }
 
-// Unlinks the run that ends with `last`, and retires that. Gives the key of the entry before the run.
-Task<Result<Key>> Unlinker::unlink_run(const PendingUnlink& last, Operation operation) {
-  return memory_.retry(operation, [this, &last, first = true](Attempt attempt) mutable {
-    const bool as_marked = std::exchange(first, false);
-    return try_unlink_run(as_marked ? attempt.in_era(last.era) : attempt, last, as_marked);
+// The lowest runs may have to wait for yet lower ones that get stuck later. So each try is limited
+// too, to twice as long as the last if that brought nothing. In the end the rest is left to the
+// sweep.
+Task<> Unlinker::free_stuck(List list) {
+  const Nanos shortest =
+      std::min(tuning::kRoundTripsUntilStuck * memory_.rtt().round_trip(), tuning::kLongestUnlink);
+  for (Nanos limit = shortest; !backlogs_[list.id].stuck.empty();) {
+    std::vector<Run> runs = split_into_runs(std::exchange(backlogs_[list.id].stuck, {}));
+    const auto lowest = std::span(runs).first(std::min(runs.size(), tuning::kStuckRunsAtOnce));
+    for (const Run& run : std::span(runs).subspan(lowest.size())) set_aside(run);
+    Group group(memory_.scheduler());
+    for (Run& run : lowest) group.spawn(unlink(run, Urgency::kNow, limit));
+    co_await group.join();
+
+    const bool progress = std::ranges::any_of(lowest, &Run::empty);
+    limit = progress ? shortest : 2 * limit;
+    if (limit > tuning::kLongestUnlink) break;
+    for (const Run& run : lowest) set_aside(run);
+  }
+  backlogs_[list.id].stuck.clear();
+  backlogs_[list.id].freeing_stuck = false;
+  forget_if_idle(list);
+}
+
+void Unlinker::set_aside(const Run& run) {
+  if (run.empty()) return;
+  const List list = run.front().slot.owner.list();
+  Backlog& backlog = backlogs_[list.id];
+  backlog.stuck.insert(backlog.stuck.end(), run.begin(), run.end());
+  if (!std::exchange(backlog.freeing_stuck, true)) {
+    memory_.scheduler().spawn_background(free_stuck(list));
+  }
+}
+
+// Unlinks and retires the run. Leaves in it the victims that are still to do when `limit` has
+// passed.
+Task<Result<void>> Unlinker::unlink(Run& run, Urgency urgency, Nanos limit) {
+  const Operation operation(memory_, memory_.scheduler().active_time() + limit, urgency);
+  return memory_.retry(operation, [this, &run, first = true](Attempt attempt) mutable {
+    if (!std::exchange(first, false)) return try_unlink(attempt, run, false);
+    return try_unlink(attempt.in_era(std::ranges::min(run, {}, &Victim::era).era), run, true);
   });
 }
 
-// In a later era than that of its mark, the victim's slot may have another user. The search then goes
-// by the key alone.
-Task<Result<Key>> Unlinker::try_unlink_run(Attempt attempt, const PendingUnlink& last,
-                                           bool as_marked) {
-  Position at(last.victim.owner.list(), last.victim.key, Position::Goal::kGap);
-  if (as_marked) {
-    at.seen.push_back(last.victim);
-    at.victim = last.victim.self;
+// `as_marked` says that the attempt is in the era of the marks, so the victims need not be read
+// again.
+Task<Result<void>> Unlinker::try_unlink(Attempt attempt, Run& run, bool as_marked) {
+  while (!run.empty()) {
+    // To the search, the whole run is one entry that leads to whatever follows it. For as long as
+    // its first entry is linked, all are, since nothing can come between them.
+    const Slot first = run.front().slot;
+    Position at(first.owner.list(), first.key, Position::Goal::kGap);
+    at.victim = first.held();
+    at.past_victim = run.back().slot.link.target();
+    if (as_marked) at.seen.push_back(first);
+    co_await search_.begin(attempt, at);
+    co_await list_.unlink(attempt, at);
+    search_.end(attempt, at);
+
+    // If somebody else had unlinked the first entry, the search ended at the next that is still
+    // there. The victims before that were marked before it began, so none of them is linked now
+    // (I4).
+    const Slot* const next = at.passed_victim() || !at.next() ? nullptr : at.copy_of(at.next());
+    const auto still_linked = std::find_if(run.begin() + 1, run.end(), [&](const Victim& victim) {
+      return next != nullptr && victim.slot.key >= next->key;
+    });
+    std::vector<Slot> unlinked;
+    for (const Victim& victim : std::span(run.begin(), still_linked)) {
+      slots_.retire(victim.slot.held());
+      if (run.size() > 1 || !at.erased_hint) unlinked.push_back(victim.slot);
+    }
+    if (at.leaf.indexed) index_.remove_all(unlinked);
+    run.erase(run.begin(), still_linked);
   }
-  co_await search_.begin(attempt, at);
-  co_await list_.unlink(attempt, at);
-  search_.end(attempt, at);
-  slots_.retire(last.victim.held());  // I4
-  co_return at.pred().self == head_of(at.list) ? Key::min() : at.pred().key;
+  co_return Result<void>();
 }
 
 }  // namespace farlist

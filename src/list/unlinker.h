@@ -1,11 +1,14 @@
-// What follows a mark: unlinking the entry, and retiring its slot. It happens in the background, and
-// the sweep does whatever is left undone.
+// What follows a mark: unlinking the entry, and retiring its slot. It happens in the background,
+// and the sweep does whatever is left undone.
 //
-// A *run* is a stretch of adjacent marked entries. A search for any of them reads the run up to that
-// entry, and one CAS then unlinks all that it has read. So the entries of a run should share one
-// search, while scattered entries should each have their own, side by side. Which of the two a
-// client is cancelling shows only in a search. Hence each list has a *backlog*: entries wait there
-// while the list's workers are searching, and the next search decides what becomes of them.
+// A *run* is a stretch of adjacent marked entries. One CAS can unlink a whole run, but a search has
+// to read through any run that lies just before its key. So many searches in one run would each
+// repeat the others' work. A marked link never changes, so a client can tell without reading
+// anything which of its own victims are adjacent, and searches only for the first of them.
+//
+// For that, victims gather in a *backlog* while their list's workers are busy. Runs are then
+// unlinked side by side. One whose search takes long has probably met another run. It is set aside
+// as *stuck*, and stuck victims are put together again and unlinked from the lowest key up.
 //
 // Lists share no backlog, worker or limit, so a busy or unreachable list delays no other.
 #pragma once
@@ -19,8 +22,8 @@ namespace farlist {
 
 class Unlinker {
  public:
-  Unlinker(Memory& memory, Allocator& slots, Search& search, HarrisList& list)
-      : memory_(memory), slots_(slots), search_(search), list_(list) {}
+  Unlinker(Memory& memory, Allocator& slots, Index& index, Search& search, HarrisList& list)
+      : memory_(memory), slots_(slots), index_(index), search_(search), list_(list) {}
 
   // `victim` is an entry that this client has marked in `era`.
   void unlink_later(const Slot& victim, Era era) { enqueue({victim, era}); }
@@ -32,28 +35,34 @@ class Unlinker {
   bool is_behind(List list) const;
 
  private:
-  struct PendingUnlink {
-    Slot victim;
-    Era era = 0;             // `victim` may be relied on only in an attempt of this era.
-    bool was_alone = false;  // It has had a search of its own.
+  struct Victim {
+    Slot slot;
+    Era era = 0;  // `slot` may be relied on only in an attempt of this era.
   };
+  // Victims of one list, by rising key, each of whose links leads to the next.
+  using Run = absl::InlinedVector<Victim, 1>;
   // It exists only while the list has workers.
   struct Backlog {
-    std::vector<PendingUnlink> waiting;
-    size_t size = 0;  // Those, and the batches that workers have taken and not finished.
+    std::vector<Victim> waiting;
+    std::vector<Victim> stuck;
     size_t workers = 0;
+    bool freeing_stuck = false;
   };
 
   Task<> unlink_as_remembered(RecentInsert insert);
-  void enqueue(const PendingUnlink& pending);
-  Task<> work_off_backlog(PendingUnlink first);
-  Task<> unlink_batch(std::vector<PendingUnlink> batch);
-  Task<> unlink_alone(PendingUnlink pending);
-  Task<Result<Key>> unlink_run(const PendingUnlink& last, Operation operation);
-  Task<Result<Key>> try_unlink_run(Attempt attempt, const PendingUnlink& last, bool as_marked);
+  void enqueue(const Victim& victim);
+  Task<> work_off_backlog(List list, Run first);
+  Task<> unlink_or_set_aside(Run run);
+  void set_aside(const Run& run);
+  Task<> free_stuck(List list);
+  Task<Result<void>> unlink(Run& run, Urgency urgency, Nanos limit);
+  Task<Result<void>> try_unlink(Attempt attempt, Run& run, bool as_marked);
+  static std::vector<Run> split_into_runs(std::vector<Victim> victims);
+  void forget_if_idle(List list);
 
   Memory& memory_;
   Allocator& slots_;
+  Index& index_;
   Search& search_;
   HarrisList& list_;
   absl::flat_hash_map<uint32_t, Backlog> backlogs_;  // By list.

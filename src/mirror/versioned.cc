@@ -10,13 +10,14 @@ namespace {
 struct MirrorReply {
   Placement at;
   LateResult found;
+  bool won_primary;
 
-  // Whether that sending won, on a mirror whose memory the placement `now` still has. A repair
+  // Whether that sending won, and no failover has undone it by the placement `now`. A repair
   // replaces at most one copy, so a new primary beside the same mirror was filled from that mirror.
   bool proves_win(uint64_t expected, const Placement& now) const {
     const bool mirror_survived = now.epoch == at.epoch + 1 && now.mirror == at.mirror &&  //
                                  now.primary != at.primary;
-    return *found == expected && (now.epoch == at.epoch || mirror_survived);
+    return *found == expected && (won_primary || now.epoch == at.epoch || mirror_survived);
   }
 };
 
@@ -106,7 +107,8 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
     if (!in_doubt) co_await attempt.interrupt(step.error());
     if (!repeated) ++stats().doubts;
     if (won) sending.late_reply = std::make_shared<uint64_t>(expected);
-    if (sending.late_reply) replies.push_back({sending.route.at, std::move(sending.late_reply)});
+    if (sending.late_reply)
+      replies.push_back({sending.route.at, std::move(sending.late_reply), on_primary});
 
     // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
     // and under the original era (M3).
@@ -120,8 +122,8 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
   }
 }
 
-// Replaces what the primary holds until that is `on_mirror` or later. A value of the same version is
-// a loser's. Nothing is ever copied the other way, and nothing later is ever replaced (V2).
+// Replaces what the primary holds until that is `on_mirror` or later. A value of the same version
+// is a loser's. Nothing is ever copied the other way, and nothing later is ever replaced (V2).
 Task<Step<void>> Memory::bring_primary_up(Attempt attempt, Route route, uint32_t offset,
                                           uint64_t on_mirror, uint64_t on_primary) {
   Round round(attempt);

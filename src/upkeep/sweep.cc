@@ -196,7 +196,8 @@ Task<bool> Sweep::is_in_list(Attempt attempt, const Slot& entry) {
   Position at(entry.owner.list(), entry.key, Position::Goal::kGap);
   if (entry.link.marked() && entry.decided()) {
     at.seen.push_back(entry);
-    at.victim = entry.self;  // What comes after it may be lost.
+    at.victim = entry.held();  // What comes after it may be lost.
+    at.past_victim = entry.link.target();
     co_await list_.unlink(attempt, at);
     co_return false;
   }

@@ -124,7 +124,7 @@ STORIES = {
         Edit("src/mirror/batcher.cc", "timely = false;", "")
     ],
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
-        Edit("src/list/unlinker.cc", "*before < pending.victim.key &&", "")
+        Edit("src/list/unlinker.cc", "follows ? runs.back() : runs.emplace_back()", "runs.empty() ? runs.emplace_back() : runs.back()")
     ],
     "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag <= memory_.homes().era()", "false")],
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
@@ -158,7 +158,7 @@ STORIES = {
     "Sweep.JudgesASlotThatTakesSeveralErasToReach": [
         Edit("src/upkeep/sweep.cc", "linked.error().home_count != 0", "true")
     ],
-    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "at.victim = entry.self;", "")],
+    "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "at.victim = entry.held();", "")],
     "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
         Edit("src/upkeep/janitor.cc", "memory_.repair().needs_directory()", "false")
     ],
