@@ -166,6 +166,95 @@ TEST(Eras, E4_SweepFreesASlotOnlyOnceNoCasCanLinkIt) {
   EXPECT_EQ(story.cancel(story.new_client(), 20), "absent");
 }
 
+// Otherwise the entry would vanish at some failover, however long after its cancel.
+TEST(Eras, SweepSettlesAMarkOnThePrimaryAloneInAHomeThatWasIdle) {
+  Story story({10, 20});
+  story.reclaim();
+  Caller& client = story.new_puppet();
+  story.leave_half_done(Story::kPrimary, client, client.cancel(story.list(), at(20)));
+  story.reclaim();
+  EXPECT_EQ(audit(story.world()).litter.value_or(""), "");
+  const Prices before = story.walk();
+  story.lose_and_mend(story.placement(story.slot_of(20)).mirror);
+  EXPECT_EQ(story.walk(), before);
+}
+
+size_t held_slots(Story& story) {
+  const BlockRange& range = story.world().geometry().slots();
+  size_t held = 0;
+  for (HomeId home = 0; home < story.world().homes(); ++home) {
+    for (uint32_t index = range.first; index < range.end; ++index) {
+      held += static_cast<size_t>(story.on_primary(Pointer(home, index, 0)).claim.held());
+    }
+  }
+  return held;
+}
+
+TEST(Eras, RefusedCallsLeaveNoSlotToTheSweep) {
+  for (const bool indexed : {true, false}) {
+    Story story(indexed ? Prices{10, 20, 30, 40, 50, 60, 70, 80} : Prices{},
+                {.slots_per_home = 2048, .pages_per_home = indexed ? 8U : 0U});
+    story.walk();
+    story.reclaim();
+    const size_t before = held_slots(story);
+    Caller& client = story.new_puppet();
+    for (int i = 0; i < 1000; ++i) {
+      if (indexed) {
+        ASSERT_EQ(story.insert(client, 40), "exists");
+      } else {
+        ASSERT_EQ(answer(story.run(client, client.replace(story.list(), at(40), 1, 2))), "absent");
+      }
+    }
+    story.run(client, client.process().client().settle());
+    EXPECT_EQ(held_slots(story), before) << (indexed ? "exists" : "absent");
+  }
+}
+
+TEST(Eras, EveryInsertOfABurstLearnsThatMemoryIsFull) {
+  Story story({10}, {.slots_per_home = 16, .pages_per_home = 0});
+  fill(story, story.new_puppet(), 100);
+  Caller& client = story.new_client({.latency = kMillisecond});
+  std::vector<Story::Outcome<Result<Handle>>> outcomes;
+  for (int price = 0; price < 1024; ++price) {
+    outcomes.push_back(story.start(client, client.insert(story.list(), at(-price), 0)));
+  }
+  size_t full = 0;
+  for (const auto& outcome : outcomes) full += answer(story.finish(outcome)) == "full";
+  EXPECT_EQ(full, outcomes.size());
+}
+
+Task<> keep_finding(Caller& client, List list, int64_t price) {
+  for (bool present = true; present;) {
+    const Result<uint64_t> value = co_await client.find(list, at(price));
+    present = value.has_value();
+  }
+}
+
+// Every CAS of the cancel reaches the mirror 20 round trips after the primary.
+TEST(Eras, ReaderDoesNotStarveACancelWhoseWayToTheMirrorIsSlow) {
+  Story story({10, 20});
+  Caller& reader = story.new_client();
+  reader.process().spawn(keep_finding(reader, story.list(), 20));
+  Caller& client = story.new_client({.latency = kMillisecond});
+  story.walk(client);
+  bool held = false;
+  const auto meddler = std::exchange(story.world().meddler, [&](Process& process, NodeId, auto message) {
+    if (&process != &client.process() || !any_access(message, story.link_on_mirror())) return Fate::kDelivered;
+    held = true;
+    return Fate::kHeld;
+  });
+  const auto cancelled = story.start(client, client.cancel(story.list(), at(20)));
+  while (!cancelled->has_value()) {
+    story.run_until([&] { return held || cancelled->has_value(); });
+    held = false;
+    story.world().timeline().run_for(3 * kMillisecond);
+    story.world().network().release();
+  }
+  story.world().meddler = meddler;
+  EXPECT_EQ(answer(**cancelled), "ok") << client.process().stats().round_trips << " round trips";
+  reader.process().crash();
+}
+
 TEST(Eras, SweepComesBackForAnEntryWhoseMarkItCompleted) {
   Story story({10, 20});
   Caller& client = story.new_client();
