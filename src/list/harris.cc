@@ -54,10 +54,8 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
     if (cas.outcome == CasResult::kUnknownButOver) co_return Change::kUnknownButOver;
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
-    ++attempt.operation().cost.failed_cas;
     at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
-    // A CAS that one copy refuses for its age ends unknown, so an old attempt makes way for a new.
-    if (attempt.era() + kLag <= memory_.homes().era()) co_await attempt.interrupt();
+    if (!may_try_again(attempt)) co_await attempt.interrupt();
   }
 }
 
@@ -81,7 +79,7 @@ Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark,
     if (cas.outcome == CasResult::kUnknownButOver) co_await attempt.interrupt();
     victim.set_link(cas.outcome == CasResult::kWon ? marked : Link(cas.found));
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
-    ++attempt.operation().cost.failed_cas;
+    if (!may_try_again(attempt)) co_await attempt.interrupt();
   }
   co_return Change::kRefused;
 }
@@ -98,10 +96,17 @@ Task<> HarrisList::unlink(Attempt attempt, Position& at) {
   }
 }
 
+// Counts a lost race. A CAS that only one copy refuses for its age ends unknown, so an attempt that
+// is in its last era makes way for a new one.
+bool HarrisList::may_try_again(Attempt attempt) {
+  ++attempt.operation().cost.failed_cas;
+  return attempt.era() + kLag > memory_.homes().era();
+}
+
 Task<CasResult> HarrisList::cas_link(Round& round, const Slot& from, Link desired, bool anonymous) {
   FARLIST_CHECK(!from.link.marked() && from.decided());  // I3, and M1
   const VersionedCas request{link_of(from.self), from.link.word(), desired.word(), anonymous};
-  if (Eras::begins_segment(desired) && !desired.marked()) [[unlikely]] {
+  if (Eras::begins_segment(desired)) [[unlikely]] {
     return cas_into_new_segment(round, from.self, request);
   }
   return memory_.cas(round, request);

@@ -1,5 +1,6 @@
 // The lock-free sorted list of Harris (2001) and Michael (2002), over mirrored words. Each function
-// is one attempt. calls.h makes whole calls of them, and search.h fetches the entries that they read.
+// is one attempt. calls.h makes whole calls of them, and search.h fetches the entries that they
+// read.
 //
 // I1: An entry is on two machines before any link leads to it.
 // I2: An entry is in the list from the CAS that links it until the CAS that marks its own link.
@@ -42,6 +43,7 @@ class HarrisList {
   Task<CasResult> cas_link(Round& round, const Slot& from, Link desired, bool anonymous = false);
 
  private:
+  bool may_try_again(Attempt attempt);
   Task<CasResult> cas_into_new_segment(Round& round, Pointer slot, VersionedCas request);
 
   Memory& memory_;

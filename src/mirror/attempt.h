@@ -1,11 +1,11 @@
 // How an operation lives through faults.
 //
 // An *operation*, such as one insert, makes one *attempt* after another (Memory::retry). An attempt
-// works under one era, which all its chains carry, so that nothing that it has reached can be reused
-// for as long as it is served (slots/eras.h).
+// works under one era, which all its chains carry, so that nothing that it has reached can be
+// reused for as long as it is served (slots/eras.h).
 //
-// When memory refuses an attempt or is out of reach, the attempt is *interrupted*. That works like an
-// exception: the coroutine that was waiting is never resumed, and the nearest enclosing
+// When memory refuses an attempt or is out of reach, the attempt is *interrupted*. That works like
+// an exception: the coroutine that was waiting is never resumed, and the nearest enclosing
 // `Attempt::run` destroys it and returns why. So a function that takes an Attempt is written as if
 // nothing could fail, and no pointer outlives the era that protects it.
 #pragma once
@@ -44,8 +44,10 @@ struct Operation {
 
  private:
   friend class Attempt;
+  friend class Memory;
   friend class Round;
 
+  bool mirror_first_ = false;        // Its CASes of links take two steps.
   std::coroutine_handle<> handler_;  // The coroutine that is waiting in the innermost `run`.
   Round* awaited_ = nullptr;
   Interruption interruption_;  // If the attempt gave up by itself, and not in a round.
@@ -64,8 +66,8 @@ class Attempt {
   Operation& operation() const { return *operation_; }
   Memory& memory() const { return *operation_->memory; }
 
-  // Part of the same operation, under another era. What this attempt has read stays safe in an older
-  // era, but not in a newer one.
+  // Part of the same operation, under another era. What this attempt has read stays safe in an
+  // older era, but not in a newer one.
   Attempt in_era(Era era) const { return {*operation_, era}; }
   Attempt timeless() const { return in_era(kTimeless); }
 

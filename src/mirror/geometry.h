@@ -43,7 +43,7 @@ namespace header {
 constexpr uint32_t kFenceKey = fabric::kFenceKeyOffset;
 constexpr uint32_t kMinEra = fabric::kMinEraOffset;
 constexpr uint32_t kEra = 16;  // The current era. Only the first home that is not lost has it.
-constexpr uint32_t kLastChange = 24;  // On the mirror: about the era of the home's last CAS.
+constexpr uint32_t kLastChange = 24;  // About the era of the home's last CAS.
 constexpr uint32_t kIntent = 32;      // Advice: somebody is repairing this home.
 constexpr uint32_t kWrapGuard = 40;   // Keeps the versions of links from wrapping: slots/eras.h.
 }  // namespace header

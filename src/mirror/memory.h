@@ -3,11 +3,12 @@
 //
 // The mirror picks the winner of every CAS. There are two forms, and docs/rules.md has their rules.
 //
-// - A *plain* word, such as a claim, changes on the mirror and then on the primary: two round trips.
+// - A *plain* word, such as a claim, changes on the mirror and then on the primary: two round
+// trips.
 //   The mirror is level with the primary or one change ahead, and readers read the primary.
 // - A *versioned* word, such as a link, is sent its CAS on both copies at once: one round trip. If
-//   rivals split the copies, anybody who sees that *finishes* the change, by bringing the primary up
-//   to the mirror. Readers read both. This is the fast round of Fast Paxos (Lamport, 2006), with
+//   rivals split the copies, anybody who sees that *finishes* the change, by bringing the primary
+//   up to the mirror. Readers read both. This is the fast round of Fast Paxos (Lamport, 2006), with
 //   both copies as its quorum and a failover as its recovery.
 //
 // I1: A value is *decided* once both copies have held it. Nobody acts on any other.
@@ -68,12 +69,13 @@ class Memory {
   }
   bool late(const Operation& operation) { return scheduler_.active_time() > operation.deadline; }
 
-  // Makes attempts until one ends, or the deadline passes, or one is interrupted fatally. The body's
-  // Task gives a Result. `Op` is an Operation, a reference to one, or derived from it.
+  // Makes attempts until one ends, or the deadline passes, or one is interrupted fatally. The
+  // body's Task gives a Result. `Op` is an Operation, a reference to one, or derived from it.
   template <typename Op, typename Body>
   std::invoke_result_t<Body&, Attempt> retry(Op operation, Body body);
   // Makes one attempt.
-  template <typename Body, typename T = decltype(std::declval<Body&>()(std::declval<Attempt>()).take())>
+  template <typename Body,
+            typename T = decltype(std::declval<Body&>()(std::declval<Attempt>()).take())>
   Task<Step<T>> try_once(Urgency urgency, Era era, Body body);
   // The same in the background, for work that may be dropped at any step.
   template <typename Body>
@@ -89,8 +91,8 @@ class Memory {
   Task<Step<void>> cas_all(Attempt attempt, std::span<CasRequest> requests);
   // Sends the second step of a CAS that will not be committed, because it lost or is abandoned.
   void complete(Attempt attempt, const StagedCas& cas);
-  // Raises the minimum era of each of `homes` to at least `era`, and returns the least that any copy
-  // is then known to have. As this asks after every home, it also finds failures in idle ones.
+  // Raises the minimum era of each of `homes` to at least `era`, and returns the least that any
+  // copy is then known to have. As this asks after every home, it also finds failures in idle ones.
   Task<Era> raise_min_eras(std::span<MinEras> homes, Era era);
 
   // Versioned words.
@@ -127,6 +129,7 @@ class Memory {
   struct Sending;
 
   void send(Round& round, const VersionedCas& request, Sending& sending);
+  static CasResult lost(Operation& operation, uint64_t expected, uint64_t found);
   Task<CasResult> resolve(Round& round, VersionedCas request, Sending& sending);
   Task<Step<void>> bring_primary_up(Attempt attempt, Route route, uint32_t offset,
                                     uint64_t on_mirror, uint64_t on_primary);
@@ -144,7 +147,8 @@ template <typename Op, typename Body>
 std::invoke_result_t<Body&, Attempt> Memory::retry(Op operation, Body body) {
   if constexpr (requires { operation.start(); }) {
     operation.start();
-    co_await scheduler_.yield();  // Calls that begin together then share the wait for their prefetches.
+    co_await scheduler_
+        .yield();  // Calls that begin together then share the wait for their prefetches.
   }
   const auto end = [&operation](const auto& result) {
     if constexpr (requires { operation.end(result); }) operation.end(result);

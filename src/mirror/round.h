@@ -62,7 +62,11 @@ class [[nodiscard]] Round {
 
   // The first step of a CAS, which decides who wins.
   void propose(StagedCas& cas, const CasRequest& request);
-  // Its second step, and behind it the writing of a block in the same home. Requires that it won.
+  // Its second step. Requires that it won.
+  void commit(const StagedCas& cas) {
+    on_primary(cas.route_).cas(cas.offset_, cas.expected_, cas.desired_);
+  }
+  // The same, and behind it the writing of a block in the same home.
   void commit_and_write(const StagedCas& cas, uint32_t offset, std::span<const uint64_t> words) {
     write_block(cas.route_, offset, words, &cas);
   }

@@ -26,8 +26,9 @@ struct MirrorReply {
 // One sending of a CAS to both copies, and what it found on each.
 struct Memory::Sending {
   Route route;
-  uint32_t first_chain = 0;  // In the round: the mirror's. The primary's follows it.
-  bool left = false;         // False if neither copy was sent it.
+  uint32_t first_chain = 0;   // In the round: the mirror's. The primary's follows it.
+  bool left = false;          // False if neither copy was sent it.
+  bool mirror_first = false;  // The primary is only read, and gets the change when it is finished.
   uint64_t on_mirror = 0;
   uint64_t on_primary = 0;
   LateResult late_reply;
@@ -36,6 +37,7 @@ struct Memory::Sending {
 void Memory::send(Round& round, const VersionedCas& request, Sending& sending) {
   const auto& [address, expected, desired, anonymous] = request;
   sending.route = homes_.route(address.home);
+  sending.mirror_first = round.attempt().operation().mirror_first_;
   sending.first_chain = round.batch_.size();
   sending.on_mirror = sending.on_primary = desired;
   if (anonymous) round.batch_.listen_late(&sending.late_reply);
@@ -47,7 +49,19 @@ void Memory::send(Round& round, const VersionedCas& request, Sending& sending) {
   // If the mirror is suspected or missing, the primary must not get the CAS by itself.
   sending.left = round.batch_[sending.first_chain].status != Completion::kUnsent;
   Chain chain = round.on_primary(sending.route, &sending.on_primary);
-  if (sending.left) chain.cas(address.offset, expected, desired);
+  if (sending.mirror_first) {
+    chain.read(address.offset);
+  } else if (sending.left) {
+    round.note_change(chain);
+    chain.cas(address.offset, expected, desired);
+  }
+}
+
+// A reader that sees a CAS on the primary alone makes it lose (V4), and could do so every time. It
+// cannot do that to a CAS that reaches the mirror first.
+CasResult Memory::lost(Operation& operation, uint64_t expected, uint64_t found) {
+  if (found == next_version(expected)) operation.mirror_first_ = true;
+  return {CasResult::kLost, found};
 }
 
 Task<CasResult> Memory::cas(Round& round, VersionedCas request) {
@@ -55,12 +69,12 @@ Task<CasResult> Memory::cas(Round& round, VersionedCas request) {
   Sending sending;
   send(round, request, sending);
   const bool served = co_await round.batch_.run();
-  if (served && sending.on_mirror == sending.on_primary) [[likely]] {
+  if (served && sending.on_mirror == sending.on_primary && !sending.mirror_first) [[likely]] {
     std::ignore = round.outcome();
     round.clear();
     // If it won, the linearization point was the later of the two CASes.
-    const bool won = sending.on_mirror == request.expected;
-    co_return CasResult{won ? CasResult::kWon : CasResult::kLost, sending.on_mirror};
+    if (sending.on_mirror == request.expected) co_return CasResult{CasResult::kWon};
+    co_return lost(round.attempt().operation(), request.expected, sending.on_mirror);
   }
   const CasResult result = co_await resolve(round, request, sending);
   co_return result;
@@ -70,7 +84,6 @@ Task<CasResult> Memory::cas(Round& round, VersionedCas request) {
 Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sending) {
   const Attempt attempt = round.attempt();
   const uint64_t expected = request.expected;
-  const auto after = [&](uint64_t found) { return found == expected ? request.desired : found; };
   std::vector<MirrorReply> replies;
   for (bool repeated = false;; repeated = true) {
     const Completion mirror = round.batch_[sending.first_chain];
@@ -78,9 +91,12 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
     Step<void> step = round.outcome();
     round.clear();
     const bool won = mirror.served() && sending.on_mirror == expected;
+    const bool on_primary =
+        primary.served() && !sending.mirror_first && sending.on_primary == expected;
     if (mirror.served() && primary.served()) {
       step = co_await bring_primary_up(attempt, sending.route, request.address.offset,
-                                       after(sending.on_mirror), after(sending.on_primary));
+                                       won ? request.desired : sending.on_mirror,
+                                       on_primary ? request.desired : sending.on_primary);
     }
 
     if (step) {  // What the mirror holds is decided.
@@ -96,11 +112,10 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
       if (repeated && is_later(found, request.desired)) {
         co_return CasResult{CasResult::kUnknownButOver};
       }
-      co_return CasResult{CasResult::kLost, found};
+      co_return lost(attempt.operation(), expected, found);
     }
 
     // A failover keeps either copy, so a value that may be on one of them may yet be decided (V3).
-    const bool on_primary = primary.served() && sending.on_primary == expected;
     const bool unanswered =
         mirror.status == Completion::kUnanswered || primary.status == Completion::kUnanswered;
     const bool in_doubt = repeated || won || on_primary || (unanswered && sending.left);

@@ -3,6 +3,16 @@
 #include "slots/slot_access.h"
 
 namespace farlist {
+namespace {
+
+Task<> commit_and_retire(Attempt attempt, Allocator& slots, StagedCas claim, Held block) {
+  Round round(attempt);
+  round.commit(claim);
+  co_await round.run();
+  slots.retire(block);
+}
+
+}  // namespace
 
 void NewEntry::adopt(const Held& block) {
   FARLIST_CHECK(attempt_.era() <= block.claim.era());  // E3
@@ -22,7 +32,8 @@ void NewEntry::add_step(Round& round, HomeId near, Pointer next) {
     if (!candidate) return sample(round, home);
     const Claim claim = candidate->claim.taken_in(attempt_.era());
     adopt({Pointer::to_block(candidate->pointer.block(), claim.generation()), claim});
-    round.propose(claim_, {slot_word(slot_.self, Slot::kClaimWord), candidate->claim.word(), claim.word()});
+    round.propose(claim_,
+                  {slot_word(slot_.self, Slot::kClaimWord), candidate->claim.word(), claim.word()});
     stage_ = Stage::kProposed;
     return;
   }
@@ -38,7 +49,8 @@ void NewEntry::add_step(Round& round, HomeId near, Pointer next) {
 void NewEntry::sample(Round& round, HomeId home) {
   Memory& memory = attempt_.memory();
   const BlockRange& slots = memory.geometry().slots();
-  const BlockRange run = slots.draw_run(std::min(tuning::kSlotsSampled, slots.size()), memory.random());
+  const BlockRange run =
+      slots.draw_run(std::min(tuning::kSlotsSampled, slots.size()), memory.random());
   sample_home_ = home;
   sample_first_ = run.first;
   sampled_ = run.size();
@@ -79,6 +91,12 @@ void NewEntry::discard(Allocator& slots, bool served) {
   if (served) absorb();
   if (stage_ == Stage::kClaimed) {
     slots.retire(slot_.held());
+  } else if (stage_ == Stage::kWon) {
+    attempt_.memory().try_in_background(
+        Urgency::kSoon, attempt_.era(),
+        [&slots, claim = claim_, block = slot_.held()](Attempt attempt) {
+          return commit_and_retire(attempt, slots, claim, block);
+        });
   } else if (stage_ != Stage::kNoSlot) {
     attempt_.memory().complete(attempt_, claim_);
   }

@@ -24,10 +24,12 @@ class Claim {
   constexpr uint64_t generation() const { return Generation::of(word_); }
   constexpr Era era() const { return When::of(word_); }
   constexpr bool held() const { return Held::of(word_) != 0; }
-  // Whether the block is retired, and its next use would wrap the generation in pointers. It then
-  // waits for the sweep, which skips that generation once no attempt can remember an old use (E6).
+  // Whether the block is retired at one of the two points in each cycle of the generation in
+  // pointers at which it waits for the sweep (E6). An attempt may read one use through a stale hint
+  // after its retirement, so it takes two to put a whole later use between any two that share a
+  // pointer.
   constexpr bool parked() const {
-    return !held() && (generation() + 1) % Pointer::kGenerations == 0;
+    return !held() && (generation() + 1) % (Pointer::kGenerations / 2) == 0;
   }
   // Once the minimum era has passed, the nodes refuse everyone who could still reach the block.
   constexpr bool free(Era min_era) const { return !held() && era() < min_era && !parked(); }
@@ -57,7 +59,8 @@ class Claim {
 };
 
 // What a block is. The *linked* bit is set some time after the block was linked. It lets a slot
-// validate itself: whatever a hint said, a slot with that bit and an unmarked link is in its list (H1).
+// validate itself: whatever a hint said, a slot with that bit and an unmarked link is in its list
+// (H1).
 //
 //   High to low: | list 30 | unused 9 | kind 8 | generation 16 | linked 1 |
 class Owner {
@@ -105,8 +108,8 @@ constexpr Address slot_word(Pointer slot, uint32_t word) {
 //
 //   word: | 0 owner | 1 link | 2 price | 3 time | 4 id | 5 value | 6 extra | 7 claim |
 //
-// The words are read in that order. A new user changes the claim before it writes and the owner after,
-// so if those two show one generation, all between them belongs to it.
+// The words are read in that order. A new user changes the claim before it writes and the owner
+// after, so if those two show one generation, all between them belongs to it.
 struct Slot {
   static constexpr uint32_t kOwnerWord = 0;
   static constexpr uint32_t kLinkWord = 1;
@@ -133,7 +136,9 @@ struct Slot {
     return intact() && owner.linked() && owner.kind() == Owner::kEntry && owner.list() == list;
   }
   // Whether the witness speaks of the same use. It need not, if only a hint led to the slot.
-  constexpr bool witnessed() const { return Owner(witness.identity).as_linked() == owner.as_linked(); }
+  constexpr bool witnessed() const {
+    return Owner(witness.identity).as_linked() == owner.as_linked();
+  }
   constexpr bool decided() const { return witness.decides(link.word()); }
   constexpr bool settled() const { return witness.settles(link.word()); }
   // Records a decided value of the link.

@@ -27,7 +27,7 @@ foreach(layer farlist_runtime farlist_mirror farlist_slots farlist_index farlist
   target_link_libraries(narrow_engine PUBLIC farlist_base ${libraries})
 endforeach()
 target_compile_definitions(narrow_engine PUBLIC
-  FARLIST_VERSION_BITS=5 FARLIST_GENERATION_BITS=2
+  FARLIST_VERSION_BITS=5 FARLIST_GENERATION_BITS=3
   FARLIST_PAGE_CELL_WORDS=16)
 
 simulator(sim farlist_engine)

@@ -45,7 +45,7 @@ SAFEGUARDS = {
     "doubt": [Edit(VERSIONED, "repeated && found == request.desired", "false")],
     "doubt-without-an-answer": [Edit(VERSIONED, "|| (unanswered && sending.left)", "")],
     "settling-before-absent": [Edit("src/list/harris.cc", "at.deciding_entry().settled()", "true")],
-    "wrap-guard": [Edit("src/list/harris.cc", "Eras::begins_segment(desired) &&", "false &&")],
+    "wrap-guard": [Edit("src/list/harris.cc", "Eras::begins_segment(desired)", "false")],
     "minimum-era": [Edit("src/fabric/memory.cc", "chain.era < min_era", "false")],
     "fresh-retire-era": [Edit("src/slots/allocator.cc", "retired_in(now.era())", "retired_in(attempt.era())")],
     "claim": [Edit("src/slots/allocator.cc", "if (!request.won) continue;", "")],
@@ -95,7 +95,7 @@ STORIES = {
     "Mirror.V5_CancelLearnsOfItsWinFromAReplyThatComesLate": [Edit(VERSIONED, "if (anonymous)", "if (false)")],
     "Mirror.V5_CancelForgetsAWinThatDiedWithTheMirror": [Edit(VERSIONED, "now.epoch == at.epoch || mirror_survived", "true")],
     "Mirror.V6_HintedSlotIsNotDecidedByTheLinkOfAnotherUse": [Edit("src/index/index.cc", "slot.witnessed() &&", "")],
-    "Mirror.V7_LastCopyTakesNoCas": [Edit(VERSIONED, "if (sending.left)", "")],
+    "Mirror.V7_LastCopyTakesNoCas": [Edit(VERSIONED, "else if (sending.left)", "else")],
     "Eras.E4_SweepFreesNoSlotThatAFailoverCouldStillLink": [
         Edit("src/upkeep/sweep.cc", "co_await list_.find_settled(attempt, at);", ""),
         Edit("src/upkeep/sweep.cc", "&& scan.link_unsettled(i)", "&& false"),
@@ -126,9 +126,9 @@ STORIES = {
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
         Edit("src/list/unlinker.cc", "follows ? runs.back() : runs.emplace_back()", "runs.empty() ? runs.emplace_back() : runs.back()")
     ],
-    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag <= memory_.homes().era()", "false")],
+    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag > memory_.homes().era()", "true")],
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
-        Edit("src/list/unlinker.cc", "backlogs_.find(list.id)", "backlogs_.begin()")
+        Edit("src/list/unlinker.cc", "backlogs_.find(list.id); if (found == backlogs_.end())", "backlogs_.begin(); if (found == backlogs_.end())")
     ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/list/search.cc", "expiries >= tuning::kExpiriesUntilNoIndex", "false")],
     "Search.LastMachineServesReadsPastAHalfMergedPage": [

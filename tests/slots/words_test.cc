@@ -52,7 +52,7 @@ TEST(Version, LaterHoldsAcrossTheWrapAndForLessThanHalfOfAll) {
 
 TEST(Claim, IsParkedBeforeItsGenerationWraps) {
   Claim claim;
-  for (uint64_t use = 1; use < Pointer::kGenerations; ++use) {
+  for (uint64_t use = 1; use < Pointer::kGenerations / 2; ++use) {
     ASSERT_TRUE(claim.free(2));
     claim = claim.taken_in(1).retired_in(1);
   }
