@@ -230,28 +230,26 @@ Task<> keep_finding(Caller& client, List list, int64_t price) {
   }
 }
 
-// Every CAS of the cancel reaches the mirror 20 round trips after the primary.
+// The cancel's CASes take about 50 times as long to the mirror as to the primary.
 TEST(Eras, ReaderDoesNotStarveACancelWhoseWayToTheMirrorIsSlow) {
   Story story({10, 20});
   Caller& reader = story.new_client();
   reader.process().spawn(keep_finding(reader, story.list(), 20));
-  Caller& client = story.new_client({.latency = kMillisecond});
+  Caller& client = story.new_puppet();
   story.walk(client);
-  bool held = false;
-  const auto meddler = std::exchange(story.world().meddler, [&](Process& process, NodeId, auto message) {
-    if (&process != &client.process() || !any_access(message, story.link_on_mirror())) return Fate::kDelivered;
-    held = true;
-    return Fate::kHeld;
-  });
-  const auto cancelled = story.start(client, client.cancel(story.list(), at(20)));
-  while (!cancelled->has_value()) {
-    story.run_until([&] { return held || cancelled->has_value(); });
-    held = false;
-    story.world().timeline().run_for(3 * kMillisecond);
-    story.world().network().release();
-  }
+
+  int tries = 0;
+  const auto meddler = std::exchange(
+      story.world().meddler, [&](Process& process, NodeId, std::span<const std::byte> message) {
+        const bool slow =
+            &process == &client.process() && any_access(message, story.link_on_mirror());
+        process.latency = slow ? kMillisecond : Story::kLatency;
+        tries += slow ? 1 : 0;
+        return Fate::kDelivered;
+      });
+  EXPECT_EQ(story.cancel(client, 20), "ok");
   story.world().meddler = meddler;
-  EXPECT_EQ(answer(**cancelled), "ok") << client.process().stats().round_trips << " round trips";
+  EXPECT_LE(tries, 3);  // A mark that loses, one that wins, and the unlink.
   reader.process().crash();
 }
 

@@ -80,6 +80,9 @@ STORIES = {
     "Mirror.M2_ValueThatWasReadInAnOlderEpochIsNotFinished": [
         Edit(VERSIONED, "homes_.moved_since(address.home, read.news_before_)", "false")
     ],
+    "Eras.ReaderDoesNotStarveACancelWhoseWayToTheMirrorIsSlow": [
+        Edit(VERSIONED, "found == next_version(expected)", "false")
+    ],
     "Mirror.V1_LinkIsDecidedBeforeItIsChangedAgain": [
         Edit("src/list/calls.cc", "if (!victim.decided()) co_await finish_link(round, victim);", "")
     ],
