@@ -64,6 +64,32 @@ All on a shared 32-core machine.
   took about 6 µs. The aim was well under 0.3. The profile shows cache misses, since the client's own
   work evicts the harness's tables. Prefetching took it from 356, 398 and 386 ns to 369, 338 and 346.
 
+## A sample of 100 lists
+
+The first sample had 7 of Harlow's lists, with 7% of the traffic. The check costs in proportion to the traffic
+that it covers. By calculation, 128 lists spaced geometrically over the ranks would have 27%, because they
+include each of the 50 busiest instruments. Ranks 1, 2, 4, 8... and 100 lists spread evenly make 113 lists with
+under 12.5%, and every depth is within a factor of two of a sampled one.
+
+On an overloaded machine, one run each of packed.toml took 0.8 s to check with the old sample (731k operations)
+and 1.6 s with the new one and replaces (1.11M). A run with Harlow's books and its 230 million walked entries,
+but only 2.1M sampled operations of the 5.5M expected at full rate, took 9.6 s.
+
+## The gateway's own cost
+
+With 160 gateways on 12 shared cores, every table of the harness is cold when an update starts. The largest
+items in the profile were the two dependent misses of a book's vector of orders, the loop's look at the top of
+its heap, the coroutine frame between the gateway and the library, and a copy of the client's `Stats` every
+millisecond. Now a book's first six orders are in its entry, an order's record is one cache line and holds the
+free list, the gateway awaits the library's task itself, and `Stats` is copied every 20 ms and at the two ends
+of the measured seconds.
+
+The floor's own functions went from 9.7, 10.4, 10.0, 8.2 and 9.0% of the gateways' user time to 6.9, 6.5 and
+7.1%, with the larger sample and before replaces. One more new run was dropped, because its profile had only 821
+samples. Other work overloaded the machine, so only these shares mean anything, and the waits do not. What is
+left is spread over the gateway's loop, the histograms and the draw of a book. Collecting the histogram updates
+in batches was not tried: they are under 1% of all time.
+
 ## Can it fail?
 
 The unit tests give it a bad history of each kind, most beside a good twin that differs in one time.
@@ -74,6 +100,7 @@ To try the recording too, three faults were put into a scratch copy of the clien
 | one insert in 20,000 acknowledged and not made | 3 lost, all by the ledger |
 | one cancel in 20,000 likewise | 297 ghosts, by the ledger and in walks |
 | an entry dropped from one large batch in 300 | 12 skipped |
+| later, in the gateway: the replaces of one order in 50 acknowledged and not made | 258 lost |
 
 ## What it cannot see
 

@@ -43,12 +43,12 @@ void StatsMeter::take(const Schedule& schedule, Nanos now) {
 
 void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedule,
                            const FaultWindow& fault_window) {
-  const bool held = fault_window.covers(update.due, update.done);
+  const bool left_out = fault_window.covers(update.due, update.done);
   if (update.acked && schedule.measures(update.done)) {
-    ++(held ? acked_while_held : acked);
+    ++(left_out ? acked_in_fault_window : acked);
     ++timeline[schedule.row_of(update.done)].acked;
   }
-  if (held || !schedule.measures(update.due)) return;
+  if (left_out || !schedule.measures(update.due)) return;
 
   OfKind& kind = kinds[static_cast<size_t>(update.kind)];
   TimelineRow& row = timeline[schedule.row_of(update.due)];
@@ -84,7 +84,7 @@ void UpdateCounters::merge(const UpdateCounters& other) {
   add(answers, other.answers);
   add(stats, other.stats);
   acked += other.acked;
-  acked_while_held += other.acked_while_held;
+  acked_in_fault_window += other.acked_in_fault_window;
   errors += other.errors;
   never_sent += other.never_sent;
 }

@@ -105,9 +105,10 @@ struct UpdateCounters {
              const FaultWindow& fault_window);
   void merge(const UpdateCounters& other);
   Histogram waits() const;
+  uint64_t all_acked() const { return acked + acked_in_fault_window; }
 
   uint64_t acked = 0;
-  uint64_t acked_while_held = 0;
+  uint64_t acked_in_fault_window = 0;
   uint64_t errors = 0;
   Stats stats;
   // These cover the whole run, its warm-up included.

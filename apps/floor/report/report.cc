@@ -31,7 +31,7 @@ Report updates_of(const Results& results) {
                     {"acked_per_s", ratio(counters.acked, seconds)},
                     {"errors", counters.errors}};
   updates.update(waits_of(waits));
-  updates["left_out_per_s"] = ratio(counters.acked_while_held, seconds);
+  updates["left_out_per_s"] = ratio(counters.acked_in_fault_window, seconds);
   if (!results.acked_by_gateway.empty()) {
     const auto [least, most] = std::ranges::minmax(results.acked_by_gateway);
     updates["least_by_a_gateway"] = least;
@@ -75,7 +75,7 @@ Report fabric_of(const Results& results) {
   std::vector<HostInfo> hosts = results.hosts;
   std::ranges::sort(hosts, {}, &HostInfo::round_trip);
   const UpdateCounters& counters = results.updates;
-  const uint64_t updates = counters.acked + counters.acked_while_held;
+  const uint64_t updates = counters.all_acked();
   return {{"transport", results.info.transport},
           {"round_trip_us", micros(hosts.at(hosts.size() / 2).round_trip)},
           {"messages_per_update", ratio(counters.stats.messages, updates)},

@@ -59,8 +59,7 @@ void collect(const SharedState& shared, Nanos start, Results& results) {
 
   for (const GatewayState* gateway : shared.gateways()) {
     results.updates.merge(gateway->counters);
-    results.acked_by_gateway.push_back(gateway->counters.acked +
-                                       gateway->counters.acked_while_held);
+    results.acked_by_gateway.push_back(gateway->counters.all_acked());
     collect_ledger(*gateway, results.ledger);
     collect_operations(*gateway, start, results.history);
   }

@@ -148,7 +148,7 @@ class Floor {
   void show_progress(Nanos span, Nanos elapsed) {
     Totals now;
     for (const GatewayState* gateway : shared_.gateways()) {
-      now.updates += gateway->counters.acked + gateway->counters.acked_while_held;
+      now.updates += gateway->counters.all_acked();
       now.errors += gateway->counters.errors;
     }
     for (const CheckerState* checker : shared_.checkers()) now.entries += checker->counters.entries;
