@@ -12,6 +12,8 @@ LAYERS = (
     "src/base",
     "src/fabric",
     "src/fabric/shm",
+    "src/fabric/tcp",
+    "src/fabric/relay",
     "src/directory",
     "src/runtime",
     "src/mirror",

@@ -14,21 +14,21 @@ struct Arguments {
 
 Answer<Exit> check(const Arguments& arguments) {
   constexpr size_t kFlawsShown = 50;
-  const Answer<Diagnosis> diagnosis =
+  const Answer<CheckReport> report =
       audit(arguments.cluster, arguments.secret_file, arguments.patience_s * kSecond);
-  FARLIST_TRY(diagnosis);
-  if (diagnosis->flaws.empty()) {
+  FARLIST_TRY(report);
+  if (report->flaws.empty()) {
     fmt::print(
         "Sound: {} lists with {} entries are in order and on two machines, and nothing is "
         "leaked.\n",
-        diagnosis->lists, diagnosis->entries);
+        report->lists, report->entries);
     return Exit::kOk;
   }
   size_t shown = 0;
-  for (const std::string& flaw : diagnosis->flaws) {
+  for (const std::string& flaw : report->flaws) {
     if (shown++ < kFlawsShown) fmt::print("{}\n", flaw);
   }
-  fmt::print("Not sound: {} flaws.\n", diagnosis->flaws.size());
+  fmt::print("Not sound: {} flaws.\n", report->flaws.size());
   return Exit::kFoundFault;
 }
 

@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/wait_until.h"
 #include "cli/commands.h"
 #include "client/connect.h"
-#include "cluster/patience.h"
 #include "directory/location.h"
 
 namespace farlist::cli {

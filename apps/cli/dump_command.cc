@@ -1,7 +1,7 @@
 #include <memory>
 
+#include "base/files.h"
 #include "cli/commands.h"
-#include "directory/files.h"
 #include "dump/dump.h"
 
 namespace farlist::cli {

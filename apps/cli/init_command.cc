@@ -2,9 +2,9 @@
 #include <memory>
 #include <set>
 
+#include "base/wait_until.h"
 #include "cli/commands.h"
-#include "cluster/founding.h"
-#include "cluster/patience.h"
+#include "cluster/bootstrap.h"
 #include "directory/location.h"
 
 namespace farlist::cli {
@@ -62,7 +62,7 @@ Answer<void> init(Arguments arguments) {
   FARLIST_TRY(propose_settings(**directory, arguments.spec, ""));
   fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
-  FARLIST_TRY(found_cluster(arguments.cluster, arguments.secret_file));
+  FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file));
   fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");
   return {};
 }

@@ -1,9 +1,9 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "cluster/founding.h"
+#include "cluster/bootstrap.h"
+#include "cluster/control_block.h"
 #include "cluster/janitor.h"
-#include "cluster/panel.h"
 
 namespace farlist::cli {
 namespace {
@@ -15,7 +15,7 @@ struct Arguments {
 };
 
 Answer<void> serve(const Arguments& arguments) {
-  FARLIST_TRY(await_founding(arguments.cluster, Founding::kFounded));
+  FARLIST_TRY(await_bootstrap(arguments.cluster, BootstrapStage::kDone));
   return serve_as_janitor(arguments.cluster, arguments.options, arguments.index);
 }
 
@@ -34,7 +34,7 @@ void add_janitor(CLI::App& program) {
   add_secret_option(command, arguments->options.secret_file);
   // For `up` alone, so --help leaves it out.
   command.add_option("--index", arguments->index)
-      ->check(CLI::Range(Panel::kMaxJanitors - 1))
+      ->check(CLI::Range(ControlBlock::kMaxJanitors - 1))
       ->group("");
 }
 

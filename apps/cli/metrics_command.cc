@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 #include "client/exporter.h"
+#include "cluster/status.h"
 #include "cluster/stop_signals.h"
-#include "cluster/survey.h"
 
 namespace farlist::cli {
 namespace {
@@ -16,57 +16,59 @@ struct Arguments {
   std::string listen = "127.0.0.1:9464";
 };
 
-void add_nodes(Metrics& metrics, const Survey& survey) {
+void add_nodes(Metrics& metrics, const ClusterStatus& status) {
   const auto add = [&](std::string_view name, std::string_view help, auto member) {
     Family family(metrics, MetricType::Gauge, name, help);
-    for (const NodeSurvey& surveyed : survey.nodes) {
-      const NodeInfo& node = surveyed.registration.node;
-      family.add(surveyed.*member, {{"node", std::to_string(node.id)}, {"machine", node.machine}});
+    for (const NodeStatus& node_status : status.nodes) {
+      const NodeInfo& node = node_status.registration.node;
+      family.add(node_status.*member,
+                 {{"node", std::to_string(node.id)}, {"machine", node.machine}});
     }
   };
-  add("node_up", "Whether the node answers", &NodeSurvey::up);
-  add("node_homes", "Homes of which it holds either copy", &NodeSurvey::homes);
+  add("node_up", "Whether the node answers", &NodeStatus::up);
+  add("node_homes", "Homes of which it holds either copy", &NodeStatus::homes);
   add("node_live_entries", "Entries whose primary copy it holds, estimated from a sample",
-      &NodeSurvey::live_entries);
+      &NodeStatus::live_entries);
 }
 
-void add_memory(Metrics& metrics, const Survey& survey) {
-  Family(metrics, MetricType::Gauge, "homes", "Pairs of regions").add(survey.homes);
+void add_memory(Metrics& metrics, const ClusterStatus& status) {
+  Family(metrics, MetricType::Gauge, "homes", "Pairs of regions").add(status.homes);
   Family(metrics, MetricType::Gauge, "homes_without_mirror", "Homes with one copy left")
-      .add(survey.homes_without_mirror);
+      .add(status.homes_without_mirror);
   Family(metrics, MetricType::Gauge, "homes_lost", "Homes with no copy left")
-      .add(survey.homes_lost);
+      .add(status.homes_lost);
   Family(metrics, MetricType::Counter, "repairs_total", "New epochs of homes: repairs and moves")
-      .add(survey.repairs);
+      .add(status.repairs);
   Family slots(metrics, MetricType::Gauge, "slots", "Slots for entries, estimated from a sample");
-  slots.add(survey.slots.live, {{"state", "live"}});
-  slots.add(survey.slots.awaiting_reuse, {{"state", "awaiting_reuse"}});
-  slots.add(survey.slots.free, {{"state", "free"}});
+  slots.add(status.slots.live, {{"state", "live"}});
+  slots.add(status.slots.awaiting_reuse, {{"state", "awaiting_reuse"}});
+  slots.add(status.slots.free, {{"state", "free"}});
 }
 
 // Each scrape connects anew, so the endpoint follows a cluster that is stopped and started again.
-Answer<Survey> take_survey(const Arguments& arguments) {
-  Answer<Surveyor> surveyor = Surveyor::connect(arguments.cluster, arguments.secret_file);
-  FARLIST_TRY(surveyor);
-  return surveyor->survey(SurveyDepth::kSampled);
+Answer<ClusterStatus> read_status(const Arguments& arguments) {
+  Answer<StatusReader> status_reader =
+      StatusReader::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(status_reader);
+  return status_reader->read(StatusDepth::kSampled);
 }
 
 Metrics collect(const Arguments& arguments) {
-  const Answer<Survey> survey = take_survey(arguments);
+  const Answer<ClusterStatus> status = read_status(arguments);
   Metrics metrics;
   Family(metrics, MetricType::Gauge, "up", "Whether the cluster could be surveyed")
-      .add(survey ? 1 : 0);
-  if (survey) {
-    add_memory(metrics, *survey);
-    add_nodes(metrics, *survey);
+      .add(status ? 1 : 0);
+  if (status) {
+    add_memory(metrics, *status);
+    add_nodes(metrics, *status);
   } else {
-    fmt::print(stderr, "farlist metrics: {}\n", survey.error());
+    fmt::print(stderr, "farlist metrics: {}\n", status.error());
   }
   return metrics;
 }
 
 Answer<void> serve(const Arguments& arguments) {
-  FARLIST_TRY(take_survey(arguments));
+  FARLIST_TRY(read_status(arguments));
   const StopSignals signals;
   const Answer<Exporter> exporter =
       Exporter::listen(arguments.listen, [&] { return collect(arguments); });

@@ -6,7 +6,7 @@
 
 #include "base/log.h"
 #include "cli/commands.h"
-#include "cluster/founding.h"
+#include "cluster/bootstrap.h"
 #include "cluster/node.h"
 #include "cluster/stop_signals.h"
 #include "directory/location.h"
@@ -62,7 +62,7 @@ void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machi
 
 Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   FARLIST_TRY(check_reachable(options));
-  FARLIST_TRY(await_founding(options.cluster, Founding::kProposed));
+  FARLIST_TRY(await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed));
   const StopSignals stop;
   const auto directory = open_directory(options.cluster);
   FARLIST_TRY(directory);

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "directory/files.h"
-#include "directory/trust.h"
+#include "base/files.h"
+#include "base/trust.h"
 #include "floor/report/report.h"
 
 namespace farlist::cli {
@@ -17,7 +17,7 @@ Answer<void> check_writable(const std::string& path) {
 }
 
 Answer<void> write_output(const std::string& path, std::string_view contents) {
-  const Answer<fabric::Descriptor> file = open_output(path);
+  const Answer<Descriptor> file = open_output(path);
   if (!file) return failure("cannot write {}: {}", path, file.error());
   return write_all(file->get(), contents, path);
 }

@@ -1,8 +1,8 @@
 #include <memory>
 
+#include "base/files.h"
 #include "cli/commands.h"
-#include "cluster/survey.h"
-#include "directory/files.h"
+#include "cluster/status.h"
 #include "dump/dump.h"
 
 namespace farlist::cli {
@@ -27,11 +27,12 @@ Answer<Dump> load(const std::string& file) {
 }
 
 Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
-  Answer<Surveyor> surveyor = Surveyor::connect(arguments.cluster, arguments.options.secret_file);
-  FARLIST_TRY(surveyor);
-  const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
-  FARLIST_TRY(survey);
-  const uint64_t room = survey->slots.total - survey->slots.live;
+  Answer<StatusReader> status_reader =
+      StatusReader::connect(arguments.cluster, arguments.options.secret_file);
+  FARLIST_TRY(status_reader);
+  const Answer<ClusterStatus> status = status_reader->read(StatusDepth::kFull);
+  FARLIST_TRY(status);
+  const uint64_t room = status->slots.total - status->slots.live;
   const uint64_t needed = dump.entries() + kSlotsPerList * dump.lists.size();
   if (needed <= room) return {};
   return failure("the dump needs {} slots, and the cluster has room for {}; nothing changed",

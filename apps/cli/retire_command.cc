@@ -21,7 +21,7 @@ Answer<void> retire(const Arguments& arguments) {
   FARLIST_TRY(node);
   Answer<Observer> observer = Observer::connect(arguments.cluster, arguments.secret_file);
   FARLIST_TRY(observer);
-  FARLIST_TRY(observer->take_stock());
+  FARLIST_TRY(observer->refresh());
   if (observer->answers(node->id)) {
     return failure("node {} is running. To remove it, drain it and then stop it", node->id);
   }

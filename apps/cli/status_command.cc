@@ -4,7 +4,7 @@
 
 #include "cli/commands.h"
 #include "cluster/local_cluster.h"
-#include "cluster/survey.h"
+#include "cluster/status.h"
 
 namespace farlist::cli {
 namespace {
@@ -23,7 +23,7 @@ const char* state(bool up) { return up ? "up" : "down"; }
 // cannot be seen.
 bool is_running(const Member& member) {
   return member.state == Member::State::kHidden ||
-         member.process.identity().fate() == ProcessIdentity::Fate::kRunning;
+         member.process.identity().state() == ProcessIdentity::State::kRunning;
 }
 
 Json describe(const std::vector<Member>& members) {
@@ -37,30 +37,31 @@ Json describe(const std::vector<Member>& members) {
   return all;
 }
 
-Json describe(const NodeSurvey& surveyed) {
-  const auto& [node, process] = surveyed.registration;
-  return {{"id", node.id},
-          {"machine", node.machine},
-          {"pid", process.pid},
-          {"local", Process(process).alive()},
-          {"state", state(surveyed.up)},
-          {"live_entries", surveyed.live_entries},
-          {"homes", surveyed.homes},
-          {"draining", node.draining},
-          {"endpoint", node.endpoint},
-          {"refusal", surveyed.refusal ? Json(fabric::tell_caller(*surveyed.refusal)) : Json()}};
+Json describe(const NodeStatus& node_status) {
+  const auto& [node, process] = node_status.registration;
+  return {
+      {"id", node.id},
+      {"machine", node.machine},
+      {"pid", process.pid},
+      {"local", Process(process).alive()},
+      {"state", state(node_status.up)},
+      {"live_entries", node_status.live_entries},
+      {"homes", node_status.homes},
+      {"draining", node.draining},
+      {"endpoint", node.endpoint},
+      {"refusal", node_status.refusal ? Json(fabric::tell_caller(*node_status.refusal)) : Json()}};
 }
 
-Json describe(const Survey& survey) {
+Json describe(const ClusterStatus& cluster_status) {
   Json nodes = Json::array();
-  for (const NodeSurvey& node : survey.nodes) nodes.push_back(describe(node));
-  const SlotCounts& slots = survey.slots;
+  for (const NodeStatus& node : cluster_status.nodes) nodes.push_back(describe(node));
+  const SlotCounts& slots = cluster_status.slots;
   return {{"nodes", nodes},
-          {"homes", survey.homes},
-          {"homes_without_mirror", survey.homes_without_mirror},
-          {"homes_lost", survey.homes_lost},
-          {"lists_affected", survey.lists_affected},
-          {"list_names_lost", survey.list_names_lost},
+          {"homes", cluster_status.homes},
+          {"homes_without_mirror", cluster_status.homes_without_mirror},
+          {"homes_lost", cluster_status.homes_lost},
+          {"lists_affected", cluster_status.lists_affected},
+          {"list_names_lost", cluster_status.list_names_lost},
           {"slots",
            {{"total", slots.total},
             {"live", slots.live},
@@ -74,7 +75,7 @@ Answer<void> add_local_facts(const LocalCluster& cluster, Json& status) {
     // The directory has the pid that the node has in its own pid namespace.
     const Answer<Member> member = cluster.node(node["id"]);
     FARLIST_TRY(member);
-    if (member->state == Member::State::kInReach) {
+    if (member->state == Member::State::kRunning) {
       node["pid"] = member->process.pid();
       node["local"] = true;
     }
@@ -110,44 +111,45 @@ void print_table(std::string_view title, const Json& rows) {
   fmt::print("{}\n\n", fmt::join(lines, "\n"));
 }
 
-void print_for_people(const Survey& survey, const Json& status) {
+void print_for_people(const ClusterStatus& cluster_status, const Json& status) {
   Json nodes = status["nodes"];
   for (Json& node : nodes) node.erase("refusal");
   print_table("node", nodes);
   print_table("janitor", status.value("janitors", Json()));
   print_table("etcd", status.value("etcd_members", Json()));
-  const SlotCounts& slots = survey.slots;
+  const SlotCounts& slots = cluster_status.slots;
   fmt::print("Slots: {} in all; {} live, {} awaiting reuse, {} free.\n", slots.total, slots.live,
              slots.awaiting_reuse, slots.free);
-  fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", survey.homes,
-             survey.homes_without_mirror, survey.homes_lost);
-  for (const NodeSurvey& surveyed : survey.nodes) {
-    if (!surveyed.refusal) continue;
-    const NodeInfo& node = surveyed.registration.node;
+  fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", cluster_status.homes,
+             cluster_status.homes_without_mirror, cluster_status.homes_lost);
+  for (const NodeStatus& node_status : cluster_status.nodes) {
+    if (!node_status.refusal) continue;
+    const NodeInfo& node = node_status.registration.node;
     fmt::print("Node {} at {}: {}.\n", node.id, node.endpoint,
-               fabric::tell_caller(*surveyed.refusal));
+               fabric::tell_caller(*node_status.refusal));
   }
-  if (!survey.lists_affected.empty()) {
-    fmt::print("Lists that need a lost home: {}\n", fmt::join(survey.lists_affected, " "));
+  if (!cluster_status.lists_affected.empty()) {
+    fmt::print("Lists that need a lost home: {}\n", fmt::join(cluster_status.lists_affected, " "));
   }
-  if (survey.list_names_lost) {
+  if (cluster_status.list_names_lost) {
     fmt::print("Some names are lost too, so other lists may be affected.\n");
   }
 }
 
 Answer<void> show_status(const Arguments& arguments) {
-  Answer<Surveyor> surveyor = Surveyor::connect(arguments.cluster, arguments.secret_file);
-  FARLIST_TRY(surveyor);
-  const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
-  FARLIST_TRY(survey);
-  Json status = describe(*survey);
+  Answer<StatusReader> status_reader =
+      StatusReader::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(status_reader);
+  const Answer<ClusterStatus> cluster_status = status_reader->read(StatusDepth::kFull);
+  FARLIST_TRY(cluster_status);
+  Json status = describe(*cluster_status);
   if (const Answer<LocalCluster> local = LocalCluster::open(arguments.cluster)) {
     FARLIST_TRY(add_local_facts(*local, status));
   }
   if (arguments.json) {
     fmt::print("{}\n", status.dump());
   } else {
-    print_for_people(*survey, status);
+    print_for_people(*cluster_status, status);
   }
   return {};
 }

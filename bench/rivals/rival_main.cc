@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "directory/files.h"
+#include "base/files.h"
 
 namespace farlist::bench {
 

@@ -1,5 +1,7 @@
-add_library(farlist_base STATIC log.cc)
+add_library(farlist_base STATIC files.cc log.cc trust.cc)
 target_include_directories(farlist_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-target_link_libraries(farlist_base PUBLIC fmt::fmt tl::expected Threads::Threads)
+target_link_libraries(farlist_base
+  PUBLIC fmt::fmt tl::expected Threads::Threads
+  PRIVATE absl::cleanup absl::strings)

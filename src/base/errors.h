@@ -1,4 +1,4 @@
-// What holds of all values of Error, for whatever counts them or tries again.
+// Facts about Error, for code that counts errors or retries calls.
 #pragma once
 
 #include <cstddef>
@@ -9,8 +9,8 @@ namespace farlist {
 
 constexpr size_t kErrorKinds = static_cast<size_t>(Error::kLost) + 1;
 
-// Whether the same call may yet succeed.
-constexpr bool is_passing(Error error) {
+// Whether repeating the same call could succeed.
+constexpr bool is_retryable(Error error) {
   return error == Error::kUnavailable || error == Error::kUnknown;
 }
 

@@ -1,5 +1,5 @@
-// A cache miss that is met costs fifteen times as much as one of many that are asked for together.
-// journal/crowded-cores.md has the figures.
+// Prefetching. A cache miss that stalls the core costs about fifteen times as much as one of many
+// that are prefetched together. journal/crowded-cores.md has the figures.
 #pragma once
 
 #include <cstddef>
@@ -16,7 +16,8 @@ inline void prefetch(const void* start, size_t bytes) {
   for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(first + at, 0, 2);
 }
 
-// Asks for lines that another core has and that this one is about to write, in one transfer each.
+// Prefetches cache lines that this core is about to write. Each arrives with ownership, so taking
+// it from another core needs one transfer and not two.
 inline void prefetch_to_write(const void* start, size_t bytes = 1) {
   for (size_t at = 0; at < bytes; at += kLineBytes) {
     const char* const line = static_cast<const char*>(start) + at;
@@ -28,7 +29,7 @@ inline void prefetch_to_write(const void* start, size_t bytes = 1) {
   }
 }
 
-// A whole table, if so many `lookups` in it are enough to pay for that.
+// Prefetches a whole table, if that costs less than one cache miss for each of `lookups`.
 template <typename Row>
 void prefetch_table(const std::vector<Row>& rows, size_t lookups) {
   constexpr size_t kLinesForAMiss = 15;

@@ -4,7 +4,7 @@
 
 namespace farlist {
 
-// Spreads every bit of `x` over the result, one to one.
+// SplitMix64's finalizer: a bijective hash, in which every bit of `x` affects the whole result.
 constexpr uint64_t mix(uint64_t x) {
   x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
   x = (x ^ (x >> 27)) * 0x94d049bb133111eb;

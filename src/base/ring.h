@@ -6,7 +6,8 @@
 
 namespace farlist {
 
-// A queue that owns no memory until it is used, unlike std::deque: a client has two for each node.
+// A growing ring buffer. Unlike std::deque it allocates nothing until it is used, which matters
+// because a client keeps several for each node.
 template <typename T>
 class Ring {
  public:
@@ -23,7 +24,7 @@ class Ring {
 
   T pop() {
     const T item = front();
-    head_ = --size_ == 0 ? 0 : (head_ + 1) & mask_;  // Starting over keeps to warm cache lines.
+    head_ = --size_ == 0 ? 0 : (head_ + 1) & mask_;  // Restarting at 0 stays in cached lines.
     return item;
   }
 

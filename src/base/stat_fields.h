@@ -1,4 +1,4 @@
-// The fields of Stats by name, for whatever prints or adds them all.
+// The fields of Stats by name, for code that prints or sums all of them.
 #pragma once
 
 #include <array>

@@ -111,7 +111,7 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
   FARLIST_TRY(directory);
   const Answer<ClusterSettings> settings = compatible_settings(**directory);
   FARLIST_TRY(settings);
-  if (!settings->founded && purpose != Purpose::kFound) {
+  if (!settings->bootstrapped && purpose != Purpose::kBootstrap) {
     return failure(
         "the cluster is not founded yet: `farlist up` or `farlist init` has not finished");
   }

@@ -14,8 +14,8 @@ namespace farlist {
 
 enum class Purpose : uint8_t {
   kUse,
-  kObserve,  // Never stands in for a janitor.
-  kFound,    // Nor does this, or its upkeep would race it to make homes. There need be none yet.
+  kObserve,    // Never stands in for a janitor.
+  kBootstrap,  // Nor does this, or its upkeep would race it to make homes. There need be none yet.
 };
 
 // Fails unless the cluster has this program's layout and wire versions. Whoever is about to touch

@@ -13,7 +13,7 @@ inline Task<Result<List>> open_or_create(AsyncClient& client, std::string name) 
   for (int attempt = 1;; ++attempt) {
     Result<List> list = co_await client.create(name);
     if (!list && list.error() == Error::kExists) list = co_await client.open(name);
-    if (list || !is_passing(list.error()) || attempt == kAttempts) co_return list;
+    if (list || !is_retryable(list.error()) || attempt == kAttempts) co_return list;
   }
 }
 

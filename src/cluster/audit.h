@@ -4,11 +4,12 @@
 
 #include <string>
 
-#include "cluster/picture.h"
+#include "cluster/memory_image.h"
 
 namespace farlist {
 
-// Reports only the flaws that stay just as they are for `patience`. The others were passing states.
-Answer<Diagnosis> audit(const std::string& cluster, const std::string& secret_file, Nanos patience);
+// Reports only the flaws that persist unchanged for the time `grace`. Any others were operations in
+// progress.
+Answer<CheckReport> audit(const std::string& cluster, const std::string& secret_file, Nanos grace);
 
 }  // namespace farlist

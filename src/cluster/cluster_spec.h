@@ -14,7 +14,7 @@ constexpr uint32_t kMinMemoryMib = 4;
 constexpr uint32_t kDefaultMemoryMib = 128;  // With three nodes, room for 100,000 lists.
 constexpr uint32_t kMaxMemoryMib = 16384;
 
-// What a cluster on one machine is to be like.
+// The parameters of a cluster that is to be started on one machine.
 struct ClusterSpec {
   uint32_t nodes = 0;
   uint32_t machines = 0;  // Node i is on machine i % machines. Zero: one for each node.
@@ -25,7 +25,7 @@ struct ClusterSpec {
   uint32_t relay_columns = 0;  // As in ClusterSettings.
   uint32_t janitors = 2;
   uint32_t clients = 0;  // How many client processes to check this host's limits for.
-  Lifetime lifetime = Lifetime::kDetached;
+  ChildLifetime lifetime = ChildLifetime::kDetached;
 
   uint32_t machine_count() const { return machines == 0 ? nodes : machines; }
   uint32_t node_memory_mib() const;

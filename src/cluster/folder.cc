@@ -10,8 +10,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
-#include "cluster/patience.h"
-#include "directory/files.h"
+#include "base/files.h"
+#include "base/wait_until.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -22,8 +22,8 @@ constexpr std::string_view kProcesses = "processes";
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kLogs = "logs";
 // In the order in which they are removed.
-constexpr std::array kOurs = {Location::kStoreAddressFile, Location::kSecretFile, kEtcdData,
-                              kProcesses, kShmNameFile};
+constexpr std::array kClusterFiles = {Location::kStoreAddressFile, Location::kSecretFile, kEtcdData,
+                                      kProcesses, kShmNameFile};
 
 std::string prefix_of(Role role) {
   constexpr std::array kPrefixes = {"node-", "janitor-", "etcd-"};
@@ -52,33 +52,32 @@ Answer<void> check_inner_folder(const std::filesystem::path& path) {
 }
 
 // Replaces the file, so that an earlier process's lock no longer counts.
-Answer<fabric::Descriptor> make_process_file(const std::filesystem::path& path,
-                                             std::string_view text) {
+Answer<Descriptor> make_process_file(const std::filesystem::path& path, std::string_view text) {
   FARLIST_TRY(write_private_file(path, text));
   return open_own_file(path, O_WRONLY);
 }
 
-// Nothing if the file names a living process that does not hold the lock.
+// Returns nullopt if the file names a living process that does not hold the lock.
 Answer<std::optional<Member>> read_process_file(const std::filesystem::path& path) {
   if (!is_taken(path)) return Member{};
-  const Answer<fabric::Descriptor> file = open_own_file(path, O_RDONLY);
+  const Answer<Descriptor> file = open_own_file(path, O_RDONLY);
   FARLIST_TRY(file);
   const Answer<std::string> text = read_all(file->get(), path);
   FARLIST_TRY(text);
   const ProcessIdentity named = ProcessIdentity::parse(*text).value_or(ProcessIdentity{});
-  const Process out_of_reach(ProcessIdentity{.pid = named.pid});
+  const Process pid_only(ProcessIdentity{.pid = named.pid});
 
   while (const std::optional<pid_t> holder = lock_holder(file->get())) {
     const ProcessIdentity identity = ProcessIdentity::of(*holder);
-    // Had the holder ended meanwhile, its pid could have passed to a stranger.
+    // Had the holder ended meanwhile, its pid could have passed to another process.
     if (lock_holder(file->get()) != holder) continue;
-    if (*holder == 0 || identity.fate() == ProcessIdentity::Fate::kUnknown) {
-      return Member{Member::State::kHidden, out_of_reach, named};
+    if (*holder == 0 || identity.state() == ProcessIdentity::State::kUnknown) {
+      return Member{Member::State::kHidden, pid_only, named};
     }
-    return Member{Member::State::kInReach, Process(identity), named};
+    return Member{Member::State::kRunning, Process(identity), named};
   }
   if (Process(named).alive()) return std::nullopt;
-  return Member{Member::State::kEnded, out_of_reach, named};
+  return Member{Member::State::kEnded, pid_only, named};
 }
 
 }  // namespace
@@ -113,10 +112,10 @@ Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) cons
   return work();
 }
 
-bool Folder::occupied() const { return is_taken(path_ / kShmNameFile); }
+bool Folder::holds_cluster() const { return is_taken(path_ / kShmNameFile); }
 
 Answer<std::string> Folder::shm_name() const {
-  if (!occupied()) return failure("there is no cluster in {}", path_.string());
+  if (!holds_cluster()) return failure("there is no cluster in {}", path_.string());
   Answer<std::string> name = read_own_file(path_ / kShmNameFile);
   // `down` removes the files of this name, which must therefore stay within /dev/shm.
   if (name && (!name->starts_with("farlist-") || name->find('/') != std::string::npos)) {
@@ -125,8 +124,8 @@ Answer<std::string> Folder::shm_name() const {
   return name;
 }
 
-Answer<void> Folder::occupy(const std::string& shm_name) const {
-  for (const std::string_view name : kOurs) {
+Answer<void> Folder::initialize(const std::string& shm_name) const {
+  for (const std::string_view name : kClusterFiles) {
     if (is_taken(path_ / name)) {
       return failure("{} is in the way; choose another folder", (path_ / name).string());
     }
@@ -137,17 +136,17 @@ Answer<void> Folder::occupy(const std::string& shm_name) const {
   return {};
 }
 
-void Folder::vacate() const {
+void Folder::clear() const {
   std::error_code ignored;
-  for (const std::string_view name : kOurs) remove_all(path_ / name, ignored);
+  for (const std::string_view name : kClusterFiles) remove_all(path_ / name, ignored);
 }
 
 Answer<Process> Folder::launch(Role role, size_t index, const std::vector<std::string>& command,
-                               Lifetime lifetime) const {
+                               ChildLifetime lifetime) const {
   // A log stays from cluster to cluster, so it may be older than the folder's privacy.
   FARLIST_TRY(open_own_file(log(role, index), O_WRONLY | O_CREAT));
   const std::filesystem::path path = process_file(role, index);
-  const Answer<fabric::Descriptor> file = make_process_file(path, "");
+  const Answer<Descriptor> file = make_process_file(path, "");
   FARLIST_TRY(file);
   Answer<Process> process = Process::spawn(command, log(role, index), lifetime, file->get());
   FARLIST_TRY(process);
@@ -159,10 +158,9 @@ Answer<Process> Folder::launch(Role role, size_t index, const std::vector<std::s
   return process;
 }
 
-Answer<void> Folder::enlist(Role role, size_t index) const {
+Answer<void> Folder::register_self(Role role, size_t index) const {
   const std::filesystem::path path = process_file(role, index);
-  Answer<fabric::Descriptor> file =
-      make_process_file(path, ProcessIdentity::of(getpid()).to_string());
+  Answer<Descriptor> file = make_process_file(path, ProcessIdentity::of(getpid()).to_string());
   FARLIST_TRY(file);
   if (!take_lock(file->get())) return system_failure("cannot lock {}", path.string());
   file->keep_open();

@@ -1,6 +1,6 @@
 // The files of a cluster on one machine. Only their owner can read them.
 //
-//   shm-name             with which the names of its shared memory begin; first in and last out
+//   shm-name             the prefix of its files in /dev/shm; created first and removed last
 //   directory, secret    what a client needs (directory/location.h)
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
 //   etcd/                the members' data
@@ -15,8 +15,8 @@
 #include <map>
 #include <string>
 
+#include "base/trust.h"
 #include "cluster/process.h"
-#include "directory/trust.h"
 
 namespace farlist {
 
@@ -26,20 +26,20 @@ enum class Role : uint8_t { kNode, kJanitor, kEtcd };
 struct Member {
   enum class State : uint8_t {
     kEnded,    // Or there has been none, and then the pid is 0.
-    kInReach,  // It was alive, and `process` can signal it.
-    kHidden,   // It was alive, in a pid namespace into which this process cannot see.
+    kRunning,  // It is alive, and `process` can signal it.
+    kHidden,   // It is alive, in a pid namespace into which this process cannot see.
   };
 
   bool ended() const { return state == State::kEnded; }
 
   State state = State::kEnded;
-  Process process;        // Unless it is in reach, this has a pid to show and signals nobody.
+  Process process;        // Unless kRunning, this only has a pid to show, and signals nobody.
   ProcessIdentity named;  // What its file says, which is how the process saw itself.
 };
 
 class Folder {
  public:
-  // Refuses a folder that another user could change (directory/trust.h).
+  // Refuses a folder that another user could change (base/trust.h).
   static Answer<Folder> open(const std::filesystem::path& path,
                              IfMissing if_missing = IfMissing::kFail);
 
@@ -48,28 +48,29 @@ class Folder {
   std::filesystem::path etcd_data() const;
   std::filesystem::path log(Role role, size_t index) const;
 
-  // Runs `work` while no other process does. For starting and stopping only: trading never waits.
+  // Runs `work` under a lock on the folder. Only starting and stopping take it, and no client does.
   Answer<void> exclusively(const std::function<Answer<void>()>& work) const;
 
-  bool occupied() const;
+  bool holds_cluster() const;
   // Fails if the folder holds no cluster.
   Answer<std::string> shm_name() const;
   // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
-  Answer<void> occupy(const std::string& shm_name) const;
-  void vacate() const;
+  Answer<void> initialize(const std::string& shm_name) const;
+  // Removes the cluster's files, except for the logs.
+  void clear() const;
 
   // Runs a command as the member in this role, with its output in that member's log.
   Answer<Process> launch(Role role, size_t index, const std::vector<std::string>& command,
-                         Lifetime lifetime) const;
+                         ChildLifetime lifetime) const;
   // Makes this process the member in this role. It must not call `member` for itself afterwards,
   // because a process loses its lock when it closes any descriptor of the file.
-  Answer<void> enlist(Role role, size_t index) const;
+  Answer<void> register_self(Role role, size_t index) const;
 
   // Fails if the member's file names a living process that does not hold the lock.
   Answer<Member> member(Role role, size_t index) const;
-  // By index.
+  // Every member in a role, by its index.
   Answer<std::map<size_t, Member>> members(Role role) const;
-  // Clients first, so that none is left to repair what is being stopped.
+  // Janitors come first, so that stopping in this order leaves none to repair the stopped nodes.
   Answer<std::vector<Member>> all_members() const;
 
  private:

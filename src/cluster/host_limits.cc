@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "directory/files.h"
+#include "base/files.h"
 #include "fabric/shm/layout.h"
 
 namespace farlist {
@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kMib = 1 << 20;
 constexpr uint64_t kNoLimit = UINT64_MAX;
 
-// What is needed besides the obvious, rounded up.
+// Overheads, rounded up.
 constexpr uint64_t kSpareFiles = 64;
 constexpr uint64_t kSpareThreads = 32;
 constexpr uint64_t kEtcdThreads = 224;

@@ -4,8 +4,8 @@
 
 #include "base/log.h"
 #include "client/connect.h"
+#include "cluster/control_block.h"
 #include "cluster/folder.h"
-#include "cluster/panel.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -24,7 +24,7 @@ constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
 bool has_ended(const Folder& folder, const Registration& registered) {
   const Answer<Member> member = folder.member(Role::kNode, registered.node.id);
   return member && member->ended() && member->named == registered.process &&
-         member->named.fate() == ProcessIdentity::Fate::kEnded;
+         member->named.state() == ProcessIdentity::State::kEnded;
 }
 
 void record_ends(const Folder& folder, ClusterDirectory& directory,
@@ -60,11 +60,11 @@ Task<> supervise(Memory& memory, Folder folder, std::unique_ptr<ClusterDirectory
 
 Answer<void> serve_as_janitor(const std::string& cluster, const Options& options,
                               std::optional<size_t> index) {
-  const Answer<Panel> panel =
-      index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(Panel::open)
-            : Panel::unshared();
-  FARLIST_TRY(panel);
-  const std::atomic<bool>& cut_off = panel->of_janitor(index.value_or(0)).cut_off;
+  const Answer<ControlBlock> control =
+      index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open)
+            : ControlBlock::unshared();
+  FARLIST_TRY(control);
+  const std::atomic<bool>& cut_off = control->of_janitor(index.value_or(0)).cut_off;
   const Answer<std::unique_ptr<Engine>> engine =
       connect_engine(cluster, options, Purpose::kUse, &cut_off);
   FARLIST_TRY(engine);

@@ -8,8 +8,9 @@
 
 namespace farlist {
 
-// Returns only if it cannot connect. A janitor holds nothing, so kill it whenever you like.
-// One that a cluster's folder counts has an `index`, by which it can be cut off.
+// Runs a janitor: a client that does the cluster's maintenance. It holds no state that others need,
+// so it may be killed at any time. Returns only if it cannot connect. A janitor that `up` started
+// has an `index`, which names its part of the control block, and it also supervises the nodes.
 Answer<void> serve_as_janitor(const std::string& cluster, const Options& options,
                               std::optional<size_t> index);
 

@@ -4,18 +4,18 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/files.h"
+#include "base/wait_until.h"
 #include "cluster/local_etcd.h"
-#include "cluster/patience.h"
 #include "cluster/stop_signals.h"
 #include "directory/etcd_store.h"
-#include "directory/files.h"
 #include "directory/location.h"
 
 namespace farlist {
 namespace {
 
 constexpr size_t kEtcdMembers = 3;
-constexpr Nanos kStartingTime = 120 * kSecond;
+constexpr Nanos kStartTimeout = 120 * kSecond;
 
 std::string last_line_of(const std::filesystem::path& log) {
   std::string text = read_file(log).value_or("");
@@ -82,12 +82,12 @@ std::vector<std::string> Launcher::own_command(const char* name) const {
 }
 
 Answer<void> Launcher::await(Role role, Starting starting,
-                             const std::function<void(Starting&)>& strike_off) const {
+                             const std::function<void(Starting&)>& remove_ready) const {
   const auto first_ended = [&] {
     return std::ranges::find_if(starting, [](const auto& one) { return !one.second.alive(); });
   };
-  const bool in_time = wait_until(kStartingTime, [&] {
-    strike_off(starting);
+  const bool in_time = wait_until(kStartTimeout, [&] {
+    remove_ready(starting);
     return starting.empty() || StopSignals::pending() || first_ended() != starting.end();
   });
   if (starting.empty()) return {};

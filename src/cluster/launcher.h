@@ -11,9 +11,10 @@ namespace farlist {
 
 class Launcher {
  public:
-  Launcher(Folder folder, Lifetime lifetime) : folder_(std::move(folder)), lifetime_(lifetime) {}
+  Launcher(Folder folder, ChildLifetime lifetime)
+      : folder_(std::move(folder)), lifetime_(lifetime) {}
 
-  // Returns the URL of its keys, once it serves.
+  // Starts a local etcd, and returns the cluster's etcd:// URL once it serves.
   Answer<std::string> start_etcd() const;
   // Returns once all of them have registered. Each must have an id.
   Answer<void> start_nodes(std::span<const NodeOptions> nodes) const;
@@ -23,12 +24,13 @@ class Launcher {
   using Starting = std::map<size_t, Process>;
 
   std::vector<std::string> own_command(const char* name) const;
-  // `strike_off` removes those that are ready. Fails if one of the others ends, and says why.
+  // Waits until `remove_ready` has emptied `starting`. Fails if a process ends before it is ready,
+  // and quotes its log.
   Answer<void> await(Role role, Starting starting,
-                     const std::function<void(Starting&)>& strike_off) const;
+                     const std::function<void(Starting&)>& remove_ready) const;
 
   Folder folder_;
-  Lifetime lifetime_;
+  ChildLifetime lifetime_;
 };
 
 }  // namespace farlist

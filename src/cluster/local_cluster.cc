@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <random>
 
+#include "base/files.h"
 #include "client/connect.h"
-#include "cluster/founding.h"
+#include "cluster/bootstrap.h"
 #include "cluster/host_limits.h"
 #include "cluster/launcher.h"
 #include "cluster/stop_signals.h"
 #include "directory/embedded_store.h"
-#include "directory/files.h"
 #include "directory/location.h"
 #include "fabric/segment.h"
 
@@ -20,10 +20,11 @@ namespace {
 
 constexpr size_t kShmNameDigits = 16;
 constexpr size_t kSecretDigits = 64;
-// Whoever restarts a process has often killed it a moment before.
-constexpr Nanos kDyingGrace = 2 * kSecond;
+// How long `restart` waits for the old process, which was often killed only a moment before.
+constexpr Nanos kExitGrace = 2 * kSecond;
 
-// In memory, so that no repair ever waits for a disk. What it describes is no more durable.
+// The store is kept in memory, so that no repair waits for a disk. It need not survive a reboot,
+// since the nodes of this machine do not either.
 std::string embedded_store_path(const std::string& shm_name) {
   return "/dev/shm/" + shm_name + ".directory";
 }
@@ -38,7 +39,7 @@ std::string random_digits(size_t count) {
 // Changes nothing unless it can end every process. Otherwise some would run on, and with their
 // files gone nobody could find them.
 Answer<void> tear_down(const Folder& folder) {
-  if (!folder.occupied()) return {};
+  if (!folder.holds_cluster()) return {};
   const Answer<std::string> shm_name = folder.shm_name();
   FARLIST_TRY(shm_name);
   const Answer<std::vector<Member>> members = folder.all_members();
@@ -53,14 +54,14 @@ Answer<void> tear_down(const Folder& folder) {
   }
   FARLIST_TRY(kill_all(processes));
   fabric::remove_shm_segment(*shm_name);
-  Panel::remove(*shm_name);
+  ControlBlock::remove(*shm_name);
   unlink(embedded_store_path(*shm_name).c_str());
-  folder.vacate();
+  folder.clear();
   return {};
 }
 
 // Clears away a cluster of which no process is left, as after a reboot.
-Answer<void> make_way(const Folder& folder) {
+Answer<void> clear_dead_cluster(const Folder& folder) {
   const Answer<std::vector<Member>> members = folder.all_members();
   FARLIST_TRY(members);
   if (!std::ranges::all_of(*members, &Member::ended)) {
@@ -87,9 +88,9 @@ Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
 
 Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
   const std::string shm_name = "farlist-" + random_digits(kShmNameDigits);
-  FARLIST_TRY(folder.occupy(shm_name));
+  FARLIST_TRY(folder.initialize(shm_name));
   FARLIST_TRY(write_private_file(folder.secret_file(), random_digits(kSecretDigits) + '\n'));
-  FARLIST_TRY(Panel::create(shm_name));
+  FARLIST_TRY(ControlBlock::create(shm_name));
   if (spec.transport == TransportKind::kShm) FARLIST_TRY(fabric::create_shm_segment(shm_name));
   FARLIST_TRY(set_up_directory(folder, spec, shm_name));
 
@@ -101,7 +102,7 @@ Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
   }
   const Launcher launcher(folder, spec.lifetime);
   FARLIST_TRY(launcher.start_nodes(nodes));
-  FARLIST_TRY(found_cluster(folder.path(), folder.secret_file()));
+  FARLIST_TRY(bootstrap_cluster(folder.path(), folder.secret_file()));
   for (size_t index = 0; index < spec.janitors; ++index) FARLIST_TRY(launcher.start_janitor(index));
   if (StopSignals::pending()) return failure("interrupted");
   return {};
@@ -113,7 +114,7 @@ Answer<void> check_ended(const Folder& folder, Role role, size_t index, std::str
   if (member->state == Member::State::kHidden) {
     return failure("{} {} is still running, in another pid namespace", kind, index);
   }
-  if (member->process.wait(kDyingGrace)) return {};
+  if (member->process.wait(kExitGrace)) return {};
   return failure("{} {} is still running, as process {}", kind, index, member->process.pid());
 }
 
@@ -147,8 +148,8 @@ Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
   FARLIST_TRY(opened);
   const Folder& folder = *opened;
   FARLIST_TRY(folder.exclusively([&]() -> Answer<void> {
-    FARLIST_TRY(make_way(folder));
-    const StopSignals held_until_tidy;
+    FARLIST_TRY(clear_dead_cluster(folder));
+    const StopSignals deferred_until_cleaned_up;
     return bring_up(folder, spec).or_else([&](const std::string&) {
       std::ignore = tear_down(folder);
     });
@@ -156,14 +157,14 @@ Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
   return open(folder.path(), spec.lifetime);
 }
 
-Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, Lifetime lifetime) {
+Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, ChildLifetime lifetime) {
   if (std::error_code error; !exists(path, error) && !error) {
     return failure("there is no cluster in {}", path.string());
   }
   const Answer<Folder> folder = Folder::open(path);
-  Answer<Panel> panel = folder.and_then(&Folder::shm_name).and_then(Panel::open);
-  FARLIST_TRY(panel);
-  return LocalCluster(*folder, std::make_shared<Panel>(std::move(*panel)), lifetime);
+  Answer<ControlBlock> control = folder.and_then(&Folder::shm_name).and_then(ControlBlock::open);
+  FARLIST_TRY(control);
+  return LocalCluster(*folder, std::make_shared<ControlBlock>(std::move(*control)), lifetime);
 }
 
 Answer<void> LocalCluster::stop(const std::filesystem::path& path) {
@@ -172,7 +173,8 @@ Answer<void> LocalCluster::stop(const std::filesystem::path& path) {
   return folder->exclusively([&] { return tear_down(*folder); });
 }
 
-// The directory has pids too, but each is as its node saw it, and any user can write a local etcd.
+// The pids come from the folder. Those in the directory may belong to another pid namespace, and
+// any user can write a local etcd.
 Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
   const Answer<std::vector<NodeInfo>> known =
       open_directory(address()).and_then([](const auto& directory) { return directory->nodes(); });
@@ -218,16 +220,16 @@ Answer<void> LocalCluster::restart_janitor(size_t index) const {
 }
 
 NodeCounters LocalCluster::counters(NodeId node) const {
-  const fabric::ServerCounters& served = panel_->of(node).counters;
+  const fabric::ServerCounters& served = control_->of_node(node).counters;
   return {served.messages.load(), served.verbs.load()};
 }
 
 void LocalCluster::set_node_cut_off(NodeId node, bool cut_off) const {
-  panel_->of(node).cut_off = cut_off;
+  control_->of_node(node).cut_off = cut_off;
 }
 
 void LocalCluster::set_janitor_cut_off(size_t index, bool cut_off) const {
-  panel_->of_janitor(index).cut_off = cut_off;
+  control_->of_janitor(index).cut_off = cut_off;
 }
 
 }  // namespace farlist

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cluster/cluster_spec.h"
+#include "cluster/control_block.h"
 #include "cluster/folder.h"
-#include "cluster/panel.h"
 #include "cluster/process.h"
 
 namespace farlist {
@@ -25,22 +25,22 @@ struct NodeCounters {
   uint64_t verbs = 0;
 };
 
-// All state is in the folder, so any process may open the cluster and act on it. Nothing stops
-// when this object goes.
+// All state is in the folder, so any process may open the cluster and act on it. Destroying this
+// object stops nothing.
 class LocalCluster {
  public:
   // Returns once the cluster serves. Checks the spec and the host's limits first, and leaves no
   // process or shared memory behind if it fails. This process must be the farlist program.
   static Answer<LocalCluster> start(const std::filesystem::path& path, const ClusterSpec& spec);
   static Answer<LocalCluster> open(const std::filesystem::path& path,
-                                   Lifetime lifetime = Lifetime::kDetached);
+                                   ChildLifetime lifetime = ChildLifetime::kDetached);
 
   // Ends every process and frees the shared memory. Only the logs stay. Works whatever state the
   // cluster is in, unless some of its processes are hidden from this one.
   static Answer<void> stop(const std::filesystem::path& path);
   Answer<void> stop() const { return stop(folder_.path()); }
 
-  // For AsyncClient::connect, `survey` and --cluster.
+  // For AsyncClient::connect, StatusReader and --cluster.
   std::string address() const { return folder_.path(); }
 
   // Ascending by id. In a cluster that nobody has added to, the id is the index.
@@ -63,12 +63,12 @@ class LocalCluster {
   void set_janitor_cut_off(size_t index, bool cut_off) const;
 
  private:
-  LocalCluster(Folder folder, std::shared_ptr<Panel> panel, Lifetime lifetime)
-      : folder_(std::move(folder)), panel_(std::move(panel)), lifetime_(lifetime) {}
+  LocalCluster(Folder folder, std::shared_ptr<ControlBlock> control, ChildLifetime lifetime)
+      : folder_(std::move(folder)), control_(std::move(control)), lifetime_(lifetime) {}
 
   Folder folder_;
-  std::shared_ptr<Panel> panel_;
-  Lifetime lifetime_;  // Of the processes that this object starts.
+  std::shared_ptr<ControlBlock> control_;
+  ChildLifetime lifetime_;  // Of the processes that this object starts.
 };
 
 }  // namespace farlist

@@ -46,8 +46,9 @@ Answer<EtcdPlan> plan_local_etcd(const std::filesystem::path& folder, size_t mem
   const auto clients = std::span(*for_clients_and_peers).first(members);
   const auto peers = std::span(*for_clients_and_peers).last(members);
 
-  std::vector<std::string> roll;
-  for (size_t i = 0; i < members; ++i) roll.push_back(fmt::format("e{}=http://{}", i, peers[i]));
+  std::vector<std::string> initial_cluster;
+  for (size_t i = 0; i < members; ++i)
+    initial_cluster.push_back(fmt::format("e{}=http://{}", i, peers[i]));
 
   EtcdPlan plan{.url = fmt::format("etcd://{}/local", fmt::join(clients, ","))};
   for (size_t i = 0; i < members; ++i) {
@@ -59,7 +60,7 @@ Answer<EtcdPlan> plan_local_etcd(const std::filesystem::path& folder, size_t mem
         "--advertise-client-urls=http://" + clients[i],
         "--listen-peer-urls=http://" + peers[i],
         "--initial-advertise-peer-urls=http://" + peers[i],
-        fmt::format("--initial-cluster={}", fmt::join(roll, ",")),
+        fmt::format("--initial-cluster={}", fmt::join(initial_cluster, ",")),
         "--auto-compaction-retention=1",  // Hours. Nothing reads old revisions.
         "--logger=zap",
         "--log-level=warn",

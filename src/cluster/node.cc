@@ -33,7 +33,7 @@ Answer<fabric::TcpServerSettings> tcp_settings(const NodeOptions& options,
   });
 }
 
-// Empty unless it is known before listening.
+// The node's endpoint, or an empty string if the kernel is yet to choose the port.
 std::string fixed_endpoint(const fabric::TcpServerSettings& tcp) {
   if (tcp.port == 0) return "";
   const std::string& host = tcp.advertised_host.empty() ? tcp.host : tcp.advertised_host;
@@ -53,11 +53,12 @@ Answer<NodeId> choose_id(ClusterDirectory& directory, const Registration& reserv
   return directory.add_node(reservation);
 }
 
-// Asks over the network, since the process may be on any host. One that is paused or cut off looks
-// dead, and is superseded. On shm, the segment itself admits one server for each node.
-Answer<void> check_vacant(ClusterDirectory& directory, const ClusterSettings& settings, NodeId id,
-                          const std::string& secret) {
-  constexpr Nanos kPatience = 2 * kSecond;
+// Fails if an earlier process still serves as node `id`. This asks over the network, since that
+// process may be on any host. One that is paused or cut off looks dead, and is superseded. On shm,
+// the segment itself admits one server for each node.
+Answer<void> check_not_running(ClusterDirectory& directory, const ClusterSettings& settings,
+                               NodeId id, const std::string& secret) {
+  constexpr Nanos kTimeout = 2 * kSecond;
   if (settings.transport != TransportKind::kTcp) return {};
   const Answer<std::optional<Registration>> last = directory.registration(id);
   FARLIST_TRY(last);
@@ -66,10 +67,11 @@ Answer<void> check_vacant(ClusterDirectory& directory, const ClusterSettings& se
   const auto transport = fabric::make_tcp_transport(settings.cluster_id, secret);
   FARLIST_TRY(transport);
   (*transport)->set_endpoint(id, holder.peer());
-  if (fabric::ping_all(**transport, {&id, 1}, kPatience) != 0) {
+  if (fabric::ping_all(**transport, {&id, 1}, kTimeout) != 0) {
     return failure("node {} is still running, at {}", id, holder.endpoint);
   }
-  // Else a newcomer with a wrong secret would supersede a sound node.
+  // A refused secret also shows that the node lives. Otherwise a newcomer with a wrong secret would
+  // supersede a healthy node.
   if (const auto refusal = (*transport)->refusal(id);
       refusal && fabric::is_about_secret(*refusal)) {
     return failure("node {} is still running, at {}, and {}", id, holder.endpoint,
@@ -117,10 +119,11 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
 
   const bool in_folder = !location->folder().empty();
   Answer<fabric::NodeMemory> memory = make_memory(options.memory_mib, settings->region_bytes);
-  Answer<Panel> panel = in_folder ? Panel::open(settings->shm_name) : Panel::unshared();
+  Answer<ControlBlock> control =
+      in_folder ? ControlBlock::open(settings->shm_name) : ControlBlock::unshared();
   FARLIST_TRY(memory);
-  FARLIST_TRY(panel);
-  auto node = std::make_unique<Node>(std::move(*memory), std::move(*panel));
+  FARLIST_TRY(control);
+  auto node = std::make_unique<Node>(std::move(*memory), std::move(*control));
 
   const ProcessIdentity self = ProcessIdentity::of(getpid());
   NodeInfo& info = node->info_;
@@ -130,7 +133,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   const Answer<NodeId> id = options.id ? *options.id : choose_id(**directory, {info, self});
   FARLIST_TRY(id);
   info.id = *id;
-  FARLIST_TRY(check_vacant(**directory, *settings, *id, tcp->secret));
+  FARLIST_TRY(check_not_running(**directory, *settings, *id, tcp->secret));
   tcp->relay = {settings->relay_columns, make_locator(*location)};
 
   // Serving comes first, so that a start that fails supersedes nobody. No client can reach this
@@ -139,7 +142,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
   FARLIST_TRY((*directory)->put_node({info, self}));
   if (in_folder) {
     FARLIST_TRY(Folder::open(location->folder()).and_then([&](const Folder& folder) {
-      return folder.enlist(Role::kNode, *id);
+      return folder.register_self(Role::kNode, *id);
     }));
   }
   log::info("Node {} of machine {} serves {} regions at {}, as incarnation {:016x}.", info.id,
@@ -151,7 +154,7 @@ Answer<std::unique_ptr<Node>> Node::join(const NodeOptions& options) {
 Answer<void> Node::run(ClusterDirectory& directory, const StopSignals& stop) {
   log::RateLimit roll_call_lines;
   while (!stop.take_within(RollCall::kAnswerPeriod)) {
-    if (panel_.of(info_.id).cut_off) continue;
+    if (control_.of_node(info_.id).cut_off) continue;
     const Answer<NodeInfo> record = directory.node(info_.id);
     if (!record) continue;
     if (record->incarnation != info_.incarnation) {
@@ -178,14 +181,14 @@ Answer<void> Node::run(ClusterDirectory& directory, const StopSignals& stop) {
 }
 
 Answer<void> Node::serve(const ClusterSettings& settings, fabric::TcpServerSettings tcp) {
-  Instruments& instruments = panel_.of(info_.id);
+  ProcessControl& own = control_.of_node(info_.id);
   const fabric::Identity identity = info_.peer().identity(settings.cluster_id, info_.id);
   tcp.identity = identity;
-  tcp.cut_off = &instruments.cut_off;
+  tcp.cut_off = &own.cut_off;
   auto server = settings.transport == TransportKind::kTcp
-                    ? fabric::start_tcp_server(tcp, memory_, instruments.counters)
+                    ? fabric::start_tcp_server(tcp, memory_, own.counters)
                     : fabric::start_shm_server({settings.shm_name, identity, settings.latency},
-                                               memory_, instruments.counters);
+                                               memory_, own.counters);
   FARLIST_TRY(server);
   server_ = std::move(*server);
   info_.endpoint = server_->endpoint();

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cluster/cluster_spec.h"
-#include "cluster/panel.h"
+#include "cluster/control_block.h"
 #include "cluster/stop_signals.h"
 #include "fabric/memory.h"
 #include "fabric/server.h"
@@ -20,19 +20,19 @@ struct NodeOptions {
   std::optional<NodeId> id;
   uint32_t memory_mib = kDefaultMemoryMib;
   std::string listen = "127.0.0.1:0";  // HOST:PORT. Port 0 is any that is free.
-  std::string advertised_host;         // Under which clients reach it, if not the host above.
+  std::string advertised_host;         // The host for clients, if it is not that of `listen`.
   std::string secret_file;
 };
 
-// Serves until it is destroyed. It starts empty, and so answers for nothing until a client has
-// given it fresh copies: no region has any home's key.
+// Serves until it is destroyed. It starts empty. No region then has any home's fence key, so it
+// refuses every access to a home until a client has given it a fresh copy.
 class Node {
  public:
   // Requires that the cluster has its settings.
   static Answer<std::unique_ptr<Node>> join(const NodeOptions& options);
 
-  Node(fabric::NodeMemory memory, Panel panel)
-      : memory_(std::move(memory)), panel_(std::move(panel)) {}
+  Node(fabric::NodeMemory memory, ControlBlock control)
+      : memory_(std::move(memory)), control_(std::move(control)) {}
 
   const NodeInfo& info() const { return info_; }
 
@@ -45,7 +45,7 @@ class Node {
 
   NodeInfo info_;
   fabric::NodeMemory memory_;
-  Panel panel_;
+  ControlBlock control_;
   std::unique_ptr<fabric::Server> server_;
 };
 

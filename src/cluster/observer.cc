@@ -8,19 +8,20 @@
 namespace farlist {
 namespace {
 
-// A busy node must not show as down, so one that is not known to be stopped gets this long.
-constexpr Nanos kPatience = kSecond;
-constexpr Nanos kPauseBetweenAskings = 20 * kMillisecond;
+// How long to wait for a node. It is generous, so that a busy node does not show as down.
+constexpr Nanos kTimeout = kSecond;
+constexpr Nanos kRetryPause = 20 * kMillisecond;
 constexpr int kTries = 4;
 constexpr size_t kHomesAtOnce = 4;
 constexpr uint32_t kClaimsInChain = 1024;
 constexpr size_t kSlotsInChain = 128;
 
-// Spares the wait for a node that /proc shows to be silent. It is asked only about a cluster in a
-// folder, because virtual machines that were cloned while running take each other for one host.
+// False if /proc shows that the node's process has ended or is stopped, which saves waiting for it.
+// Use it only for a cluster in a folder: virtual machines that were cloned while running share a
+// boot id, and would look up each other's pids.
 bool may_answer(const Registration& node) {
-  const ProcessIdentity::Fate fate = node.process.fate();
-  return fate != ProcessIdentity::Fate::kEnded && fate != ProcessIdentity::Fate::kStopped;
+  const ProcessIdentity::State state = node.process.state();
+  return state != ProcessIdentity::State::kEnded && state != ProcessIdentity::State::kStopped;
 }
 
 }  // namespace
@@ -35,8 +36,8 @@ Answer<Observer> Observer::connect(const std::string& cluster, const std::string
   return Observer(std::move(*engine), std::move(*directory), !location->folder().empty());
 }
 
-Answer<size_t> Observer::tour(const Visit& visit) {
-  FARLIST_TRY(take_stock());
+Answer<size_t> Observer::for_each_home(const Visit& visit) {
+  FARLIST_TRY(refresh());
   std::vector<HomeId> due(homes().count());
   std::iota(due.begin(), due.end(), 0);
   size_t unreadable = 0;
@@ -46,7 +47,7 @@ Answer<size_t> Observer::tour(const Visit& visit) {
         due, [&](HomeId home) { return !copies(home).primary && !copies(home).mirror; });
     engine_->run(visit_all(visit, due));
     if (due.empty() || tries == kTries) return unreadable + due.size();
-    FARLIST_TRY(take_stock());
+    FARLIST_TRY(refresh());
   }
 }
 
@@ -68,30 +69,30 @@ Task<> Observer::visit_some(const Visit& visit, std::vector<HomeId>& due,
   }
 }
 
-Answer<void> Observer::take_stock() {
+Answer<void> Observer::refresh() {
   Answer<std::vector<Registration>> registered = directory_->registrations();
   FARLIST_TRY(registered);
   nodes_ = std::move(*registered);
   std::erase_if(nodes_, [](const Registration& one) { return one.node.regions == 0; });
   if (!engine_->run(engine_->memory().homes().reload())) return failure("{}", homes().last_error());
 
-  std::vector<NodeInfo> worth_asking;
+  std::vector<NodeInfo> candidates;
   for (const Registration& one : nodes_) {
-    if (!on_this_host_ || may_answer(one)) worth_asking.push_back(one.node);
+    if (!on_this_host_ || may_answer(one)) candidates.push_back(one.node);
   }
-  engine_->run(ask_for_keys(std::move(worth_asking)));
+  engine_->run(read_fence_keys(std::move(candidates)));
   return {};
 }
 
-Task<> Observer::ask_for_keys(std::vector<NodeInfo> nodes) {
+Task<> Observer::read_fence_keys(std::vector<NodeInfo> nodes) {
   Scheduler& scheduler = engine_->scheduler();
   keys_.assign(Site::kNowhere + 1, {});
-  for (const Nanos until = scheduler.active_time() + kPatience;;) {
+  for (const Nanos until = scheduler.active_time() + kTimeout;;) {
     std::vector<Inventory> answered = co_await engine_->memory().regions().inventory(nodes);
     for (Inventory& one : answered) keys_[one.node.id] = std::move(one.keys);
     std::erase_if(nodes, [this](const NodeInfo& node) { return answers(node.id); });
     if (nodes.empty() || scheduler.active_time() > until) co_return;
-    co_await scheduler.sleep(kPauseBetweenAskings);
+    co_await scheduler.sleep(kRetryPause);
   }
 }
 
@@ -100,8 +101,9 @@ Copies Observer::copies(HomeId home) const {
   return {copy_at(route.at.primary, route), copy_at(route.at.mirror, route)};
 }
 
-// A copy that the directory names is whole, even before it is opened. But its node may have
-// restarted since, and then the key is another.
+// Returns the copy at `site`, if the region's fence key shows that it still holds the home. A copy
+// that the directory names is complete, even before it is opened to clients. But its node may have
+// restarted empty since.
 std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
   if (site.region >= keys_[site.node].size()) return std::nullopt;
   const FenceKey key = keys_[site.node][site.region];
@@ -111,7 +113,7 @@ std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
   return Copy{site, key};
 }
 
-Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t step) {
+Task<std::optional<SlotSample>> Observer::read(Copy copy, uint32_t first, uint32_t step) {
   const uint32_t count = (range().end - first + step - 1) / step;
   const uint32_t stride = step * range().stride;
   const uint32_t start = first * range().stride + Slot::kClaimWord * kWordBytes;
@@ -124,24 +126,24 @@ Task<std::optional<Reading>> Observer::read(Copy copy, uint32_t first, uint32_t 
   bool served = co_await batch.run();
   if (!served) co_return std::nullopt;
 
-  Reading reading;
+  SlotSample sample;
   const Pointer catalogue_head(copy.key.home(), Geometry::kCatalogueSlot, 0);
-  if (is_catalogue_head(catalogue_head)) reading.held.push_back({.self = catalogue_head});
+  if (is_catalogue_head(catalogue_head)) sample.held.push_back({.self = catalogue_head});
   for (uint32_t i = 0; i < count; ++i) {
     const Claim claim(claims[i]);
     if (claim.held()) {
-      reading.held.push_back(
+      sample.held.push_back(
           {.self = Pointer(copy.key.home(), first + i * step, claim.generation())});
     } else {
-      ++(claim.free(batch.min_era()) ? reading.free : reading.stamped);
+      ++(claim.free(batch.min_era()) ? sample.free : sample.retired);
     }
   }
-  served = co_await fill_in(copy, reading.held);
+  served = co_await read_slots(copy, sample.held);
   if (!served) co_return std::nullopt;
-  co_return reading;
+  co_return sample;
 }
 
-Task<bool> Observer::fill_in(Copy copy, std::span<Slot> slots) {
+Task<bool> Observer::read_slots(Copy copy, std::span<Slot> slots) {
   std::vector<uint64_t> words(slots.size() * Slot::kWords);
   Batch batch(engine_->memory().batcher());
   for (size_t done = 0; done < slots.size(); done += kSlotsInChain) {

@@ -1,6 +1,6 @@
-// A client that only looks. It reads whichever copy of a home it can find, under whatever key that
-// has, so it needs no repair and starts none. What it sees is no snapshot, and no ground for a
-// change.
+// A read-only client, for `status` and `check`. It reads whichever copy of a home it can find,
+// under the fence key that the copy has, so it needs no repair and starts none. What it reads is
+// not a snapshot and may be stale, so no change to memory may rely on it.
 #pragma once
 
 #include <functional>
@@ -19,9 +19,10 @@ struct Copies {
   std::optional<Copy> mirror;
 };
 
-struct Reading {
+// Some or all of one copy's slots: how many are free or wait for reuse, and those in use.
+struct SlotSample {
   uint32_t free = 0;
-  uint32_t stamped = 0;
+  uint32_t retired = 0;
   std::vector<Slot> held;  // With the head of the catalogue's part, if the home has one.
 };
 
@@ -31,18 +32,18 @@ constexpr bool is_catalogue_head(Pointer slot) {
 
 class Observer {
  public:
-  // Reads one home. False: a copy has moved or fallen silent, and the visit is to be made again.
+  // Reads one home. Returns false, to be retried, if a copy has moved or did not answer.
   using Visit = std::function<Task<bool>(HomeId)>;
 
   static Answer<Observer> connect(const std::string& cluster, const std::string& secret_file);
 
   // Finds out which nodes answer, and what their regions hold.
-  Answer<void> take_stock();
-  // Takes stock of the nodes and visits each home that has a copy. Returns how many homes, not
+  Answer<void> refresh();
+  // Refreshes, and then visits each home that has a copy. Returns how many homes, not
   // counting lost ones, could not be read.
-  Answer<size_t> tour(const Visit& visit);
+  Answer<size_t> for_each_home(const Visit& visit);
 
-  // As of the last tour.
+  // These describe the cluster as of the last refresh.
   const std::vector<Registration>& nodes() const { return nodes_; }
   bool answers(NodeId node) const { return !keys_[node].empty(); }
   std::optional<fabric::Refusal> refusal(NodeId node) const {
@@ -51,8 +52,9 @@ class Observer {
   const Homes& homes() const { return engine_->memory().homes(); }
   Copies copies(HomeId home) const;
 
-  // Every `step`-th slot from `first` on, in two round trips: the claims, then the slots in use.
-  Task<std::optional<Reading>> read(Copy copy, uint32_t first, uint32_t step);
+  // Reads every `step`-th slot from `first` on, in two round trips: the claims, then the slots in
+  // use.
+  Task<std::optional<SlotSample>> read(Copy copy, uint32_t first, uint32_t step);
 
   const BlockRange& range() const { return engine_->memory().geometry().slots(); }
   Random& random() const { return engine_->memory().random(); }
@@ -62,9 +64,9 @@ class Observer {
            bool on_this_host)
       : engine_(std::move(engine)), directory_(std::move(directory)), on_this_host_(on_this_host) {}
 
-  Task<> ask_for_keys(std::vector<NodeInfo> nodes);
+  Task<> read_fence_keys(std::vector<NodeInfo> nodes);
   std::optional<Copy> copy_at(Site site, const Route& route) const;
-  Task<bool> fill_in(Copy copy, std::span<Slot> slots);
+  Task<bool> read_slots(Copy copy, std::span<Slot> slots);
   Task<> visit_all(const Visit& visit, std::vector<HomeId>& homes);
   Task<> visit_some(const Visit& visit, std::vector<HomeId>& due, std::vector<HomeId>& failed);
 
@@ -72,7 +74,7 @@ class Observer {
   std::unique_ptr<ClusterDirectory> directory_;
   bool on_this_host_;
   std::vector<Registration> nodes_;
-  std::vector<std::vector<FenceKey>> keys_;  // By node and region. None, of a silent node.
+  std::vector<std::vector<FenceKey>> keys_;  // By node and region. Empty if it is silent.
 };
 
 }  // namespace farlist

@@ -12,7 +12,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "cluster/patience.h"
+#include "base/wait_until.h"
 #include "farlist/log.h"
 
 namespace farlist {
@@ -21,28 +21,29 @@ namespace {
 constexpr int kCouldNotRun = 127;  // As shells have it.
 constexpr int kSignalled = 128;
 constexpr int kLockFile = STDERR_FILENO + 1;  // Its descriptor in a child.
-constexpr Nanos kDyingTime = 30 * kSecond;    // Giving back gigabytes on a busy machine is slow.
+constexpr Nanos kExitTimeout = 30 * kSecond;  // Giving back gigabytes on a busy machine is slow.
 
-// Calls only what is safe between fork and exec.
-void part_from(pid_t parent, Lifetime lifetime) {
+// Gives a new child its own process group, its lifetime and default signal handling. Calls only
+// what is safe between fork and exec.
+void set_up_child(pid_t parent, ChildLifetime lifetime) {
   // Not a session of its own: the kernel schedules each session as a group, and processes that wait
   // by yielding to each other are then many times slower.
   setpgid(0, 0);
-  if (lifetime == Lifetime::kTied) {
+  if (lifetime == ChildLifetime::kTied) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) _exit(kCouldNotRun);  // It ended before the line above.
   }
   for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
-  if (lifetime == Lifetime::kDetached) std::signal(SIGHUP, SIG_IGN);
+  if (lifetime == ChildLifetime::kDetached) std::signal(SIGHUP, SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
 }
 
 template <typename Body>
-Answer<Process> start_child(Lifetime lifetime, const Body& body) {
+Answer<Process> start_child(ChildLifetime lifetime, const Body& body) {
   const pid_t parent = getpid();
-  if (ProcessIdentity::of(parent).fate() == ProcessIdentity::Fate::kUnknown) {
+  if (ProcessIdentity::of(parent).state() == ProcessIdentity::State::kUnknown) {
     return failure(
         "cannot watch the processes that this would start, because /proc is missing or "
         "belongs to another pid namespace; `unshare` needs --mount-proc");
@@ -50,14 +51,15 @@ Answer<Process> start_child(Lifetime lifetime, const Body& body) {
   const pid_t child = ::fork();
   if (child < 0) return system_failure("cannot start a process");
   if (child > 0) return Process(ProcessIdentity::of(child));
-  part_from(parent, lifetime);
+  set_up_child(parent, lifetime);
   _exit(body());
 }
 
 }  // namespace
 
 Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log, Lifetime lifetime, int lock_file) {
+                               const std::filesystem::path& log, ChildLifetime lifetime,
+                               int lock_file) {
   const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   if (output < 0) return system_failure("cannot open {}", log.string());
   const absl::Cleanup closer = [output] { close(output); };
@@ -75,7 +77,7 @@ Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
     if (lock_file >= 0 && (dup2(lock_file, kLockFile) < 0 || fcntl(kLockFile, F_SETFD, 0) != 0)) {
       return kCouldNotRun;
     }
-    // Else whoever reads a pipe of our starter's would wait for ever.
+    // Close inherited files, or the reader of a pipe of the parent's would never see its end.
     closefrom(lock_file >= 0 ? kLockFile + 1 : kLockFile);
     // Only now, since closing another descriptor of the file would release the lock.
     if (lock_file >= 0 && !take_lock(kLockFile)) return kCouldNotRun;
@@ -86,8 +88,8 @@ Answer<Process> Process::spawn(const std::vector<std::string>& arguments,
 }
 
 Answer<Process> Process::fork(const std::function<int()>& body) {
-  std::fflush(nullptr);  // Else both would print what is buffered.
-  return start_child(Lifetime::kTied, [&] {
+  std::fflush(nullptr);  // Otherwise both processes would print what is buffered.
+  return start_child(ChildLifetime::kTied, [&] {
     const int status = body();
     flush_log();
     std::fflush(nullptr);
@@ -96,8 +98,8 @@ Answer<Process> Process::fork(const std::function<int()>& body) {
 }
 
 bool Process::alive() const {
-  const ProcessIdentity::Fate fate = identity_.fate();
-  return fate == ProcessIdentity::Fate::kRunning || fate == ProcessIdentity::Fate::kStopped;
+  const ProcessIdentity::State state = identity_.state();
+  return state == ProcessIdentity::State::kRunning || state == ProcessIdentity::State::kStopped;
 }
 
 void Process::signal(int number) const {
@@ -131,7 +133,7 @@ std::optional<pid_t> lock_holder(int file) {
 Answer<void> kill_all(const std::vector<Process>& processes) {
   for (const Process& process : processes) process.signal(SIGKILL);
   for (const Process& process : processes) {
-    if (!process.wait(kDyingTime)) return failure("process {} would not end", process.pid());
+    if (!process.wait(kExitTimeout)) return failure("process {} would not end", process.pid());
   }
   return {};
 }

@@ -12,7 +12,7 @@
 
 namespace farlist {
 
-enum class Lifetime : uint8_t {
+enum class ChildLifetime : uint8_t {
   kDetached,  // It runs on when its starter ends.
   kTied,      // It is killed when the thread that started it ends, however that ends.
 };
@@ -25,7 +25,7 @@ class Process {
   // other open file. If `lock_file` is a descriptor, the child keeps that file open too, and holds
   // its lock from soon after it starts until it ends.
   static Answer<Process> spawn(const std::vector<std::string>& arguments,
-                               const std::filesystem::path& log, Lifetime lifetime,
+                               const std::filesystem::path& log, ChildLifetime lifetime,
                                int lock_file = -1);
   // Runs `body` in a tied copy of this process, which exits with what it returns and runs no
   // destructors. Requires that this process has no other thread than the log's.

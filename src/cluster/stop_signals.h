@@ -8,8 +8,8 @@
 
 namespace farlist {
 
-// While one lives, Ctrl-C and its like are held back, in this thread and those that it starts. Any
-// that nobody has taken is delivered when it goes.
+// Blocks SIGINT and SIGTERM during its lifetime, in this thread and in those that the thread
+// starts. A signal that nobody has taken by then is delivered on destruction.
 class StopSignals {
  public:
   StopSignals() {
@@ -28,7 +28,7 @@ class StopSignals {
                                [&](int number) { return sigismember(&pending, number) == 1; });
   }
 
-  // Sleeps until one comes, and takes it.
+  // Waits for a signal, and consumes it.
   void take() const {
     int number = 0;
     sigwait(&held_, &number);

@@ -7,12 +7,10 @@ add_library(farlist_directory STATIC
   embedded_store.cc
   etcd_client.cc
   etcd_store.cc
-  files.cc
   location.cc
   process_identity.cc
   records.cc
-  runners.cc
-  trust.cc)
+  runners.cc)
 target_link_libraries(farlist_directory
   PUBLIC farlist_base
   PRIVATE absl::cleanup absl::strings nlohmann_json::nlohmann_json PkgConfig::httplib)

@@ -8,7 +8,7 @@
 namespace farlist {
 namespace {
 
-// Puts what `change` makes of a key's record, beginning again if somebody else gets in between.
+// A read-modify-write of one key, which retries if another writer gets in between.
 template <typename Change>
 Answer<void> update(Store& store, std::string_view key, const Change& change) {
   for (Answer<Record> held = store.get(key);;) {
@@ -89,10 +89,10 @@ Answer<ClusterSettings> ClusterDirectory::propose(const ClusterSettings& setting
       .and_then(records::decode_settings);
 }
 
-Answer<void> ClusterDirectory::declare_founded() {
+Answer<void> ClusterDirectory::mark_bootstrapped() {
   return update(*store_, records::kSettingsKey, [](const Record& record) {
     return records::decode_settings(record).map([](ClusterSettings settings) {
-      settings.founded = true;
+      settings.bootstrapped = true;
       return records::encode(settings);
     });
   });
@@ -144,7 +144,7 @@ Answer<NodeInfo> ClusterDirectory::call(const NodeInfo& seen) {
 Answer<NodeId> ClusterDirectory::add_node(const Registration& newcomer) {
   const Answer<std::vector<Registration>> known = registrations();
   FARLIST_TRY(known);
-  const std::string value = records::encode(newcomer);  // Nobody else's, as it names the process.
+  const std::string value = records::encode(newcomer);  // Unique, since it names the process.
   for (NodeId id = 0; id < fabric::kMaxNodes; ++id) {
     if (std::ranges::binary_search(*known, id, {}, id_of)) continue;
     const Answer<Record> held = store_->put(records::node_key(id), value, 0);

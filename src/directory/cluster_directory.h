@@ -1,9 +1,9 @@
 // The directory, and all else that a cluster's processes must agree on, as records in a store.
 // Values are text, so that an operator can read them with etcdctl.
 //
-//   settings   six fields that turn away programs from before versions; layout version,
-//              wire version, cluster id, transport, region bytes, latency, shared memory, founded,
-//              relay columns
+//   settings   six fields that make farlist 0.1.0 fail (see records.cc); layout version,
+//              wire version, cluster id, transport, region bytes, latency, shared memory,
+//              bootstrapped, relay columns
 //   node/ID    machine, endpoint, incarnation, regions, draining, process, missed calls, ended
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
@@ -27,18 +27,19 @@ constexpr std::string_view name_of(TransportKind transport) {
 struct ClusterSettings {
   TransportKind transport = TransportKind::kTcp;
   uint32_t region_bytes = 0;
-  Nanos latency = 0;         // Injected into each reply on shm.
-  std::string shm_name;      // With which the names of a local cluster's shared memory begin.
-  bool founded = false;      // The first homes exist, so clients may connect.
-  NodeId relay_columns = 0;  // Of the grid in which nodes relay, on tcp. Zero: they do not.
+  Nanos latency = 0;          // Injected into each reply on shm.
+  std::string shm_name;       // The prefix of a local cluster's files in /dev/shm.
+  bool bootstrapped = false;  // The first homes exist, so clients may connect.
+  NodeId relay_columns = 0;   // The width of the relay grid on tcp. Zero: no relaying.
   fabric::ClusterId cluster_id = 0;
-  // Of the program that proposed the settings. Zero: it was from before there were versions.
+  // The versions of the program that proposed the settings. They are zero for farlist 0.1.0.
   uint32_t layout_version = 0;
   uint32_t wire_version = 0;
 
   bool operator==(const ClusterSettings&) const = default;
 };
 
+// A node's record in the directory, with the process that wrote it, as that process saw itself.
 struct Registration {
   NodeInfo node;
   ProcessIdentity process;
@@ -55,25 +56,26 @@ class ClusterDirectory final : public Directory {
   Answer<Placement> placement(HomeId home) override;
   Answer<Placement> advance(HomeId home, const Placement& next) override;
 
-  // Nothing, until somebody has proposed some.
+  // Empty until somebody has proposed settings.
   Answer<std::optional<ClusterSettings>> settings();
-  // Fails instead.
+  // The same, but fails if there are none.
   Answer<ClusterSettings> required_settings();
-  // The first proposal stands for ever. Returns it.
+  // Stores `settings` unless there are some already, and returns those that are stored.
   Answer<ClusterSettings> propose(const ClusterSettings& settings);
-  Answer<void> declare_founded();
+  Answer<void> mark_bootstrapped();
 
-  // Ascending by id, like `nodes`. There may be gaps. One without regions only reserves its id for
-  // a node that is starting, and `nodes` leaves it out.
+  // Ascending by id, like `nodes`. There may be gaps. A registration without regions only reserves
+  // its id for a node that is starting, and `nodes` leaves it out.
   Answer<std::vector<Registration>> registrations();
   Answer<std::optional<Registration>> registration(NodeId node);
   // Registers a node under the least id that nobody has had, and returns that id.
   Answer<NodeId> add_node(const Registration& newcomer);
-  // Registers a node under its own id. If it has been here before, it keeps its draining flag, and
-  // must keep its machine and its regions, on which the placements rely.
+  // Registers a node under its own id. If that id was registered before, it keeps its draining
+  // flag, and must keep its machine and its regions, on which the placements rely.
   Answer<void> put_node(Registration successor);
   Answer<void> set_draining(NodeId node, bool draining);
-  // These two do nothing if another process has registered as the node since `seen` was read.
+  // `answer_roll_call` resets the missed calls, and `declare_ended` records that the process is
+  // gone. Both do nothing if another process has registered as the node since `seen` was read.
   Answer<void> answer_roll_call(const NodeInfo& seen);
   Answer<void> declare_ended(const NodeInfo& seen);
 

@@ -1,5 +1,7 @@
-// The directory says which nodes exist and where each home's two copies are. It is off the data
-// path: clients load it when they connect, and visit it again only to repair.
+// The directory says which nodes exist and where each home's two copies are. A home is the unit of
+// replication: a piece of memory with a primary copy on one machine and a mirror on another. The
+// directory is off the data path: clients load it when they connect, and visit it again only to
+// repair.
 #pragma once
 
 #include <cstdint>
@@ -32,12 +34,13 @@ struct Site {
   constexpr bool operator==(const Site&) const = default;
 };
 
-// Where a home is during one epoch. Without a mirror it takes no writes; without either it is lost.
+// Where a home's copies are during one epoch, which is a version of its placement. Without a mirror
+// it takes no writes; without either it is lost.
 struct Placement {
   uint32_t epoch = 0;  // Zero: the home does not exist. Rises by one with each change.
   Site primary;
   Site mirror;
-  uint32_t nonce = 0;  // Under which this epoch's fresh regions were claimed.
+  uint32_t nonce = 0;  // Identifies the claim on this epoch's new regions.
 
   constexpr bool lost() const { return epoch != 0 && !primary.exists(); }
   constexpr bool operator==(const Placement&) const = default;
@@ -45,16 +48,17 @@ struct Placement {
 
 struct NodeInfo {
   NodeId id = 0;
-  std::string machine;   // What fails together.
+  std::string machine;   // The failure domain: nodes of one machine fail together.
   std::string endpoint;  // Where it listens.
   uint32_t regions = 0;
-  bool draining = false;                // Is to be emptied, and given nothing new.
-  fabric::Incarnation incarnation = 0;  // Of the process that last registered as this node.
+  bool draining = false;                // Its copies are to move away.
+  fabric::Incarnation incarnation = 0;  // Identifies the latest process of this node.
 
-  // The roll call: see mirror/roll_call.h. The node answers by setting this to zero.
+  // A client that cannot reach the node raises this, and a living node sets it back to zero. That
+  // exchange is the roll call (mirror/roll_call.h).
   uint32_t missed_calls = 0;
   bool ended = false;     // That process is known to have ended, and its memory with it.
-  uint64_t revision = 0;  // Of this record. Rises with each change.
+  uint64_t revision = 0;  // Rises with each change of this record.
 
   fabric::Peer peer() const { return {endpoint, machine, incarnation}; }
 };
@@ -93,7 +97,7 @@ struct fmt::formatter<farlist::Site> : fmt::formatter<fmt::string_view> {
 
 namespace farlist {
 
-// Runs jobs on a directory without blocking a client's thread: the simulator's second seam.
+// Runs jobs on a directory without blocking a client's thread. The simulator supplies its own.
 class DirectoryRunner {
  public:
   virtual ~DirectoryRunner() = default;

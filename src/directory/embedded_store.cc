@@ -9,9 +9,9 @@
 #include <atomic>
 #include <cstring>
 
+#include "base/files.h"
 #include "base/random.h"
-#include "directory/files.h"
-#include "directory/trust.h"
+#include "base/trust.h"
 
 namespace farlist {
 namespace {
@@ -39,7 +39,7 @@ struct RecordHeader {
   Record copy() const { return {std::string(key()), {text() + key_bytes, value_bytes}, version}; }
 };
 
-// Every process must agree on it, whatever it was built with, which rules out std::hash.
+// Every process must compute the same hash, whatever it was built with, which rules out std::hash.
 uint64_t hash(std::string_view key) {
   uint64_t sum = 0;
   for (const char letter : key) sum = mix(sum + static_cast<uint8_t>(letter));
@@ -132,14 +132,14 @@ Answer<void> create_embedded_store(const std::filesystem::path& path) {
 }
 
 Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path) {
-  const Answer<fabric::Descriptor> opened = open_own_file(path, O_RDWR);
+  const Answer<Descriptor> opened = open_own_file(path, O_RDWR);
   FARLIST_TRY(opened);
   const int file = opened->get();
   if (lseek(file, 0, SEEK_END) != kFileBytes) return failure("{} is damaged", path.string());
 
   void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   if (mapping == MAP_FAILED) return system_failure("cannot map {}", path.string());
-  madvise(mapping, kFileBytes, MADV_RANDOM);  // Reading ahead would fill memory with the hole.
+  madvise(mapping, kFileBytes, MADV_RANDOM);  // SlotSample ahead would fill memory with the hole.
   auto store = std::make_unique<EmbeddedStore>(static_cast<Table*>(mapping));
   if (!store->is_store()) return failure("{} is damaged", path.string());
   return store;

@@ -6,17 +6,17 @@
 #include <httplib.h>
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
 #include "base/log.h"
-#include "directory/files.h"
 
 namespace farlist {
 namespace {
 
 using nlohmann::json;
 
-constexpr std::chrono::milliseconds kConnectPatience{500};
-constexpr std::chrono::milliseconds kMostPatience{8000};
-constexpr size_t kLeastTurns = 4;
+constexpr std::chrono::milliseconds kConnectTimeout{500};
+constexpr std::chrono::milliseconds kMaxTimeout{8000};
+constexpr size_t kMinAttempts = 4;
 
 // Writing to a member that has died raises SIGPIPE, whose handling belongs to the application.
 class SigpipeShield {
@@ -79,13 +79,13 @@ EtcdClient::~EtcdClient() {
 }
 
 Answer<json> EtcdClient::call(const std::string& path, const json& request,
-                              std::chrono::milliseconds patience) {
+                              std::chrono::milliseconds timeout) {
   const SigpipeShield shield;
   std::string problem;
-  // The first member gets a second turn, as perhaps only its connection or token had aged.
-  for (size_t turn = 0; turn < std::max(kLeastTurns, members_.size() + 1); ++turn) {
+  // The first member is tried twice, since perhaps only its connection or token had expired.
+  for (size_t attempt = 0; attempt < std::max(kMinAttempts, members_.size() + 1); ++attempt) {
     const bool is_new_connection = connection_ == nullptr;
-    Answer<json> reply = connect(patience).and_then([&] { return post(path, request); });
+    Answer<json> reply = connect(timeout).and_then([&] { return post(path, request); });
     if (reply) {
       log_success();
       return reply;
@@ -95,8 +95,8 @@ Answer<json> EtcdClient::call(const std::string& path, const json& request,
     problem = fmt::format("{}: {}", members_[current_], reply.error());
     connection_.reset();
     token_.clear();
-    // Silence may be overload, as when hundreds connect at once, which asking again makes worse.
-    patience = std::min(2 * patience, kMostPatience);
+    // Back off: etcd may be overloaded, as when hundreds of clients connect at once.
+    timeout = std::min(2 * timeout, kMaxTimeout);
     current_ = (current_ + 1) % members_.size();
   }
   return failure("no member of etcd would serve (the last tried was {})", problem);
@@ -117,7 +117,7 @@ void EtcdClient::log_success() {
             log::Duration{monotonic_now() - failing.mapped()});
 }
 
-Answer<void> EtcdClient::connect(std::chrono::milliseconds patience) {
+Answer<void> EtcdClient::connect(std::chrono::milliseconds timeout) {
   if (connection_ == nullptr) {
     const bool tls = !access_.ca_file.empty();
     connection_ =
@@ -127,10 +127,10 @@ Answer<void> EtcdClient::connect(std::chrono::milliseconds patience) {
     if (tls) connection_->set_ca_cert_path(access_.ca_file);
     connection_->set_keep_alive(true);
     connection_->set_tcp_nodelay(true);
-    connection_->set_connection_timeout(kConnectPatience);
+    connection_->set_connection_timeout(kConnectTimeout);
   }
-  connection_->set_read_timeout(patience);
-  connection_->set_write_timeout(patience);
+  connection_->set_read_timeout(timeout);
+  connection_->set_write_timeout(timeout);
   return credentials_.empty() || !token_.empty() ? Answer<void>() : log_in();
 }
 

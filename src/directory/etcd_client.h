@@ -18,7 +18,7 @@ class Client;
 
 namespace farlist {
 
-// How to get into etcd. Passwords stay in files, since arguments and environments are on show.
+// Credentials for etcd. Passwords stay in files, since others may see arguments and environments.
 struct EtcdAccess {
   std::string ca_file;           // If given, members are reached over TLS and must be signed by it.
   std::string certificate_file;  // With `key_file`, for members that ask clients for one.
@@ -37,15 +37,15 @@ class EtcdClient {
   EtcdClient(EtcdClient&&) noexcept;
   ~EtcdClient();
 
-  // Tries the members in turn, the first for `patience` and each next for longer, so the request
-  // must bear repeating.
+  // Tries the members in turn, doubling `timeout` each time. A request may therefore be carried out
+  // more than once, and must be idempotent.
   Answer<nlohmann::json> call(const std::string& path, const nlohmann::json& request,
-                              std::chrono::milliseconds patience);
+                              std::chrono::milliseconds timeout);
 
  private:
   EtcdClient(std::vector<std::string> members, EtcdAccess access, std::string credentials);
 
-  Answer<void> connect(std::chrono::milliseconds patience);
+  Answer<void> connect(std::chrono::milliseconds timeout);
   Answer<void> log_in();
   Answer<nlohmann::json> post(const std::string& path, const nlohmann::json& request);
   void log_failure(const std::string& problem);

@@ -15,9 +15,9 @@ namespace {
 
 using nlohmann::json;
 
-// A frozen member costs this much before the next is tried. A listing can run to megabytes.
-constexpr std::chrono::milliseconds kPatience{1000};
-constexpr std::chrono::milliseconds kListingPatience{3000};
+// How long to wait for a member before trying the next. A listing can run to megabytes.
+constexpr std::chrono::milliseconds kTimeout{1000};
+constexpr std::chrono::milliseconds kListTimeout{3000};
 
 // The gateway sends bytes in base 64 and numbers as strings, and leaves out what is empty or zero.
 class EtcdStore final : public Store {
@@ -26,7 +26,7 @@ class EtcdStore final : public Store {
       : client_(std::move(client)), root_(std::move(root)) {}
 
   Answer<Record> get(std::string_view key) override {
-    return client_.call("/v3/kv/range", {{"key", encode(key)}}, kPatience)
+    return client_.call("/v3/kv/range", {{"key", encode(key)}}, kTimeout)
         .and_then([&](const json& range) { return only_record(key, range); });
   }
 
@@ -34,11 +34,12 @@ class EtcdStore final : public Store {
     std::string end = root_ + std::string(prefix);
     ++end.back();
     const json request = {{"key", encode(prefix)}, {"range_end", absl::Base64Escape(end)}};
-    return client_.call("/v3/kv/range", request, kListingPatience)
-        .and_then([this](const json& range) { return records(range); });
+    return client_.call("/v3/kv/range", request, kListTimeout).and_then([this](const json& range) {
+      return records(range);
+    });
   }
 
-  // Bears repeating on another member: if the first try landed, the second only reads.
+  // The transaction is idempotent: if the first try landed, the second only reads.
   Answer<Record> put(std::string_view key, std::string_view value, uint64_t version) override {
     const std::string name = encode(key);
     const json test = {{"key", name}, {"target", "VERSION"}, {"version", std::to_string(version)}};
@@ -49,7 +50,7 @@ class EtcdStore final : public Store {
                           {"success", json::array({put, get})},
                           {"failure", json::array({get})}};
 
-    Answer<json> reply = client_.call("/v3/kv/txn", request, kPatience);
+    Answer<json> reply = client_.call("/v3/kv/txn", request, kTimeout);
     FARLIST_TRY(reply);
     const json& responses = (*reply)["responses"];
     if (responses.empty() || !responses.back().contains("response_range")) return garbled();

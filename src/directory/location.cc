@@ -4,10 +4,10 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/files.h"
+#include "base/trust.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
-#include "directory/files.h"
-#include "directory/trust.h"
 
 namespace farlist {
 
@@ -41,7 +41,8 @@ std::vector<std::string> Location::etcd_members() const {
 
 Answer<std::unique_ptr<Store>> Location::open_store() const {
   if (!on_etcd()) return open_embedded_store(store_address_);
-  // A folder's etcd is the cluster's own, and has nothing to do with the environment's.
+  // The etcd that `up` starts needs no credentials, so those in the environment are not used for
+  // it.
   return open_etcd_store(store_address_,
                          folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{});
 }
@@ -53,7 +54,7 @@ Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory() const {
 }
 
 Answer<std::string> Location::read_secret(std::string file) const {
-  constexpr size_t kLeastBytes = 16;  // A recorded handshake lets an attacker guess at leisure.
+  constexpr size_t kLeastBytes = 16;  // A recorded handshake allows guessing offline.
   if (file.empty()) file = environment("FARLIST_SECRET_FILE");
   if (file.empty() && !folder_.empty()) {
     file = folder_ / kSecretFile;

@@ -13,22 +13,24 @@ namespace farlist {
 // URL, or the folder of a cluster on this machine.
 class Location {
  public:
-  // In a cluster's folder. The first holds an etcd:// URL, or the path of the embedded store.
+  // The names of two files in a cluster's folder. The first holds an etcd:// URL, or the path of
+  // the embedded store.
   static constexpr std::string_view kStoreAddressFile = "directory";
   static constexpr std::string_view kSecretFile = "secret";
 
-  // Refuses a folder that another user could change (directory/trust.h).
+  // Refuses a folder that another user could change (base/trust.h).
   static Answer<Location> resolve(const std::string& cluster);
 
   bool on_etcd() const;
-  // Each as HOST:PORT. None unless it is on etcd.
+  // Each member as HOST:PORT, or none if the store is not etcd.
   std::vector<std::string> etcd_members() const;
-  // Empty for a URL.
+  // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
   Answer<std::unique_ptr<Store>> open_store() const;
   Answer<std::unique_ptr<ClusterDirectory>> open_directory() const;
 
-  // From the first there is of: `file`, $FARLIST_SECRET_FILE, the folder's own. Or else empty.
+  // Reads `file` if it is given, else $FARLIST_SECRET_FILE, else the folder's own secret. Returns
+  // an empty string if there is none of these.
   Answer<std::string> read_secret(std::string file) const;
 
  private:

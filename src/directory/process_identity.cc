@@ -10,7 +10,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "directory/files.h"
+#include "base/files.h"
 
 namespace farlist {
 namespace {
@@ -93,15 +93,15 @@ std::string_view ProcessIdentity::boot_id() const {
   return std::string_view(host).substr(0, host.find('.'));
 }
 
-ProcessIdentity::Fate ProcessIdentity::fate() const {
-  if (!this_host().can_look || host != this_host().name) return Fate::kUnknown;
+ProcessIdentity::State ProcessIdentity::state() const {
+  if (!this_host().can_look || host != this_host().name) return State::kUnknown;
   const std::optional<KernelView> view = look_at(pid);
   // /proc may hide other users' processes, or we may be out of files; kill() is not fooled.
-  if (!view) return kill(pid, 0) != 0 && errno == ESRCH ? Fate::kEnded : Fate::kUnknown;
-  if (view->start_ticks != start_ticks) return Fate::kEnded;
+  if (!view) return kill(pid, 0) != 0 && errno == ESRCH ? State::kEnded : State::kUnknown;
+  if (view->start_ticks != start_ticks) return State::kEnded;
   // A process shows as a zombie once its first thread has gone, though others may still serve.
-  if ((view->state == 'Z' || view->state == 'X') && view->threads <= 1) return Fate::kEnded;
-  return view->state == 'T' ? Fate::kStopped : Fate::kRunning;
+  if ((view->state == 'Z' || view->state == 'X') && view->threads <= 1) return State::kEnded;
+  return view->state == 'T' ? State::kStopped : State::kRunning;
 }
 
 }  // namespace farlist

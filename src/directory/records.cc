@@ -7,9 +7,9 @@
 namespace farlist::records {
 namespace {
 
-// Programs from before versions read the settings' first six fields and ignore the rest. These six
-// make each of them fail before it touches anything: a client cannot open the shared memory, and
-// says its name, and a node cannot cut its memory into regions of one byte.
+// farlist 0.1.0 checks no version: it reads the settings' first six fields and ignores the rest.
+// These six values make it fail before it touches anything. A client cannot open the shared memory,
+// whose name explains why in the error, and a node cannot cut its memory into regions of one byte.
 constexpr std::string_view kForUnversionedPrograms =
     "shm\t1\t0\t(this cluster needs a newer version of farlist)\ttrue\t0\t";
 
@@ -61,16 +61,16 @@ std::string encode(const ClusterSettings& settings) {
   return fmt::format("{}{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", kForUnversionedPrograms,
                      settings.layout_version, settings.wire_version, settings.cluster_id,
                      name_of(settings.transport), settings.region_bytes, settings.latency,
-                     settings.shm_name, settings.founded, settings.relay_columns);
+                     settings.shm_name, settings.bootstrapped, settings.relay_columns);
 }
 
-// A later version may add fields, but must keep these, so that this one can say what it has met.
+// A later version may add fields, but must keep these, so that this one can report the mismatch.
 Answer<ClusterSettings> decode_settings(const Record& record) {
   ClusterSettings settings;
   const auto parse_after = [&](size_t skipped, auto&... first) {
     return parse_fields(std::string_view(record.value).substr(skipped), first...,
                         settings.transport, settings.region_bytes, settings.latency,
-                        settings.shm_name, settings.founded, settings.relay_columns);
+                        settings.shm_name, settings.bootstrapped, settings.relay_columns);
   };
   const bool parsed = record.value.starts_with(kForUnversionedPrograms)
                           ? parse_after(kForUnversionedPrograms.size(), settings.layout_version,

@@ -1,4 +1,4 @@
-// All that the directory needs of the place where it is kept.
+// The key-value store under the directory: etcd, or a file for the processes of one machine.
 #pragma once
 
 #include <cstdint>
@@ -23,12 +23,12 @@ class Store {
   virtual ~Store() = default;
 
   virtual Answer<Record> get(std::string_view key) = 0;
-  // The records whose keys begin with `prefix`, in no particular order. As good as a `get` of each
-  // at some instant during the call, and not a snapshot.
+  // The records whose keys begin with `prefix`, in no particular order. This is not a snapshot:
+  // each record is as it was at some instant during the call.
   virtual Answer<std::vector<Record>> list(std::string_view prefix) = 0;
-  // Puts `value` if the key is at `version`, and returns what the store then holds. A caller that
-  // must know whether it won puts a value that nobody else would. After an error the value may have
-  // been put, or may yet be.
+  // A compare-and-swap: puts `value` if the key is at `version`, and returns what the store then
+  // holds. A caller that must know whether it won puts a value that nobody else would. After an
+  // error the value may have been put, or may yet be.
   virtual Answer<Record> put(std::string_view key, std::string_view value, uint64_t version) = 0;
 };
 

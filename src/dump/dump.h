@@ -25,8 +25,9 @@ struct Dump {
   std::vector<DumpedList> lists;  // Strictly ascending by name.
 };
 
-// One walk of every list. Under load it is no snapshot: it has every entry that was present from
-// its start to its end, and may have any that came or went meanwhile. Fails unless it can read all.
+// Walks every list once. Under load the result is not a snapshot: it has every entry that was
+// present from its start to its end, and may have any that came or went meanwhile. Fails unless it
+// can read all.
 Answer<Dump> take_dump(AsyncClient& client);
 
 std::string encode_dump(const Dump& dump);
@@ -47,7 +48,7 @@ struct Restored {
   size_t conflicting = 0;  // Were there with another value, which they keep.
 };
 
-// Not atomic: clients see the entries arrive, and after a failure kMerge takes up the rest.
+// Not atomic: clients see the entries arrive, and after a failure kMerge inserts the rest.
 Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode);
 
 }  // namespace farlist

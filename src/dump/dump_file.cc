@@ -63,7 +63,7 @@ bool is_strictly_ascending(const Items& items, Member member) {
   return std::ranges::adjacent_find(items, std::greater_equal(), member) == items.end();
 }
 
-// The checksum vouches that this is what was written, but not that `dump` wrote it.
+// The checksum shows that the file is undamaged, but anybody could have written it.
 Answer<Dump> decode_lists(std::string_view bytes) {
   Dump dump;
   while (!bytes.empty()) {

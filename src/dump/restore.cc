@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <random>
 
-#include "base/side_by_side.h"
+#include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
 #include "dump/dump.h"
 
@@ -9,7 +9,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kInFlight = 128;
-// Of one insert, each as long as the client's deadline.
+// How often to try one insert. Each attempt may last as long as the client's deadline.
 constexpr int kAttempts = 3;
 
 class Restorer {
@@ -18,21 +18,22 @@ class Restorer {
       : client_(client), dump_(dump), lists_(dump.lists.size()) {}
 
   Answer<void> require_empty_lists() {
-    const Result<void> empty =
-        side_by_side(client_, lists_.size(), kInFlight, [&](size_t i) { return look_into(i); });
+    const Result<void> empty = for_each_concurrently(client_, lists_.size(), kInFlight,
+                                                     [&](size_t i) { return check_empty(i); });
     if (empty) return {};
     if (empty.error() != Error::kExists) return failure("{}", explain(empty.error()));
     return failure("the list {} has entries already; nothing changed, and --merge would add to it",
-                   occupied_);
+                   nonempty_list_);
   }
 
   Answer<Restored> write() {
-    Result<void> written =
-        side_by_side(client_, lists_.size(), kInFlight, [&](size_t i) { return provide(i); });
+    Result<void> written = for_each_concurrently(client_, lists_.size(), kInFlight,
+                                                 [&](size_t i) { return open_list(i); });
     if (written) {
       const std::vector<Item> items = shuffled_items();
-      written = side_by_side(client_, items.size(), kInFlight,
-                             [&](size_t i) { return insert(items[i].list, *items[i].entry); });
+      written = for_each_concurrently(client_, items.size(), kInFlight, [&](size_t i) {
+        return insert(items[i].list, *items[i].entry);
+      });
     }
     client_.run(client_.settle());
     if (written) return restored_;
@@ -46,20 +47,20 @@ class Restorer {
     const Entry* entry;
   };
 
-  Task<Result<void>> look_into(size_t index) {
+  Task<Result<void>> check_empty(size_t index) {
     const Result<List> list = co_await client_.open(dump_.lists[index].name);
     if (!list && list.error() == Error::kNoSuchList) co_return Result<void>();
     if (!list) co_return tl::unexpected(list.error());
     const Result<Entry> first = co_await client_.first(*list);
     if (!first && first.error() == Error::kAbsent) co_return Result<void>();
     if (!first) co_return tl::unexpected(first.error());
-    occupied_ = dump_.lists[index].name;
+    nonempty_list_ = dump_.lists[index].name;
     co_return tl::unexpected(Error::kExists);
   }
 
-  Task<Result<void>> provide(size_t index) {
+  Task<Result<void>> open_list(size_t index) {
     const Result<List> list = co_await open_or_create(client_, dump_.lists[index].name);
-    co_return list.map([&](List provided) { lists_[index] = provided; });
+    co_return list.map([&](List opened) { lists_[index] = opened; });
   }
 
   // In the dump's order, all the inserts in flight would fight over one link.
@@ -79,13 +80,14 @@ class Restorer {
       if (inserted) break;
       const Error error = inserted.error();
       if (error == Error::kExists) co_return co_await compare(list, entry);
-      if (!is_passing(error) || attempt == kAttempts) co_return tl::unexpected(error);
+      if (!is_retryable(error) || attempt == kAttempts) co_return tl::unexpected(error);
     }
     ++restored_.inserted;
     co_return Result<void>();
   }
 
-  // One that is cancelled before we can look counts as present: it was, and must not come back.
+  // Counts an entry whose key exists already as present or conflicting. If a client cancels it
+  // before the lookup, it counts as present and is not inserted again.
   Task<Result<void>> compare(List list, Entry entry) {
     const Result<uint64_t> value = co_await client_.find(list, entry.key);
     if (!value && value.error() != Error::kAbsent) co_return tl::unexpected(value.error());
@@ -96,7 +98,7 @@ class Restorer {
   AsyncClient& client_;
   const Dump& dump_;
   std::vector<List> lists_;  // In the order of the dump's.
-  std::string occupied_;
+  std::string nonempty_list_;
   Restored restored_;
 };
 

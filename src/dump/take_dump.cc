@@ -1,4 +1,4 @@
-#include "base/side_by_side.h"
+#include "base/for_each_concurrently.h"
 #include "dump/dump.h"
 
 namespace farlist {
@@ -25,9 +25,9 @@ Answer<Dump> take_dump(AsyncClient& client) {
   for (const std::string& name : *names) dump.lists.push_back({.name = name});
 
   std::string unreadable;
-  const Result<void> read = side_by_side(client, dump.lists.size(), kListsAtOnce, [&](size_t i) {
-    return read_list(client, dump.lists[i], unreadable);
-  });
+  const Result<void> read =
+      for_each_concurrently(client, dump.lists.size(), kListsAtOnce,
+                            [&](size_t i) { return read_list(client, dump.lists[i], unreadable); });
   if (!read) return failure("cannot read the list {}: {}", unreadable, explain(read.error()));
   return dump;
 }

@@ -1,14 +1,14 @@
-// Damages a cluster's memory behind its clients' backs, and sees `farlist check` object.
+// Damages a cluster's memory directly, and expects `farlist check` to report it.
 #include "cluster/audit.h"
 
 #include <gmock/gmock.h>
 
+#include "base/files.h"
 #include "client/connect.h"
+#include "cluster/bootstrap.h"
 #include "cluster/folder.h"
-#include "cluster/founding.h"
 #include "cluster/node.h"
 #include "directory/embedded_store.h"
-#include "directory/files.h"
 #include "directory/location.h"
 #include "farlist/async_client.h"
 
@@ -41,7 +41,7 @@ class AuditTest : public testing::Test {
   }
 
   void TearDown() override {
-    Panel::remove(shm_name());
+    ControlBlock::remove(shm_name());
     std::filesystem::remove_all(folder_);
   }
 
@@ -74,7 +74,7 @@ class AuditTest : public testing::Test {
     ASSERT_NE(mkdtemp(folder_.data()), nullptr);
     const Folder folder = Folder::open(folder_).value();
     const std::string store = folder.path() / "store";
-    ASSERT_TRUE(folder.occupy(shm_name()) && Panel::create(shm_name()) &&
+    ASSERT_TRUE(folder.initialize(shm_name()) && ControlBlock::create(shm_name()) &&
                 create_embedded_store(store));
     ASSERT_TRUE(write_private_file(folder.path() / Location::kStoreAddressFile, store));
     ASSERT_TRUE(write_private_file(folder.secret_file(), "a secret that is long enough"));
@@ -84,7 +84,7 @@ class AuditTest : public testing::Test {
           Node::join({.cluster = folder_, .machine = machine, .memory_mib = spec.memory_mib})
               .value());
     }
-    ASSERT_TRUE(found_cluster(folder_, ""));
+    ASSERT_TRUE(bootstrap_cluster(folder_, ""));
   }
 
   Task<> write(Copy copy, Address address, uint64_t value) {

@@ -3,8 +3,8 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/wait_until.h"
 #include "cluster/local_etcd.h"
-#include "cluster/patience.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
 
@@ -37,7 +37,8 @@ class Scratch {
   void start_etcd() {
     const EtcdPlan plan = plan_local_etcd(folder_, 3).value();
     for (const auto& command : plan.commands) {
-      members_.push_back(Process::spawn(command, folder_ + "/etcd.log", Lifetime::kTied).value());
+      members_.push_back(
+          Process::spawn(command, folder_ + "/etcd.log", ChildLifetime::kTied).value());
     }
     url_ = plan.url;
     const auto store = open_etcd_store(url_, {}).value();

@@ -7,7 +7,7 @@
 #include <gmock/gmock.h>
 
 #include "backends.h"
-#include "cluster/patience.h"
+#include "base/wait_until.h"
 #include "directory/cluster_directory.h"
 #include "directory/runners.h"
 
@@ -46,8 +46,8 @@ TEST_P(DirectoryTest, TheFirstSettingsStand) {
   EXPECT_EQ(directory.settings().value(), std::nullopt);
   EXPECT_EQ(directory.propose(first).value(), first);
   EXPECT_EQ(directory.propose({}).value(), first);
-  ASSERT_TRUE(directory.declare_founded());
-  EXPECT_TRUE(directory.settings().value().value_or(first).founded);
+  ASSERT_TRUE(directory.mark_bootstrapped());
+  EXPECT_TRUE(directory.settings().value().value_or(first).bootstrapped);
 }
 
 TEST_P(DirectoryTest, SettingsFromBeforeVersionsReadAsVersionZero) {
@@ -128,9 +128,9 @@ TEST_P(DirectoryTest, NothingThatIsSaidOfAProcessTouchesItsSuccessor) {
 
 TEST(ProcessIdentity, OnlyACertainEndCounts) {
   const auto has_ended = [](const ProcessIdentity& process) {
-    return process.fate() == ProcessIdentity::Fate::kEnded;
+    return process.state() == ProcessIdentity::State::kEnded;
   };
-  const Process child = Process::spawn({"sleep", "600"}, "/dev/null", Lifetime::kTied).value();
+  const Process child = Process::spawn({"sleep", "600"}, "/dev/null", ChildLifetime::kTied).value();
   const ProcessIdentity& identity = child.identity();
   child.signal(SIGSTOP);
   EXPECT_FALSE(has_ended(identity));

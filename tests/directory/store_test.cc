@@ -5,11 +5,11 @@
 #include <gmock/gmock.h>
 
 #include "backends.h"
+#include "base/files.h"
 #include "base/random.h"
-#include "cluster/patience.h"
+#include "base/wait_until.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
-#include "directory/files.h"
 
 namespace farlist {
 namespace {

@@ -11,8 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "fabric/connect.h"
-#include "fabric/descriptor.h"
 #include "fabric/server.h"
 #include "message.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/side_by_side.h"
+#include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
 #include "floor/replay/replayer.h"
 #include "floor/run/fixture.h"
@@ -91,8 +91,9 @@ class Replay {
 
   Answer<void> open_lists(AsyncClient& client, Nanos& round_trip) {
     round_trip = measure_round_trip(client);
-    return explained(side_by_side(client, replay_.lists.size(), kSideBySide,
-                                  [&](size_t index) { return open_list(client, index); }));
+    return with_message(
+        for_each_concurrently(client, replay_.lists.size(), kDefaultConcurrency,
+                              [&](size_t index) { return open_list(client, index); }));
   }
 
   Answer<void> start_replayer(uint32_t number) {

@@ -81,7 +81,7 @@ class Replayer {
       if (outcome) break;
       ++state_.counters.answers.at(static_cast<size_t>(outcome.error()));
       in_doubt |= outcome.error() == Error::kUnknown;
-      if (!is_passing(outcome.error()) || monotonic_now() > give_up_at) break;
+      if (!is_retryable(outcome.error()) || monotonic_now() > give_up_at) break;
     }
     const bool acked =
         outcome || outcome.error() == Error::kExists || outcome.error() == Error::kAbsent;

@@ -7,7 +7,7 @@
 #include <map>
 #include <tuple>
 
-#include "directory/files.h"
+#include "base/files.h"
 #include "floor/report/archive.h"
 
 namespace farlist::floor {

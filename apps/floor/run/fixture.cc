@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/side_by_side.h"
+#include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
-#include "cluster/survey.h"
+#include "cluster/status.h"
 #include "floor/workers/checked_walk.h"
 
 namespace farlist::floor {
@@ -27,15 +27,16 @@ constexpr Nanos kRoundTripsToDrain = 5000;
 // Runs `job` for each number below `count` that falls to this part.
 template <typename Job>
 Answer<void> for_share(AsyncClient& client, Part part, uint32_t count, size_t width, Job job) {
-  return explained(side_by_side(client, part.share_of(count), width,
-                                [&](size_t i) { return job(part.index + i * part.count); }));
+  return with_message(for_each_concurrently(client, part.share_of(count), width, [&](size_t i) {
+    return job(part.index + i * part.count);
+  }));
 }
 
 Task<Result<void>> remove(AsyncClient& client, List list, Key key) {
   for (int attempt = 1;; ++attempt) {
     const Result<void> removed = co_await client.cancel(list, key);
     if (removed || removed.error() == Error::kAbsent) co_return Result<void>();
-    if (!is_passing(removed.error()) || attempt == kAttempts) co_return removed;
+    if (!is_retryable(removed.error()) || attempt == kAttempts) co_return removed;
   }
 }
 
@@ -90,8 +91,8 @@ Answer<void> Fixture::prepare_lists() {
     fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
     Random random(shared_.workload().seed);
     shuffle(leftovers_, random);
-    const size_t cancels = std::max(kSideBySide, kCancelsInFlightInAll / part.count);
-    return explained(side_by_side(client, leftovers_.size(), cancels, [&](size_t i) {
+    const size_t cancels = std::max(kDefaultConcurrency, kCancelsInFlightInAll / part.count);
+    return with_message(for_each_concurrently(client, leftovers_.size(), cancels, [&](size_t i) {
       return remove(client, leftovers_[i].list, leftovers_[i].key);
     }));
   });
@@ -112,16 +113,18 @@ Task<Result<void>> Fixture::prepare(AsyncClient& client, uint32_t number) {
 
 Answer<void> Fixture::open_lists() {
   return in_process("opening the lists", [this](AsyncClient& client) -> Answer<void> {
-    FARLIST_TRY(explained(side_by_side(client, shared_.market().lists(), kReadsInFlight,
-                                       [&](size_t number) { return open(client, number); })));
+    FARLIST_TRY(
+        with_message(for_each_concurrently(client, shared_.market().lists(), kReadsInFlight,
+                                           [&](size_t number) { return open(client, number); })));
     client.run(client.settle());
     state_.round_trip = measure_round_trip(client);
     if (shared_.part().index != 0) return {};
-    Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
-    FARLIST_TRY(surveyor);
-    return surveyor->survey(SurveyDepth::kFull).map([this](const Survey& survey) {
-      state_.foreign_entries = survey.slots.live;
-      state_.memory.slots = survey.slots.total;
+    Answer<StatusReader> status_reader =
+        StatusReader::connect(address_.cluster, address_.secret_file);
+    FARLIST_TRY(status_reader);
+    return status_reader->read(StatusDepth::kFull).map([this](const ClusterStatus& status) {
+      state_.foreign_entries = status.slots.live;
+      state_.memory.slots = status.slots.total;
     });
   });
 }
@@ -132,21 +135,22 @@ Task<Result<void>> Fixture::open(AsyncClient& client, uint32_t number) {
     const Result<List> list = co_await client.open(name_of_list(number));
     if (list) shared_.list(number) = *list;
     if (list) co_return Result<void>();
-    if (!is_passing(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
+    if (!is_retryable(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
   }
 }
 
 Worker Fixture::memory_watcher(const Schedule& schedule) {
   const auto watch = [this, schedule](AsyncClient&) -> Answer<void> {
-    Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
-    FARLIST_TRY(surveyor);
+    Answer<StatusReader> status_reader =
+        StatusReader::connect(address_.cluster, address_.secret_file);
+    FARLIST_TRY(status_reader);
     uint64_t& peak = state_.memory.awaiting_reuse_peak;
     for (Nanos next = schedule.start; next < schedule.until;
          next = monotonic_now() + kSurveyPeriod) {
       FARLIST_TRY(sleep_until(next));
-      const Answer<Survey> survey = surveyor->survey(SurveyDepth::kSampled);
-      if (survey && monotonic_now() >= schedule.from) {
-        peak = std::max(peak, survey->slots.awaiting_reuse);
+      const Answer<ClusterStatus> status = status_reader->read(StatusDepth::kSampled);
+      if (status && monotonic_now() >= schedule.from) {
+        peak = std::max(peak, status->slots.awaiting_reuse);
       }
     }
     return {};
@@ -168,7 +172,7 @@ Answer<void> Fixture::read_books(AsyncClient& client) {
     noted_before_.emplace(line.order, line.book, line.kind);
   }
   entries_read_ = 0;
-  FARLIST_TRY(for_share(client, shared_.part(), shared_.market().books(), kSideBySide,
+  FARLIST_TRY(for_share(client, shared_.part(), shared_.market().books(), kDefaultConcurrency,
                         [&](BookId book) { return read_book(client, book); }));
   client.run(client.settle());
   return {};
@@ -186,7 +190,7 @@ Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
     for (const Entry& entry : walker.batch()) {
       note(entry.key.id, LedgerLine::Kind::kPresent, revision_of(book, entry).value_or(0));
     }
-    if (!outcome && (!is_passing(outcome.error()) || ++failures == kAttempts)) break;
+    if (!outcome && (!is_retryable(outcome.error()) || ++failures == kAttempts)) break;
   }
   if (!walker.at_end()) note(0, LedgerLine::Kind::kUnread);
   entries_read_ += walker.delivered();
@@ -195,23 +199,24 @@ Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
 
 // A slot is leaked if, after time to drain, it is neither free nor an entry of a list.
 Answer<void> Fixture::count_leaks(AsyncClient& client) {
-  Answer<Surveyor> surveyor = Surveyor::connect(address_.cluster, address_.secret_file);
-  FARLIST_TRY(surveyor);
+  Answer<StatusReader> status_reader =
+      StatusReader::connect(address_.cluster, address_.secret_file);
+  FARLIST_TRY(status_reader);
   const Nanos until =
       monotonic_now() + std::max(kTimeToDrain, kRoundTripsToDrain * state_.round_trip);
   for (;;) {
-    const Answer<Survey> survey = surveyor->survey(SurveyDepth::kFull);
-    FARLIST_TRY(survey);
-    // One part of several has read only its own lists, so it relies on the survey's count of
+    const Answer<ClusterStatus> status = status_reader->read(StatusDepth::kFull);
+    FARLIST_TRY(status);
+    // One part of several has read only its own lists, so it relies on the status's count of
     // entries.
-    uint64_t entries = survey->slots.live;
+    uint64_t entries = status->slots.live;
     if (shared_.part().count == 1) {
       // The sweep may have completed a dead gateway's insert since the lists were read. Read them
       // again, so that the ledger checks that entry too.
       if (state_.foreign_entries + entries_read_ < entries) FARLIST_TRY(read_books(client));
       entries = std::min(entries, state_.foreign_entries + entries_read_);
     }
-    state_.memory.leaked_slots = survey->slots.total - survey->slots.free - entries;
+    state_.memory.leaked_slots = status->slots.total - status->slots.free - entries;
     if (state_.memory.leaked_slots == 0 || monotonic_now() >= until) return {};
     FARLIST_TRY(sleep_until(monotonic_now() + kSurveyPeriod));
   }

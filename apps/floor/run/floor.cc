@@ -128,7 +128,7 @@ class Floor {
       results_.nodes[i].verbs -= before[i].verbs;
     }
     FARLIST_TRY(injector_.heal_remaining());
-    // On an overloaded machine, the watcher's first survey may still be under way.
+    // On an overloaded machine, the watcher's first status read may still be under way.
     return await_end({&watcher, 1}, schedule_.until + 2 * kDeadline);
   }
 
@@ -201,7 +201,7 @@ Answer<std::unique_ptr<TestCluster>> open_cluster(const Market& market, const Fl
                             .transport = options.transport.value_or(TransportKind::kShm),
                             .memory_mib = info.memory_mib,
                             .clients = clients,
-                            .lifetime = Lifetime::kTied};
+                            .lifetime = ChildLifetime::kTied};
   FARLIST_TRY(check_transport(workload, spec.transport));
   fmt::print(stderr, "Starting {} nodes of {} MiB on {}.\n", spec.nodes, spec.memory_mib,
              name_of(spec.transport));

@@ -5,7 +5,7 @@
 
 #include <fmt/format.h>
 
-#include "base/side_by_side.h"
+#include "base/for_each_concurrently.h"
 #include "farlist/huge_pages.h"
 #include "floor/workers/recording_client.h"
 
@@ -57,8 +57,8 @@ class Gateway {
     const std::vector<Order> orders = flow_.resting_orders();
     state_.next_serial = orders.size();
     const auto enter = [&](std::span<const Order> some, uint32_t at_once) {
-      return side_by_side(client_, some.size(), std::min(at_once, kMaxInFlight),
-                          [&](size_t i) { return insert_resting(some[i]); });
+      return for_each_concurrently(client_, some.size(), std::min(at_once, kMaxInFlight),
+                                   [&](size_t i) { return insert_resting(some[i]); });
     };
     const size_t first = orders.size() / kWidening;
     const Result<void> loaded = enter(std::span(orders).first(first), width).and_then([&] {
@@ -83,8 +83,8 @@ class Gateway {
     const auto books = static_cast<BookId>(std::min<double>(market.books(), inserts));
     // Many lanes mean a slow network, which needs more in flight.
     const uint32_t width = std::clamp(market.lanes(0), kMinWidth, kMaxWidth);
-    std::ignore = side_by_side(client_, market.first_list(books), width,
-                               [&](size_t number) { return warm_cache(number); });
+    std::ignore = for_each_concurrently(client_, market.first_list(books), width,
+                                        [&](size_t number) { return warm_cache(number); });
   }
 
   void trade(const Schedule& schedule) {

@@ -160,7 +160,7 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
 bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
   update.error = error;
   update.in_doubt |= error == Error::kUnknown;
-  if (update.in_doubt && is_passing(error) && update.clock < give_up_at_) return false;
+  if (update.in_doubt && is_retryable(error) && update.clock < give_up_at_) return false;
   update.status = Status::kFailed;
   return true;
 }

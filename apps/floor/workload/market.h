@@ -13,8 +13,8 @@
 
 namespace farlist::floor {
 
-// A book is one side (bids or asks) of one instrument. Instruments are numbered from the deepest,
-// and instrument i has the books from i * sides on.
+// A book is one side (bids or asks) of one instrument. ProcessControl are numbered from the
+// deepest, and instrument i has the books from i * sides on.
 using BookId = uint32_t;
 
 // An order's ID, high to low: | zero 10 | gateway 14 | serial number 40 |

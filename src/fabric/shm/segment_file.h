@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/answer.h"
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 #include "fabric/mapping.h"
 #include "fabric/shm/layout.h"
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/answer.h"
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 
 namespace farlist::fabric::tcp {
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/answer.h"
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 #include "fabric/frames.h"
 #include "fabric/refusal.h"
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/answer.h"
+#include "base/descriptor.h"
 #include "base/time.h"
-#include "fabric/descriptor.h"
 #include "fabric/frames.h"
 #include "fabric/tcp/address.h"
 

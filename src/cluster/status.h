@@ -1,4 +1,4 @@
-// What a cluster holds and how it is faring, as a client sees it. Changes nothing.
+// A cluster's health and use of memory, as `farlist status` shows them. Reading changes nothing.
 #pragma once
 
 #include <cstdint>
@@ -19,44 +19,45 @@ struct SlotCounts {
   uint64_t free = 0;
 };
 
-struct NodeSurvey {
+struct NodeStatus {
   Registration registration;
   bool up = false;
-  uint32_t homes = 0;                      // Of which it holds either copy.
-  uint64_t live_entries = 0;               // Whose primary copy it holds.
-  std::optional<fabric::Refusal> refusal;  // By whatever is at its address.
+  uint32_t homes = 0;                      // Homes of which it holds either copy.
+  uint64_t live_entries = 0;               // Entries whose primary copy it holds.
+  std::optional<fabric::Refusal> refusal;  // Why the process at its address refused us.
 };
 
-struct Survey {
-  std::vector<NodeSurvey> nodes;
+struct ClusterStatus {
+  std::vector<NodeStatus> nodes;
   uint32_t homes = 0;
   uint32_t homes_without_mirror = 0;
   uint32_t homes_lost = 0;
   uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
-  std::vector<std::string> lists_affected;  // By lost homes. A sampled survey leaves this empty.
+  std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
 };
 
-enum class SurveyDepth : uint8_t {
+enum class StatusDepth : uint8_t {
   kFull,     // Reads every slot.
   kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
 };
 
 class Observer;
 
-// A connection for surveys. Dead and stopped nodes delay each by a bounded time.
-class Surveyor {
+// A connection for reading the status. Dead or paused nodes delay a read by a bounded time.
+class StatusReader {
  public:
-  static Answer<Surveyor> connect(const std::string& cluster, const std::string& secret_file = "");
+  static Answer<StatusReader> connect(const std::string& cluster,
+                                      const std::string& secret_file = "");
 
-  Surveyor(Surveyor&&) noexcept;
-  ~Surveyor();
+  StatusReader(StatusReader&&) noexcept;
+  ~StatusReader();
 
-  Answer<Survey> survey(SurveyDepth depth);
+  Answer<ClusterStatus> read(StatusDepth depth);
 
  private:
-  explicit Surveyor(std::unique_ptr<Observer> observer);
+  explicit StatusReader(std::unique_ptr<Observer> observer);
 
   std::unique_ptr<Observer> observer_;
 };

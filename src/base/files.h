@@ -1,4 +1,4 @@
-// Files, read and written whole, and the variables that name them.
+// Reading and writing whole files.
 #pragma once
 
 #include <filesystem>
@@ -14,19 +14,20 @@ enum class Durability : uint8_t {
   kSynced,  // The file and its name are on disk, and survive a loss of power.
 };
 
-// On an open file. `name` is for the error.
+// These two work on an open descriptor. `name` appears only in the error.
 Answer<std::string> read_all(int file, const std::filesystem::path& name);
 Answer<void> write_all(int file, std::string_view bytes, const std::filesystem::path& name);
 
 Answer<std::string> read_file(const std::filesystem::path& path);
-// Without its trailing white space. Refuses a file that everybody can read or write.
+// Returns the contents without trailing white space. Refuses a file that everybody can read or
+// write.
 Answer<std::string> read_secret_file(const std::filesystem::path& path);
-// Leaves a file that only its owner can read. Others see the old contents or the new, never a part.
+// Replaces a file atomically by one that only its owner can read.
 // A link at `path` is replaced, and no link of another user's is followed on the way there.
 Answer<void> write_private_file(const std::filesystem::path& path, std::string_view contents,
                                 Durability durability = Durability::kCached);
 
-// The value of a variable, or else empty.
+// The value of an environment variable, or an empty string if it is not set.
 std::string environment(const char* name);
 
 }  // namespace farlist

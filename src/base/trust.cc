@@ -1,4 +1,4 @@
-#include "directory/trust.h"
+#include "base/trust.h"
 
 #include <fcntl.h>
 #include <grp.h>
@@ -14,12 +14,11 @@
 #include <optional>
 #include <string_view>
 
-#include "directory/files.h"
+#include "base/files.h"
 
 namespace farlist {
 namespace {
 
-using fabric::Descriptor;
 using std::filesystem::path;
 
 constexpr int kMostLinks = 40;  // In one path, as in the kernel.

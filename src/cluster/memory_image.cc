@@ -1,4 +1,4 @@
-#include "cluster/picture.h"
+#include "cluster/memory_image.h"
 
 #include <algorithm>
 #include <array>
@@ -11,7 +11,7 @@ std::string describe(const Slot& slot) {
                      slot.self.home(), slot.claim.word(), slot.link.word());
 }
 
-bool alike(const Slot& one, const Slot& other) {
+bool same_contents(const Slot& one, const Slot& other) {
   return one.claim == other.claim && one.link == other.link && one.key == other.key &&
          one.value == other.value;
 }
@@ -23,62 +23,64 @@ bool in_order(const Slot& entry, const Slot& next) {
 
 }  // namespace
 
-Answer<Diagnosis> Picture::take_and_study(Observer& observer) {
-  Picture picture(observer);
-  const Answer<size_t> unreadable = observer.tour([&](HomeId home) { return picture.take(home); });
+Answer<CheckReport> MemoryImage::read_and_check(Observer& observer) {
+  MemoryImage image(observer);
+  const Answer<size_t> unreadable =
+      observer.for_each_home([&](HomeId home) { return image.take(home); });
   FARLIST_TRY(unreadable);
-  if (*unreadable != 0) picture.diagnosis_.flaws.insert("some homes could not be read");
-  for (size_t home = 0; home < observer.homes().count(); ++home) picture.check_placement(home);
-  for (uint32_t part = 0; part < Name::kParts; ++part) picture.trace_catalogue(part);
-  for (const auto& [block, slot] : picture.slots_) picture.account_for(slot);
-  return std::move(picture.diagnosis_);
+  if (*unreadable != 0) image.report_.flaws.insert("some homes could not be read");
+  for (size_t home = 0; home < observer.homes().count(); ++home) image.check_placement(home);
+  for (uint32_t part = 0; part < Name::kParts; ++part) image.trace_catalogue(part);
+  for (const auto& [block, slot] : image.slots_) image.check_for_leak(slot);
+  return std::move(image.report_);
 }
 
-Task<bool> Picture::take(HomeId home) {
+Task<bool> MemoryImage::take(HomeId home) {
   const Copies copies = observer_.copies(home);
-  std::vector<Reading> readings;
+  std::vector<SlotSample> samples;
   for (const std::optional<Copy>& copy : std::array{copies.primary, copies.mirror}) {
     if (!copy) continue;
-    std::optional<Reading> reading = co_await observer_.read(*copy, observer_.range().first, 1);
-    if (!reading) co_return false;
-    readings.push_back(std::move(*reading));
+    std::optional<SlotSample> sample = co_await observer_.read(*copy, observer_.range().first, 1);
+    if (!sample) co_return false;
+    samples.push_back(std::move(*sample));
   }
-  compare(readings.front().held, readings.back().held);
-  for (const Slot& slot : readings.front().held) slots_[slot.self.block()] = slot;
+  compare(samples.front().held, samples.back().held);
+  for (const Slot& slot : samples.front().held) slots_[slot.self.block()] = slot;
   co_return true;
 }
 
 // A claim that a dead client left on the mirror alone is no flaw. It holds nothing yet, and the
 // next to want the slot completes it.
-void Picture::compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror) {
+void MemoryImage::compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror) {
   for (const Slot& slot : on_primary) {
-    const auto twin = std::ranges::lower_bound(on_mirror, slot.self.bits(), {},
-                                               [](const Slot& one) { return one.self.bits(); });
-    if (twin == on_mirror.end() || twin->self != slot.self || !alike(slot, *twin)) {
-      diagnosis_.flaws.insert(describe(slot) + " differs between its two copies");
+    const auto mirrored = std::ranges::lower_bound(on_mirror, slot.self.bits(), {},
+                                                   [](const Slot& one) { return one.self.bits(); });
+    if (mirrored == on_mirror.end() || mirrored->self != slot.self ||
+        !same_contents(slot, *mirrored)) {
+      report_.flaws.insert(describe(slot) + " differs between its two copies");
     }
   }
 }
 
-void Picture::check_placement(HomeId home) {
+void MemoryImage::check_placement(HomeId home) {
   const Homes& homes = observer_.homes();
   const Copies copies = observer_.copies(home);
   if (homes.lost(home)) {
-    diagnosis_.flaws.insert(fmt::format("home {} is lost", home));
+    report_.flaws.insert(fmt::format("home {} is lost", home));
   } else if (!copies.primary || !copies.mirror) {
-    diagnosis_.flaws.insert(fmt::format("home {} lacks a copy", home));
+    report_.flaws.insert(fmt::format("home {} lacks a copy", home));
   } else if (homes.node(copies.primary->site.node)->machine ==
              homes.node(copies.mirror->site.node)->machine) {
-    diagnosis_.flaws.insert(fmt::format("home {} has both copies on one machine", home));
+    report_.flaws.insert(fmt::format("home {} has both copies on one machine", home));
   }
 }
 
-void Picture::trace_catalogue(uint32_t part) {
+void MemoryImage::trace_catalogue(uint32_t part) {
   std::vector<const Slot*> entries;
   const List catalogue = Name{.part = part}.catalogue();
-  if (trace(catalogue, entries) == Ending::kLost) {
+  if (trace(catalogue, entries) == Outcome::kLost) {
     // Hints may still lead a client to the names beyond the break.
-    diagnosis_.names_lost = true;
+    report_.names_lost = true;
     for (const auto& [block, slot] : slots_) {
       if (slot.is_linked_in(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
     }
@@ -88,25 +90,25 @@ void Picture::trace_catalogue(uint32_t part) {
   }
 }
 
-void Picture::trace_list(const Name& name, List list) {
+void MemoryImage::trace_list(const Name& name, List list) {
   std::vector<const Slot*> entries;
-  if (trace(list, entries) == Ending::kLost) diagnosis_.lists_affected.insert(name.text());
-  ++diagnosis_.lists;
-  diagnosis_.entries += entries.size();
+  if (trace(list, entries) == Outcome::kLost) report_.lists_affected.insert(name.text());
+  ++report_.lists;
+  report_.entries += entries.size();
 }
 
-Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
-  Ending& ending = endings_[list.id];
+MemoryImage::Outcome MemoryImage::trace(List list, std::vector<const Slot*>& entries) {
+  Outcome& outcome = outcomes_[list.id];
   const Slot* previous = nullptr;
   const auto flawed = [&](std::string_view how) {
-    diagnosis_.flaws.insert(fmt::format(
+    report_.flaws.insert(fmt::format(
         "{} leads {}",
         previous != nullptr ? describe(*previous) : fmt::format("the name of list {}", list.id),
         how));
-    return ending = Ending::kFlawed;
+    return outcome = Outcome::kFlawed;
   };
   for (Pointer next = head_of(list); next; next = previous->link.target()) {
-    if (observer_.homes().lost(next.home())) return ending = Ending::kLost;
+    if (observer_.homes().lost(next.home())) return outcome = Outcome::kLost;
     const auto found = slots_.find(next.block());
     if (found == slots_.end()) return flawed("to a slot that is not in use");
     if (!reached_.insert(next.block()).second) return flawed("to a slot that was reached before");
@@ -124,10 +126,10 @@ Picture::Ending Picture::trace(List list, std::vector<const Slot*>& entries) {
     }
     previous = &slot;
   }
-  return ending = Ending::kWhole;
+  return outcome = Outcome::kWhole;
 }
 
-void Picture::account_for(const Slot& slot) {
+void MemoryImage::check_for_leak(const Slot& slot) {
   if (is_catalogue_head(slot.self)) return;
   const bool reached = reached_.contains(slot.self.block());
   if (reached && !slot.link.marked()) return;
@@ -135,15 +137,15 @@ void Picture::account_for(const Slot& slot) {
     // What lies beyond a break in its list has been accounted for with the break.
     const bool is_head = slot.owner.kind() == Owner::kHead;
     const List list = is_head ? Name::of_head(slot).catalogue() : slot.owner.list();
-    const auto traced = endings_.find(list.id);
-    const Ending if_untraced = diagnosis_.names_lost ? Ending::kLost : Ending::kWhole;
-    const Ending ending = traced == endings_.end() ? if_untraced : traced->second;
-    if (is_head && ending == Ending::kLost) {
-      diagnosis_.lists_affected.insert(Name::of_head(slot).text());
+    const auto traced = outcomes_.find(list.id);
+    const Outcome if_untraced = report_.names_lost ? Outcome::kLost : Outcome::kWhole;
+    const Outcome outcome = traced == outcomes_.end() ? if_untraced : traced->second;
+    if (is_head && outcome == Outcome::kLost) {
+      report_.lists_affected.insert(Name::of_head(slot).text());
     }
-    if (ending != Ending::kWhole) return;
+    if (outcome != Outcome::kWhole) return;
   }
-  diagnosis_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");
+  report_.flaws.insert(describe(slot) + " is leaked: it is held, and is no entry of any list");
 }
 
 }  // namespace farlist

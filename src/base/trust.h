@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/answer.h"
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 
 namespace farlist {
 
@@ -26,15 +26,15 @@ Answer<std::filesystem::path> trusted_folder(const std::filesystem::path& path,
 // Opens a file that the caller made, in a trusted folder or a sticky one such as /dev/shm. Refuses
 // anything but a regular file with one name that only the caller and root can write. `flags` are
 // those of open(2); a file that O_CREAT creates is for its owner alone.
-Answer<fabric::Descriptor> open_own_file(const std::filesystem::path& path, int flags);
+Answer<Descriptor> open_own_file(const std::filesystem::path& path, int flags);
 Answer<std::string> read_own_file(const std::filesystem::path& path);
 
 // Opens a folder for use with openat(2). Unlike a trusted folder it may be anybody's.
-Answer<fabric::Descriptor> open_folder(const std::filesystem::path& path);
+Answer<Descriptor> open_folder(const std::filesystem::path& path);
 
 // Creates or empties a file that the user named for a command's output, in anybody's folder. It may
 // be a device, or a stream such as /dev/stdout. Refuses another user's file, and a hard link.
-Answer<fabric::Descriptor> open_output(const std::filesystem::path& path);
+Answer<Descriptor> open_output(const std::filesystem::path& path);
 // Fails if `open_output` would, and changes nothing.
 Answer<void> check_output(const std::filesystem::path& path);
 

@@ -1,6 +1,6 @@
-// Every slot that is in use, brought into this process so that its lists can be traced at leisure.
-// Of a busy cluster it is a blur: the same flaw must show in later pictures before it means
-// anything.
+// A copy in this process of every slot that is in use, on which `farlist check` follows the lists'
+// links. It is not a snapshot. On a busy cluster, a flaw means something only if later images show
+// it too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,24 +13,25 @@
 
 namespace farlist {
 
-struct Diagnosis {
+struct CheckReport {
   uint64_t lists = 0;
   uint64_t entries = 0;
-  // Each names the words concerned, so one that has been put right does not recur.
+  // A flaw's text quotes the words concerned, so two images give the same text only if those words
+  // have not changed.
   std::set<std::string> flaws;
-  std::set<std::string> lists_affected;  // That need a lost home.
+  std::set<std::string> lists_affected;  // The lists that need a lost home.
   // Part of the catalogue is lost. A list that has lost its head as well can no longer be named.
   bool names_lost = false;
 };
 
-class Picture {
+class MemoryImage {
  public:
-  static Answer<Diagnosis> take_and_study(Observer& observer);
+  static Answer<CheckReport> read_and_check(Observer& observer);
 
  private:
-  enum class Ending : uint8_t { kWhole, kLost, kFlawed };
+  enum class Outcome : uint8_t { kWhole, kLost, kFlawed };
 
-  explicit Picture(Observer& observer) : observer_(observer) {}
+  explicit MemoryImage(Observer& observer) : observer_(observer) {}
 
   Task<bool> take(HomeId home);
   void compare(std::span<const Slot> on_primary, std::span<const Slot> on_mirror);
@@ -39,14 +40,14 @@ class Picture {
   void trace_catalogue(uint32_t part);
   void trace_list(const Name& name, List list);
   // Follows a list's links from its head, and appends the entries that are present.
-  Ending trace(List list, std::vector<const Slot*>& entries);
-  void account_for(const Slot& slot);
+  Outcome trace(List list, std::vector<const Slot*>& entries);
+  void check_for_leak(const Slot& slot);
 
   Observer& observer_;
   absl::flat_hash_map<uint32_t, Slot> slots_;  // By block.
   absl::flat_hash_set<uint32_t> reached_;
-  absl::flat_hash_map<uint32_t, Ending> endings_;  // By list.
-  Diagnosis diagnosis_;
+  absl::flat_hash_map<uint32_t, Outcome> outcomes_;  // By list.
+  CheckReport report_;
 };
 
 }  // namespace farlist

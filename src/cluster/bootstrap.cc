@@ -1,8 +1,8 @@
-#include "cluster/founding.h"
+#include "cluster/bootstrap.h"
 
 #include "base/log.h"
+#include "base/wait_until.h"
 #include "client/connect.h"
-#include "cluster/patience.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -16,26 +16,26 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
                          static_cast<NodeId>(spec.relay_columns), fabric::draw_id(), kLayoutVersion,
                          fabric::kWireVersion});
   FARLIST_TRY(standing.and_then(check_versions));
-  if (standing->founded) return failure("this cluster is founded already");
+  if (standing->bootstrapped) return failure("this cluster is founded already");
   return {};
 }
 
-Answer<void> found_cluster(const std::string& cluster, const std::string& secret_file) {
-  const auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kFound);
+Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file) {
+  const auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kBootstrap);
   FARLIST_TRY(engine);
-  const Result<void> founded = (*engine)->run((*engine)->bootstrap());
-  if (!founded && founded.error() == Error::kFull) {
+  const Result<void> bootstrapped = (*engine)->run((*engine)->bootstrap());
+  if (!bootstrapped && bootstrapped.error() == Error::kFull) {
     return failure("the nodes that answer have too little memory for a cluster's first homes");
   }
-  if (!founded) {
+  if (!bootstrapped) {
     return failure("cannot make the first homes: the nodes or the directory do not answer");
   }
   return open_directory(cluster).and_then(
-      [](const auto& directory) { return directory->declare_founded(); });
+      [](const auto& directory) { return directory->mark_bootstrapped(); });
 }
 
-Answer<void> await_founding(const std::string& cluster, Founding stage) {
-  constexpr Nanos kForEver = INT64_MAX;
+Answer<void> await_bootstrap(const std::string& cluster, BootstrapStage stage) {
+  constexpr Nanos kForever = INT64_MAX;
   constexpr Nanos kPause = 500 * kMillisecond;
   const auto directory = open_directory(cluster);
   FARLIST_TRY(directory);
@@ -45,12 +45,13 @@ Answer<void> await_founding(const std::string& cluster, Founding stage) {
     const Answer<ClusterSettings> settings = (*directory)->required_settings();
     if (settings) compatible = check_versions(*settings);
     if (!compatible) return true;
-    if (settings && (settings->founded || stage == Founding::kProposed)) return true;
+    if (settings && (settings->bootstrapped || stage == BootstrapStage::kSettingsProposed))
+      return true;
     const std::string why = settings ? "`farlist init` has not finished" : settings.error();
     if (std::exchange(told, why) != why) log::info("Waiting: {}.", why);
     return false;
   };
-  std::ignore = wait_until(kForEver, reached, kPause);
+  std::ignore = wait_until(kForever, reached, kPause);
   return compatible;
 }
 

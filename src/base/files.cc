@@ -1,4 +1,4 @@
-#include "directory/files.h"
+#include "base/files.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,12 +11,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
-#include "directory/trust.h"
+#include "base/trust.h"
 
 namespace farlist {
 namespace {
-
-using fabric::Descriptor;
 
 bool sync_folder(const Descriptor& folder) {
   const Descriptor readable(openat(folder.get(), ".", O_RDONLY | O_CLOEXEC));
@@ -69,16 +67,16 @@ Answer<void> write_private_file(const std::filesystem::path& path, std::string_v
   const Answer<Descriptor> folder = open_folder(path.parent_path());
   if (!folder) return failure("cannot write {}: {}", path.string(), folder.error());
   std::random_device entropy;
-  const std::string draft = fmt::format(".draft-{:08x}{:08x}", entropy(), entropy());
-  const Descriptor file(openat(folder->get(), draft.c_str(),
+  const std::string temporary = fmt::format(".draft-{:08x}{:08x}", entropy(), entropy());
+  const Descriptor file(openat(folder->get(), temporary.c_str(),
                                O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return system_failure("cannot write {}", path.string());
-  const absl::Cleanup tidy = [&] { unlinkat(folder->get(), draft.c_str(), 0); };
+  const absl::Cleanup tidy = [&] { unlinkat(folder->get(), temporary.c_str(), 0); };
 
   FARLIST_TRY(write_all(file.get(), contents, path));
   const bool synced = durability == Durability::kSynced;
   if ((synced && fsync(file.get()) != 0) ||
-      renameat(folder->get(), draft.c_str(), folder->get(), path.filename().c_str()) != 0 ||
+      renameat(folder->get(), temporary.c_str(), folder->get(), path.filename().c_str()) != 0 ||
       (synced && !sync_folder(*folder))) {
     return system_failure("cannot write {}", path.string());
   }

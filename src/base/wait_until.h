@@ -8,7 +8,7 @@
 
 namespace farlist {
 
-// Asks `condition`, often at first and then less so, until it holds or `limit` has passed.
+// Polls `condition` with growing pauses. Returns true once it holds, or false after `limit`.
 template <typename Condition>
 [[nodiscard]] bool wait_until(Nanos limit, const Condition& condition,
                               Nanos longest_pause = 50 * kMillisecond) {

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace farlist::fabric {
+namespace farlist {
 
 // Owns a file descriptor, or none if given a negative one.
 class Descriptor {
@@ -28,4 +28,4 @@ class Descriptor {
   int fd_;
 };
 
-}  // namespace farlist::fabric
+}  // namespace farlist

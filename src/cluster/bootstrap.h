@@ -1,0 +1,26 @@
+// Bootstrapping: the two steps that create a cluster. Nodes join in between: they need the settings
+// to cut their memory into regions, and the first homes need the nodes.
+#pragma once
+
+#include <string>
+
+#include "cluster/cluster_spec.h"
+
+namespace farlist {
+
+// The first step. It keeps any settings from an earlier attempt, and fails if both steps are done.
+Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& spec,
+                              const std::string& shm_name);
+
+// The second step. Makes the first homes on the nodes that have joined, and lets clients in. May be
+// repeated.
+Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file);
+
+enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };
+
+// Waits until etcd answers and `farlist init` has reached `stage`, however long they take: a
+// machine's services start in any order. Logs what it is waiting for. Fails for a cluster of
+// another version.
+Answer<void> await_bootstrap(const std::string& cluster, BootstrapStage stage);
+
+}  // namespace farlist
