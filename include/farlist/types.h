@@ -60,6 +60,7 @@ struct Handle {
 struct Replaced {
   bool done = false;   // False: the entry did not hold the expected value, and nothing changed.
   uint64_t value = 0;  // What the entry holds now.
+  Handle handle;       // A replace moves the entry, and this tells where to.
 };
 
 // Why a call did not do what it was asked. Only kUnknown leaves any doubt.

@@ -7,7 +7,8 @@ Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entr
   if (takes_from_stock(list)) [[unlikely]] {
     const Result<Held> taken = co_await slots_.take(attempt.operation());
     if (!taken && taken.error() == Error::kFull) {
-      const Result<uint64_t> present = co_await find_when_full(attempt.operation(), list, entry.key);
+      const Result<uint64_t> present =
+          co_await find_when_full(attempt.operation(), list, entry.key);
       if (present) co_return tl::unexpected(Error::kExists);
     }
     if (!taken) co_return tl::unexpected(taken.error());
@@ -177,7 +178,7 @@ Task<Result<Replaced>> Calls::replace(Attempt attempt, List list, const Entry& e
     if (!taken && taken.error() == Error::kFull) {
       const Result<uint64_t> value = co_await find_when_full(attempt.operation(), list, entry.key);
       if (!value) co_return tl::unexpected(value.error());
-      if (*value != expected) co_return Replaced{false, *value};
+      if (*value != expected) co_return Replaced{false, *value, {list, 0, entry.key}};
     }
     if (!taken) co_return tl::unexpected(taken.error());
     block = *taken;
@@ -190,12 +191,13 @@ Task<Result<Replaced>> Calls::replace(Attempt attempt, List list, const Entry& e
   const Step<Change> step = co_await own.run(mark_if(own, at, expected, &new_entry));
   if (step == Change::kDone) {
     index_.add(own.era(), new_entry.slot(), at.leaf, Contention::kSome);
-    co_return Replaced{true, entry.value};
+    recent_.take(list, entry.key);
+    co_return Replaced{true, entry.value, new_entry.slot().handle()};
   }
   const Change change = co_await conclude_unlinked(own, new_entry, step);
   if (change == Change::kUnknown) co_return tl::unexpected(Error::kUnknown);
   if (at.found() == nullptr) co_return tl::unexpected(Error::kAbsent);
-  co_return Replaced{false, at.found()->value};
+  co_return Replaced{false, at.found()->value, {list, 0, entry.key}};
 }
 
 Task<Result<uint64_t>> Calls::find(Attempt attempt, List list, const Key& key) {

@@ -39,6 +39,19 @@ TEST(Shortcut, EntryThatAnotherReplacedIsFoundByItsKey) {
   EXPECT_EQ(story.walk(), (Prices{10, 30}));
 }
 
+TEST(Shortcut, HandleFromAReplaceSavesTheSearch) {
+  Story story({10, 30});
+  Caller& owner = story.new_puppet();
+  ASSERT_EQ(story.insert(owner, 20), "ok");
+  const Result<Replaced> replaced = story.run(owner, owner.replace(story.list(), at(20), 20, 21));
+  ASSERT_EQ(answer(replaced), "ok");
+  story.run(owner, owner.process().client().settle());
+  const uint64_t before = stats(owner).round_trips;
+  EXPECT_EQ(answer(story.run(owner, owner.cancel(replaced->handle))), "ok");
+  EXPECT_EQ(stats(owner).round_trips - before, 2U);
+  EXPECT_EQ(story.walk(), (Prices{10, 30}));
+}
+
 // H3. The slot's next user leads to the same entry, so its link is the very word remembered.
 TEST(Shortcut, RememberedLinkIsSwappedOnlyInTheEraOfTheInsert) {
   constexpr int64_t kLast = 1000;

@@ -44,10 +44,9 @@ void OpenOrders::begin_replace(RecordId id) {
   remove_from_book(id);
 }
 
-void OpenOrders::set_replaced(RecordId id) {
+void OpenOrders::set_replaced(RecordId id, const Handle& handle) {
   ++records_[id].revision;
-  store_ordered(records_[id].state, OrderRecord::State::kResting);
-  add_to_book(id);
+  set_resting(id, handle);
 }
 
 void OpenOrders::remove_from_book(RecordId id) {

@@ -59,7 +59,7 @@ class OpenOrders {
   void begin_cancel(RecordId id);
   void begin_replace(RecordId id);
   void set_resting(RecordId id, const Handle& handle);
-  void set_replaced(RecordId id);
+  void set_replaced(RecordId id, const Handle& handle);
   void release(RecordId id);
 
  private:

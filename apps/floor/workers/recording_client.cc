@@ -111,7 +111,7 @@ void RecordingClient::on_replace(PendingUpdate& update, const Result<Replaced>& 
       report(Violation::kWrongAnswer, update.order,
              "did not have the value that its gateway last wrote");
     }
-    open_orders_.set_replaced(update.record);
+    open_orders_.set_replaced(update.record, answer->handle);
     update.status = Status::kDone;
   } else if (answer.error() == Error::kAbsent) {
     add_line(update.order, Line::kMissed);
