@@ -93,8 +93,9 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   }
   seen.resize(kept);
 
-  // An entry that this search came to unlink loses its hint now, unless it is in a run of marked
-  // ones. Their hints are all that lets anybody get past such a run faster than a hop at a time.
+  // If this search is for the unlink of a marked entry, that entry's hint is erased now, unless the
+  // entry lies in a run of marked ones. Without their hints, other searches could get past such a
+  // run only one link at a time.
   if (is_victim && !in_run) {
     query.erased_hint = true;
     erase_cell(attempt, {query.leaf.page, 0, scan.cells[LeafScan::kAt], Cell::of(victim)});
@@ -116,8 +117,9 @@ Task<> Index::scan_slowly(Attempt attempt, LeafScan& scan) {
   if (found) scan.scan(page);
 }
 
-// The nearest hints were dead, or tied, or there were none. Tries some more from `key` down, then
-// the rest of its leaf, and then the leaves to its left.
+// Goes on when the nearest hints gave no start: their entries were gone, or too many shared a key
+// prefix, or there were none. Tries some more hints from `key` down, then the rest of its leaf, and
+// then the leaves to the left.
 Task<> Index::propose_widely(Attempt attempt, Query& query, Key key) {
   Page page;
   for (int tries = 0;; key = page.low) {
@@ -127,7 +129,8 @@ Task<> Index::propose_widely(Attempt attempt, Query& query, Key key) {
     if (page.occupied() == 0 && !page.leftmost())
       tree_.merge_if_sparse(query.list, 0, page.self, 0);
     while (untried != 0) {
-      // Two tries in vain mean a run of marked entries, which grows for as long as this takes.
+      // From the second try on, the search is probably in a run of marked entries, which grows
+      // while it waits. So its chains are no longer held back.
       if (++tries > 1) attempt.operation().urgency = Urgency::kNow;
       uint64_t cells = tries > 1 ? std::exchange(untried, 0) : 0;
       for (uint32_t i = 0; i < tuning::kHintsInWiderTry; ++i) cells |= take_greatest(page, untried);
@@ -187,7 +190,7 @@ void Index::remove(Round& round, const CellRef& hint, std::span<uint64_t, 2> fou
                      [&](Chain&& chain) { change_cell(chain, hint, Cell()); });
 }
 
-// In pieces of about a leaf, side by side.
+// Works in pieces of about a leaf's worth of entries, which run concurrently.
 void Index::remove_all(std::span<const Slot> entries) {
   while (!entries.empty()) {
     const auto piece = entries.first(std::min<size_t>(entries.size(), tuning::split_at(0)));

@@ -2,7 +2,7 @@
 // is told of entries that were linked or unlinked. A *hint* is a key's prefix and a pointer to its
 // slot.
 //
-// The chain of links is the only truth. A hint may be missing, stale or garbage, which costs time
+// The links are the only truth. A hint may be missing, stale or garbage, which costs time
 // and nothing else: an entry is proposed only if its own slot shows that it is in the list (H1).
 #pragma once
 
@@ -54,7 +54,8 @@ class Index {
   void remove_all(std::span<const Slot> entries);
   // Tells the leaf which entry a search found next, if that lies beyond it.
   void note_next(Attempt attempt, const Leaf& leaf, const Slot& next);
-  // Erases a hint if `slot`, which was read by it, shows that it will never be of use.
+  // Erases a hint if `slot`, to which it led, no longer holds the hinted entry. Returns whether it
+  // did.
   static bool erase_if_dead(Attempt attempt, List list, const CellRef& hint, const Slot& slot);
 
   // Adds the erasing of a hint to a round. It was there if `found[0]` is the cell's first word.

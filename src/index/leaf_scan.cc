@@ -12,7 +12,9 @@ void LeafScan::scan(const PageWords& page) {
   const KeyPrefix prefix = prefix_of(key);
   const uint64_t high = high_word(prefix);
 
-  // Distances, less one. They wrap round, which puts every cell on the wrong side out of reach.
+  // The least distances from the key's prefix to a cell's, downwards and upwards, each less one.
+  // They are unsigned, so a cell on the wrong side wraps round to a huge distance and is never the
+  // nearest.
   uint64_t down = ~uint64_t{0};
   uint64_t second_down = ~uint64_t{0};
   uint64_t up = ~uint64_t{0};

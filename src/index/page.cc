@@ -25,7 +25,7 @@ class PrefixWriter {
   unsigned used_ = 0;
 };
 
-// Has only to tell a torn key from a whole one.
+// A hash that only has to tell a key from one that was read in the midst of its writing.
 uint64_t hash_of(const Key& key) {
   return mix(1 + key.price * 0x9e3779b97f4a7c15 + key.time * 0xc2b2ae3d27d4eb4f + key.id);
 }

@@ -42,7 +42,8 @@ struct Child {
 };
 
 // A hint or a child as it lies in a page. Zeros are a vacant cell. A cell changes by one CAS on
-// each word, and every word depends on the first, so of two rivals one wins all, or both spoil it.
+// each of its words. If two clients race for a cell, it ends up with the value of one, or with a
+// mixture. Each word is encoded with the first, so a mixture reads as garbage, which is harmless.
 struct Cell {
   std::array<uint64_t, 4> words{};
 

@@ -94,8 +94,9 @@ Task<std::optional<bool>> Tree::ask_level_above(Attempt attempt, List list, uint
   co_return co_await drop_index(attempt, list);
 }
 
-// Goes left from a page at or beyond the key's, as far as that page has split since its parent was
-// told. This is a B-link tree's "move right", mirrored.
+// Follows `left` links from a page at or beyond the key's to the page that covers the key. That is
+// needed when a page has split and its parent does not know yet. It is a B-link tree's "move
+// right", in the other direction.
 Task<std::optional<bool>> Tree::move_left(Attempt attempt, Key key, Page& page) {
   const List list = page.list();
   const uint8_t level = page.level();
@@ -122,14 +123,15 @@ Task<std::optional<bool>> Tree::move_left(Attempt attempt, Key key, Page& page) 
                          [&](Chain&& chain) { write_low(chain, page); });
     }
   }
-  // Usually whoever split the page is about to tell the parent.
+  // Tells the parent of the page only now and then, since whoever split it is usually about to.
   if (page.self != start && memory_.random().one_in(tuning::kMovesLeftBeforeTellingParent)) {
     add_to_parent(page);
   }
   co_return true;
 }
 
-// The left neighbour is lost or garbage. The next one that the level above knows takes its place.
+// Repairs the link of a page whose left neighbour is lost or garbage. The link is led to the
+// nearest page on the left that the level above knows of.
 Task<> Tree::repair_link(Attempt attempt, Page& page) {
   const Key bound = page.low_known() ? std::min(page.low, page.high) : page.high;
   Page parent;
@@ -203,7 +205,8 @@ Task<> Tree::check_reachable(Attempt attempt, Held block, bool pages_are_short) 
     }
   }
   if (!reachable) co_return pages_.retire(block);
-  // By CAS, because a page can be retired by mistake while the index still leads to it.
+  // The linked bit is set by a CAS, and not by a write. A page can be retired by mistake while the
+  // index still leads to it, and a write could then overwrite the owner of its next use.
   const Owner owner(list, page.level(), page.claim);
   memory_.post_hints(attempt.era(), Urgency::kSoon, page.self.home(), [&](Chain&& chain) {
     chain.cas(Page::word(page.self, 0).offset, owner.word(), owner.as_linked().word());

@@ -24,7 +24,7 @@ class Tree {
   struct Put {
     List list;
     uint8_t level = 0;
-    bool urgent = false;  // It may take the room that a page keeps for the time of its split.
+    bool urgent = false;  // It may take one of the last cells of a page that is due to split.
     Key key;
     Cell cell;
   };
@@ -62,7 +62,8 @@ class Tree {
   void put_at(Era era, const Put& put, const Leaf& leaf);
   // Stores hints for entries of one list, given by rising key.
   Task<> put_all(Attempt attempt, std::span<const Slot> entries);
-  // Says how many cells a page has left that is not the leftmost.
+  // Considers merging `page`, which has `occupied` cells in use, with its left neighbour. Requires
+  // that it is not the leftmost.
   void merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied);
 
  private:
@@ -73,7 +74,7 @@ class Tree {
 
   static Task<> read(Attempt attempt, Page& page);
   Task<Root> read_root(Attempt attempt, List list);
-  // Nothing, from these two, means that the tree changed under them.
+  // These two give nullopt if the tree changed while they were reading it.
   Task<std::optional<bool>> ask_level_above(Attempt attempt, List list, uint8_t level, Key key,
                                             Page& page);
   Task<std::optional<bool>> move_left(Attempt attempt, Key key, Page& page);

@@ -5,7 +5,7 @@
 namespace farlist {
 namespace {
 
-// At most, with the slack of their tables.
+// An upper bound on the memory that one cached branch takes, with its share of the tables.
 constexpr size_t kBranchBytes = 256 + Page::capacity(1) * 48;
 
 }  // namespace
@@ -66,7 +66,8 @@ void TreeCache::lift_leaves(Top& top) {
   std::ranges::copy(steps, top.leaves.begin());
 }
 
-// A cold start costs a round trip for each level, too little to be worth keeping an order of use.
+// Empties the cache when it is full. Filling it again costs only a round trip for each level, so it
+// is not worth tracking which copies were used last.
 void TreeCache::make_room() {
   if (tops_.size() * sizeof(Top) + branches_.size() * kBranchBytes >= most_bytes_) {
     *this = TreeCache(most_bytes_);

@@ -38,8 +38,8 @@ class Root {
 // One client's copies of roots and branches, so that it can go straight to a leaf. A branch stands
 // for some hundreds of entries, so the default size covers tens of millions.
 //
-// A lookup is a cache miss or two for each level and little else, so a list's top is one line, and
-// holds all that most lists need.
+// A lookup costs little but the processor's cache misses. So what is known of a list's root, its
+// `Top`, fits one cache line, and for a list of up to three leaves that is all that a lookup reads.
 class TreeCache {
  public:
   explicit TreeCache(size_t most_bytes) : most_bytes_(most_bytes) {}

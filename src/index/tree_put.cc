@@ -25,7 +25,8 @@ Task<> Tree::store_or_put(Era era, Put put, Leaf leaf) {
 }
 
 // Stores a cell in the page's `vacant` one, which held `before`. Gives whether it is there, and
-// within the page's range. Of those who fill a page up, the same chain elects one to split it.
+// within the page's range. If this fills the page, the same chain tries to set its split token, so
+// that only one client starts a split.
 Task<bool> Tree::store(Attempt attempt, const Put& put, const Leaf& page, Cell before) {
   const uint32_t width = Page::width(put.level);
   const uint64_t token = Page::split_token(page.left);
@@ -73,7 +74,8 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
       const bool changed = co_await split(attempt, page, key);
       if (changed || (!index && level != 0)) continue;
     }
-    // Out of pages. A sample of the entries still shortens every search.
+    // The page is full and could not be split, so a random cell is overwritten. Hints to only some
+    // of the entries still shorten every search.
     if (!index) index = memory_.random().below(page.capacity());
     const Leaf place{.page = page.self,
                      .left = page.left,

@@ -123,7 +123,8 @@ Task<bool> Tree::move_lower_part(Attempt attempt, const Page& page, Key key) {
   co_return true;
 }
 
-// Cells for the lower part may have arrived between the reading of the page and its split.
+// Moves to the `lower` page the cells of its range that were put into the `upper` one between the
+// reading of that page and its split.
 Task<> Tree::forward_strays(Attempt attempt, const Page& upper, const Page& lower) {
   if (!upper.is(lower.list(), lower.level())) co_return;
   Page strays = lower;

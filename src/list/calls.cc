@@ -2,8 +2,11 @@
 
 namespace farlist {
 
+// One attempt at an insert. docs/architecture.md follows it round trip by round trip.
 Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entry, Era latest) {
   std::optional<Held> block;
+  // Usually the entry claims a slot during the search. Otherwise it takes one from the stock of
+  // slots that this client has claimed in advance (slots/allocator.h).
   if (takes_from_stock(list)) [[unlikely]] {
     const Result<Held> taken = co_await slots_.take(attempt.operation());
     if (!taken && taken.error() == Error::kFull) {
@@ -14,11 +17,14 @@ Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entr
     if (!taken) co_return tl::unexpected(taken.error());
     block = *taken;
   }
+  // A slot may be written and linked only under an era that is no newer than its claim (E3).
   const Attempt own = attempt.in_era(std::min(latest, block ? block->claim.era() : attempt.era()));
   NewEntry new_entry(own, locality_, list, entry, block);
   Position at(list, entry.key, Position::Goal::kGap);
   at.entry = &new_entry;
 
+  // Round trips 1 and 2, and then the CAS. `run` catches an interruption (mirror/attempt.h), so
+  // that the slot can be given back.
   Step<void> begun = co_await own.run(search_.begin(own, at));
   Step<Change> step = tl::unexpected(begun ? Interruption() : begun.error());
   if (begun) step = co_await own.run(list_.insert(own, at, new_entry));
@@ -31,15 +37,17 @@ Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entr
   co_return tl::unexpected(change == Change::kRefused ? Error::kExists : Error::kUnknown);
 }
 
-// When memory is nearly full, the stock is the surer way to a slot. The catalogue is too quiet to
-// gain from any other.
+// Whether the next entry takes its slot from the stock, and not from the home of its leaf. It does
+// for a while after an insert has found no slot in that way, since memory may be nearly full.
+// Entries of the catalogue always do: they are too few for their place to matter.
 bool Calls::takes_from_stock(List list) {
   if (inserts_from_stock_ == 0) return is_catalogue(list);
   --inserts_from_stock_;
   return true;
 }
 
-// Finding memory full can use up the deadline, and the call may have an answer that needs no slot.
+// Looks up the key of an update that found no slot, since an answer such as `exists` needs none.
+// The search for a slot may have used up the deadline, so this extends it.
 Task<Result<uint64_t>> Calls::find_when_full(Operation& operation, List list, const Key& key) {
   operation.deadline += kSecond;
   return memory_.retry<Operation&>(
@@ -65,8 +73,9 @@ Task<Change> Calls::conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Cha
   co_return Change::kRefused;
 }
 
-// The link has moved on, so the CAS is over, and looking does settle it: the entry was linked if it
-// is in the list, or else if it is marked. Fails if its slot has been reused since.
+// Finds out whether a CAS with an unknown outcome linked `entry`. Requires that the link has
+// changed since, so that the CAS can no longer land. The entry was linked if it is in the list now,
+// or if it is marked. Fails if its slot has been reused.
 Task<Result<bool>> Calls::was_linked(Attempt attempt, const Slot& entry) {
   Position at(entry.owner.list(), entry.key, Position::Goal::kEntry);
   const bool present = co_await list_.find(attempt, at);
@@ -79,7 +88,8 @@ Task<Result<bool>> Calls::was_linked(Attempt attempt, const Slot& entry) {
   co_return now.link.marked();
 }
 
-// Requires that `entry` has just been linked at the position.
+// Starts what follows an insert in the background: the linked bit and a hint for `entry`, which has
+// just been linked at the position. Also remembers the insert, for a quick cancel (recent.h).
 void Calls::publish(Attempt attempt, Position& at, const Slot& entry) {
   const Slot* const next = at.copy_of(at.next());
   const bool met_rivals = at.hops != 0 || attempt.operation().cost.failed_cas != 0;
@@ -126,6 +136,7 @@ Task<Result<void>> Calls::cancel(Attempt attempt, const Handle& handle) {
   if (change == Change::kRefused) co_return tl::unexpected(Error::kAbsent);
   if (change == Change::kUnknown) co_return tl::unexpected(Error::kUnknown);
 
+  // Backpressure: the answer waits while too many marked entries of this list await their unlink.
   while (unlinker_.is_behind(handle.list) && !memory_.late(attempt.operation())) {
     co_await memory_.scheduler().sleep(memory_.rtt().round_trip());
   }

@@ -9,7 +9,7 @@ Task<bool> HarrisList::find(Attempt attempt, Position& at) {
   for (Pointer current = at.pred().link.target(); current;) {
     const Slot* const entry = at.copy_of(current);
     if (entry == nullptr) {
-      // This may find a better start instead, and says where to go on.
+      // Reads the entry, or else finds a start nearer to the key, and says where to go on.
       current = co_await search_.fetch(attempt, at, current);
       if (at.has_entry()) co_return true;
       continue;
@@ -27,8 +27,9 @@ Task<bool> HarrisList::find(Attempt attempt, Position& at) {
   co_return at.stop_at(Pointer(), nullptr);
 }
 
-// One look is enough. A change that was left half done before this attempt began has blocked its
-// link ever since, so that link is the deciding one. Later changes are concurrent with this call.
+// Settles the deciding link, and only once. A CAS that was left half done before this attempt began
+// has blocked its link ever since, so the first search ends at that link. Any later change is
+// concurrent with this call, which may therefore ignore it.
 Task<bool> HarrisList::find_settled(Attempt attempt, Position& at) {
   const bool present = co_await find(attempt, at);
   if (at.deciding_entry().settled()) co_return present;
@@ -42,7 +43,7 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     bool present = co_await find(attempt, at);
     if (present) present = co_await find_settled(attempt, at);
     if (present) co_return Change::kRefused;
-    if (!entry.leads_to(at.next())) {  // Usually the search has seen to it (I1).
+    if (!entry.leads_to(at.next())) {  // I1. Usually the search has written it already.
       const bool written = co_await entry.write(at.home_for_entry(), at.next());
       if (!written) co_return Change::kNoSlot;
     }
@@ -75,7 +76,7 @@ Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark,
     const bool anonymous = mark == Link::kAnonymous && replacement == nullptr;
     const CasResult cas = co_await cas_link(round, victim, marked, anonymous);
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
-    // Had this mark been set, it would still be there (I3).
+    // The link has changed since, which a marked link never does (I3). So this mark was not set.
     if (cas.outcome == CasResult::kUnknownButOver) co_await attempt.interrupt();
     victim.set_link(cas.outcome == CasResult::kWon ? marked : Link(cas.found));
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
@@ -96,8 +97,9 @@ Task<> HarrisList::unlink(Attempt attempt, Position& at) {
   }
 }
 
-// Counts a lost race. A CAS that only one copy refuses for its age ends unknown, so an attempt that
-// is in its last era makes way for a new one.
+// Counts a lost CAS, and says whether the attempt is young enough for another. In an attempt's last
+// era one copy may refuse the CAS while the other runs it, and the call would end `unknown`. So
+// such an attempt makes way for a new one.
 bool HarrisList::may_try_again(Attempt attempt) {
   ++attempt.operation().cost.failed_cas;
   return attempt.era() + kLag > memory_.homes().era();
@@ -113,7 +115,8 @@ Task<CasResult> HarrisList::cas_link(Round& round, const Slot& from, Link desire
 }
 
 Task<CasResult> HarrisList::cas_into_new_segment(Round& round, Pointer slot, VersionedCas request) {
-  co_await round.run();  // What is in it must not be left waiting if the guard is interrupted.
+  // The round may hold the caller's chains, which must not be in flight if the guard is interrupted.
+  co_await round.run();
   co_await eras_.guard_against_wrap(round.attempt(), slot, Link(request.desired));
   co_return co_await memory_.cas(round, request);
 }

@@ -50,8 +50,9 @@ class Position : public Query {
     just_begun = false;
     return true;
   }
-  // Whether a copy ends a search for the entry by itself. Following links up to it could take long:
-  // they may lead through the growing end of a price level.
+  // Ends a search for an entry if the read set has that entry already, and returns whether it did.
+  // Such a search needs no predecessor, and following links up to the entry could chase inserts for
+  // a long time.
   bool has_entry() {
     if (goal != Goal::kEntry) return false;
     const auto slot = std::ranges::find_if(seen, [&](const Slot& slot) {
@@ -81,7 +82,8 @@ class Position : public Query {
   bool just_begun = false;       // The index has been asked, and no start has been chosen since.
   uint32_t hops = 0;             // Links followed without a hint.
   uint32_t hops_until_seek = 4;  // When the index is asked again.
-  // If the search comes to this marked entry, it ends there, with `past_victim` for `next`.
+  // For an unlink: the marked entry that is to go. If the search comes to it, the search ends
+  // there, with `past_victim` for `next`.
   Held victim;
   Pointer past_victim;
 

@@ -21,7 +21,8 @@ Task<> Search::begin(Attempt attempt, Position& at) {
   return begin_at_head(attempt, at);
 }
 
-// The head also tells whether the list has an index by now.
+// The slow form of `begin`. If the client knows of no index, it reads the list's head, which tells
+// whether there is one by now.
 Task<> Search::begin_at_head(Attempt attempt, Position& at) {
   if (!index_.tree().root(at.list).page() && may_use_index(attempt, at.list)) {
     co_await read_head(attempt, at);
@@ -30,7 +31,8 @@ Task<> Search::begin_at_head(Attempt attempt, Position& at) {
   if (at.leaf.indexed && at.key != Key::min() && may_use_index(attempt, at.list)) {
     co_await index_.propose(attempt, at);
   }
-  // An earlier attempt may have come a long way by links.
+  // An earlier attempt may have followed many links before it was interrupted. The entry that it
+  // reached serves as one more hint.
   Slot reached{.self = Pointer(attempt.operation().progress)};
   Round round(attempt);
   read_hinted(round, std::span(&reached, 1));
@@ -76,7 +78,8 @@ Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
   slot.self = to;
   Round round(attempt);
   read_slot(round, slot);
-  // The first entry that the hints missed is most likely the next one, and a wrong guess is cheap.
+  // On its first hop an insert guesses that this entry will be its successor, and writes its own
+  // link to it in the same round trip. A wrong guess costs only another write.
   const bool first = at.hops++ == 0 && attempt.operation().cost.failed_cas == 0;
   if (at.entry != nullptr && (first || !at.entry->written())) {
     at.entry->add_step(round, at.home_for_entry(), to);
@@ -98,7 +101,8 @@ Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
   co_return to;
 }
 
-// A busy list can grow ahead of a search faster than it hops, and so can a run of marked entries.
+// Asks the index again in the midst of a search, and gives the slot at which to go on. A busy list,
+// or a run of marked entries, can grow ahead of a search faster than the search follows links.
 Task<Pointer> Search::seek_again(Attempt attempt, Position& at, Pointer wanted) {
   at.hops_until_seek += std::min(at.hops_until_seek, tuning::kMostHopsInARow);
   if (!may_use_index(attempt, at.list)) co_return wanted;
@@ -117,7 +121,8 @@ Task<Pointer> Search::seek_again(Attempt attempt, Position& at, Pointer wanted) 
   if (at.has_entry()) co_return wanted;
   if (!at.choose_start()) co_await find_start(attempt, at);
   if (at.has_entry() || (at.pred().self == pred.self && at.pred().link == pred.link)) co_return wanted;
-  // Entries go on arriving behind the very end, so hops from a fresh hint arrive soon or never.
+  // The index gave a newer start. If a few hops from it do not reach the key, inserts are
+  // outrunning the search, so the index is soon asked again.
   if (at.pred().self != pred.self) at.hops_until_seek = at.hops + tuning::kHopsFromAFreshHint;
   co_return at.pred().link.target();
 }

@@ -20,8 +20,9 @@ class Search {
   // Tells the index what the search has found missing in it.
   void end(Attempt attempt, Position& at);
 
-  // An index can be so tangled that an era ends before a lookup does. Following links always makes
-  // headway, so after a few such attempts every other one does without the index.
+  // Whether this attempt may use the index. A damaged index can make a lookup take longer than an
+  // attempt may last, whereas following links always makes progress. So once a few attempts have
+  // been refused for their age, every second one does without the index.
   bool may_use_index(Attempt attempt, List list) const;
 
  private:

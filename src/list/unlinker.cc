@@ -37,7 +37,8 @@ void Unlinker::enqueue(const Victim& victim) {
   FARLIST_CHECK(victim.slot.link.marked());
   const List list = victim.slot.owner.list();
   Backlog& backlog = backlogs_[list.id];
-  // With two, one search that keeps losing to inserts does not stop the list's other unlinks.
+  // A list has two workers, so that one whose CAS keeps losing to inserts does not stop the list's
+  // other unlinks.
   if (backlog.workers < tuning::kUnlinkWorkersOfAList) {
     ++backlog.workers;
     memory_.scheduler().spawn_background(work_off_backlog(list, {victim}));
@@ -92,9 +93,9 @@ Task<> Unlinker::unlink_or_set_aside(Run run) {
   set_aside(run);
 }
 
-// The lowest runs may have to wait for yet lower ones that get stuck later. So each try is limited
-// too, to twice as long as the last if that brought nothing. In the end the rest is left to the
-// sweep.
+// Unlinks the list's stuck victims, from the lowest key up. Even the lowest run may be held up by a
+// lower one that gets stuck later, so each try has a time limit, which doubles after a try that
+// unlinked nothing. What remains in the end is left to the sweep.
 Task<> Unlinker::free_stuck(List list) {
   const Nanos shortest =
       std::min(tuning::kRoundTripsUntilStuck * memory_.rtt().round_trip(), tuning::kLongestUnlink);

@@ -42,7 +42,8 @@ Task<Result<std::optional<Key>>> Walker::scan(Attempt attempt, List list, Key fr
   const size_t before = out.size();
   const Step<bool> list_ended = co_await attempt.run(read_batch(attempt, *copies, out));
   if (spare_.size() < kMostSpareBuffers) spare_.push_back(std::move(copies));
-  // What was delivered before an interruption is a batch as good as any.
+  // If the attempt was interrupted after it had delivered entries, those are returned as a short
+  // batch.
   if (!list_ended && out.size() == before) co_await attempt.interrupt(list_ended.error());
   if (list_ended && *list_ended) co_return std::nullopt;
   co_return out.back().key.successor();
@@ -92,7 +93,7 @@ Task<Key> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_
   read_hinted(round, std::span(slots).subspan(first));
   co_await round.run();
 
-  // A copy whose link is not decided is left out, and read again if the chain comes to it.
+  // A copy whose link is not decided is left out, and read again if a link leads to it.
   size_t kept = first;
   for (size_t i = first; const Copies::Source& source : copies.sources) {
     const Slot& slot = slots[i++];
@@ -199,8 +200,9 @@ Task<bool> Walker::follow(Attempt attempt, Copies& copies, Pointer at, std::vect
     if (delivered == copies.limit || reached >= copies.hinted_until) co_return false;
     if (++gap_rounds > kMostGapRounds) co_return false;
     if (gap_rounds % kGapRoundsBeforeHints == 0 && !copies.leaves.empty()) {
-      // The end of a busy price level recedes faster than links can be followed. A fresh hint lands
-      // at the very end, and a copy whose link leads on to the next level ends the chase for good.
+      // Inserts can extend a busy price level faster than a walk follows links, so the walk asks
+      // the index again. A fresh hint leads to the level's last entry, whose link leads on to the
+      // next level.
       const size_t limit = std::min(kMostToCatchUp, copies.limit - delivered);
       co_await read_by_hints(attempt, copies, reached, limit);
     } else {
@@ -210,7 +212,8 @@ Task<bool> Walker::follow(Attempt attempt, Copies& copies, Pointer at, std::vect
   co_return true;
 }
 
-// The chain has left the copies. One round trip reads its next entry, and that of every other gap.
+// Reads `needed`, an entry that a link leads to and no hint did. The same round trip reads the
+// missing targets of the other links that the walk has yet to follow.
 Task<> Walker::fill_gaps(Attempt attempt, Copies& copies, Pointer needed, Key reached) {
   std::vector<Slot>& slots = copies.slots;
   const size_t first = slots.size();

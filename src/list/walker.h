@@ -1,7 +1,8 @@
 // A walk reads up to some thousands of hinted slots in one round trip, and then follows the real
-// chain of links through those copies (H2). It goes back to memory only where the chain leaves them.
+// links through those copies (H2). It goes back to memory only where a link leads to an entry of
+// which it has no copy.
 //
-// I1: An entry is delivered only when the chain reaches it, and if its own link was unmarked.
+// I1: An entry is delivered only when the links reach it, and if its own link was unmarked.
 // I2: Every link followed was that of an entry in the list at some time during this attempt. So
 //     nothing that was present all along lies between an entry and its link's target.
 // I3: A copy stands for a link's target only if it validates itself under the link's generation,

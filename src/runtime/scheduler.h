@@ -13,7 +13,7 @@
 namespace farlist {
 
 // Runs one client's coroutines on the thread that polls it, and is their only source of time and
-// of chance.
+// of randomness.
 class Scheduler {
  public:
   Scheduler(fabric::Transport& clock, uint64_t seed);
@@ -55,7 +55,7 @@ class Scheduler {
   // Lets the tasks that are ready run first.
   Yield yield() { return {{}, *this}; }
 
-  // A poll is one turn. The clock is read once, as it begins.
+  // A *turn* is one poll of the client. The clock is read once, as the turn begins.
   void begin_turn();
   bool run_ready();
   void end_turn() { in_turn_ = false; }
