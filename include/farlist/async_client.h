@@ -42,9 +42,11 @@ class AsyncClient {
   // meanwhile it may show any.
   Task<Result<std::vector<std::string>>> names();
 
-  // On success the entry is on two machines. Fails with kExists or kFull. About 4 round trips.
+  // On success the entry is on two machines. Fails with kExists or kFull. Usually 3 round trips.
   Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost = nullptr);
-  // Fails with kAbsent. About 4 round trips by key, and 3 by handle.
+  // Fails with kAbsent. Usually 3 round trips by key and 2 by handle, or 1 if this client has just
+  // inserted the entry. After a fault it may fail with kUnknown although the entry is gone: it
+  // cannot always tell whether it or a rival cancelled it.
   Task<Result<void>> cancel(List list, Key key, Cost* cost = nullptr);
   Task<Result<void>> cancel(Handle handle, Cost* cost = nullptr);
   // Sets the value if it is `expected`. No walk misses the key meanwhile. Fails with kAbsent or
@@ -86,8 +88,9 @@ class AsyncClient {
     }
     return task.take();
   }
-  // Finishes the tidying that acknowledged updates have left. Optional, and good manners before a
-  // long time without `poll`: what a client leaves undone, others find and do.
+  // Finishes the background work that acknowledged updates have left, such as unlinking cancelled
+  // entries. It is optional, but helps before a long time without `poll`: what a client leaves
+  // undone, others have to find and do.
   Task<> settle();
 
   const Stats& stats() const;
