@@ -126,6 +126,19 @@ TEST_P(DirectoryTest, NothingThatIsSaidOfAProcessTouchesItsSuccessor) {
   EXPECT_EQ(directory.node(0)->missed_calls, 1U);
 }
 
+// A changed identity would make a running node look as if it had ended, or were on another host.
+TEST_P(DirectoryTest, AProcessIdentityIsReadBackAsItWasWritten) {
+  const ProcessIdentity own = ProcessIdentity::of(getpid());
+  const ProcessIdentity in_hidden_namespaces{"", 1, UINT64_MAX};
+  for (const ProcessIdentity& process : {own, in_hidden_namespaces}) {
+    ASSERT_TRUE(ClusterDirectory(connect()).put_node(node_run_by(process)));
+    const ProcessIdentity read = ClusterDirectory(connect()).registrations().value().at(0).process;
+    EXPECT_EQ(read, process);
+    EXPECT_EQ(read.state(),
+              process == own ? ProcessIdentity::State::kRunning : ProcessIdentity::State::kUnknown);
+  }
+}
+
 TEST(ProcessIdentity, OnlyACertainEndCounts) {
   const auto has_ended = [](const ProcessIdentity& process) {
     return process.state() == ProcessIdentity::State::kEnded;
