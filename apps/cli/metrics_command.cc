@@ -43,6 +43,10 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
   slots.add(status.slots.live, {{"state", "live"}});
   slots.add(status.slots.awaiting_reuse, {{"state", "awaiting_reuse"}});
   slots.add(status.slots.free, {{"state", "free"}});
+  Family(metrics, MetricType::Gauge, "index_pages", "Pages for the lists' indexes")
+      .add(status.index_pages.total);
+  Family(metrics, MetricType::Gauge, "index_pages_in_use", "Pages that some list's index holds")
+      .add(status.index_pages.in_use);
 }
 
 // Each scrape connects anew, so the endpoint follows a cluster that is stopped and started again.

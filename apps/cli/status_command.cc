@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cluster/local_cluster.h"
 #include "cluster/status.h"
+#include "mirror/geometry.h"
 
 namespace farlist::cli {
 namespace {
@@ -56,17 +57,21 @@ Json describe(const ClusterStatus& cluster_status) {
   Json nodes = Json::array();
   for (const NodeStatus& node : cluster_status.nodes) nodes.push_back(describe(node));
   const SlotCounts& slots = cluster_status.slots;
-  return {{"nodes", nodes},
-          {"homes", cluster_status.homes},
-          {"homes_without_mirror", cluster_status.homes_without_mirror},
-          {"homes_lost", cluster_status.homes_lost},
-          {"lists_affected", cluster_status.lists_affected},
-          {"list_names_lost", cluster_status.list_names_lost},
-          {"slots",
-           {{"total", slots.total},
-            {"live", slots.live},
-            {"awaiting_reuse", slots.awaiting_reuse},
-            {"free", slots.free}}}};
+  const PageCounts& pages = cluster_status.index_pages;
+  return {
+      {"nodes", nodes},
+      {"homes", cluster_status.homes},
+      {"homes_without_mirror", cluster_status.homes_without_mirror},
+      {"homes_lost", cluster_status.homes_lost},
+      {"lists_affected", cluster_status.lists_affected},
+      {"list_names_lost", cluster_status.list_names_lost},
+      {"slots",
+       {{"total", slots.total},
+        {"live", slots.live},
+        {"awaiting_reuse", slots.awaiting_reuse},
+        {"free", slots.free}}},
+      {"index_pages",
+       {{"total", pages.total}, {"in_use", pages.in_use}, {"bytes_each", Geometry::kPageBytes}}}};
 }
 
 // Adds what is known only on the machine that runs the cluster.
@@ -120,6 +125,8 @@ void print_for_people(const ClusterStatus& cluster_status, const Json& status) {
   const SlotCounts& slots = cluster_status.slots;
   fmt::print("Slots: {} in all; {} live, {} awaiting reuse, {} free.\n", slots.total, slots.live,
              slots.awaiting_reuse, slots.free);
+  fmt::print("Index pages of {} bytes: {} in all; {} in use.\n", Geometry::kPageBytes,
+             cluster_status.index_pages.total, cluster_status.index_pages.in_use);
   fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", cluster_status.homes,
              cluster_status.homes_without_mirror, cluster_status.homes_lost);
   for (const NodeStatus& node_status : cluster_status.nodes) {

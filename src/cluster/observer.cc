@@ -1,5 +1,6 @@
 #include "cluster/observer.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "client/connect.h"
@@ -22,6 +23,18 @@ constexpr size_t kSlotsInChain = 128;
 bool may_answer(const Registration& node) {
   const ProcessIdentity::State state = node.process.state();
   return state != ProcessIdentity::State::kEnded && state != ProcessIdentity::State::kStopped;
+}
+
+// Adds to `batch` the reading of the claims of blocks that lie `stride` bytes apart, from the block
+// at `offset` on.
+void read_claims(Batch& batch, Copy copy, uint32_t offset, uint32_t stride,
+                 std::span<uint64_t> claims) {
+  const auto count = static_cast<uint32_t>(claims.size());
+  const uint32_t start = offset + Slot::kClaimWord * kWordBytes;
+  for (uint32_t done = 0; done < count; done += kClaimsInChain) {
+    batch.add(copy, kTimeless, &claims[done])
+        .read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
+  }
 }
 
 }  // namespace
@@ -115,14 +128,9 @@ std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
 
 Task<std::optional<SlotSample>> Observer::read(Copy copy, uint32_t first, uint32_t step) {
   const uint32_t count = (range().end - first + step - 1) / step;
-  const uint32_t stride = step * range().stride;
-  const uint32_t start = first * range().stride + Slot::kClaimWord * kWordBytes;
   std::vector<uint64_t> claims(count);
   Batch batch(engine_->memory().batcher());
-  for (uint32_t done = 0; done < count; done += kClaimsInChain) {
-    batch.add(copy, kTimeless, &claims[done])
-        .read_each(start + done * stride, std::min(kClaimsInChain, count - done), stride);
-  }
+  read_claims(batch, copy, first * range().stride, step * range().stride, claims);
   bool served = co_await batch.run();
   if (!served) co_return std::nullopt;
 
@@ -141,6 +149,15 @@ Task<std::optional<SlotSample>> Observer::read(Copy copy, uint32_t first, uint32
   served = co_await read_slots(copy, sample.held);
   if (!served) co_return std::nullopt;
   co_return sample;
+}
+
+Task<std::optional<uint32_t>> Observer::count_pages_in_use(Copy copy) {
+  std::vector<uint64_t> claims(pages().size());
+  Batch batch(engine_->memory().batcher());
+  read_claims(batch, copy, pages().first * pages().stride, pages().stride, claims);
+  const bool served = co_await batch.run();
+  if (!served) co_return std::nullopt;
+  co_return std::ranges::count_if(claims, [](uint64_t word) { return Claim(word).held(); });
 }
 
 Task<bool> Observer::read_slots(Copy copy, std::span<Slot> slots) {

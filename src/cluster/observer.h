@@ -55,8 +55,11 @@ class Observer {
   // Reads every `step`-th slot from `first` on, in two round trips: the claims, then the slots in
   // use.
   Task<std::optional<SlotSample>> read(Copy copy, uint32_t first, uint32_t step);
+  // Reads the claims of the copy's index pages, in one round trip.
+  Task<std::optional<uint32_t>> count_pages_in_use(Copy copy);
 
   const BlockRange& range() const { return engine_->memory().geometry().slots(); }
+  const BlockRange& pages() const { return engine_->memory().geometry().pages(); }
   Random& random() const { return engine_->memory().random(); }
 
  private:

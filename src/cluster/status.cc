@@ -39,6 +39,10 @@ class StatusBuilder {
     const uint32_t first = observer_.range().first + observer_.random().below(step_);
     const std::optional<SlotSample> sample = co_await observer_.read(copy, first, step_);
     if (!sample) co_return false;
+    const std::optional<uint32_t> pages_in_use = co_await observer_.count_pages_in_use(copy);
+    if (!pages_in_use) co_return false;
+    pages_.total += observer_.pages().size();
+    pages_.in_use += *pages_in_use;
     const uint64_t live_before = slots_.live;
     count(*sample, step_, slots_);
     live_by_node_[copy.site.node] += slots_.live - live_before;
@@ -47,7 +51,8 @@ class StatusBuilder {
 
   ClusterStatus finish() const {
     const Homes& homes = observer_.homes();
-    ClusterStatus status{.homes = static_cast<uint32_t>(homes.count()), .slots = slots_};
+    ClusterStatus status{
+        .homes = static_cast<uint32_t>(homes.count()), .slots = slots_, .index_pages = pages_};
     std::vector<uint32_t> homes_by_node(Site::kNowhere + 1);
     for (size_t home = 0; home < homes.count(); ++home) {
       const Copies copies = observer_.copies(home);
@@ -72,6 +77,7 @@ class StatusBuilder {
   Observer& observer_;
   uint32_t step_ = 1;
   SlotCounts slots_;
+  PageCounts pages_;
   std::vector<uint64_t> live_by_node_;
 };
 

@@ -19,6 +19,12 @@ struct SlotCounts {
   uint64_t free = 0;
 };
 
+// Pages of the lists' indexes. All are counted, even if the slots are only sampled.
+struct PageCounts {
+  uint64_t total = 0;
+  uint64_t in_use = 0;  // Claimed for an index. The others are free, or will be within moments.
+};
+
 struct NodeStatus {
   Registration registration;
   bool up = false;
@@ -34,6 +40,7 @@ struct ClusterStatus {
   uint32_t homes_lost = 0;
   uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
+  PageCounts index_pages;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
 };

@@ -36,6 +36,7 @@ def test_the_cluster_shows_a_dead_node_and_its_repairs(up, apart, transport):
     before = scrape(url)
     assert before["farlist_up"] == 1 and before["farlist_homes_without_mirror"] == 0
     assert before['farlist_slots{state="free"}'] > before['farlist_slots{state="live"}'] > 0
+    assert before["farlist_index_pages"] > before["farlist_index_pages_in_use"] > 0
 
     send(signal.SIGKILL, cluster.status()["nodes"][:1])
     cluster.await_mirrors()
