@@ -29,3 +29,28 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [library](library.md) | The public surface |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | Which coroutines g++ 12 miscompiles, and what debug information costs |
+
+## Old words
+
+A file is left as it was written, with the figures and the names of its day. Those from before the data path was
+rebuilt count one more round trip for each update than there is now, and use these words.
+[The glossary](../docs/glossary.md) defines today's.
+
+| then | now |
+| --- | --- |
+| floor, of a region or a home | minimum era; *floor* now means only the load generator |
+| stamp | retire, or the era of a retirement |
+| flag | linked bit |
+| swing, swap | CAS of a link |
+| signature, in a mark | none: see rule V5 |
+| draft | new entry |
+| window | read set |
+| bury, burial; brake | unlink and retire; backpressure on cancels |
+| young order, placing | recent insert |
+| loose; judge, of the sweep | unaccounted for; check |
+| key, of a region; claim, of a region | fence key; reservation |
+| messenger | batcher |
+| pace; patience | measured round trip; timeout |
+| tend | balance |
+| found, founding | bootstrap |
+| stranger | unauthenticated caller |

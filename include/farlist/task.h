@@ -30,8 +30,8 @@ class FramePool {
   FramePool(const FramePool&) = delete;
   FramePool& operator=(const FramePool&) = delete;
   ~FramePool() {
-    for (Spare*& shelf : shelves_) {
-      while (shelf != nullptr) ::operator delete(std::exchange(shelf, shelf->next));
+    for (Spare*& first : free_lists_) {
+      while (first != nullptr) ::operator delete(std::exchange(first, first->next));
     }
   }
 
@@ -49,9 +49,9 @@ class FramePool {
   }
 
   void give(void* frame, size_t bytes) {
-    const size_t shelf = shelf_for(bytes);
-    if (shelf >= kShelves) return ::operator delete(frame);
-    shelves_[shelf] = new (frame) Spare{shelves_[shelf]};
+    const size_t size_class = size_class_of(bytes);
+    if (size_class >= kSizeClasses) return ::operator delete(frame);
+    free_lists_[size_class] = new (frame) Spare{free_lists_[size_class]};
   }
 
  private:
@@ -60,23 +60,23 @@ class FramePool {
   };
   static constexpr size_t kStep = 128;
 #ifdef __SANITIZE_ADDRESS__
-  static constexpr size_t kShelves = 1;  // Pools nothing, which would hide a use after free.
+  static constexpr size_t kSizeClasses = 1;  // Pools nothing, which would hide a use after free.
 #else
-  static constexpr size_t kShelves = 64;
+  static constexpr size_t kSizeClasses = 64;
 #endif
-  static constexpr size_t shelf_for(size_t bytes) { return (bytes + kStep - 1) / kStep; }
+  static constexpr size_t size_class_of(size_t bytes) { return (bytes + kStep - 1) / kStep; }
 
   void* find(size_t bytes) {
-    const size_t shelf = shelf_for(bytes);
-    const size_t rounded = shelf * kStep;
-    if (shelf >= kShelves) return ::operator new(bytes);
-    if (shelves_[shelf] == nullptr) return ::operator new(rounded);
-    Spare* const frame = std::exchange(shelves_[shelf], shelves_[shelf]->next);
-    __builtin_prefetch(shelves_[shelf]);
+    const size_t size_class = size_class_of(bytes);
+    const size_t rounded = size_class * kStep;
+    if (size_class >= kSizeClasses) return ::operator new(bytes);
+    if (free_lists_[size_class] == nullptr) return ::operator new(rounded);
+    Spare* const frame = std::exchange(free_lists_[size_class], free_lists_[size_class]->next);
+    __builtin_prefetch(free_lists_[size_class]);
     return frame;
   }
 
-  std::array<Spare*, kShelves> shelves_{};
+  std::array<Spare*, kSizeClasses> free_lists_{};
   void* newest_ = nullptr;
 };
 

@@ -17,13 +17,13 @@ namespace {
 // all dead. Those that really are dead are no reason not to connect.
 Answer<void> greet(fabric::Transport& transport, const std::vector<NodeInfo>& nodes,
                    Purpose purpose) {
-  constexpr Nanos kPatience = kSecond;
+  constexpr Nanos kTimeout = kSecond;
   std::vector<NodeId> ids;
   for (const NodeInfo& node : nodes) {
     transport.set_endpoint(node.id, node.peer());
     ids.push_back(node.id);
   }
-  if (fabric::ping_all(transport, ids, kPatience) != 0) return {};
+  if (fabric::ping_all(transport, ids, kTimeout) != 0) return {};
   Answer<void> verdict;
   for (const NodeInfo& node : nodes) {
     const std::optional<fabric::Refusal> refusal = transport.refusal(node.id);

@@ -9,12 +9,13 @@ constexpr size_t kLeastSlotBatch = 4;
 constexpr size_t kLeastPageBatch = 2;
 // The directory's thread cannot wake the transport's wait.
 constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
-constexpr int kFoundingTries = 10;
-// A node may miss its first message, as when its relays are still connecting. Only later tries take
-// silence for absence, or a sound cluster could be founded too small, or be called so.
-constexpr int kTriesForEveryNode = kFoundingTries / 2;
+constexpr int kBootstrapTries = 10;
+// A node may miss its first message, as when its relays are still connecting. So the early tries
+// need every node to answer. Otherwise a sound cluster could get too few homes, or be refused as
+// too small.
+constexpr int kTriesForEveryNode = kBootstrapTries / 2;
 // Long enough for a node that only stalled to be heard again.
-constexpr Nanos kFoundingPause = 300 * kMillisecond;
+constexpr Nanos kBootstrapPause = 300 * kMillisecond;
 
 }  // namespace
 
@@ -50,12 +51,12 @@ Task<Result<void>> Engine::join() {
 }
 
 Task<Result<void>> Engine::bootstrap() {
-  for (int i = 0; i < kFoundingTries; ++i) {
-    if (i != 0) co_await scheduler_.sleep(kFoundingPause);
+  for (int i = 0; i < kBootstrapTries; ++i) {
+    if (i != 0) co_await scheduler_.sleep(kBootstrapPause);
     if (const bool grown = co_await balancer_.grow(i < kTriesForEveryNode); !grown) continue;
     if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
-    if (const bool advanced = co_await janitor_.tick(); advanced)
-      co_return Result<void>();  // Nothing is free below floor 1.
+    // No slot counts as free until the minimum era is above zero.
+    if (const bool advanced = co_await janitor_.tick(); advanced) co_return Result<void>();
   }
   co_return tl::unexpected(Error::kUnavailable);
 }

@@ -1,4 +1,4 @@
-// The endpoint asks for no secret, so it must serve Prometheus whatever strangers do to its port.
+// The endpoint asks for no secret, so it must serve Prometheus whatever outsiders do to its port.
 //
 // E1: No connection is ever waited for. One thread serves all, and a second collects the metrics.
 // E2: At most `capacity_` connections are open. A new one displaces the one that has gone longest

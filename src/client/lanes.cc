@@ -102,9 +102,9 @@ Task<> MergedWalk::refill(size_t limit) {
 }
 
 void MergedWalk::merge(size_t limit, std::vector<Entry>& out) {
-  std::optional<Key> horizon;  // I1
+  std::optional<Key> known_below;  // I1
   for (const Lane& lane : lanes_) {
-    if (lane.from && (!horizon || *lane.from < *horizon)) horizon = lane.from;
+    if (lane.from && (!known_below || *lane.from < *known_below)) known_below = lane.from;
   }
 
   // A heap of the lanes' first entries that are still to come.
@@ -112,7 +112,7 @@ void MergedWalk::merge(size_t limit, std::vector<Entry>& out) {
   const auto later = [](Run a, Run b) { return a.front().key > b.front().key; };
   std::vector<Run> runs;
   for (Lane& lane : lanes_) {
-    const Run run(lane.unsent.begin(), first_from(lane.unsent, horizon));
+    const Run run(lane.unsent.begin(), first_from(lane.unsent, known_below));
     if (!run.empty()) runs.push_back(run);
   }
   if (runs.empty() || limit == 0) return;

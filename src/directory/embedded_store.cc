@@ -139,7 +139,7 @@ Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& 
 
   void* mapping = mmap(nullptr, kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   if (mapping == MAP_FAILED) return system_failure("cannot map {}", path.string());
-  madvise(mapping, kFileBytes, MADV_RANDOM);  // SlotSample ahead would fill memory with the hole.
+  madvise(mapping, kFileBytes, MADV_RANDOM);  // Reading ahead would fill memory with the hole.
   auto store = std::make_unique<EmbeddedStore>(static_cast<Table*>(mapping));
   if (!store->is_store()) return failure("{} is damaged", path.string());
   return store;

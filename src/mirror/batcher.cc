@@ -117,7 +117,7 @@ void Batcher::send(NodeId node) {
   Peer& peer = peers_[node];
   Message* message = std::exchange(peer.open, nullptr);
   if (message == nullptr) return;
-  // The id, and for each chain an access result and either its results or a key.
+  // The id, and for each chain an access result and either its results or a fence key.
   const size_t reply_words = 1 + 2 * message->chain_count + message->reply_words;
   const fabric::MessageHeader header{peer.next_id++,
                                      static_cast<uint32_t>(reply_words * kWordBytes)};

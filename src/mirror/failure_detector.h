@@ -36,7 +36,7 @@ class FailureDetector {
   bool heard_from(NodeId node) {
     if (!suspects(node)) [[likely]]
       return false;
-    rtt_.misjudged();
+    rtt_.suspected_wrongly();
     return set_trusted(node, true);
   }
 

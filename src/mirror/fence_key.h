@@ -8,25 +8,29 @@
 
 namespace farlist {
 
-// A region's key says what the region is. Since a refusal reports the key, and an open key names
-// the other copy, a client with a stale placement learns the new one from being refused, and only
-// the repairer visits the directory.
+// A region's first word, which every chain must match. It also says what the region is used for. A
+// refusal reports the fence key, and that of an open copy names the other copy. So a client with a
+// stale placement learns the new one from being refused, and only the repairer visits the
+// directory.
 //
-//   High to low: | state 3 | home 14 | epoch 23 | the other copy's site, or the claim's nonce 24 |
+//   High to low: | state 3 | home 14 | epoch 23 | the other copy's site, or a nonce 24 |
 //
-//   pristine, free --claim--> claimed(e) --open--> primary(e) or mirror(e) --seal--> sealed(e)
-//   sealed(e) --open--> primary(e+1) or mirror(e+1)              anything deposed --collect--> free
+// A *spare* region is pristine, which is all zeros, or free. In epoch e of its home, a region goes:
+//
+//   spare --reserve--> reserved(e) --open--> primary(e) or mirror(e) --seal--> sealed(e)
+//   sealed(e) --open--> primary(e+1) or mirror(e+1)
+//   any that the directory no longer names --collect--> free
 class FenceKey {
  public:
-  enum State : uint8_t { kPristine, kFree, kClaimed, kPrimary, kMirror, kSealed };
+  enum State : uint8_t { kPristine, kFree, kReserved, kPrimary, kMirror, kSealed };
   static constexpr uint32_t kNonces = 1 << 24;
 
   constexpr FenceKey() = default;
   explicit constexpr FenceKey(uint64_t word) : word_(word) {}
 
   static constexpr FenceKey free() { return {kFree, 0, 0, 0}; }
-  static constexpr FenceKey claimed(HomeId home, uint32_t epoch, uint32_t nonce) {
-    return {kClaimed, home, epoch, nonce};
+  static constexpr FenceKey reserved(HomeId home, uint32_t epoch, uint32_t nonce) {
+    return {kReserved, home, epoch, nonce};
   }
   static constexpr FenceKey sealed(HomeId home, uint32_t epoch) {
     return {kSealed, home, epoch, 0};
@@ -44,7 +48,7 @@ class FenceKey {
   constexpr bool spare() const { return state() == kPristine || state() == kFree; }
   constexpr uint64_t word() const { return word_; }
 
-  // What an open key, found at `site`, tells of its home. All but the nonce.
+  // The placement, without its nonce, if this is the fence key of an open copy at `site`.
   constexpr std::optional<Placement> placement(Site site) const {
     const Site other{static_cast<NodeId>(Node::of(word_)),
                      static_cast<RegionId>(Region::of(word_))};
@@ -70,9 +74,9 @@ class FenceKey {
 
   uint64_t word_ = 0;
 };
-static_assert(sizeof(FenceKey) == 8, "a key changes in one remote CAS");
+static_assert(sizeof(FenceKey) == 8, "a fence key changes in one remote CAS");
 
-// One copy of a home, and the key that opens it.
+// One copy of a home, and the fence key that admits chains to it.
 struct Copy {
   Site site;
   FenceKey key;

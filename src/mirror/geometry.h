@@ -25,7 +25,7 @@ using Era = uint64_t;
 constexpr Era kTimeless = ~Era{0};
 // A region's minimum era follows the current era at this distance.
 constexpr Era kLag = 6;
-// Whether an attempt that takes up the era `older` has most of the lag left to work in.
+// Whether an attempt under the era `older` would have at least half of the lag left to work in.
 constexpr bool leaves_time(Era older, Era now) { return older + kLag / 2 >= now; }
 
 constexpr uint32_t kWordBytes = 8;
@@ -44,7 +44,7 @@ constexpr uint32_t kFenceKey = fabric::kFenceKeyOffset;
 constexpr uint32_t kMinEra = fabric::kMinEraOffset;
 constexpr uint32_t kEra = 16;  // The current era. Only the first home that is not lost has it.
 constexpr uint32_t kLastChange = 24;  // About the era of the home's last CAS.
-constexpr uint32_t kIntent = 32;      // Advice: somebody is repairing this home.
+constexpr uint32_t kIntent = 32;      // Who is repairing this home: see Intent in regions.h.
 constexpr uint32_t kWrapGuard = 40;   // Keeps the versions of links from wrapping: slots/eras.h.
 }  // namespace header
 

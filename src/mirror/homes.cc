@@ -27,7 +27,8 @@ bool Homes::learn(HomeId home, const Placement& at) {
   return true;
 }
 
-// Only a placement that the directory has accepted is ever opened, so an open key can be believed.
+// Only a placement that the directory has accepted is ever opened, so the fence key of an open copy
+// can be believed.
 bool Homes::learn(const Completion& refusal) {
   if (refusal.status != Completion::kWrongKey) return false;
   const std::optional<Placement> at = refusal.key().placement(refusal.site);

@@ -29,11 +29,13 @@ class Homes {
     const Placement at = route(home).at;
     return !batcher_.suspected(at.primary.node) && !batcher_.suspected(at.mirror.node);
   }
-  // A random home, which is writable if any is easily found.
+  // A random home. It is a writable one, unless many draws find none.
   HomeId draw_writable();
   // Whether it takes no writes until a repair has found room for a second copy.
   bool read_only(HomeId home) const { return !route(home).mirrored(); }
-  // Whether a hint into `home` is worth following. An unknown home is garbage, or else is new.
+  // Whether a hint into `home` is worth following. A home that this client does not know is either
+  // new or the garbage of a bad hint, so it is tried only if the directory has not been read
+  // lately.
   bool worth_trying(HomeId home) {
     return home < count() ? !lost(home) : scheduler_.now() - reloaded_at_ > kSecond;
   }
@@ -45,7 +47,8 @@ class Homes {
     return node(id) != nullptr ? node(id)->incarnation : 0;
   }
 
-  // No newer than the true era. Every answer carries a floor, so keeping it fresh costs nothing.
+  // The era as this client knows it, which is no newer than the true one. Every reply carries a
+  // minimum era, from which the era follows, so keeping it fresh costs nothing.
   Era era() const { return era_; }
   Nanos era_since() const { return era_since_; }
   void learn_era(Era era) {
@@ -57,7 +60,8 @@ class Homes {
   // Each returns whether the placement was news.
   bool learn(HomeId home, const Placement& at);
   bool learn(const Completion& refusal);
-  // Counts the placements learned, which tells whether a refusal has been explained already.
+  // Counts the placements that this client has learned. Whoever notes it before sending can ask
+  // afterwards whether a home has moved in the meantime.
   uint32_t news() const { return news_; }
   bool moved_since(HomeId home, uint32_t news) const {
     return home < count() && homes_[home].news > news;
@@ -74,7 +78,8 @@ class Homes {
   Task<bool> reload();
   Task<bool> reload_nodes();
   Task<std::optional<Route>> look_up(HomeId home);
-  // Returns the home's route afterwards, which is `next` only if this call, or its twin, won.
+  // Proposes `next` to the directory, and returns the home's route afterwards. That is `next` only
+  // if this proposal, or an equal one, was accepted.
   Task<std::optional<Route>> advance(Route next);
   Task<bool> reload_node(NodeId id);
   // Calls a node's name in the roll call, if its record is still `seen`.

@@ -100,7 +100,7 @@ Task<Era> Memory::raise_min_eras(std::span<MinEras> homes, Era era) {
     if (route.at.lost()) continue;
     if (std::exchange(state.epoch, route.at.epoch) != route.at.epoch) {
       state.known = {};
-      // The word that tells of changes may have gone with an old mirror.
+      // The home's note of its last change is kept on the mirror, and a failover may have lost it.
       if (route.at.epoch > 1) state.last_change = homes_.era();
     }
     for (size_t copy = 0; copy < state.known.size(); ++copy) {

@@ -3,9 +3,8 @@
 //
 // The mirror picks the winner of every CAS. There are two forms, and docs/rules.md has their rules.
 //
-// - A *plain* word, such as a claim, changes on the mirror and then on the primary: two round
-// trips.
-//   The mirror is level with the primary or one change ahead, and readers read the primary.
+// - A *plain* word, such as a claim, changes on the mirror and then on the primary, in two round
+//   trips. The mirror is level with the primary or one change ahead, and readers read the primary.
 // - A *versioned* word, such as a link, is sent its CAS on both copies at once: one round trip. If
 //   rivals split the copies, anybody who sees that *finishes* the change, by bringing the primary
 //   up to the mirror. Readers read both. This is the fast round of Fast Paxos (Lamport, 2006), with
@@ -95,7 +94,7 @@ class Memory {
   // copy is then known to have. As this asks after every home, it also finds failures in idle ones.
   Task<Era> raise_min_eras(std::span<MinEras> homes, Era era);
 
-  // Versioned words.
+  // Versioned words. These three are in versioned.cc.
 
   // One round trip, which it shares with whatever is in `round`, and one more if rivals split the
   // copies. It is interrupted only if it has certainly not been done.

@@ -6,7 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kNodesToCompare = 4;
-constexpr size_t kSparesOfANode = 3;  // Other repairers may claim some of them first.
+constexpr size_t kSparesOfANode = 3;  // Other repairers may reserve some of them first.
 constexpr uint32_t kChunkWords = Batcher::kMaxReads / 2;
 constexpr uint32_t kRoundWords = 16 * kChunkWords;
 
@@ -23,7 +23,8 @@ Copy Inventory::draw_spare(Random& random) const {
 }
 
 Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
-  // A probe under the pristine key is either served, or refused with the true key.
+  // A chain without verbs and with a fence key of zero is served if the region is pristine.
+  // Otherwise its refusal reports the region's fence key.
   Batch batch(batcher_);
   for (const NodeInfo& node : nodes) {
     for (uint32_t region = 0; region < node.regions; ++region) {
@@ -48,8 +49,8 @@ Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
   co_return inventories;
 }
 
-// A region is garbage once the directory has reached its key's epoch without naming it. A claim for
-// an epoch still to come is left alone: its repairer may be only slow.
+// A region is garbage once the directory has reached the epoch in its fence key without naming it.
+// One that is reserved for an epoch still to come is left alone: its repairer may be only slow.
 Task<> Regions::collect(Inventory& node) {
   for (size_t region = 0; region < node.keys.size(); ++region) {
     const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
@@ -91,13 +92,14 @@ Task<Spares> Regions::find_spares(NodeId partner) {
     std::vector<Inventory> found = co_await inventory(std::move(some));
     std::ranges::stable_sort(found, std::greater{}, &Inventory::spare);
     for (Inventory& node : found) {
-      // No janitor may be on duty, since duty goes with the era, whose home may be this one.
+      // Collecting is usually the janitor's work. But going on duty takes advancing the era, and
+      // the home that needs repair may be the one that holds the era.
       if (spares.regions.empty() && node.spare() == 0) co_await collect(node);
       for (size_t i = 0; i < std::min(node.spare(), kSparesOfANode); ++i) {
         spares.regions.push_back(node.draw_spare(batcher_.scheduler().random()));
       }
       for (const FenceKey key : node.keys) {
-        if (key.state() == FenceKey::kClaimed) spares.claimants.push_back(key.home());
+        if (key.state() == FenceKey::kReserved) spares.reserved_for.push_back(key.home());
       }
     }
   }
@@ -140,10 +142,10 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
   co_return true;
 }
 
-// A copy is either the fresh region, claimed under the recorded nonce (R3), or was sealed in the
+// A copy is either the fresh region, reserved under the recorded nonce (R3), or was sealed in the
 // epoch before. A node that has restarted is neither, and so never passes for a copy.
 Task<> Regions::open(Route route) {
-  const FenceKey fresh = FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  const FenceKey fresh = FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
   const FenceKey survivor = FenceKey::sealed(route.home, route.at.epoch - 1);
   Batch batch(batcher_);
   for (const Copy& copy : std::array{route.primary(), route.mirror()}) {

@@ -1,4 +1,4 @@
-// Whole regions: finding spare ones, and claiming, filling, sealing and opening them.
+// Whole regions: finding spare ones, and reserving, filling, sealing and opening them.
 #pragma once
 
 #include <optional>
@@ -8,7 +8,7 @@
 
 namespace farlist {
 
-// The keys of one node's regions, at about one time.
+// The fence keys of one node's regions, at about one time.
 struct Inventory {
   NodeInfo node;
   std::vector<FenceKey> keys;
@@ -20,12 +20,13 @@ struct Inventory {
 
 struct Spares {
   std::vector<Copy> regions;  // The best first.
-  // If there are none: the homes for whose next epoch somebody has claimed one.
-  std::vector<HomeId> claimants;
+  // If there are none: the homes for whose next epoch somebody has reserved one.
+  std::vector<HomeId> reserved_for;
 };
 
-// Says that somebody is repairing a home in this epoch. It is no lock: it only spares the directory
-// and the nodes a crowd of repairers, and whoever sees it stand still replaces it (R4).
+// A word in a region's header, which says that somebody is repairing its home in this epoch. It is
+// no lock. It only spares the directory and the nodes a crowd of repairers. A repairer keeps
+// changing it, and whoever sees it stand still takes the repair over (R4).
 //
 //   High to low: | epoch 32 | changed at every sign of life 32 |
 class Intent {
@@ -47,17 +48,17 @@ class Regions {
 
   // Leaves out the nodes that do not answer.
   Task<std::vector<Inventory>> inventory(std::vector<NodeInfo> nodes);
-  // Frees the node's deposed regions.
+  // Frees those of the node's regions that no home uses any more.
   Task<> collect(Inventory& node);
-  // On roomy nodes of any machine but that of `partner`.
+  // Finds spare regions on any machine but that of `partner`, and prefers nodes that have many.
   Task<Spares> find_spares(NodeId partner);
 
-  // Changes the key from exactly that of `copy` (R2). True if it is `next` afterwards.
+  // Changes the fence key from exactly that of `copy` (R2). True if it is `next` afterwards.
   Task<bool> rekey(Copy copy, FenceKey next);
-  // Copies all but the key, or without a source writes zeros. `source` must be sealed.
+  // Copies all but the fence key, or without a source writes zeros. `source` must be sealed.
   Task<bool> fill(Copy target, std::optional<Copy> source);
-  // Gives both copies the keys of the route's epoch. Anyone may, any number of times (R4), but only
-  // with a route that came from the directory.
+  // Gives both copies the fence keys of the route's epoch. Anyone may, any number of times (R4),
+  // but only with a route that came from the directory.
   Task<> open(Route route);
 
  private:

@@ -85,8 +85,8 @@ Task<bool> Repair::await_turn(Route route) {
   }
 }
 
-// A node that has restarted and been given a copy is silent to those who still call its old
-// process.
+// Whether a copy seemed silent only because this client called an earlier incarnation of its node.
+// That happens when a node has restarted, and has since been given the copy.
 Task<bool> Repair::asked_an_old_process(const Examination& found) {
   for (const Finding* finding : std::array{&found.primary, &found.mirror}) {
     const Site site = finding->copy.site;
@@ -98,7 +98,8 @@ Task<bool> Repair::asked_an_old_process(const Examination& found) {
 }
 
 Task<bool> Repair::take_intent(Route route, Finding survivor) {
-  // A client without a directory would otherwise keep the turn from those who could use it.
+  // A client that cannot reach the directory must not take the intent, as that would hold up the
+  // clients that can.
   if (directory_failed_) {
     const std::optional<Route> known = co_await homes_.look_up(route.home);
     directory_failed_ = !known;
@@ -137,11 +138,12 @@ Task<Repair::Examination> Repair::examine(Route route) {
     } else if (batch[2 * i].served()) {
       finding.state = Finding::kOpen;
     } else if (as_sealed.status == Completion::kWrongKey) {
-      // A key of this home may be that of a copy that waits to be opened, which proves no loss.
+      // The region may hold a copy that has yet to be opened, which is no sign that the home is
+      // lost.
       const FenceKey key = as_sealed.key();
       const bool unopened = key == finding.copy.key ||
                             key == FenceKey::sealed(route.home, route.at.epoch - 1) ||
-                            key == FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
+                            key == FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
       if (!unopened) finding.state = Finding::kForeign;
     }
   }
@@ -181,11 +183,12 @@ Task<bool> Repair::repair(Route suspected) {
   if (!spares.regions.empty()) {
     co_return co_await remirror(found, survivor, std::move(spares.regions));
   }
-  // A claim whose repairer has crashed comes free only when its home's epoch passes.
-  for (const HomeId home : spares.claimants) start(home);
-  // A home that is alone already needs a new epoch only to undo a failed try's seal or claim.
+  // A region that a crashed repairer reserved comes free only when its home's epoch passes.
+  for (const HomeId home : spares.reserved_for) start(home);
+  // A home that has one copy already needs a new epoch only to undo the seal or the reservation of
+  // a repair that failed.
   const bool tried = found.survivor().state == Finding::kSealed ||
-                     std::ranges::count(spares.claimants, route->home) != 0;
+                     std::ranges::count(spares.reserved_for, route->home) != 0;
   if (!route->mirrored() && !tried) co_return false;
   co_return co_await go_alone(found);
 }
@@ -201,7 +204,7 @@ Task<bool> Repair::renew(const Examination& found) {
 }
 
 // A crash anywhere in here leaves a sealed copy, which makes the next client finish the job, and
-// perhaps a claimed region, which is collected once the epoch has passed.
+// perhaps a reserved region, which is collected once the epoch has passed.
 Task<bool> Repair::remirror(const Examination& found, Copy survivor, std::vector<Copy> spares) {
   const Route route = found.route;
   if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;
@@ -210,12 +213,12 @@ Task<bool> Repair::remirror(const Examination& found, Copy survivor, std::vector
   Route next = route;
   ++next.at.epoch;
   for (const Copy& spare : spares) {
-    // A nonce for each try. Otherwise an unanswered claim could land after its node has restarted,
-    // and make an empty region pass for the one that was filled (R3).
+    // Each try has its own nonce. Otherwise an unanswered reservation could land after its node has
+    // restarted, and make an empty region pass for the one that was filled (R3).
     next.at.nonce = scheduler_.random().below(FenceKey::kNonces);
-    const FenceKey claim = FenceKey::claimed(next.home, next.at.epoch, next.at.nonce);
-    if (const bool rekeyed = co_await regions_.rekey(spare, claim); !rekeyed) continue;
-    const Copy fresh{spare.site, claim};
+    const FenceKey reservation = FenceKey::reserved(next.home, next.at.epoch, next.at.nonce);
+    if (const bool rekeyed = co_await regions_.rekey(spare, reservation); !rekeyed) continue;
+    const Copy fresh{spare.site, reservation};
     if (const bool filled = co_await regions_.fill(fresh, survivor); !filled) break;
     (survivor.site == route.at.primary ? next.at.mirror : next.at.primary) = spare.site;
     // The copies are alike now, so either can be the primary. Taking turns keeps a node that was

@@ -1,6 +1,6 @@
 // Failover that trusts no clock. Whoever suspects a copy *seals* the other, by changing its fence
 // key so that it refuses all chains of the epoch. It then copies the sealed one to a spare region
-// on another machine, advances the directory, and opens both under the next epoch's keys.
+// on another machine, advances the directory, and opens both under the next epoch's fence keys.
 //
 // I1: Before the directory leaves an epoch, one of its copies is sealed, or both are gone. Every
 //     write and every trusted read needs both, so none succeeds in that epoch from then on.
@@ -40,9 +40,10 @@ class Repair {
  private:
   // What one copy turned out to be.
   struct Finding {
+    // kSilent: it did not answer, or awaits opening. kForeign: the region no longer holds the home.
     enum State : uint8_t { kSilent, kOpen, kSealed, kForeign };
 
-    Copy copy;  // With the key that it has now, if it holds the home.
+    Copy copy;  // With the fence key that it has now, if it holds the home.
     State state = kSilent;
     uint64_t intent = 0;
     fabric::Incarnation asked = 0;  // The process of its node that was asked.
@@ -85,8 +86,9 @@ class Repair {
   size_t repairing_ = 0;
   bool directory_failed_ = false;
   Nanos next_reload_ = 0;
-  // Grows with each failure. A client that is cut off would otherwise take its turn again and
-  // again, just ahead of a more patient one that could finish the job.
+  // How much longer than usual this client watches another's intent before it takes over. It grows
+  // with each failed repair. A client that is cut off would otherwise take the repair over again
+  // and again, just ahead of a slower one that could finish it.
   Nanos backoff_ = 0;
 };
 

@@ -110,8 +110,9 @@ Step<void> Round::outcome() {
       continue;
     }
     homes_.learn(failure);
-    // Nobody follows a hint into a home that is known to be lost, so a chain that had no site to go
-    // to was for something needed. If the loss is only now known, the next attempt will tell.
+    // The operation fails with kLost only if it needed the lost home. It did if the home was known
+    // to be lost when the chain was made, since no hint into such a home is followed. If the loss
+    // has only now become known, the next attempt will tell.
     if (homes_.lost(failure.home) && !failure.site.exists()) why.fatal = Error::kLost;
     if (homes_.lost(failure.home) || homes_.moved_since(failure.home, news_)) continue;
     memory.repair().start(failure.home);

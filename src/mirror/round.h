@@ -112,7 +112,8 @@ class [[nodiscard]] Round {
   Chain on_mirror(const Route& route, Results results = {}) {
     return batch_.add(route.mirror(), era(), results);
   }
-  // Tells the sweep that the home is not idle. Keeping the era, which is timeless, does not count.
+  // Tells the sweep that the home is not idle. Chains without an era, such as those that advance
+  // the era, do not count.
   void note_change(Chain& chain) const {
     if (era() != kTimeless) chain.write(header::kLastChange, homes_.era());
   }

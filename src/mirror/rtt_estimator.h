@@ -13,22 +13,23 @@ class RttEstimator {
   // The typical time from sending a message to reading its reply.
   Nanos round_trip() const { return round_trip_; }
 
-  // How long a node may be silent before it is suspected: a multiple of the slowest recent reply,
-  // so that an overloaded machine is given longer instead of being repaired. A network's rare
-  // stalls are too rare for that to remember, but grow with its round trip.
+  // How long a node may be silent before it is suspected. It is a multiple of the slowest recent
+  // reply, so that an overloaded machine gets more time instead of a repair. It is also at least a
+  // multiple of the round trip, to allow for stalls that are too rare to be among the recent
+  // replies.
   Nanos timeout() const {
-    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), kLeastPatience, kMostPatience);
+    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), kLeastTimeout, kMostTimeout);
   }
 
   void replied(Nanos took) {
-    // One stall should not pass for the network's speed.
+    // A moving average. The sample is capped, so that one stall cannot move it far.
     round_trip_ += (std::min(took, 4 * round_trip_) - round_trip_) / 16;
     round_trip_ = std::max(round_trip_, kMicrosecond);
-    slowest_ = std::max(slowest_, std::min(took, kMostPatience / 4));
+    slowest_ = std::max(slowest_, std::min(took, kMostTimeout / 4));
   }
 
-  // A suspected node answered after all.
-  void misjudged() { slowest_ = std::max(slowest_, timeout() / 2); }
+  // Lengthens the timeout, because a suspected node has answered after all.
+  void suspected_wrongly() { slowest_ = std::max(slowest_, timeout() / 2); }
 
   // Forgets slow replies, by half in half a second of traffic.
   void age(Nanos now) {
@@ -38,8 +39,8 @@ class RttEstimator {
   }
 
  private:
-  static constexpr Nanos kLeastPatience = 15 * kMillisecond;
-  static constexpr Nanos kMostPatience = 600 * kMillisecond;
+  static constexpr Nanos kLeastTimeout = 15 * kMillisecond;
+  static constexpr Nanos kMostTimeout = 600 * kMillisecond;
 
   Nanos round_trip_ = 20 * kMicrosecond;
   Nanos slowest_ = 30 * kMillisecond;  // Until connections are made and measured.

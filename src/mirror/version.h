@@ -27,7 +27,8 @@ constexpr bool is_later(uint64_t a, uint64_t b) {
   return ahead != 0 && ahead <= Version::kMax / 2;
 }
 
-// The other copy's view of a block that begins with an identifying word and then a versioned one.
+// A block is read whole from the mirror, and its first two words from the primary too. Those are
+// its *witness*: a word that identifies this use of the block, and the versioned word.
 struct Witness {
   static constexpr uint32_t kWords = 2;
 

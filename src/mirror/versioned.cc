@@ -57,8 +57,9 @@ void Memory::send(Round& round, const VersionedCas& request, Sending& sending) {
   }
 }
 
-// A reader that sees a CAS on the primary alone makes it lose (V4), and could do so every time. It
-// cannot do that to a CAS that reaches the mirror first.
+// Gives the result of a lost CAS. If only the version has changed, it lost to a reader who saw it
+// on the primary alone (V4), and that could happen every time. So the operation's later CASes go to
+// the mirror first.
 CasResult Memory::lost(Operation& operation, uint64_t expected, uint64_t found) {
   if (found == next_version(expected)) operation.mirror_first_ = true;
   return {CasResult::kLost, found};

@@ -22,7 +22,8 @@ Held claimed_by(const CasRequest& request, const BlockRange& range) {
 
 }  // namespace
 
-// An attempt takes on the era of its block's claim, so an old claim would leave it no time.
+// Whether a block of the stock is young enough to use. An attempt takes on the era of its block's
+// claim (E3), so with an old claim it would soon be refused.
 bool Allocator::usable(const Held& block) const {
   return leaves_time(block.claim.era(), homes_.era()) && homes_.writable(block.pointer.home());
 }

@@ -1,5 +1,6 @@
-// Hands out blocks of one kind from a stock, and takes them back. There are no free lists, which a
-// crash could tear: a client reads a run of claim words somewhere, and claims the free ones.
+// Hands out blocks of one kind, and takes them back. They come from a *stock*, which the client
+// claims in advance. There are no free lists, which a crash could tear: a client reads adjacent
+// claim words somewhere, and claims the free blocks among them.
 //
 // Most entries do not come from the stock, but from the home of their leaf: see new_entry.h.
 //
@@ -31,7 +32,7 @@ class Allocator {
   // From the stock, which is refilled ahead of need, so usually without a round trip. Waits for
   // blocks that await reuse before it fails with kFull.
   Task<Result<Held>> take(Operation& operation);
-  // Never waits for reuse, and looks only so far.
+  // The same, but it never waits for reuse, and does not search all memory.
   Task<std::optional<Held>> take_if_handy();
   // One block of `home`, if it has any, in three round trips.
   Task<std::optional<Held>> take_in(Attempt attempt, HomeId home);

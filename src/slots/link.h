@@ -62,7 +62,7 @@ class Link {
   enum Mark : uint8_t {
     kUnmarked,
     kAnonymous,
-    kByInserter,  // By the one call that the entry's inserter has entitled to this mark.
+    kByInserter,  // By the client that inserted the entry, in its first cancel of it (V5).
   };
 
   constexpr Link() = default;

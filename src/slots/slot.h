@@ -13,7 +13,8 @@
 
 namespace farlist {
 
-// Who may write a block. It is a plain word (mirror/memory.h), and never repeats a value.
+// A block's allocation word: whoever wins the CAS on it may write the block. It is a plain word
+// (mirror/memory.h), and never repeats a value.
 //
 //   High to low: | generation 16 | era of the claim or of the retirement 47 | held 1 |
 class Claim {
@@ -24,10 +25,10 @@ class Claim {
   constexpr uint64_t generation() const { return Generation::of(word_); }
   constexpr Era era() const { return When::of(word_); }
   constexpr bool held() const { return Held::of(word_) != 0; }
-  // Whether the block is retired at one of the two points in each cycle of the generation in
-  // pointers at which it waits for the sweep (E6). An attempt may read one use through a stale hint
-  // after its retirement, so it takes two to put a whole later use between any two that share a
-  // pointer.
+  // Whether the block is *parked*: retired, and not to be reused until the sweep has seen that its
+  // generation may safely wrap (E6). That happens twice in each cycle of the generation in
+  // pointers. Once would not do, since a stale hint can lead an attempt to a use that is retired
+  // already.
   constexpr bool parked() const {
     return !held() && (generation() + 1) % (Pointer::kGenerations / 2) == 0;
   }
@@ -121,7 +122,7 @@ struct Slot {
   Link link;
   Key key;
   uint64_t value = 0;
-  uint64_t extra = 0;  // Of a list's head, the root of its index. Of an entry, kept for an account.
+  uint64_t extra = 0;  // Of a list's head, the root of its index. Unused in an entry.
   Claim claim;
   Pointer self;
   Witness witness;

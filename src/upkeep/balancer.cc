@@ -6,14 +6,15 @@
 namespace farlist {
 namespace {
 
-// A node is given copies only once it has answered this often, so that a flapping one is left be.
+// A node is given copies only once it has answered so many inventories in a row, so that one that
+// keeps failing gets none.
 constexpr int kAnswersToTrust = 3;
 // A move stops its home for the time of a copy, so moves are spaced out.
 constexpr int kMovesAtOnce = 8;
 constexpr Nanos kPauseBetweenMoves = 10 * kMillisecond;
 
-// Stands in an inventory for a region that this round of tending has put to use.
-constexpr FenceKey kTaken = FenceKey::claimed(0, 0, 0);
+// Stands in an inventory for a region that this run of the balancer has put to use.
+constexpr FenceKey kTaken = FenceKey::reserved(0, 0, 0);
 constexpr double kFull = 1;
 constexpr double kDraining = 2;  // Fuller than full.
 
@@ -57,7 +58,8 @@ void record(std::vector<Inventory>& nodes, Site site, FenceKey key) {
 
 Task<bool> Balancer::run_once() {
   if (const bool reloaded = co_await homes_.reload_nodes(); !reloaded) co_return false;
-  // A home whose maker never heard that it was accepted may have left no other trace.
+  // If a client made a home and never heard that the directory had accepted it, only the directory
+  // may know of that home.
   if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   co_await free_uncommitted();
@@ -69,7 +71,7 @@ Task<bool> Balancer::run_once() {
 
   for (Inventory& node : nodes_) co_await memory_.regions().collect(node);
   if (const bool moved = co_await rebalance(); moved) co_return true;
-  // A cluster is founded on purpose, once all its first nodes are there.
+  // The first homes are left to the bootstrap, which waits until all the first nodes are there.
   if (homes_.count() != 0) co_await make_homes();
   co_return false;
 }
@@ -82,17 +84,19 @@ Task<bool> Balancer::grow(bool needs_every_node) {
   co_return co_await make_homes();
 }
 
-// While a copy waits for a place, a node that has no spare region takes back one that was claimed
-// for a new home, and still is a round later. The maker may be only slow, so it is left its other
-// region to be repaired from.
+// Frees regions that were reserved for a new home which was never entered in the directory. It does
+// so only while some copy waits for a place, on a node that has no spare region, and if the last
+// run saw the same reservation. The home's maker may be only slow, so only one of its two regions
+// is taken, and the home can be repaired from the other.
 Task<> Balancer::free_uncommitted() {
   const std::vector<FenceKey> before = std::exchange(uncommitted_, {});
-  std::erase_if(revoked_, [&](FenceKey claim) { return claim.home() < homes_.count(); });
+  std::erase_if(revoked_,
+                [&](FenceKey reservation) { return reservation.home() < homes_.count(); });
   if (!lone_machine() && std::ranges::none_of(homes_.nodes(), &NodeInfo::draining)) co_return;
   for (Inventory& node : nodes_) {
     for (size_t region = 0; region < node.keys.size() && node.spare() == 0; ++region) {
       const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
-      if (copy.key.state() != FenceKey::kClaimed || copy.key.epoch() != 1) continue;
+      if (copy.key.state() != FenceKey::kReserved || copy.key.epoch() != 1) continue;
       if (copy.key.home() < homes_.count() || std::ranges::count(revoked_, copy.key) != 0) continue;
       uncommitted_.push_back(copy.key);
       if (std::ranges::count(before, copy.key) == 0) continue;
@@ -137,12 +141,12 @@ std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries
 }
 
 Task<bool> Balancer::prepare(Route route, Plan plan) {
-  const FenceKey claim = FenceKey::claimed(route.home, route.at.epoch, route.at.nonce);
+  const FenceKey reservation = FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
   for (const Copy& spare : std::array{plan.primary, plan.mirror}) {
-    if (const bool rekeyed = co_await memory_.regions().rekey(spare, claim); !rekeyed)
+    if (const bool rekeyed = co_await memory_.regions().rekey(spare, reservation); !rekeyed)
       co_return false;
     if (spare.key.state() == FenceKey::kPristine) continue;
-    const Copy used{spare.site, claim};
+    const Copy used{spare.site, reservation};
     if (const bool filled = co_await memory_.regions().fill(used, std::nullopt); !filled)
       co_return false;
   }
@@ -155,7 +159,7 @@ Task<bool> Balancer::make_homes() {
   for (size_t home = 0; home < homes_.count(); ++home) {
     ++primaries[homes_.route(home).at.primary.node];
     lost += static_cast<size_t>(homes_.lost(home));
-    // Mending comes before growing.
+    // No home is made while another needs repair.
     if (!homes_.lost(home) && !homes_.writable(home)) co_return false;
   }
   const size_t wanted = std::min(kMaxHomes, room_for_homes() + lost);
@@ -169,12 +173,12 @@ Task<bool> Balancer::make_homes() {
     const std::optional<Route> accepted = co_await homes_.advance(route);
     if (!accepted) co_return false;
     co_await memory_.regions().open(*accepted);
-    if (accepted->at != route.at) co_return co_await homes_.reload();  // Another is at it.
+    if (accepted->at != route.at) co_return co_await homes_.reload();  // A rival made this home.
   }
   co_return true;
 }
 
-// Some copy on `from` whose partner is not on the machine of `to`.
+// A move to `to` of some copy on `from`, whose home's other copy is not on the machine of `to`.
 std::optional<Balancer::Move> Balancer::choose_copy(const Inventory& from, const Inventory& to) {
   const size_t start = memory_.random().below(from.keys.size());
   for (size_t i = 0; i < from.keys.size(); ++i) {
@@ -194,7 +198,7 @@ bool Balancer::can_take_a_copy(const Inventory& node) const {
   return !node.node.draining && node.spare() != 0 && answered_[node.node.id] >= kAnswersToTrust;
 }
 
-// The machine of some home's only copy that answers.
+// If some home has only one copy that answers, the machine of that copy.
 std::optional<std::string> Balancer::lone_machine() const {
   const Batcher& batcher = memory_.batcher();
   for (size_t home = 0; home < homes_.count(); ++home) {
@@ -206,8 +210,8 @@ std::optional<std::string> Balancer::lone_machine() const {
   return std::nullopt;
 }
 
-// If all spare regions are on `machine`, a home that is alone there can use none of them. Another
-// home can, and leaves a region elsewhere.
+// A home whose only copy is on `machine` needs a spare region on another. If all spare regions are
+// on `machine`, this moves a copy of some other home there, which frees a region elsewhere.
 std::optional<Balancer::Move> Balancer::make_room_beside(const std::string& machine) {
   const auto elsewhere = [&](const Inventory& node) {
     return node.node.machine != machine && !node.node.draining;
@@ -224,7 +228,7 @@ std::optional<Balancer::Move> Balancer::make_room_beside(const std::string& mach
   return std::nullopt;
 }
 
-// Mending comes before balancing, which could use up the room that was made for it.
+// Making room for a repair comes before balancing, which could use that room up.
 std::optional<Balancer::Move> Balancer::choose_move() {
   const std::optional<std::string> lone = lone_machine();
   return lone ? make_room_beside(*lone) : even_out();

@@ -1,5 +1,5 @@
-// Upkeep of the cluster's regions, by a janitor. Nothing here is needed for a right answer, and any
-// number of janitors may do it at once.
+// Decides which nodes hold the homes, as part of the upkeep (janitor.h). Nothing here is needed for
+// a right answer, and any number of clients may do it at once.
 #pragma once
 
 #include <vector>
@@ -12,8 +12,8 @@ class Balancer {
  public:
   explicit Balancer(Memory& memory) : memory_(memory), homes_(memory.homes()) {}
 
-  // Frees deposed regions, makes homes while there is room, and moves copies off nodes that are
-  // draining or have more than their share. Returns whether more remains to be done.
+  // Frees the regions that no home uses any more, makes homes while there is room, and moves copies
+  // off nodes that are draining or have more than their share. Returns whether more remains to do.
   Task<bool> run_once();
   // Makes homes for as long as they would all still have two copies after any machine's loss.
   // With `needs_every_node`, it makes none unless they all answer.
@@ -46,8 +46,8 @@ class Balancer {
   Memory& memory_;
   Homes& homes_;
   std::vector<Inventory> nodes_;  // Those that answered.
-  std::vector<FenceKey>
-      uncommitted_;                // Claims for homes that did not exist, at the last inventory.
+  // The fence keys of regions that were reserved for homes that did not exist, in the last run.
+  std::vector<FenceKey> uncommitted_;
   std::vector<FenceKey> revoked_;  // Those of which a region has been taken back.
   std::vector<int> answered_;      // By node: how many inventories in a row.
 };

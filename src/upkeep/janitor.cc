@@ -18,11 +18,12 @@ constexpr Nanos kTakeoverWithoutDirectory = 2 * kClientTakeover;
 constexpr Nanos kSweepDuration = 700 * kMillisecond;
 constexpr Nanos kLongestSweep = 4 * kSecond;
 constexpr Nanos kSweepRoundTrips = 200;
-constexpr Nanos kTendingPeriod = 400 * kMillisecond;
+constexpr Nanos kBalancingPeriod = 400 * kMillisecond;
 
 }  // namespace
 
-// How long an era lasts. An operation has at least three of them, so a slow network stretches it.
+// How long an era lasts. An attempt must end within a few eras, so on a slow network they are
+// longer. When memory is short they are shorter, so that slots come free sooner.
 Nanos Janitor::period() {
   const Nanos round_trip = memory_.rtt().round_trip();
   if (slots_.low_on_slots()) return std::max(kPeriodWhenLow, 8 * round_trip);
@@ -31,11 +32,12 @@ Nanos Janitor::period() {
   return std::max(idle && leads ? kIdlePeriod : kPeriod, 16 * round_trip);
 }
 
-// How long this client lets an era stand (E2).
+// How long the era must stand still before this client advances it.
 Nanos Janitor::takeover_delay() {
   // A pause can inflate the measured round trip, and an idle client never measures it again.
   const Nanos others_period = std::min(period(), kLongestExpectedPeriod);
-  // Whoever keeps the era is the one who notices broken homes, so it had better be another.
+  // The client on duty is the one that notices broken homes. One that cannot reach the directory
+  // cannot repair them, so it waits longer and lets another client take over.
   if (memory_.repair().needs_directory() && !slots_.low_on_slots())
     return kTakeoverWithoutDirectory + 6 * others_period;
   if (slots_.low_on_slots() || advanced_to_ == memory_.homes().era()) return period();
@@ -52,7 +54,7 @@ Task<> Janitor::run() {
     const Nanos left = homes.era_since() + takeover_delay() - scheduler_.now();
     co_await scheduler_.sleep(std::clamp(left, kPeriodWhenLow, janitor_ ? kIdlePeriod : kPeriod));
     slots_.drop_stale_stock();
-    // A busy client sees the floors rise in its answers, and never has to ask.
+    // A busy client learns the era from the minimum eras in its replies, and need not read it.
     if (!janitor_ && scheduler_.now() - homes.era_since() < takeover_delay()) continue;
     if (homes.all_lost()) {  // Or none is made yet. Only the directory can tell of others.
       co_await scheduler_.sleep(kIdlePeriod);
@@ -71,7 +73,8 @@ Task<Step<EraWord>> Janitor::read_era() {
 Task<> Janitor::consider() {
   const Step<EraWord> seen = co_await read_era();
   if (!seen) {
-    // The era's home may be waiting for a move to make room for a new copy.
+    // The era's home may need a new copy for which only the balancer can make room. So a janitor
+    // goes on duty even though it cannot read the era.
     if (janitor_) take_duty();
     Operation operation = memory_.begin();
     std::ignore = co_await memory_.recover(operation, seen.error());
@@ -103,13 +106,14 @@ Task<bool> Janitor::advance(EraWord seen) {
 void Janitor::take_duty() {
   on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
   if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
-  if (!std::exchange(tending_, true)) scheduler_.spawn(keep_tending());
+  if (!std::exchange(balancing_, true)) scheduler_.spawn(keep_balancing());
 }
 
 Task<> Janitor::keep_sweeping() {
   while (on_duty()) {
-    // A pass brings much of the cluster's memory through one machine, which a slow network feels.
-    // The bound is for a round trip that a pause has inflated.
+    // A pass brings much of the cluster's memory through one machine, so on a slow network it is
+    // spread over a longer time. The upper bound is for a measured round trip that a pause has
+    // inflated.
     const Nanos duration =
         std::clamp(kSweepRoundTrips * memory_.rtt().round_trip(), kSweepDuration, kLongestSweep);
     co_await sweep_.pass(slots_.low_on_slots() ? 0 : duration);
@@ -118,15 +122,15 @@ Task<> Janitor::keep_sweeping() {
   sweeping_ = false;
 }
 
-Task<> Janitor::keep_tending() {
+Task<> Janitor::keep_balancing() {
   do {
-    co_await scheduler_.sleep(kTendingPeriod);
+    co_await scheduler_.sleep(kBalancingPeriod);
     for (bool more = true; more;) {
       more = co_await balancer_.run_once();
       more &= scheduler_.now() < on_duty_until_;
     }
   } while (scheduler_.now() < on_duty_until_);
-  tending_ = false;
+  balancing_ = false;
 }
 
 }  // namespace farlist

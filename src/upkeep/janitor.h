@@ -1,6 +1,7 @@
-// Who keeps the era, sweeps and tends the regions. Every client runs this loop, and whoever
-// advanced the era last does the work. There is no election: janitors merely step in sooner than
-// the other clients, and two at once do no harm.
+// The *upkeep* of a cluster: advancing the era, sweeping, and balancing the homes. Every client
+// runs this loop, and the one that advanced the era last is *on duty* and does the work. There is
+// no election. A client takes over when the era has stood still for too long, janitors do so sooner
+// than other clients, and two on duty at once do no harm.
 #pragma once
 
 #include "upkeep/balancer.h"
@@ -20,6 +21,7 @@ class Janitor {
 
   // Never ends.
   Task<> run();
+  // Makes this client a janitor.
   void volunteer() { janitor_ = true; }
   // Advances the era now, however young it is.
   Task<bool> tick();
@@ -33,7 +35,7 @@ class Janitor {
   Task<> consider();
   Task<bool> advance(EraWord seen);
   Task<> keep_sweeping();
-  Task<> keep_tending();
+  Task<> keep_balancing();
 
   Memory& memory_;
   Scheduler& scheduler_;
@@ -46,7 +48,7 @@ class Janitor {
   Era advanced_to_ = 0;
   Nanos on_duty_until_ = 0;
   bool sweeping_ = false;
-  bool tending_ = false;
+  bool balancing_ = false;
 };
 
 }  // namespace farlist

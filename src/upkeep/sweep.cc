@@ -155,8 +155,8 @@ Task<Result<void>> Sweep::check_slot(Attempt attempt, Held block) {
   read_slot(round, slot);
   co_await round.run();
   if (slot.claim != block.claim) {
-    slots_.retire(
-        block);  // Somebody has done so already, and this completes it if it is half done.
+    // Somebody has retired it already. This completes that, in case it is half done.
+    slots_.retire(block);
     co_return Result<void>();
   }
 
@@ -184,8 +184,9 @@ Task<bool> Sweep::is_named(Attempt attempt, const Slot& head) {
   const Name name = Name::of_head(head);
   const Result<uint64_t> named = co_await calls_.find(attempt, name.catalogue(), name.key);
   if (named != head.self.block()) co_return false;
-  // The catalogue names no generation, and a slot that nothing leads to is not protected by the
-  // era: it may have been retired on the mirror already, and now be a new head of the same name.
+  // The catalogue's entry gives the head's slot, but not its generation. No link led to this slot,
+  // so the era does not protect it: it may have been retired since it was read, and reused for a
+  // new head of the same name. So its claim is read again.
   const uint64_t claim = co_await memory_.read(attempt, slot_word(head.self, Slot::kClaimWord));
   if (claim != head.claim.word()) co_await attempt.interrupt();
   co_return true;
@@ -196,7 +197,7 @@ Task<bool> Sweep::is_in_list(Attempt attempt, const Slot& entry) {
   Position at(entry.owner.list(), entry.key, Position::Goal::kGap);
   if (entry.link.marked() && entry.decided()) {
     at.seen.push_back(entry);
-    at.victim = entry.held();  // What comes after it may be lost.
+    at.victim = entry.held();  // The search stops there, as the next entry's home may be lost.
     at.past_victim = entry.link.target();
     co_await list_.unlink(attempt, at);
     co_return false;

@@ -1,9 +1,12 @@
 // Recovers the blocks that crashed or idle clients left claimed, or marked, or linked without their
-// linked bit. It reads every home that has changed, and looks for the blocks that stay unaccounted for.
+// linked bit. Such blocks are *unaccounted for*: claimed, but not plainly in a list. The sweep
+// reads every home that has changed, and checks the blocks that stay so from one visit to the next.
 //
-// I1: A slot is checked only once every minimum era has passed its claim, so no CAS can link it (E4).
-// I2: It is retired only if a search for its key, settled on both copies, does not lead to it.
-//     Otherwise a slot that is linked on one copy would be freed, and a failover could bring it back.
+// I1: A slot is checked only once every minimum era has passed its claim, so no CAS can link it
+// (E4). I2: It is retired only if a search for its key, settled on both copies, does not lead to
+// it.
+//     Otherwise a slot that is linked on one copy would be freed, and a failover could bring it
+//     back.
 #pragma once
 
 #include <vector>

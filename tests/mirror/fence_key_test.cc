@@ -13,7 +13,7 @@ TEST(FenceKey, NodeThatHasJustStartedIsSpare) {
   EXPECT_EQ(FenceKey(0).state(), FenceKey::kPristine);
   EXPECT_TRUE(FenceKey(0).spare());
   EXPECT_TRUE(FenceKey::free().spare());
-  EXPECT_FALSE(FenceKey::claimed(0, 1, 0).spare());
+  EXPECT_FALSE(FenceKey::reserved(0, 1, 0).spare());
 }
 
 TEST(FenceKey, EitherOpenKeyTellsThePlacement) {
@@ -29,7 +29,7 @@ TEST(FenceKey, EitherOpenKeyTellsThePlacement) {
 
 TEST(FenceKey, OtherKeysTellNone) {
   EXPECT_FALSE(FenceKey::sealed(1, 7).placement(kAt.primary));
-  EXPECT_FALSE(FenceKey::claimed(1, 7, 9).placement(kAt.primary));
+  EXPECT_FALSE(FenceKey::reserved(1, 7, 9).placement(kAt.primary));
   EXPECT_FALSE(FenceKey::free().placement(kAt.primary));
 }
 
@@ -39,8 +39,8 @@ TEST(FenceKey, NeverRepeatsAcrossStatesHomesEpochsAndNonces) {
     for (Placement at = kAt; at.epoch < kAt.epoch + 2; ++at.epoch) {
       for (const FenceKey key :
            {FenceKey::primary(home, at), FenceKey::mirror(home, at),
-            FenceKey::sealed(home, at.epoch), FenceKey::claimed(home, at.epoch, 0),
-            FenceKey::claimed(home, at.epoch, FenceKey::kNonces - 1)}) {
+            FenceKey::sealed(home, at.epoch), FenceKey::reserved(home, at.epoch, 0),
+            FenceKey::reserved(home, at.epoch, FenceKey::kNonces - 1)}) {
         EXPECT_TRUE(words.insert(key.word()).second);
       }
     }

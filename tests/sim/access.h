@@ -20,7 +20,7 @@ struct Access {
 
   bool reads() const { return verb.kind() == fabric::Verb::kRead; }
   bool writes() const { return verb.kind() == fabric::Verb::kWrite; }
-  bool swaps() const { return verb.kind() == fabric::Verb::kCas; }
+  bool is_cas() const { return verb.kind() == fabric::Verb::kCas; }
   uint32_t offset() const { return verb.offset(); }
   bool on_mirror() const { return key.state() == FenceKey::kMirror; }
   bool on_primary() const { return key.state() == FenceKey::kPrimary; }
@@ -61,7 +61,7 @@ class Cursor {
       --run_left_;
       access_.verb = {fabric::Verb::kRead, access_.offset() + kWordBytes};
     }
-    if (access_.swaps()) access_.expected = take<uint64_t>();
+    if (access_.is_cas()) access_.expected = take<uint64_t>();
     if (!access_.reads()) access_.desired = take<uint64_t>();
     return access_;
   }

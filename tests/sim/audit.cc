@@ -54,7 +54,7 @@ class Auditor {
       return std::nullopt;
     }
     const bool has_bit = slot.owner.linked() && on_primary.owner.linked();
-    if (!has_bit && !slot.link.marked()) unflagged_.push_back(slot);
+    if (!has_bit && !slot.link.marked()) without_linked_bit_.push_back(slot);
     audit_.live_slots += static_cast<size_t>(!slot.link.marked());
     return slot;
   }
@@ -130,8 +130,8 @@ class Auditor {
     for (const Slot& slot : untidy_) {
       if (!excused(slot)) note(audit_.litter, slot.self, "has a change half done");
     }
-    for (const Slot& slot : unflagged_) {
-      if (!excused(slot)) note(audit_.litter, slot.self, "is in a list and not flagged");
+    for (const Slot& slot : without_linked_bit_) {
+      if (!excused(slot)) note(audit_.litter, slot.self, "is in a list without its linked bit");
     }
   }
 
@@ -150,7 +150,7 @@ class Auditor {
   std::vector<bool> reached_;
   std::vector<List> broken_;
   std::vector<Slot> untidy_;
-  std::vector<Slot> unflagged_;
+  std::vector<Slot> without_linked_bit_;
   Audit audit_;
 };
 

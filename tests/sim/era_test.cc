@@ -31,11 +31,11 @@ void wrap_generation(Story& story, Pointer old) {
   story.forge(slot_word(old, Slot::kClaimWord), claim.word());
 }
 
-TEST(Eras, E1_StampIsTheEraAfterTheUnlinkAndNotTheCachedOne) {
+TEST(Eras, E1_RetireEraIsTheEraAfterTheUnlinkAndNotTheCachedOne) {
   Story story({10, 20});
   Caller& client = story.new_client();
   EXPECT_EQ(story.walk(client), (Prices{10, 20}));
-  // The era moves on and no floor follows, so no answer tells the client.
+  // The era moves on and no minimum era follows, so no reply tells the client.
   const Era cached = client.process().engine().memory().homes().era();
   const Placement first_home = story.world().route(0).at;
   for (const Site site : {first_home.primary, first_home.mirror}) {
@@ -47,18 +47,18 @@ TEST(Eras, E1_StampIsTheEraAfterTheUnlinkAndNotTheCachedOne) {
   EXPECT_EQ(story.on_primary(story.slot_of(20)).claim.era(), cached + 1);
 }
 
-TEST(Eras, E2_FloorOutlivesBothOfItsFirstCopies) {
+TEST(Eras, E2_MinimumEraOutlivesBothOfItsFirstCopies) {
   Story story({10});
   const Pointer slot = story.slot_of(10);
-  const auto floor = [&](Site site) {
+  const auto min_era = [&](Site site) {
     return story.world().words(site)[header::kMinEra / kWordBytes];
   };
-  const Era before = floor(story.placement(slot).primary);
+  const Era before = min_era(story.placement(slot).primary);
   EXPECT_GT(before, kLag);
   story.lose_and_mend(story.placement(slot).primary);
   story.lose_and_mend(story.placement(slot).mirror);
-  EXPECT_GE(floor(story.placement(slot).primary), before);
-  EXPECT_GE(floor(story.placement(slot).mirror), before);
+  EXPECT_GE(min_era(story.placement(slot).primary), before);
+  EXPECT_GE(min_era(story.placement(slot).mirror), before);
 }
 
 TEST(Eras, E3_LateWriteToASlotThatWasTakenAwayIsRefused) {
@@ -310,9 +310,9 @@ TEST(Eras, UnlinkAfterALongPauseSparesTheSlotsNextUser) {
   EXPECT_EQ(story.walk(), before);
 }
 
-TEST(Eras, InterruptedSearchFlagsNothingThatItSawInAnOlderEra) {
+TEST(Eras, InterruptedSearchSetsNoLinkedBitOfWhatItSawInAnOlderEra) {
   Story story({10, 20, 30, 40, 50, 60, 70, 80}, {.slots_per_home = 2, .pages_per_home = 0});
-  story.unflag(slot_word(story.slot_of(10), Slot::kOwnerWord));
+  story.clear_linked_bit(slot_word(story.slot_of(10), Slot::kOwnerWord));
   Caller& sleeper = story.new_client();
   story.pause_before(sleeper, Story::read_of(story.slot_of(80)));
   const auto cancelled = story.start(sleeper, sleeper.cancel(story.list(), at(80)));

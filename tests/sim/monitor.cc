@@ -9,11 +9,11 @@ std::string show(Site site) {
 
 std::string show(Claim claim) {
   return fmt::format("generation {} {} era {}", claim.generation(),
-                     claim.held() ? "held in" : "stamped with", claim.era());
+                     claim.held() ? "held in" : "retired in", claim.era());
 }
 
 std::string show(FenceKey key) {
-  constexpr std::array kStates{"pristine", "free", "claimed", "primary", "mirror", "sealed"};
+  constexpr std::array kStates{"pristine", "free", "reserved", "primary", "mirror", "sealed"};
   return fmt::format("{} h{}e{}", kStates.at(key.state()), key.home(), key.epoch());
 }
 
@@ -21,9 +21,9 @@ std::string show(FenceKey key) {
 std::string show_change(const Access& access, const Geometry& geometry) {
   const uint64_t value = access.desired;
   if (access.offset() == header::kFenceKey) return "key " + show(FenceKey(value));
-  if (access.key.state() == FenceKey::kClaimed) return {};  // A repair's copying.
+  if (access.key.state() == FenceKey::kReserved) return {};  // A repair's copying.
   if (access.offset() == header::kMinEra && access.on_mirror()) {
-    return fmt::format("floor {}", value);
+    return fmt::format("minimum era {}", value);
   }
   if (access.offset() < Geometry::kSlotBytes) return {};
 
@@ -33,13 +33,13 @@ std::string show_change(const Access& access, const Geometry& geometry) {
                                         access.offset() / stride);
   switch (access.offset() % stride / kWordBytes) {
     case Slot::kOwnerWord:
-      return Owner(value).linked() ? block + " flagged" : "";
+      return Owner(value).linked() ? block + " linked bit" : "";
     case Slot::kLinkWord:
-      return fmt::format("{} {} {}", block, access.swaps() ? "link" : "first link", Link(value));
+      return fmt::format("{} {} {}", block, access.is_cas() ? "link" : "first link", Link(value));
     case Slot::kClaimWord:
       return fmt::format("{} claim {}", block, show(Claim(value)));
     case Slot::kRootWord:
-      return access.swaps() ? fmt::format("{} root {}", block, Root(value).page()) : "";
+      return access.is_cas() ? fmt::format("{} root {}", block, Root(value).page()) : "";
     default:
       return {};
   }
@@ -57,10 +57,10 @@ void Monitor::on_effect(const Effect& effect) {
   if (world_.timeline().traced()) trace(effect);
   const bool current = access.key == world_.route(access.key.home()).primary().key;
   if (current && access.writes()) check_writer(effect);
-  if (!access.swaps()) return;
+  if (!access.is_cas()) return;
   if (access.offset() == header::kFenceKey) return on_key(effect);
   if (access.offset() == header::kMinEra && access.desired < access.expected) {
-    return world_.timeline().fail("p{} lowered a floor", effect.process);
+    return world_.timeline().fail("p{} lowered a minimum era", effect.process);
   }
   if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
     world_.history().landed(effect.process, effect.sent);
@@ -95,7 +95,7 @@ void Monitor::on_primary(const Access& access) {
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord) && !Claim(access.desired).held()) {
     const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
     if (Claim(access.desired).era() >= reachable_in_[slot.block()]) return;
-    world_.timeline().fail("a slot was stamped with an era before its unlink");  // E1
+    world_.timeline().fail("a slot was retired with an era before its unlink");  // E1
   }
 }
 
@@ -166,8 +166,8 @@ bool Monitor::holds(Site site, HomeId home) {
   if (!site.exists()) return false;
   const Placement at = world_.route(home).at;
   const FenceKey key = world_.node(site).key(site.region);
-  if (key.state() == FenceKey::kClaimed) {
-    return key == FenceKey::claimed(home, at.epoch, at.nonce);
+  if (key.state() == FenceKey::kReserved) {
+    return key == FenceKey::reserved(home, at.epoch, at.nonce);
   }
   return !key.spare() && key.home() == home;
 }

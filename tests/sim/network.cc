@@ -65,7 +65,7 @@ void Connection::step() {
     }
   }
   execution.step();
-  if (access.reads() || (access.swaps() && execution.reply().back() != access.expected)) return;
+  if (access.reads() || (access.is_cas() && execution.reply().back() != access.expected)) return;
   const Effect effect{port_.id, node_.info.id, requests_.front()->sent, access};
   for (const auto& watcher : network_.watchers) watcher(effect);
 }
@@ -122,7 +122,7 @@ void Network::send(Port& port, NodeId node, std::span<const std::byte> message, 
   Connection*& connection = port.connections_[node];
   if (connection == nullptr) connection = &connect(port, nodes_[node]);
   connection->push(packet);
-  if (fate == Fate::kSevered) break_connection(port, node);
+  if (fate == Fate::kDisconnected) break_connection(port, node);
 }
 
 void Network::receive(Port& port, fabric::Receiver& receiver) {

@@ -1,8 +1,8 @@
 // Carries messages from processes to nodes, and runs them there a verb at a time.
 //
 // It does all that Transport's contract allows. Answered messages keep their order; any other may
-// be lost, or land at any later time. HarrisList of different connections interleave between any
-// two verbs, except that an open chain ends before its region's key or floor changes (F1).
+// be lost, or land at any later time. Chains of different connections interleave between any two
+// verbs, except that an open chain ends before its region's fence key or minimum era changes (F1).
 #pragma once
 
 #include <bitset>
@@ -26,11 +26,11 @@ using ProcessId = uint32_t;
 enum class Fate : uint8_t {
   kDelivered,
   kLost,
-  kUnanswered,  // Runs in its turn, and the reply is lost.
-  kStalled,     // Holds up its connection for a time.
-  kStraggling,  // Is overtaken, runs long afterwards, and is not answered.
-  kHeld,        // The same, until Network::release.
-  kSevered,     // The connection breaks, and the message still runs.
+  kUnanswered,    // Runs in its turn, and the reply is lost.
+  kStalled,       // Holds up its connection for a time.
+  kStraggling,    // Is overtaken, runs long afterwards, and is not answered.
+  kHeld,          // The same, until Network::release.
+  kDisconnected,  // The connection breaks, and the message still runs.
 };
 
 // A write, or a CAS that succeeded.

@@ -25,7 +25,7 @@ Task<> keep_walking(Caller& client, List list) {
   for (;;) co_await client.walk(list);
 }
 
-// One whose patience is the shortest there is.
+// A client whose timeout has come down to the minimum.
 Caller& new_hasty_client(Story& story, int64_t clock_percent) {
   Caller& client = story.new_client({.latency = Story::kLatency, .clock_percent = clock_percent});
   for (int i = 0; i < 30; ++i) {
@@ -97,7 +97,7 @@ TEST(Repair, R2_LateOpenDoesNotUndoALaterSeal) {
   }
   start_repair(story, slot, [&](Caller& client) {
     cut(story, client, story.placement(slot).primary);
-    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kReserved));
   });
   story.await_cues();
   const FenceKey sealed = FenceKey::sealed(slot.home(), story.placement(slot).epoch);
@@ -111,7 +111,7 @@ TEST(Repair, R3_LoserOfARaceHasItsRegionCollected) {
   const Pointer slot = story.slot_of(10);
   const size_t in_use = regions_in_use(story);
   const auto copying = [](const Access& access) {
-    return access.key.state() == FenceKey::kClaimed;
+    return access.key.state() == FenceKey::kReserved;
   };
   Caller& loser = start_repair(story, slot, [&](Caller& client) {
     cut(story, client, story.placement(slot).primary);
@@ -127,14 +127,14 @@ TEST(Repair, R3_LoserOfARaceHasItsRegionCollected) {
 }
 
 // One that went unanswered could land after a restart, and make an empty region pass for the copy.
-TEST(Repair, R3_NoClaimIsSentTwice) {
+TEST(Repair, R3_NoReservationIsSentTwice) {
   Story story({10});
   const Pointer slot = story.slot_of(10);
   story.kill(story.placement(slot).primary);
-  std::vector<uint64_t> claims;
+  std::vector<uint64_t> reservations;
   const auto record = [&](const Access& access) {
-    if (Story::rekeying_to(FenceKey::kClaimed)(access)) claims.push_back(access.desired);
-    return claims.size() == 2;
+    if (Story::rekeying_to(FenceKey::kReserved)(access)) reservations.push_back(access.desired);
+    return reservations.size() == 2;
   };
   const auto take_spares = [&] {
     story.take_spares(FenceKey::free);
@@ -142,10 +142,10 @@ TEST(Repair, R3_NoClaimIsSentTwice) {
   };
   start_repair(story, slot, [&](Caller& client) {
     story.crash_before(client, record);
-    story.before(client, Story::rekeying_to(FenceKey::kClaimed), take_spares);
+    story.before(client, Story::rekeying_to(FenceKey::kReserved), take_spares);
   });
   story.await_cues();
-  EXPECT_NE(claims[0], claims[1]);
+  EXPECT_NE(reservations[0], reservations[1]);
 }
 
 TEST(Repair, R4_PausedRepairerIsTakenOver) {
@@ -153,7 +153,7 @@ TEST(Repair, R4_PausedRepairerIsTakenOver) {
   const Pointer slot = story.slot_of(10);
   story.kill(story.placement(slot).primary);
   start_repair(story, slot, [&](Caller& client) {
-    story.pause_before(client, Story::rekeying_to(FenceKey::kClaimed));
+    story.pause_before(client, Story::rekeying_to(FenceKey::kReserved));
   });
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -168,7 +168,8 @@ TEST(Repair, R4_RepairerThatSeesNoSpareMakesWayForASlowerOne) {
   expect_repair_in_spite_of(story, hasty);
 }
 
-// Its clock is so fast that no deference would outlast the other's patience.
+// The hasty client's clock is so fast that even its longest backoff ends before the other's
+// timeout.
 TEST(Repair, R4_RepairerWithoutADirectoryMakesWayForASlowerOne) {
   Story story({10});
   Caller& hasty = new_hasty_client(story, /*clock_percent=*/400);
@@ -193,7 +194,7 @@ TEST(Repair, R4_NullRepairUndoesANeedlessSeal) {
   const Placement before = story.placement(slot);
   start_repair(story, slot, [&](Caller& client) {
     cut(story, client, before.primary);
-    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kReserved));
   });
   story.await_cues();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -210,16 +211,16 @@ TEST(Repair, R4_NothingIsSealedByOneWhoCannotReachTheDirectory) {
   EXPECT_TRUE(story.world().sound(story.slot_of(10).home()));
 }
 
-TEST(Repair, R4_RegionsClaimedByDeadRepairersComeBack) {
+TEST(Repair, R4_RegionsReservedByDeadRepairersComeBack) {
   Story story({10}, kTwoMachines);
   const Pointer slot = story.slot_of(10);
   const Site dead = story.placement(slot).primary;
   story.kill(dead);
   EXPECT_EQ(story.walk(), Prices{10});
   story.world().set_state(story.machine(dead), Node::kUp);
-  const FenceKey claim = FenceKey::claimed(slot.home(), story.placement(slot).epoch + 1, 0);
+  const FenceKey reservation = FenceKey::reserved(slot.home(), story.placement(slot).epoch + 1, 0);
   for (RegionId id = 0; id < story.world().node(dead).info.regions; ++id) {
-    story.world().words({dead.node, id})[0] = claim.word();
+    story.world().words({dead.node, id})[0] = reservation.word();
   }
   story.await_tidiness();
   EXPECT_EQ(story.insert(story.new_client(), 20), "ok");
@@ -248,7 +249,7 @@ TEST(Repair, R5_LoneSurvivorThatWasSealedInVainServesReadsAgain) {
 
   story.world().set_state(0, Node::kUp);
   start_repair(story, story.slot_of(10), [&](Caller& client) {
-    story.crash_before(client, Story::rekeying_to(FenceKey::kClaimed));
+    story.crash_before(client, Story::rekeying_to(FenceKey::kReserved));
   });
   story.await_cues();
   story.world().set_state(0, Node::kDead);
@@ -270,13 +271,13 @@ TEST(Repair, R5_WaitingForASilentNodeIsNotTakenForASlowNetwork) {
   client.process().engine().become_janitor();
   client.process().spawn(keep_walking(client, story.list()));
   story.world().timeline().run_for(3 * kSecond);
-  const RttEstimator& pace = client.process().engine().memory().rtt();
+  const RttEstimator& rtt = client.process().engine().memory().rtt();
 
   story.world().set_state(0, Node::kFrozen);
   Nanos longest = 0;
   for (int i = 0; i < 1000; ++i) {
     story.world().timeline().run_for(10 * kMillisecond);
-    longest = std::max(longest, pace.round_trip());
+    longest = std::max(longest, rtt.round_trip());
   }
   EXPECT_LT(longest, 10 * client.process().latency);
 }

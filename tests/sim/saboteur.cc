@@ -5,13 +5,13 @@ namespace {
 
 constexpr uint32_t kAimFactor = 8;
 
-// Floors are left out, or their many CASes would draw all the fire.
+// Eras and minimum eras are left out, or their many CASes would attract nearly all the faults.
 bool is_decisive(const Access& access) {
-  return access.swaps() && access.offset() != header::kMinEra && access.offset() != header::kEra;
+  return access.is_cas() && access.offset() != header::kMinEra && access.offset() != header::kEra;
 }
 
 bool is_rekeying(const Access& access) {
-  return access.swaps() && access.offset() == header::kFenceKey;
+  return access.is_cas() && access.offset() == header::kFenceKey;
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ void Saboteur::relent() {
 }
 
 Fate Saboteur::meddle(Process& process, NodeId node, std::span<const std::byte> message) {
-  static constexpr std::array kLosses{Fate::kLost, Fate::kUnanswered, Fate::kSevered};
+  static constexpr std::array kLosses{Fate::kLost, Fate::kUnanswered, Fate::kDisconnected};
   static constexpr std::array kDelays{Fate::kStalled, Fate::kStraggling};
   if (ambushes_ != 0 && any_access(message, is_rekeying) && dice_.one_in(4)) {
     ambush(world_.network().nodes()[node].machine);

@@ -69,7 +69,7 @@ SAFEGUARDS = {
         ),
     ],
     "probe": [Edit("src/mirror/round.cc", "std::exchange(probed_, home) != home", "false")],
-    "nonce": [Edit("src/mirror/fence_key.h", "{kClaimed, home, epoch, nonce}", "{kClaimed, home, epoch, 0 * nonce}")],
+    "nonce": [Edit("src/mirror/fence_key.h", "{kReserved, home, epoch, nonce}", "{kReserved, home, epoch, 0 * nonce}")],
 }
 
 # By the story that must fail without them.
@@ -142,23 +142,23 @@ STORIES = {
         Edit("src/index/tree.cc", "&& memory_.homes().writable(head_of(list).home())", "")
     ],
     "Search.BrokenIndexIsGivenUpEvenByAClientWhoseCacheHoldsNothing": [Edit("src/index/tree.cc", "if (!root.page()) root = co_await read_root(attempt, list);", "")],
-    "Shortcut.RememberedLinkIsSwappedOnlyInTheEraOfTheInsert": [
+    "Shortcut.RememberedLinkIsChangedOnlyInTheEraOfTheInsert": [
         Edit("src/list/calls.cc", "attempt.in_era(recent->claim.era())", "attempt")
     ],
-    "Sweep.FlagsNoHeadWhoseSlotWasReusedWithinItsEra": [
+    "Sweep.SetsNoLinkedBitOfAHeadWhoseSlotWasReusedWithinItsEra": [
         Edit("src/upkeep/sweep.cc", "claim != head.claim.word()", "false")
     ],
-    "Sweep.LateFlagOfAHeadIsRefused": [
+    "Sweep.LateLinkedBitOfAHeadIsRefused": [
         Edit("src/upkeep/sweep.cc", "set_linked_bit(memory_, attempt.era(),", "set_linked_bit(memory_, kTimeless,")
     ],
-    "Sweep.FlagsNoPageThatWasReusedWithinItsEra": [
+    "Sweep.SetsNoLinkedBitOfAPageThatWasReusedWithinItsEra": [
         Edit(
             "src/index/tree.cc",
             "cas(Page::word(page.self, 0).offset, owner.word(),",
             "write(Page::word(page.self, 0).offset,",
         )
     ],
-    "Sweep.JudgesASlotThatTakesSeveralErasToReach": [
+    "Sweep.ChecksASlotThatTakesSeveralErasToReach": [
         Edit("src/upkeep/sweep.cc", "linked.error().home_count != 0", "true")
     ],
     "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "at.victim = entry.held();", "")],
@@ -171,7 +171,7 @@ STORIES = {
     "Upkeep.SweepThatBeganOnASlowNetworkDoesNotLastForMinutes": [
         Edit("src/upkeep/janitor.cc", "kLongestSweep = 4 * kSecond", "kLongestSweep = 4000 * kSecond")
     ],
-    "Upkeep.RegionsClaimedForHomesThatWereNeverMadeComeBack": [
+    "Upkeep.RegionsReservedForHomesThatWereNeverMadeComeBack": [
         Edit("src/upkeep/balancer.cc", "co_await free_uncommitted();", "")
     ],
     "Upkeep.RoomIsMadeEvenIfThatFillsANodeUnevenly": [

@@ -1,4 +1,4 @@
-// One random schedule, from the founding of a cluster to the verdict.
+// One random schedule, from the bootstrap of a cluster to the verdict.
 #pragma once
 
 #include <optional>

@@ -57,7 +57,7 @@ void Scribbler::spoil(Page& page) {
 }
 
 // Random words seldom point anywhere. These hints look right, and lead to real slots: free ones,
-// drafts, heads, and entries of other keys and lists.
+// entries not yet linked, heads, and entries of other keys and lists.
 void Scribbler::forge_hints(Page& page) {
   for (uint32_t i = 0; page.level() == 0 && i < page.capacity(); ++i) {
     if (dice_.one_in(2)) continue;

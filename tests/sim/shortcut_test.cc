@@ -53,7 +53,7 @@ TEST(Shortcut, HandleFromAReplaceSavesTheSearch) {
 }
 
 // H3. The slot's next user leads to the same entry, so its link is the very word remembered.
-TEST(Shortcut, RememberedLinkIsSwappedOnlyInTheEraOfTheInsert) {
+TEST(Shortcut, RememberedLinkIsChangedOnlyInTheEraOfTheInsert) {
   constexpr int64_t kLast = 1000;
   Story story({10, kLast});
   Caller& owner = story.new_puppet();

@@ -84,7 +84,7 @@ class SlowLink : public testing::Test {
   }
 
   // How many marked entries still hold their slots.
-  size_t unburied() {
+  size_t not_unlinked() {
     World& world = story_.world();
     const BlockRange& range = world.geometry().slots();
     size_t count = 0;
@@ -153,7 +153,7 @@ TEST_F(SlowLink, BusyListHoldsUpNoOtherAndItsUnlinksKeepPace) {
   timeline_.run_for(400 * kRoundTrip);
 
   EXPECT_LT(finish(gateways), 200 * kRoundTrip);
-  EXPECT_EQ(unburied(), 0);
+  EXPECT_EQ(not_unlinked(), 0);
   expect_undisturbed(quiet);
   EXPECT_EQ(busy.inserts.errors + busy.cancels.errors, 0);
   EXPECT_LT(busy.cancels.p99(), 16 * kRoundTrip);
@@ -197,9 +197,9 @@ TEST_P(SlowMassCancel, KeepsItsPaceAndHoldsUpNoOtherList) {
   EXPECT_EQ(cancels.errors, 0);
   // With a quarter of the list in flight, a few searches outlast their eras, and leave their
   // entries to the sweep.
-  EXPECT_LE(unburied(), in_flight < kEntries / 4 ? 0 : kEntries / 50);
+  EXPECT_LE(not_unlinked(), in_flight < kEntries / 4 ? 0 : kEntries / 50);
   expect_undisturbed(quiet);
-  for (Nanos waited = 0; unburied() != 0; waited += kSecond) {
+  for (Nanos waited = 0; not_unlinked() != 0; waited += kSecond) {
     ASSERT_LT(waited, 30 * kSecond) << "the sweep does not take them";
     timeline_.run_for(kSecond);
   }

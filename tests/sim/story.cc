@@ -12,7 +12,7 @@ uint64_t seed() { return GTEST_FLAG_GET(random_seed); }
 
 Cue link_swap(const Geometry& geometry, FenceKey::State copy) {
   return [geometry, copy](const Access& access) {
-    return access.swaps() && access.key.state() == copy &&
+    return access.is_cas() && access.key.state() == copy &&
            access.at_slot_word(geometry, Slot::kLinkWord);
   };
 }
@@ -136,7 +136,7 @@ Cue Story::read_of(Pointer slot) {
 
 Cue Story::rekeying_to(FenceKey::State state) {
   return [state](const Access& access) {
-    return access.swaps() && access.offset() == header::kFenceKey &&
+    return access.is_cas() && access.offset() == header::kFenceKey &&
            FenceKey(access.desired).state() == state;
   };
 }
@@ -147,7 +147,7 @@ void Story::pass_eras(Era count) {
   }
 }
 
-// A slot is judged on the second visit that finds it loose.
+// The sweep checks a slot on the second visit that finds it unaccounted for.
 void Story::sweep() {
   Engine& engine = janitor().process().engine();
   pass_eras(kLag + 1);
@@ -183,7 +183,7 @@ void Story::forge(Address address, uint64_t word) {
   }
 }
 
-void Story::unflag(Address owner_word) {
+void Story::clear_linked_bit(Address owner_word) {
   const std::span<const uint64_t> block = world_.words(world_.route(owner_word.home).at.primary)
                                               .subspan(owner_word.offset / kWordBytes);
   const Owner owner(block[Slot::kOwnerWord]);

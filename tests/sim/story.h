@@ -37,7 +37,8 @@ class Story {
   World& world() { return world_; }
   List list() const { return list_; }
   Caller& new_client(Temperament temperament = {.latency = kLatency});
-  // One without the upkeep that every real client has, which does nothing unless told.
+  // A *puppet* is a client without the upkeep that every real one runs. It does nothing unless
+  // told.
   Caller& new_puppet();
 
   template <typename T>
@@ -106,8 +107,8 @@ class Story {
   Slot on_primary(Pointer slot) { return world_.slot(placement(slot).primary, slot); }
   // Changes a word on both copies, to save a test the long way there.
   void forge(Address address, uint64_t word);
-  // As if the write of its flag had been lost.
-  void unflag(Address owner_word);
+  // As if the write of its linked bit had been lost.
+  void clear_linked_bit(Address owner_word);
   // Gives every spare region the key that `key` returns.
   void take_spares(const std::function<FenceKey()>& key);
 

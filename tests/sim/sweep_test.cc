@@ -6,7 +6,7 @@
 namespace farlist::sim {
 namespace {
 
-// Starts the pass that judges what is loose now, and pauses it at `cue`.
+// Starts the sweep's pass that checks what is unaccounted for now, and pauses it at `cue`.
 Caller& start_judging(Story& story, Cue cue) {
   Caller& sweeper = story.new_client();
   Engine& engine = sweeper.process().engine();
@@ -48,10 +48,10 @@ void lose_home(Story& story, HomeId home) {
   story.kill(story.world().route(home).at.mirror);
 }
 
-TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
+TEST(Sweep, SetsNoLinkedBitOfAHeadThatItSawInAnOlderEra) {
   Story story({});
   const Pointer head = head_of(story.list());
-  story.unflag(slot_word(head, Slot::kOwnerWord));
+  story.clear_linked_bit(slot_word(head, Slot::kOwnerWord));
   Caller& sweeper = start_judging(story, read_of_the_catalogue());
   story.pass_eras(kLag + 1);  // The slot could now be another head of the same name.
   const Slot before = story.on_primary(head);
@@ -61,11 +61,11 @@ TEST(Sweep, FlagsNoHeadThatItSawInAnOlderEra) {
   EXPECT_EQ(story.on_primary(head).owner.word(), owner);
 }
 
-TEST(Sweep, LateFlagOfAHeadIsRefused) {
+TEST(Sweep, LateLinkedBitOfAHeadIsRefused) {
   Story story({});
   const Slot head = story.on_primary(head_of(story.list()));
   const Address block = head.address();
-  story.unflag(block);
+  story.clear_linked_bit(block);
   Caller& sweeper = start_judging(story, [&](const Access& access) {
     return access.writes() && access.key.home() == block.home && access.offset() == block.offset;
   });
@@ -77,23 +77,23 @@ TEST(Sweep, LateFlagOfAHeadIsRefused) {
   }
 }
 
-TEST(Sweep, FlagsNoHeadWhoseSlotWasReusedWithinItsEra) {
+TEST(Sweep, SetsNoLinkedBitOfAHeadWhoseSlotWasReusedWithinItsEra) {
   Story story({});
   const Slot head = story.on_primary(head_of(story.list()));
-  story.unflag(slot_word(head.self, Slot::kOwnerWord));
+  story.clear_linked_bit(slot_word(head.self, Slot::kOwnerWord));
   Caller& sweeper = start_judging(story, read_of_the_catalogue());
   const uint64_t owner = reuse(story, slot_word(head.self, 0), head.owner, head.claim);
   finish_judging(story, sweeper);
   EXPECT_EQ(story.on_primary(head.self).owner.word(), owner);
 }
 
-TEST(Sweep, FlagsNoPageThatWasReusedWithinItsEra) {
+TEST(Sweep, SetsNoLinkedBitOfAPageThatWasReusedWithinItsEra) {
   Story story({10, 20, 30, 40, 50, 60, 70, 80}, {.pages_per_home = 2});
   const Pointer leaf = story.root().page();
   ASSERT_TRUE(leaf);
   const Address block = Page::word(leaf, 0);
   const auto page = [&] { return story.world().page(story.placement(leaf).primary, leaf); };
-  story.unflag(block);
+  story.clear_linked_bit(block);
   Caller& sweeper = start_judging(story, [&](const Access& access) {
     return !access.reads() && access.key.home() == block.home && access.offset() == block.offset;
   });
@@ -102,12 +102,12 @@ TEST(Sweep, FlagsNoPageThatWasReusedWithinItsEra) {
   EXPECT_EQ(page().owner.word(), owner);
 }
 
-TEST(Sweep, JudgesASlotThatTakesSeveralErasToReach) {
+TEST(Sweep, ChecksASlotThatTakesSeveralErasToReach) {
   Prices prices(200);
   std::iota(prices.rbegin(), prices.rend(), 1);
   Story story(prices, {.slots_per_home = 40, .pages_per_home = 0});
   const Pointer last = story.slot_of(200);
-  story.unflag(slot_word(last, Slot::kOwnerWord));
+  story.clear_linked_bit(slot_word(last, Slot::kOwnerWord));
   Caller& janitor = story.new_client({.latency = 10 * kMillisecond, .deadline = 10 * kSecond});
   janitor.process().engine().become_janitor();
   story.run_until([&] { return story.on_primary(last).owner.linked(); });

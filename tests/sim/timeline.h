@@ -1,5 +1,5 @@
-// Virtual time, and the one source of chance. Nothing in a simulation happens but through here, so
-// a seed replays it exactly.
+// Virtual time, and the one source of randomness. Nothing in a simulation happens but through here,
+// so a seed replays it exactly.
 #pragma once
 
 #include <deque>

@@ -4,8 +4,8 @@
 namespace farlist::sim {
 namespace {
 
-// A claim that nobody will ever use or free.
-FenceKey taken_for_good() { return FenceKey::claimed(99, 2, 0); }
+// A reservation that nobody will ever use or free.
+FenceKey taken_for_good() { return FenceKey::reserved(99, 2, 0); }
 
 Process& new_janitor(Story& story) {
   Process& janitor = story.new_client().process();
@@ -33,12 +33,12 @@ Site spare_on(const Node& node) {
 }
 
 // As a maker of the next home does.
-Placement claim_the_last_spares(Story& story) {
+Placement reserve_the_last_spares(Story& story) {
   World& world = story.world();
   const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(world.network().nodes()[1])};
   story.take_spares(taken_for_good);
   for (const Site site : {at.primary, at.mirror}) {
-    world.words(site)[0] = FenceKey::claimed(world.homes(), at.epoch, at.nonce).word();
+    world.words(site)[0] = FenceKey::reserved(world.homes(), at.epoch, at.nonce).word();
   }
   return at;
 }
@@ -120,17 +120,17 @@ TEST(Upkeep, TwoMachinesAreNotFilledWhileASmallerThirdIsAway) {
   EXPECT_EQ(world.homes(), homes);
 }
 
-TEST(Upkeep, RegionsClaimedForHomesThatWereNeverMadeComeBack) {
+TEST(Upkeep, RegionsReservedForHomesThatWereNeverMadeComeBack) {
   Story story({10});
   uint32_t nonce = 0;
-  story.take_spares([&] { return FenceKey::claimed(story.world().homes(), 1, ++nonce); });
+  story.take_spares([&] { return FenceKey::reserved(story.world().homes(), 1, ++nonce); });
   story.world().set_state(0, Node::kDead);
   story.await_tidiness();
 }
 
 TEST(Upkeep, SlowMakerKeepsBothRegionsWhileNobodyNeedsOne) {
   Story story({10});
-  const Placement at = claim_the_last_spares(story);
+  const Placement at = reserve_the_last_spares(story);
   new_janitor(story);
   story.world().timeline().run_for(5 * kSecond);
   register_next_home(story, at);
@@ -141,7 +141,7 @@ TEST(Upkeep, SlowMakerKeepsBothRegionsWhileNobodyNeedsOne) {
 TEST(Upkeep, SlowMakersHomeIsNotBornLost) {
   Story story({10});
   World& world = story.world();
-  const Placement at = claim_the_last_spares(story);
+  const Placement at = reserve_the_last_spares(story);
   world.words(world.route(0).at.primary)[0] = taken_for_good().word();
   story.await_tidiness();
 

@@ -8,10 +8,10 @@ namespace {
 
 constexpr size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
 
-Task<> found_cluster(Engine& engine, std::optional<bool>& founded) {
+Task<> bootstrap_cluster(Engine& engine, std::optional<bool>& bootstrapped) {
   Result<void> outcome = co_await engine.join();
   if (outcome) outcome = co_await engine.bootstrap();
-  founded = outcome.has_value();
+  bootstrapped = outcome.has_value();
 }
 
 }  // namespace
@@ -35,12 +35,12 @@ bool World::found() {
   for (size_t i = 0; i < shape_.machines * shape_.nodes_per_machine; ++i) {
     add_node(i % shape_.machines);
   }
-  std::optional<bool> founded;
+  std::optional<bool> bootstrapped;
   Process& founder = add_process({.latency = kMicrosecond});
-  founder.spawn(found_cluster(founder.engine(), founded));
-  timeline_.run_until([&] { return founded.has_value(); }, kSecond);
+  founder.spawn(bootstrap_cluster(founder.engine(), bootstrapped));
+  timeline_.run_until([&] { return bootstrapped.has_value(); }, kSecond);
   founder.crash();
-  if (founded != true) timeline_.fail("the cluster could not be founded");
+  if (bootstrapped != true) timeline_.fail("the cluster could not be bootstrapped");
   return !timeline_.stopped();
 }
 

@@ -60,7 +60,7 @@ TEST(Claim, IsParkedBeforeItsGenerationWraps) {
   EXPECT_TRUE(claim.unparked().free(2));
 }
 
-TEST(Claim, IsFreeOnlyOnceTheFloorHasPassedItsStamp) {
+TEST(Claim, IsFreeOnlyOnceTheMinimumEraHasPassedItsRetirement) {
   EXPECT_FALSE(Claim().free(0));  // In a home that the era word does not count yet.
   EXPECT_TRUE(Claim().free(1));
   const Claim held = Claim().taken_in(10);
@@ -77,7 +77,7 @@ TEST(Claim, EachUseHasANewGeneration) {
   EXPECT_EQ(first.retired_in(kLatest).taken_in(kLatest).generation(), first.generation() + 1);
 }
 
-TEST(Slot, VouchesForItselfOnlyIfFlaggedWholeAndOfTheRightUse) {
+TEST(Slot, ValidatesItselfOnlyIfLinkedWholeAndOfTheRightUse) {
   const List list{42};
   const Claim claim = Claim().taken_in(7);
   const Owner owner(list, Owner::kEntry, claim);
@@ -85,9 +85,9 @@ TEST(Slot, VouchesForItselfOnlyIfFlaggedWholeAndOfTheRightUse) {
   EXPECT_TRUE(slot.is_linked_in(list));
   EXPECT_FALSE(slot.is_linked_in(List{43}));
 
-  Slot draft = slot;
-  draft.owner = owner;
-  EXPECT_FALSE(draft.is_linked_in(list));
+  Slot unlinked = slot;
+  unlinked.owner = owner;
+  EXPECT_FALSE(unlinked.is_linked_in(list));
   Slot torn = slot;
   torn.claim = claim.retired_in(8).taken_in(20);
   EXPECT_FALSE(torn.is_linked_in(list));

@@ -7,7 +7,7 @@
 namespace farlist::sim {
 namespace {
 
-TEST(Founding, OutlastsNodesThatMissTheirFirstMessage) {
+TEST(Bootstrap, OutlastsNodesThatMissTheirFirstMessage) {
   World world(/*seed=*/1, {.machines = 5}, /*traced=*/false);
   std::set<NodeId> addressed = {0, 1};  // Two machines alone have too little memory.
   world.meddler = [&](Process& /*sender*/, NodeId node, std::span<const std::byte> /*message*/) {
