@@ -5,7 +5,7 @@
 namespace farlist {
 namespace {
 
-// The operation of one public call, which also does its accounting. Memory::retry starts and ends it.
+// The operation of one public call, with its accounting. Memory::retry starts and ends it.
 class Call : public Operation {
  public:
   Call(Engine& engine, CallKind kind, Cost* report)

@@ -7,7 +7,8 @@ namespace farlist::fabric {
 
 void FrameQueue::make_room(size_t count) {
   const std::span<const std::byte> held = bytes();
-  // Sliding down only when it frees as much as it moves keeps the cost per byte constant.
+  // The bytes are moved to the front only if that frees as much as it moves, which keeps the cost
+  // for each byte constant.
   if (begin_ >= held.size() && capacity_ - held.size() >= count) {
     std::ranges::copy(held, storage_.get());
   } else {

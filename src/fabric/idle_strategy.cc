@@ -24,8 +24,9 @@ constexpr Nanos kSpinBetweenYields = 20 * kMicrosecond;
 // waking to the overload, so idleness is also counted in turns.
 constexpr uint32_t kYieldsBeforeSleep = 4;
 
-// The scheduler charges a whole time slice for a yield, 3 ms by default, and a neighbour that never
-// yields then keeps the core for as long. Longer than a usual turn, so that turns stay equal.
+// The time slice that this thread asks for. The kernel charges a whole slice for a yield, 3 ms by
+// default, and a thread that never yields then keeps the core for as long. This one is much
+// shorter, but still longer than a usual turn, so that turns stay equal.
 constexpr Nanos kTimeSlice = 300 * kMicrosecond;
 
 constexpr Nanos kLongestTurn = 100 * kMicrosecond;  // On a core that does not seem crowded.

@@ -135,7 +135,7 @@ struct PageWords {
   // Bit i: cell i holds something within the page's range. All other cells count as vacant.
   uint64_t occupied() const;
   uint32_t count() const { return std::popcount(occupied()); }
-  // A cell that is not `occupied`. It is drawn by `chance`, so that rivals seldom want the same one.
+  // A cell that is not `occupied`, drawn by `chance` so that rivals seldom want the same one.
   std::optional<uint32_t> vacancy(uint64_t occupied, uint64_t chance) const;
   // Puts `cell` into some cell that is not `occupied`, and notes that there. False if none is left.
   bool add(const Cell& cell, uint64_t& occupied, Random& random);

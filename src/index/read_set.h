@@ -9,8 +9,9 @@
 
 namespace farlist {
 
-// Copies of the entries of one list that one attempt has read. Each was read after it had been linked,
-// and its link is decided. A copy keeps its place in the set, even when a newer one replaces it.
+// Copies of the entries of one list that one attempt has read. Each was read after it had been
+// linked, and its link is decided. A copy keeps its place in the set, even when a newer one
+// replaces it.
 using ReadSet = absl::InlinedVector<Slot, 5>;
 
 inline Slot* copy_of(std::span<Slot> slots, Pointer slot) {

@@ -106,8 +106,7 @@ Task<std::optional<bool>> Tree::move_left(Attempt attempt, Key key, Page& page) 
     left.self = page.left.target();
     co_await read(attempt, left);
     const bool broken = !left.is(list, level) || left.high >= page.high;
-    // A marked page still holds its hints and its link, so if it cannot be unlinked it is used
-    // (I3).
+    // A marked page keeps its hints and its link, so it is used if it cannot be unlinked (I3).
     const bool writable = memory_.homes().writable(page.self.home()) && !page.left.marked();
     if (broken && !writable) co_return false;
     if (broken || (left.left.marked() && writable)) {

@@ -115,7 +115,7 @@ Task<CasResult> HarrisList::cas_link(Round& round, const Slot& from, Link desire
 }
 
 Task<CasResult> HarrisList::cas_into_new_segment(Round& round, Pointer slot, VersionedCas request) {
-  // The round may hold the caller's chains, which must not be in flight if the guard is interrupted.
+  // Sends the caller's chains first, so that an interrupted guard leaves none of them waiting.
   co_await round.run();
   co_await eras_.guard_against_wrap(round.attempt(), slot, Link(request.desired));
   co_return co_await memory_.cas(round, request);

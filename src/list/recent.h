@@ -1,6 +1,6 @@
 // Where this client has just put its entries. Most orders are cancelled within milliseconds by
-// whoever entered them, and in a quiet part of a list nothing has changed around them by then. So such
-// a cancel needs no search, and neither does its unlink.
+// whoever entered them, and in a quiet part of a list nothing has changed around them by then. So
+// such a cancel needs no search, and neither does its unlink.
 //
 // I1: A RecentInsert's pointers and links are those of an attempt in the era of its claim. Without
 //     another look they may be used only in that era (H3).

@@ -1,6 +1,6 @@
-// Fetches the entries that HarrisList::find reads: those that the index proposes, the list's head if
-// it proposes none, and from there one link at a time. It decides nothing, so however it chooses, the
-// answers stay right.
+// Fetches the entries that HarrisList::find reads: those that the index proposes, the list's head
+// if it proposes none, and from there one link at a time. It decides nothing, so however it
+// chooses, the answers stay right.
 #pragma once
 
 #include "list/position.h"

@@ -1,8 +1,8 @@
 // What follows a mark: unlinking the entry, and retiring its slot. It happens in the background,
 // and the sweep does whatever is left undone. A *victim* is an entry that this client has marked.
 //
-// A *run* is a sequence of adjacent marked entries. One CAS can unlink a whole run, but a search has
-// to read through any run that lies just before its key. So many searches in one run would each
+// A *run* is a sequence of adjacent marked entries. One CAS can unlink a whole run, but a search
+// has to read through any run that lies just before its key. So many searches in one run would each
 // repeat the others' work. A marked link never changes, so a client can tell without reading
 // anything which of its own victims are adjacent, and searches only for the first of them.
 //

@@ -12,7 +12,8 @@ void Attempt::Interrupt::await_suspend(std::coroutine_handle<> /*waiter*/) const
   operation.memory->scheduler().wake(operation.handler_);
 }
 
-// The interrupted frames have not been destroyed yet, so the round that they awaited is still there.
+// Says why an attempt was interrupted. Its frames are not destroyed yet, so the round that they
+// awaited can still be asked.
 Interruption Attempt::diagnose(Operation& operation) {
   if (operation.awaited_ == nullptr) return operation.interruption_;
   operation.awaited_->batch_.conclude();

@@ -1,15 +1,18 @@
 // Reclamation by eras that expire.
 //
-// The *era* is a counter that janitors advance. An attempt sends the era in which it began with every
-// chain, and a node refuses a chain that is older than its region's *minimum era*, which follows the
-// era at a distance. A retired block is reused once the minimum era has passed its retirement. So a
-// reader that pauses loses its access, where in epoch-based reclamation (Fraser, 2004) it would hold
-// up reuse. It is close to version-based reclamation (Sheffi, Herlihy and Petrank, 2021), with the
-// check made by the memory and not by the reader.
+// The *era* is a counter that janitors advance. An attempt sends the era in which it began with
+// every chain, and a node refuses a chain that is older than its region's *minimum era*, which
+// follows the era at a distance. A retired block is reused once the minimum era has passed its
+// retirement. So a reader that pauses loses its access, where in epoch-based reclamation (Fraser,
+// 2004) it would hold up reuse. It is close to version-based reclamation (Sheffi, Herlihy and
+// Petrank, 2021), with the check made by the memory and not by the reader.
 //
-// I1: No client's era is newer than the era word. Minimum eras are raised only from a value read there.
-// I2: So an era that is read after an unlink is at least that of any attempt that could reach the block.
-// I3: Until the era word counts a home, its minimum era stays zero and nothing in it can be claimed.
+// I1: No client's era is newer than the era word. Minimum eras are raised only from a value read
+//     there.
+// I2: So an era that is read after an unlink is at least that of any attempt that could reach the
+//     block.
+// I3: Until the era word counts a home, its minimum era stays zero and nothing in it can be
+//     claimed.
 #pragma once
 
 #include <vector>

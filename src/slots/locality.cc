@@ -5,7 +5,7 @@
 namespace farlist {
 
 HomeId Locality::choose_home(HomeId near) {
-  // Now and then a crowded home is tried all the same, or nobody would learn that it has room again.
+  // A crowded home is still tried now and then, or nobody would learn that it has room again.
   constexpr uint64_t kVisitsUntilRetry = 16;
   Homes& homes = memory_.homes();
   if (homes.writable(near) && (!is_crowded(near) || memory_.random().one_in(kVisitsUntilRetry))) {

@@ -1,9 +1,9 @@
-// Where a new entry goes. An entry that shares its home with its leaf and its neighbours makes every
-// operation on it talk to two nodes and no more.
+// Where a new entry goes. An entry that shares its home with its leaf and its neighbours makes
+// every operation on it talk to two nodes and no more.
 //
-// A client cannot keep claimed slots in every home: it visits each too seldom, and a claim soon grows
-// too old. It keeps *candidates* instead, which are slots that it saw to be free on its last visit.
-// They cost nothing, and a CAS on the claim tells whether one still is.
+// A client cannot keep claimed slots in every home: it visits each too seldom, and a claim soon
+// grows too old. It keeps *candidates* instead, which are slots that it saw to be free on its last
+// visit. They cost nothing, and a CAS on the claim tells whether one still is.
 #pragma once
 
 #include <array>

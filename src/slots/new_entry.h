@@ -1,5 +1,5 @@
-// An entry on its way into a list. Before a link may lead to it, it needs a slot, and must be written
-// there. Those steps share the round trips of the search for its place:
+// An entry on its way into a list. Before a link may lead to it, it needs a slot, and must be
+// written there. Those steps share the round trips of the search for its place:
 //
 //   with the read of the leaf        propose the claim of a candidate slot (locality.h)
 //   with the read of the neighbours  commit that claim, write the entry, and sample more candidates

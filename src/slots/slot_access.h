@@ -21,8 +21,8 @@ inline bool could_be_list(Memory& memory, List list) {
 // Adds the reading of `slot.self` to a round. Its link may come back undecided.
 inline void read_slot(Round& round, Slot& slot) { round.read_blocks(std::span(&slot, 1)); }
 
-// The same for slots that hints name. A blank one stays blank if it points nowhere. Adjacent ones of
-// one home share a chain.
+// The same for slots that hints name. A blank one stays blank if it points nowhere. Adjacent ones
+// of one home share a chain.
 inline void read_hinted(Round& round, std::span<Slot> slots) {
   constexpr size_t kMostInChain = 32;
   Memory& memory = round.attempt().memory();
@@ -35,8 +35,8 @@ inline void read_hinted(Round& round, std::span<Slot> slots) {
   }
 }
 
-// Decides the link of a slot that the last run of `read` fetched. Requires that the slot cannot have
-// been reused: a link led to it in this attempt, or it is witnessed, linked and unmarked.
+// Decides the link of a slot that the last run of `read` fetched. Requires that the slot cannot
+// have been reused: a link led to it in this attempt, or it is witnessed, linked and unmarked.
 inline Task<> finish_link(const Round& read, Slot& slot) {
   return read.attempt().memory().finish(read, link_of(slot.self), slot.link.word(), slot.witness);
 }

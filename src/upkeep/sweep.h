@@ -2,9 +2,9 @@
 // linked bit. Such blocks are *unaccounted for*: claimed, but not plainly in a list. The sweep
 // reads every home that has changed, and checks the blocks that stay so from one visit to the next.
 //
-// I1: A slot is checked only once every minimum era has passed its claim, so no CAS can link it
-// (E4). I2: It is retired only if a search for its key, settled on both copies, does not lead to
-// it.
+// I1: A slot is checked only once every minimum era has passed its claim, so that no CAS can link
+//     it any more (E4).
+// I2: It is retired only if a search for its key, settled on both copies, does not lead to it.
 //     Otherwise a slot that is linked on one copy would be freed, and a failover could bring it
 //     back.
 #pragma once

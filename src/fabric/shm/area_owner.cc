@@ -16,8 +16,9 @@ constexpr std::array<SizeClass, 4> kResidentClasses = {{{9 * kLineBytes, 448},
                                                         {257 * kLineBytes, 24},
                                                         {kLargestBlockBytes, 12}}};
 
-// Frozen nodes can come to hold every resident block. But each gets only a few spare ones, so it
-// takes 48 of them to leave a client without room for the others.
+// A node that is frozen keeps the blocks that were posted to it, so such nodes can come to hold all
+// resident blocks. Each may take only a few of the spare ones, so 48 must be frozen before a client
+// has no room for the others.
 constexpr size_t kSpareClass = kResidentClasses.size();
 constexpr size_t kSpareBlocks = (kAreaBytes - kHugePageBytes) / kLargestBlockBytes;
 constexpr size_t kSparesPerNode = 2;
