@@ -51,12 +51,13 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     // The linearization point, if it wins. It also unlinks the marked entries that `find` passed.
     // A crash before it leaves a slot that the sweep recovers.
     const Link desired = at.pred().link.pointing_to(entry.slot().self);
+    if (has_raced_too_long(attempt)) co_await attempt.interrupt();
     const CasResult cas = co_await cas_link(round, at.pred(), desired);
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
     if (cas.outcome == CasResult::kUnknownButOver) co_return Change::kUnknownButOver;
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
     at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
-    if (!may_try_again(attempt)) co_await attempt.interrupt();
+    ++attempt.operation().cost.failed_cas;
   }
 }
 
@@ -74,13 +75,14 @@ Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark,
     // search passes over, and which an insert beside it or the sweep unlinks.
     const Link marked = victim.link.pointing_to(target, mark);
     const bool anonymous = mark == Link::kAnonymous && replacement == nullptr;
+    if (has_raced_too_long(attempt)) co_await attempt.interrupt();
     const CasResult cas = co_await cas_link(round, victim, marked, anonymous);
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
     // The link has changed since, which a marked link never does (I3). So this mark was not set.
     if (cas.outcome == CasResult::kUnknownButOver) co_await attempt.interrupt();
     victim.set_link(cas.outcome == CasResult::kWon ? marked : Link(cas.found));
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
-    if (!may_try_again(attempt)) co_await attempt.interrupt();
+    ++attempt.operation().cost.failed_cas;
   }
   co_return Change::kRefused;
 }
@@ -97,12 +99,11 @@ Task<> HarrisList::unlink(Attempt attempt, Position& at) {
   }
 }
 
-// Counts a lost CAS, and says whether the attempt is young enough for another. In an attempt's last
-// era one copy may refuse the CAS while the other runs it, and the call would end `unknown`. So
-// such an attempt makes way for a new one.
-bool HarrisList::may_try_again(Attempt attempt) {
-  ++attempt.operation().cost.failed_cas;
-  return attempt.era() + kLag > memory_.homes().era();
+// A CAS that only one copy refuses for its age ends unknown. So a call that has lost races until
+// its attempt's last era starts another attempt. One that is merely slow has nothing to gain by
+// that.
+bool HarrisList::has_raced_too_long(Attempt attempt) const {
+  return attempt.operation().cost.failed_cas != 0 && attempt.era() + kLag <= memory_.homes().era();
 }
 
 Task<CasResult> HarrisList::cas_link(Round& round, const Slot& from, Link desired, bool anonymous) {

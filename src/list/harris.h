@@ -43,7 +43,7 @@ class HarrisList {
   Task<CasResult> cas_link(Round& round, const Slot& from, Link desired, bool anonymous = false);
 
  private:
-  bool may_try_again(Attempt attempt);
+  bool has_raced_too_long(Attempt attempt) const;
   Task<CasResult> cas_into_new_segment(Round& round, Pointer slot, VersionedCas request);
 
   Memory& memory_;
