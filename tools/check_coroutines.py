@@ -16,8 +16,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 FOLDERS = ("include", "src", "apps", "tests", "bench", "python", "examples")
-# Paths that begin with one of these are not held to the rules yet.
-EXEMPT = ("src/list/calls.cc",)
 # clang 16 has no matcher for the statement that wraps the block of a coroutine.
 COROUTINE_BODY = "stmt(unless(compoundStmt()), unless(expr()), has(compoundStmt()))"
 
@@ -102,13 +100,12 @@ def violations_in(source, how_to_compile):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", help="a folder with a compile_commands.json for clang")
-    parser.add_argument("paths", nargs="*", help="check only what begins with these, even if it is exempt")
+    parser.add_argument("paths", nargs="*", help="check only what begins with these")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
 
     def is_checked(file):
-        name = os.path.relpath(file, ROOT)
-        return name.startswith(tuple(arguments.paths)) if arguments.paths else not name.startswith(EXEMPT)
+        return not arguments.paths or os.path.relpath(file, ROOT).startswith(tuple(arguments.paths))
 
     files = [file for folder in FOLDERS for kind in ("*.h", "*.cc") for file in (ROOT / folder).rglob(kind)]
     # A template shows its faults only where it is used, so the users of a header are read too.

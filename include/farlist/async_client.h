@@ -4,6 +4,7 @@
 #include <chrono>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "farlist/task.h"
@@ -35,9 +36,9 @@ class AsyncClient {
   ~AsyncClient();
 
   // A name is 1 to 32 of A-Za-z0-9._- (else kInvalid). Fails with kExists or kFull.
-  Task<Result<List>> create(std::string name);
+  Task<Result<List>> create(std::string_view name);
   // Fails with kNoSuchList or kInvalid.
-  Task<Result<List>> open(std::string name);
+  Task<Result<List>> open(std::string_view name);
   // The name of every list, sorted. It is a walk, and no snapshot: of the lists that are created
   // meanwhile it may show any.
   Task<Result<std::vector<std::string>>> names();

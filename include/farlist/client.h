@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "farlist/async_client.h"
@@ -32,8 +33,8 @@ class Client {
   // Settles first.
   ~Client();
 
-  Result<List> create(std::string name);
-  Result<List> open(std::string name);
+  Result<List> create(std::string_view name);
+  Result<List> open(std::string_view name);
   Result<std::vector<std::string>> names();
 
   Result<Handle> insert(List list, Key key, uint64_t value);

@@ -9,7 +9,10 @@ namespace {
 class Call : public Operation {
  public:
   Call(Engine& engine, CallKind kind, Cost* report)
-      : Operation(engine.memory(), 0, Urgency::kNow), meter_(engine.meter()), report_(report), kind_(kind) {}
+      : Operation(engine.memory(), 0, Urgency::kNow),
+        meter_(engine.meter()),
+        report_(report),
+        kind_(kind) {}
 
   void start() {
     deadline = memory->begin().deadline;
@@ -59,18 +62,22 @@ AsyncClient::AsyncClient(AsyncClient&&) noexcept = default;
 AsyncClient& AsyncClient::operator=(AsyncClient&&) noexcept = default;
 AsyncClient::~AsyncClient() = default;
 
-Task<Result<List>> AsyncClient::create(std::string name) {
+Task<Result<List>> AsyncClient::create(std::string_view name) {
   const std::optional<Name> parsed = Name::parse(name);
   if (!parsed) return refusal<List>(Error::kInvalid);
   return engine_->memory().retry(Call(*engine_, CallKind::kCreate, nullptr),
-      [&catalogue = engine_->catalogue(), parsed](Attempt attempt) { return catalogue.create(attempt, *parsed); });
+                                 [&catalogue = engine_->catalogue(), parsed](Attempt attempt) {
+                                   return catalogue.create(attempt, *parsed);
+                                 });
 }
 
-Task<Result<List>> AsyncClient::open(std::string name) {
+Task<Result<List>> AsyncClient::open(std::string_view name) {
   const std::optional<Name> parsed = Name::parse(name);
   if (!parsed) return refusal<List>(Error::kInvalid);
   return engine_->memory().retry(Call(*engine_, CallKind::kOpen, nullptr),
-      [&catalogue = engine_->catalogue(), parsed](Attempt attempt) { return catalogue.open(attempt, *parsed); });
+                                 [&catalogue = engine_->catalogue(), parsed](Attempt attempt) {
+                                   return catalogue.open(attempt, *parsed);
+                                 });
 }
 
 Task<Result<std::vector<std::string>>> AsyncClient::names() { return engine_->catalogue().names(); }
@@ -90,20 +97,23 @@ Task<Result<void>> AsyncClient::cancel(List list, Key key, Cost* cost) {
 Task<Result<void>> AsyncClient::cancel(Handle handle, Cost* cost) {
   engine_->calls().prefetch(handle.list, handle.key);
   return call_on(handle.list, *engine_, CallKind::kCancel, cost,
-                 [&calls = engine_->calls(), handle](Attempt attempt) { return calls.cancel(attempt, handle); });
+                 [&calls = engine_->calls(), handle](Attempt attempt) {
+                   return calls.cancel(attempt, handle);
+                 });
 }
 
 Task<Result<Replaced>> AsyncClient::replace(List list, Key key, uint64_t expected, uint64_t value,
                                             Cost* cost) {
   return call_on(list, *engine_, CallKind::kReplace, cost,
-                 [&calls = engine_->calls(), list, entry = Entry{key, value}, expected](Attempt attempt) {
-                   return calls.replace(attempt, list, entry, expected);
-                 });
+                 [&calls = engine_->calls(), list, entry = Entry{key, value}, expected](
+                     Attempt attempt) { return calls.replace(attempt, list, entry, expected); });
 }
 
 Task<Result<uint64_t>> AsyncClient::find(List list, Key key, Cost* cost) {
   return call_on(list, *engine_, CallKind::kFind, cost,
-                 [&calls = engine_->calls(), list, key](Attempt attempt) { return calls.find(attempt, list, key); });
+                 [&calls = engine_->calls(), list, key](Attempt attempt) {
+                   return calls.find(attempt, list, key);
+                 });
 }
 
 Task<Result<Entry>> AsyncClient::first(List list, Cost* cost) {

@@ -29,11 +29,9 @@ Client::~Client() {
   if (async_) settle();
 }
 
-Result<List> Client::create(std::string name) {
-  return async_->run(async_->create(std::move(name)));
-}
+Result<List> Client::create(std::string_view name) { return async_->run(async_->create(name)); }
 
-Result<List> Client::open(std::string name) { return async_->run(async_->open(std::move(name))); }
+Result<List> Client::open(std::string_view name) { return async_->run(async_->open(name)); }
 
 Result<std::vector<std::string>> Client::names() { return async_->run(async_->names()); }
 

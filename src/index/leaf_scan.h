@@ -49,13 +49,13 @@ struct LeafScan {
   Leaf& leaf;
   uint64_t chance;
   List list;
-  bool covers = false;    // The page is a live leaf of the list, and its range has the key.
-  bool tied = false;      // More hints share a prefix than there are candidates.
+  bool covers = false;  // The page is a live leaf of the list, and its range has the key.
+  bool tied = false;    // More hints share a prefix than there are candidates.
   bool leftmost = false;
   std::array<uint8_t, kCandidates> cells{};
-  Pointer next;           // The entry that is likely to follow the key.
+  Pointer next;                           // The entry that is likely to follow the key.
   std::array<Hint, kCandidates> hints{};  // Zero where there is none.
-  Key low;  // Of the page.
+  Key low;                                // Of the page.
 
  private:
   void choose(const PageWords& page, uint64_t near, KeyPrefix prefix);

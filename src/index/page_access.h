@@ -20,7 +20,8 @@ inline void read_page(Round& round, Page& page) {
 }
 
 inline void change_cell(Chain& chain, const CellRef& at, const Cell& next) {
-  const Address first = Page::word(at.page, Page::kFirstCellWord + at.index * Page::width(at.level));
+  const Address first =
+      Page::word(at.page, Page::kFirstCellWord + at.index * Page::width(at.level));
   for (uint32_t i = 0; i < Page::width(at.level); ++i) {
     chain.cas(first.word(i).offset, at.cell.words[i], next.words[i]);
   }

@@ -33,7 +33,8 @@ Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer spar
 
   attempt.operation().urgency = Urgency::kNow;
   if (!left.left.marked()) {
-    if (page.count() != 0 && page.count() + left.count() > tuning::most_after_merge(level)) co_return;
+    if (page.count() != 0 && page.count() + left.count() > tuning::most_after_merge(level))
+      co_return;
     const VersionedCas mark{Page::word(left.self, Slot::kLinkWord), left.left.word(),
                             left.left.pointing_to(left.left.target(), Link::kAnonymous).word()};
     Round round(attempt);

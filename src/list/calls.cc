@@ -69,7 +69,8 @@ Task<Change> Calls::conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Cha
   }
   entry.discard(slots_, step.has_value());
   if (step == Change::kNoSlot) inserts_from_stock_ = tuning::kInsertsFromStock;
-  if (step != Change::kRefused) co_await attempt.interrupt(step ? Interruption() : step.error());
+  if (!step) co_await attempt.interrupt(step.error());
+  if (step != Change::kRefused) co_await attempt.interrupt();
   co_return Change::kRefused;
 }
 

@@ -91,7 +91,8 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) 
   co_await round.run();
 
   const Entry entry{name.key, list.id};
-  const Result<Handle> entered = co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
+  const Result<Handle> entered =
+      co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
   if (!entered) co_return tl::unexpected(entered.error());
   set_linked_bit(memory_, attempt.era(), Urgency::kNow, head.address(), head.owner);
   co_return list;

@@ -114,13 +114,15 @@ Task<Pointer> Search::seek_again(Attempt attempt, Position& at, Pointer wanted) 
     co_await index_.read_ahead(attempt, at, last->key);
     if (at.seen.size() > copies) at.hops_until_seek = at.hops + 1;
   } else {
-    NewEntry* const entry = std::exchange(at.entry, nullptr);  // Another guess would cost a rewrite.
+    NewEntry* const entry =
+        std::exchange(at.entry, nullptr);  // Another guess would cost a rewrite.
     co_await index_.propose(attempt, at);
     at.entry = entry;
   }
   if (at.has_entry()) co_return wanted;
   if (!at.choose_start()) co_await find_start(attempt, at);
-  if (at.has_entry() || (at.pred().self == pred.self && at.pred().link == pred.link)) co_return wanted;
+  if (at.has_entry() || (at.pred().self == pred.self && at.pred().link == pred.link))
+    co_return wanted;
   // The index gave a newer start. If a few hops from it do not reach the key, inserts are
   // outrunning the search, so the index is soon asked again.
   if (at.pred().self != pred.self) at.hops_until_seek = at.hops + tuning::kHopsFromAFreshHint;

@@ -88,7 +88,8 @@ Task<Key> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_
   std::vector<Slot>& slots = copies.slots;
   const size_t first = slots.size();
   slots.resize(first + copies.sources.size());
-  for (size_t i = first; const Copies::Source& source : copies.sources) slots[i++].self = source.slot;
+  for (size_t i = first; const Copies::Source& source : copies.sources)
+    slots[i++].self = source.slot;
   Round round(attempt);
   read_hinted(round, std::span(slots).subspan(first));
   co_await round.run();
@@ -98,7 +99,8 @@ Task<Key> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_
   for (size_t i = first; const Copies::Source& source : copies.sources) {
     const Slot& slot = slots[i++];
     if (!slot.is_linked_in(copies.list) || !slot.claim.held()) {
-      Index::erase_if_dead(attempt, copies.list, copies.leaves[source.leaf].cell_ref(source.cell), slot);
+      Index::erase_if_dead(attempt, copies.list, copies.leaves[source.leaf].cell_ref(source.cell),
+                           slot);
     } else if (slot.witnessed() && slot.decided() &&
                copies.by_pointer.emplace(slot.self.bits(), kept).second) {
       if (++kept != i) slots[kept - 1] = slot;
@@ -160,7 +162,8 @@ Key Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
       const auto in_home = [home = sources[ungrouped].slot.home()](const Copies::Source& source) {
         return source.slot.home() == home;
       };
-      ungrouped = std::partition(sources.begin() + ungrouped, sources.end(), in_home) - sources.begin();
+      ungrouped =
+          std::partition(sources.begin() + ungrouped, sources.end(), in_home) - sources.begin();
     }
     hinted_until = leaf.high;
     if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
@@ -240,7 +243,8 @@ Task<> Walker::fill_gaps(Attempt attempt, Copies& copies, Pointer needed, Key re
     Slot& slot = slots[i];
     FARLIST_CHECK(slot.intact() && slot.witnessed() && slot.owner.list() == copies.list);
     if (!slot.decided()) co_await finish_link(round, slot);
-    if (!slot.link.marked() && slot.key <= copies.hinted_until && index_.lacks_hint_for_long(slot)) {
+    if (!slot.link.marked() && slot.key <= copies.hinted_until &&
+        index_.lacks_hint_for_long(slot)) {
       copies.unhinted.push_back(slot);
     }
   }

@@ -99,7 +99,8 @@ Step<void> Round::outcome() {
   min_era_ = batch_.min_era();
   if (min_era_result_ != nullptr) *std::exchange(min_era_result_, nullptr) = min_era_;
   if (min_era_ != kTimeless) homes_.learn_era(min_era_ + kLag);
-  if (batch_.failures().empty()) [[likely]] return {};
+  if (batch_.failures().empty()) [[likely]]
+    return {};
 
   Memory& memory = attempt_.memory();
   Interruption why;

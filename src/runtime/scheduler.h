@@ -106,7 +106,8 @@ class Scheduler {
 struct Scheduler::Root {
   struct promise_type : detail::PromiseBase, Member {
     template <typename T>
-    promise_type(Scheduler& scheduler, Task<T>& /*task*/, size_t* /*count*/) : promise_type(scheduler) {}
+    promise_type(Scheduler& scheduler, Task<T>& /*task*/, size_t* /*count*/)
+        : promise_type(scheduler) {}
     explicit promise_type(Scheduler& scheduler);
     promise_type(const promise_type&) = delete;
     ~promise_type();

@@ -30,7 +30,8 @@ std::optional<Held> Locality::take_candidate(HomeId home) {
   return Held{Pointer(home, state.indexes[state.top], claim.generation()), claim};
 }
 
-void Locality::note_sample(HomeId home, uint32_t first, std::span<const Claim> claims, Era min_era) {
+void Locality::note_sample(HomeId home, uint32_t first, std::span<const Claim> claims,
+                           Era min_era) {
   constexpr float kWeight = 0.25;
   HomeState& state = this->state(home);
   size_t free = 0;

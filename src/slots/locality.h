@@ -38,7 +38,8 @@ class Locality {
   struct alignas(kLineBytes) HomeState {
     static constexpr size_t kCandidates = 5;
 
-    std::array<Claim, kCandidates> claims{};  // A stack, whose oldest is overwritten when it is full.
+    std::array<Claim, kCandidates>
+        claims{};  // A stack, whose oldest is overwritten when it is full.
     std::array<uint16_t, kCandidates> indexes{};
     uint8_t top = 0;
     uint8_t count = 0;

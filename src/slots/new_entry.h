@@ -21,7 +21,8 @@ class NewEntry {
            const std::optional<Held>& block)
       : attempt_(attempt),
         locality_(locality),
-        slot_{.owner = Owner(list, Owner::kEntry, Claim()), .key = entry.key, .value = entry.value} {
+        slot_{
+            .owner = Owner(list, Owner::kEntry, Claim()), .key = entry.key, .value = entry.value} {
     if (block) adopt(*block);
   }
 
@@ -59,7 +60,8 @@ class NewEntry {
 
   // Takes in the results of the last round.
   void absorb() {
-    if (sampled_ != 0 || stage_ == Stage::kProposed || stage_ == Stage::kCommitting) absorb_results();
+    if (sampled_ != 0 || stage_ == Stage::kProposed || stage_ == Stage::kCommitting)
+      absorb_results();
   }
   void absorb_results();
   void adopt(const Held& block);

@@ -8,10 +8,10 @@
 namespace farlist::tuning {
 
 // Claiming beside a leaf.
-constexpr uint32_t kSlotsSampled = 6;     // Adjacent claims that one insert reads, to find free ones.
-constexpr double kLeastFreeShare = 0.25;  // Of a home's slots. With less it is crowded.
-constexpr uint32_t kOverflowSlots = 256;  // Taken from one other home before the next is drawn.
-constexpr uint32_t kMostClaimRounds = 8;  // Before an insert turns to the stock.
+constexpr uint32_t kSlotsSampled = 6;  // Adjacent claims that one insert reads, to find free ones.
+constexpr double kLeastFreeShare = 0.25;    // Of a home's slots. With less it is crowded.
+constexpr uint32_t kOverflowSlots = 256;    // Taken from one other home before the next is drawn.
+constexpr uint32_t kMostClaimRounds = 8;    // Before an insert turns to the stock.
 constexpr uint32_t kInsertsFromStock = 16;  // After that, before the next tries its leaf's home.
 
 // The stock.
