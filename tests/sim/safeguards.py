@@ -129,7 +129,7 @@ STORIES = {
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
         Edit("src/list/unlinker.cc", "follows ? runs.back() : runs.emplace_back()", "runs.empty() ? runs.emplace_back() : runs.back()")
     ],
-    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag > memory_.homes().era()", "true")],
+    "SlowLink.BusyListHoldsUpNoOtherAndItsUnlinksKeepPace": [Edit("src/list/harris.cc", "attempt.era() + kLag <= memory_.homes().era()", "false")],
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
         Edit("src/list/unlinker.cc", "backlogs_.find(list.id); if (found == backlogs_.end())", "backlogs_.begin(); if (found == backlogs_.end())")
     ],
