@@ -46,7 +46,7 @@ class Partitionable final : public Transport {
   }
 
   bool try_another_path(NodeId node) override { return inner_->try_another_path(node); }
-  Nanos handshake_sent_at(NodeId node) const override { return inner_->handshake_sent_at(node); }
+  Nanos held_back_until(NodeId node) const override { return inner_->held_back_until(node); }
   std::optional<Refusal> refusal(NodeId node) const override { return inner_->refusal(node); }
 
  private:

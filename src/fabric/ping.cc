@@ -42,7 +42,7 @@ class Ping final : private Receiver {
       const Nanos looked_at = transport_.now();  // Before the poll, in case this process is paused.
       transport_.poll(*this);
       for (const NodeId node : awaited_) {
-        progress_at_ = std::max(progress_at_, transport_.handshake_sent_at(node));
+        progress_at_ = std::max(progress_at_, transport_.held_back_until(node));
       }
       if (looked_at >= give_up_at(timeout)) return;
     }

@@ -37,7 +37,8 @@ class Transport {
   virtual void set_endpoint(NodeId node, const Peer& peer) = 0;
 
   // Copies one message, which runs at most once and may be lost. Those that a node answers, it
-  // answers in the order sent. It leaves no later than the next `flush`.
+  // answers in the order sent. It leaves at the next `flush`. A busy transport may hold it back
+  // for a fraction of a millisecond longer, and then sends it in a later `flush`, `poll` or `wait`.
   virtual void send(NodeId node, std::span<const std::byte> message) = 0;
   virtual void flush() = 0;
 
@@ -50,9 +51,9 @@ class Transport {
   // later messages take another path. Nothing sent so far will then be answered.
   virtual bool try_another_path(NodeId /*node*/) { return false; }
 
-  // When this end last sent its part of a handshake on the path to `node`, or zero. Messages wait
-  // for the handshake, so a node's silence counts from no earlier.
-  virtual Nanos handshake_sent_at(NodeId /*node*/) const { return 0; }
+  // The latest time until which this end itself kept `node` from answering, or zero: it had not
+  // sent its part of a handshake, or held all messages back. Silence counts from no earlier.
+  virtual Nanos held_back_until(NodeId /*node*/) const { return 0; }
 
   // Why the latest attempt to connect to `node` was refused, if it was. Only for the text of
   // errors.

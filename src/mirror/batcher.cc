@@ -293,7 +293,7 @@ void Batcher::watch_timeouts() {
     const Peer& peer = peers_[oldest.node];
     if (peer.awaits(oldest.id)) {
       if (now - std::max(oldest.sent_at, peer.heard_at) < rtt().timeout()) return;
-      if (now - transport_.handshake_sent_at(oldest.node) < rtt().timeout()) return;
+      if (now - transport_.held_back_until(oldest.node) < rtt().timeout()) return;
       timely = false;
       if (transport_.try_another_path(oldest.node)) {
         on_lost(oldest.node);

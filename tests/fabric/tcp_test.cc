@@ -210,7 +210,7 @@ TEST_F(TcpTest, UnauthenticatedPeersNeitherEvictAClientNorKeepOneOut) {
   ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
   Caller regular(rig_.connect());
   regular.call(0, probe());
-  const Nanos first_handshake = regular.transport().handshake_sent_at(0);
+  const Nanos first_handshake = regular.transport().held_back_until(0);
 
   const auto hello = [&](const std::string& secret) {
     const TlsContext context = TlsContext::create(secret).value();
@@ -233,7 +233,7 @@ TEST_F(TcpTest, UnauthenticatedPeersNeitherEvictAClientNorKeepOneOut) {
     EXPECT_THAT(Caller(rig_.connect()).call(0, probe()), ElementsAre(0, kServed));
     EXPECT_THAT(regular.call(0, probe()), ElementsAre(0, kServed));
   }
-  EXPECT_EQ(regular.transport().handshake_sent_at(0), first_handshake);
+  EXPECT_EQ(regular.transport().held_back_until(0), first_handshake);
   EXPECT_LT(std::ranges::count(rig_.log(0), '\n'), 50);
 }
 

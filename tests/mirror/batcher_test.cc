@@ -36,7 +36,7 @@ class SlowToOpen final : public fabric::Transport {
   void flush() override {}
   void wait(Nanos /*limit*/) override {}
   void poll(fabric::Receiver& /*receiver*/) override {}
-  Nanos handshake_sent_at(NodeId /*node*/) const override { return 10 * kSecond; }
+  Nanos held_back_until(NodeId /*node*/) const override { return 10 * kSecond; }
   Nanos now() override { return time; }
 
   Nanos time = kSecond;

@@ -75,9 +75,9 @@ class RelayedTransport final : public Transport, private Receiver {
     return true;
   }
 
-  Nanos handshake_sent_at(NodeId node) const override {
+  Nanos held_back_until(NodeId node) const override {
     const bool relayed = node < paths_.size() && paths_[node].state == Path::kRelayed;
-    return inner_->handshake_sent_at(relayed ? kEnvelopeLink : direct_link(node));
+    return inner_->held_back_until(relayed ? kEnvelopeLink : direct_link(node));
   }
 
   std::optional<Refusal> refusal(NodeId node) const override {

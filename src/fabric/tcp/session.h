@@ -39,6 +39,7 @@ class ClientSession {
   // Hands over every whole frame that has arrived. False means close the connection.
   bool deliver(NodeId node, Receiver& receiver);
 
+  size_t unanswered() const { return unanswered_; }
   bool awaits_reply() const { return unanswered_ > 0; }
   PlainBuffers& buffers() { return buffers_; }
 

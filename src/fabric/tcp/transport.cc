@@ -11,6 +11,7 @@
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/session.h"
 #include "fabric/tcp/socket.h"
+#include "fabric/tcp/wave.h"
 
 namespace farlist::fabric {
 namespace tcp {
@@ -33,6 +34,9 @@ constexpr size_t kReadBytes = 2 * kMaxReplyBytes;
 constexpr uint32_t kEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 
 struct NodeConnection {
+  // Whether the node has answered all that has been flushed.
+  bool caught_up() const { return session.unanswered() <= unflushed; }
+
   std::string endpoint;
   Identity wanted;
   std::future<Answer<SocketAddress>> address;  // Being looked up, for the next attempt.
@@ -40,10 +44,10 @@ struct NodeConnection {
   ClientSession session;
   uint32_t silent_checks = 0;  // In a row, while a reply was awaited.
   Nanos reconnect_at = 0;
-  Nanos handshake_sent_at = 0;
+  Nanos held_back_until = 0;
   std::optional<Refusal> refusal;  // Of the latest attempt that has ended.
   bool connected = false;          // The channel's socket has had an event.
-  bool unflushed = false;
+  size_t unflushed = 0;  // Messages since the last flush. If any, the node is in `unflushed_`.
 };
 
 class TcpTransport final : public DirectTransport {
@@ -75,22 +79,41 @@ class TcpTransport final : public DirectTransport {
     }
     connection.session.send(message);
     worked_ = true;
-    if (!std::exchange(connection.unflushed, true)) unflushed_.push_back(node);
+    if (connection.unflushed++ == 0) unflushed_.push_back(node);
   }
 
   void flush() override {
+    if (unflushed_.empty()) return;
+    const Nanos began = now();
+    if (wave_.holds_back(began)) {
+      held_back_ = true;
+      return;
+    }
+    wave_.begin(began);
     std::erase_if(unflushed_, [&](NodeId node) {
-      connections_[node].unflushed = !try_flush(node);
-      return !connections_[node].unflushed;
+      NodeConnection& connection = connections_[node];
+      // A node that still owes replies to an earlier wave is slow or dead, and is not waited for.
+      const bool prompt = connection.channel.established() && connection.caught_up();
+      const size_t bytes = connection.session.buffers().out.bytes().size();
+      if (!try_flush(node)) return false;
+      connection.unflushed = 0;
+      if (prompt && connection.channel) {
+        wave_.add(node, bytes);
+        if (held_back_) connection.held_back_until = now();
+      }
+      return true;
     });
+    held_back_ = false;
   }
 
   void poll(Receiver& receiver) override {
+    // If these replies end the wave, the messages that they lead to should join the next one.
+    const bool in_wave = held_back_ && wave_.holds_back(now());
     for (const epoll_event& event : poller_.ready()) {
       handle_event(static_cast<NodeId>(event.data.u64), event.events, receiver);
     }
     if (now() >= next_silence_check_) disconnect_silent();
-    flush();
+    if (!in_wave) flush();
     for (const NodeId node : std::exchange(broken_, {})) {
       forget_messages(connections_[node]);
       receiver.on_broken(node);
@@ -98,8 +121,10 @@ class TcpTransport final : public DirectTransport {
   }
 
   void wait(Nanos limit) override {
+    if (held_back_) flush();
     if (limit <= 0 || !broken_.empty()) return;
     const Nanos began = now();
+    if (held_back_) limit = std::clamp<Nanos>(wave_.deadline() - began, 0, limit);
     if (std::exchange(worked_, false)) idle_strategy_.note_work(began);
     if (awaiting_reply_ > 0) {
       limit = std::min(limit, unflushed_.empty() ? kSilenceCheckPeriod : kStalledCheckPeriod);
@@ -118,8 +143,8 @@ class TcpTransport final : public DirectTransport {
     return node < connections_.size() && connections_[node].session.awaits_reply();
   }
 
-  Nanos handshake_sent_at(NodeId node) const override {
-    return node < connections_.size() ? connections_[node].handshake_sent_at : 0;
+  Nanos held_back_until(NodeId node) const override {
+    return node < connections_.size() ? connections_[node].held_back_until : 0;
   }
 
   std::optional<Refusal> refusal(NodeId node) const override {
@@ -174,9 +199,10 @@ class TcpTransport final : public DirectTransport {
     if ((events & EPOLLIN) != 0 && connection.channel.established()) connection.silent_checks = 0;
     worked_ = true;
     if (!sound) return disconnect(node);
+    if (connection.caught_up()) wave_.finish(node);
     if (connection.channel.established() != was_established) connection.refusal.reset();
     if (connection.channel.established() != was_established || !was_connected)
-      connection.handshake_sent_at = now();
+      connection.held_back_until = now();
   }
 
   // Reads and writes all that the socket allows, as an edge-triggered watch requires.
@@ -188,6 +214,9 @@ class TcpTransport final : public DirectTransport {
           connection.channel.receive(connection.session.buffers().in, {scratch_.get(), kReadBytes});
       if (!count || !connection.session.deliver(node, receiver)) return false;
       more = closing ? *count > 0 : *count == kReadBytes;
+    }
+    if (held_back_ && connection.unflushed != 0 && connection.channel.established()) {
+      return true;  // The next wave sends it all.
     }
     return connection.channel.transmit(connection.session.buffers().out).has_value();
   }
@@ -213,6 +242,7 @@ class TcpTransport final : public DirectTransport {
     }
     connection.channel = {};
     connection.connected = false;
+    wave_.finish(node);
     if (!connection.session.awaits_reply()) {
       forget_messages(connection);
     } else if (std::ranges::count(broken_, node) == 0) {
@@ -234,6 +264,8 @@ class TcpTransport final : public DirectTransport {
   std::vector<NodeId> unflushed_;
   std::vector<NodeId> broken_;  // Disconnected with messages unanswered, and not reported yet.
   size_t awaiting_reply_ = 0;   // How many connections await a reply.
+  Wave wave_;
+  bool held_back_ = false;  // A flush has been put off until the wave ends.
   Nanos next_silence_check_ = 0;
   IdleStrategy idle_strategy_;
   bool worked_ = false;  // Since the last `wait`.
