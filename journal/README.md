@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [failover](failover.md) | Who repairs a home, and how the others find out |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [hints](hints.md) | The index: four round trips wherever the key falls |
+| [index-pages](index-pages.md) | Keeping pages of the index free for as long as slots are |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
 | [unlinking](unlinking.md) | Mass cancels and busy lists on a slow link |
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |

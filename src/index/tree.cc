@@ -179,7 +179,7 @@ Task<bool> Tree::drop_index(Attempt attempt, List list) {
   co_return false;
 }
 
-Task<> Tree::check_reachable(Attempt attempt, Held block, bool pages_are_short) {
+Task<> Tree::check_reachable(Attempt attempt, Held block, Reclaim reclaim) {
   if (!could_be_page(memory_, block.pointer)) co_return;
   Page page;
   page.self = block.pointer;
@@ -196,11 +196,9 @@ Task<> Tree::check_reachable(Attempt attempt, Held block, bool pages_are_short) 
     Page covering;
     reachable = co_await fetch(attempt, list, page.level(), page.high, covering);
     reachable = reachable && covering.self == page.self;
-    const bool only_leaf = page.level() == 0 && page.leftmost() && page.high == Key::max();
-    if (reachable && pages_are_short && only_leaf && page.count() <= tuning::kFewestWorthAPage) {
-      const bool dropped =
-          co_await replace_root(attempt, list, root, root.changed_to(Pointer(), 0));
-      reachable = !dropped;
+    if (reachable && reclaim != Reclaim::kNone) {
+      const bool given_back = co_await give_back(attempt, root, page, reclaim);
+      reachable = !given_back;
     }
   }
   if (!reachable) co_return pages_.retire(block);

@@ -29,6 +29,13 @@ class Tree {
     Cell cell;
   };
 
+  // Which pages the sweep takes back, besides those that nothing leads to.
+  enum class Reclaim : uint8_t {
+    kNone,
+    kIfUnderused,   // A page with few cells, if its list is small or its neighbour has room.
+    kEvenIfUseful,  // Also a leaf whose hints do not all fit into its neighbour.
+  };
+
   Tree(Memory& memory, Allocator& pages, Locality& locality, size_t cache_bytes)
       : memory_(memory), pages_(pages), locality_(locality), cache_(cache_bytes) {}
 
@@ -50,9 +57,9 @@ class Tree {
   // as the cache knows, up to `most`. Leaves `branches` empty if the list has none.
   Task<> fetch_branches(Attempt attempt, List list, Key key, size_t most,
                         std::vector<Page>& branches);
-  // For the sweep. Sets the page's linked bit if the index leads to it, and retires it if not. If
-  // `pages_are_short`, also takes it from a list that is too small to need it.
-  Task<> check_reachable(Attempt attempt, Held block, bool pages_are_short);
+  // For the sweep. Sets the page's linked bit if the index leads to it, and retires it if not.
+  // Then frees it all the same, if `reclaim` says so.
+  Task<> check_reachable(Attempt attempt, Held block, Reclaim reclaim);
 
   // Changes (tree_put.cc, tree_split.cc and tree_merge.cc).
 
@@ -67,6 +74,8 @@ class Tree {
   void merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied);
 
  private:
+  using Need = Allocator::Need;
+
   struct Cut {
     Key high;  // Of the lower part.
     Page::Indexes moved;
@@ -87,9 +96,9 @@ class Tree {
   Task<> store_or_put(Era era, Put put, Leaf leaf);
   Task<bool> store(Attempt attempt, const Put& put, const Leaf& page, Cell before);
 
-  Task<std::optional<Page>> new_page(Attempt attempt, List list, uint8_t level);
+  Task<std::optional<Page>> new_page(Attempt attempt, List list, uint8_t level, Need need);
   static Task<> write(Attempt attempt, const Page& page);
-  Task<bool> add_root(Attempt attempt, List list, uint8_t level);
+  Task<bool> add_root(Attempt attempt, List list, uint8_t level, Need need);
   Task<> split_if_full(Attempt attempt, List list, uint8_t level, Key key);
   Task<bool> split(Attempt attempt, const Page& page, Key key);
   Task<bool> move_lower_part(Attempt attempt, const Page& page, Key key);
@@ -99,9 +108,13 @@ class Tree {
   void add_to_parent(const Page& page);
 
   Task<> merge(List list, uint8_t level, Pointer sparse);
-  Task<> absorb_left(Attempt attempt, List list, uint8_t level, Pointer sparse);
+  Task<> absorb_left(Attempt attempt, List list, uint8_t level, Pointer right, uint32_t most_cells);
   Task<> unlink_page(Attempt attempt, const Page& page, const Page& marked);
   Task<> remove_from_parent(Attempt attempt, List list, uint8_t level, Child child);
+
+  Task<bool> give_back(Attempt attempt, Root root, const Page& page, Reclaim reclaim);
+  Task<bool> lower_root(Attempt attempt, Root root, const Page& top);
+  Task<> merge_with_neighbour(Attempt attempt, const Page& page, uint32_t most_cells);
 
   Memory& memory_;
   Allocator& pages_;

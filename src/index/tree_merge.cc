@@ -16,15 +16,18 @@ void Tree::merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occu
 Task<> Tree::merge(List list, uint8_t level, Pointer sparse) {
   Operation operation = memory_.begin(Urgency::kSoon);
   const Attempt attempt(operation, memory_.homes().era());
-  std::ignore = co_await attempt.run(absorb_left(attempt, list, level, sparse));
+  std::ignore = co_await attempt.run(
+      absorb_left(attempt, list, level, sparse, tuning::most_after_merge(level)));
   reshaping_.erase(sparse.bits());
 }
 
-// Marks the left neighbour and then unlinks it, as for an entry.
-Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer sparse) {
+// Marks the left neighbour and then unlinks it, as for an entry, unless the two pages have more
+// than `most_cells` in use. Cells for which `right` has no room are lost.
+Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer right,
+                         uint32_t most_cells) {
   Page page;
   Page left;
-  page.self = sparse;
+  page.self = right;
   co_await read(attempt, page);
   if (!page.serves(list, level)) co_return;
   left.self = page.left.target();
@@ -33,8 +36,7 @@ Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer spar
 
   attempt.operation().urgency = Urgency::kNow;
   if (!left.left.marked()) {
-    if (page.count() != 0 && page.count() + left.count() > tuning::most_after_merge(level))
-      co_return;
+    if (page.count() != 0 && page.count() + left.count() > most_cells) co_return;
     const VersionedCas mark{Page::word(left.self, Slot::kLinkWord), left.left.word(),
                             left.left.pointing_to(left.left.target(), Link::kAnonymous).word()};
     Round round(attempt);

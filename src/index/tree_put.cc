@@ -54,7 +54,9 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
   for (int tries = 0, waits = 0; tries < tuning::kPutTries; ++tries) {
     const bool found = co_await fetch(attempt, list, level, key, page);
     if (!found) {
-      const bool worth_another_try = co_await add_root(attempt, list, level);
+      // One insert does not show that its list is long enough to need an index.
+      const Need need = level == 0 ? Need::kOptional : Need::kRequired;
+      const bool worth_another_try = co_await add_root(attempt, list, level, need);
       if (worth_another_try) continue;
     }
     if (!found || page.holds(cell)) break;
@@ -96,7 +98,10 @@ Task<> Tree::put_all(Attempt attempt, std::span<const Slot> entries) {
     Key key = entries.front().key;
     const bool found = co_await fetch(attempt, list, 0, key, page);
     if (!found) {
-      co_await add_root(attempt, list, 0);
+      const Need need =
+          entries.size() < tuning::kEntriesThatEarnAPage ? Need::kOptional : Need::kRequired;
+      const bool worth_another_try = co_await add_root(attempt, list, 0, need);
+      if (!worth_another_try && need == Need::kOptional) co_return;
       continue;
     }
     Page after = page;

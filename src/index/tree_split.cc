@@ -22,13 +22,16 @@ size_t cut_position(size_t below_key, size_t cells) {
 //
 // New entries go to the home of their leaf, so this also decides where a list lives. A small list
 // stays in the home of its head, and the pages of a large one go anywhere.
-Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level) {
+Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need) {
   const HomeId own = head_of(list).home();
   std::optional<Held> block;
   if (cache_.root(list).level() <= tuning::kHighestRootInOneHome && !locality_.is_crowded(own)) {
-    block = co_await pages_.take_in(attempt, own);
+    block = co_await pages_.take_in(attempt, own, need);
   }
-  if (!block) block = co_await pages_.take_if_handy();
+  if (!block && need == Need::kOptional) {
+    block = co_await pages_.take_in(attempt, memory_.homes().draw_writable(), need);
+  }
+  if (!block && need == Need::kRequired) block = co_await pages_.take_if_handy();
   if (!block) co_return std::nullopt;
   Page page;
   page.owner = Owner(list, level, block->claim);
@@ -48,11 +51,11 @@ Task<> Tree::write(Attempt attempt, const Page& page) {
 }
 
 // Gives the list its first page, or a new top one. False if there is no point in trying again.
-Task<bool> Tree::add_root(Attempt attempt, List list, uint8_t level) {
+Task<bool> Tree::add_root(Attempt attempt, List list, uint8_t level, Need need) {
   const Root root = cache_.root(list);
   const bool fits = root.page() ? root.level() + 1 == level : level == 0;
   if (!fits || level > Root::kHighestLevel) co_return false;
-  std::optional<Page> top = co_await new_page(attempt, list, level);
+  std::optional<Page> top = co_await new_page(attempt, list, level, need);
   if (!top) co_return false;
   if (level != 0) top->set(0, Cell::of(Child{Key::max(), root.page()}));
   const Attempt as_claimed = attempt.in_era(std::min(attempt.era(), top->claim.era()));
@@ -92,7 +95,8 @@ Task<bool> Tree::move_lower_part(Attempt attempt, const Page& page, Key key) {
   if (page.level() == 0) cut = co_await cut_leaf(attempt, page, key);
   if (page.level() != 0) cut = cut_branch(page, key);
   if (!cut || !page.covers(cut->high) || cut->high == page.high) co_return false;
-  std::optional<Page> lower = co_await new_page(attempt, page.list(), page.level());
+  std::optional<Page> lower =
+      co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
   if (!lower) co_return false;
 
   lower->high = cut->high;

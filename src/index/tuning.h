@@ -10,8 +10,11 @@ namespace farlist::tuning {
 constexpr uint32_t split_at(uint8_t level) { return Page::capacity(level) * 4 / 5; }
 constexpr uint32_t sparse_at(uint8_t level) { return Page::capacity(level) / 5; }
 constexpr uint32_t most_after_merge(uint8_t level) { return Page::capacity(level) * 3 / 5; }
-// Where pages are short, a list with no more entries than this gives its only page back.
-constexpr uint32_t kFewestWorthAPage = Page::capacity(0) / 4;
+// When pages are short, the sweep tries to free those with no more cells than this.
+constexpr uint32_t underused_at(uint8_t level) { return Page::capacity(level) / 4; }
+// A list this long has more slots than memory has for each page. It gets a page however short they
+// are, and keeps it.
+constexpr uint32_t kEntriesThatEarnAPage = most_after_merge(0);
 
 // A page costs as much as 16 slots, so a list gets its first after about this many inserts.
 constexpr uint64_t kInsertsBeforeIndex = 4;

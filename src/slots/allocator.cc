@@ -61,12 +61,13 @@ Task<std::optional<Held>> Allocator::take_if_handy() {
   co_return pop();
 }
 
-Task<std::optional<Held>> Allocator::take_in(Attempt attempt, HomeId home) {
-  constexpr uint32_t kWidth = 16;
-  const uint32_t width = std::min(kWidth, range_.size());
+Task<std::optional<Held>> Allocator::take_in(Attempt attempt, HomeId home, Need need) {
+  // Judging what share is free takes a larger sample than finding one free block.
+  const uint32_t width = std::min(need == Need::kOptional ? 64U : 16U, range_.size());
   if (width == 0 || !homes_.writable(home)) co_return std::nullopt;
   const BlockRange run = range_.draw_run(width, memory_.random());
   const BlockScan found = co_await BlockScan::take(attempt, home, run, BlockScan::kClaims);
+  if (need == Need::kOptional && 4 * found.count(BlockScan::kFree) < width) co_return std::nullopt;
   for (size_t i = 0; i < found.size(); ++i) {
     if (found.state(i) != BlockScan::kFree) continue;
     CasRequest request = claiming(found.block(i), range_, attempt.era());

@@ -20,6 +20,11 @@ namespace farlist {
 
 class Allocator {
  public:
+  enum class Need : uint8_t {
+    kRequired,
+    kOptional,  // Leaves the last quarter of a home's blocks to those who require one.
+  };
+
   Allocator(Memory& memory, Eras& eras, BlockRange range, size_t least_batch)
       : memory_(memory),
         scheduler_(memory.scheduler()),
@@ -35,7 +40,7 @@ class Allocator {
   // The same, but it never waits for reuse, and does not search all memory.
   Task<std::optional<Held>> take_if_handy();
   // One block of `home`, if it has any, in three round trips.
-  Task<std::optional<Held>> take_in(Attempt attempt, HomeId home);
+  Task<std::optional<Held>> take_in(Attempt attempt, HomeId home, Need need);
 
   // Requires that no link leads to the block, and that none ever will. Harmless if done twice.
   void retire(const Held& block);

@@ -50,4 +50,10 @@ BlockScan::State BlockScan::state(size_t i) const {
   return live ? kLive : kUnaccounted;
 }
 
+size_t BlockScan::count(State wanted) const {
+  size_t blocks = 0;
+  for (size_t i = 0; i < size(); ++i) blocks += static_cast<size_t>(state(i) == wanted);
+  return blocks;
+}
+
 }  // namespace farlist

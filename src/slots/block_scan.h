@@ -29,6 +29,7 @@ class BlockScan {
 
   size_t size() const { return claims_.size(); }
   State state(size_t i) const;
+  size_t count(State wanted) const;
   Held block(size_t i) const {
     return {Pointer(home_, first_ + i, claims_[i].generation()), claims_[i]};
   }

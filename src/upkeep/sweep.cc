@@ -20,9 +20,10 @@ Task<> Sweep::pass(Nanos duration) {
   homes_.resize(memory_.homes().count());
   std::vector<HomeId> due;
   for (size_t home = 0; home < homes_.size(); ++home) {
-    if (memory_.homes().writable(home) && eras_.last_change(home) >= homes_[home].clean_below) {
-      due.push_back(home);
-    }
+    const HomeState& state = homes_[home];
+    const bool has_work =
+        eras_.last_change(home) >= state.clean_below || state.live_pages > most_pages_kept();
+    if (has_work && memory_.homes().writable(home)) due.push_back(home);
   }
   if (due.empty()) co_return;
   const size_t workers = std::min(kMostWorkers, 1 + due.size() / kHomesForAWorker);
@@ -41,8 +42,8 @@ Task<> Sweep::work_on(std::vector<HomeId>& due, Nanos pause) {
     co_await visit(home);
     co_await scheduler.sleep(began + pause - scheduler.now());
     // A sweep reads all memory, which costs a busy cluster's clients time. What a crashed client
-    // left is little, and can wait.
-    for (int i = 0; i < kExtraPausesWhenBusy; ++i) {
+    // left is little, and can wait. Taking pages back cannot.
+    for (int i = 0; i < kExtraPausesWhenBusy && !pages_are_running_out(); ++i) {
       if (eras_.last_change() + kErasUntilQuiet < memory_.homes().era()) break;
       co_await scheduler.sleep(pause);
     }
@@ -83,7 +84,7 @@ Task<> Sweep::visit(HomeId home) {
   std::ranges::sort(state.suspects);
 
   Group group(memory_.scheduler());
-  for (const Held& page : findings.pages) group.spawn(check_page(page, false));
+  for (const Held& page : findings.pages) group.spawn(check_page(page, Tree::Reclaim::kNone));
   for (const Held& slot : findings.slots) {
     const auto check = [this, slot](Attempt attempt) { return check_slot(attempt, slot); };
     group.spawn(memory_.retry(memory_.begin(), check));
@@ -106,7 +107,8 @@ Task<> Sweep::inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findin
 }
 
 // A page that a broken index no longer leads to looks like any other, so one is checked at random.
-// Where pages run short all are, which also takes them back from the lists that have shrunk.
+// Where more than half are in use all are checked, and the underused ones are taken back. If the
+// whole cluster is running out, so are enough others, drawn at random, to leave a quarter free.
 Task<> Sweep::inspect_pages(Attempt attempt, HomeId home, Findings& findings) {
   const BlockRange& range = memory_.geometry().pages();
   const BlockScan scan = co_await BlockScan::take(attempt, home, range, BlockScan::kAsHints);
@@ -116,12 +118,20 @@ Task<> Sweep::inspect_pages(Attempt attempt, HomeId home, Findings& findings) {
     if (scan.state(i) == BlockScan::kUnaccounted) findings.pages.push_back(scan.block(i));
     if (scan.state(i) == BlockScan::kLive) live.push_back(scan.block(i));
   }
+  live_pages_ += live.size() - std::exchange(homes_[home].live_pages, live.size());
   if (live.empty()) co_return;
-  const bool pages_are_short = live.size() > kFewPages && 2 * live.size() > scan.size();
-  if (!pages_are_short) live = {live[memory_.random().below(live.size())]};
+  if (live.size() <= kFewPages || 2 * live.size() <= scan.size()) {
+    const Held page = live[memory_.random().below(live.size())];
+    std::ignore = co_await check_page(page, Tree::Reclaim::kNone);
+    co_return;
+  }
+
+  const size_t most_kept = most_pages_kept();
   Group group(memory_.scheduler());
   for (const Held& page : live) {
-    group.spawn(check_page(page, pages_are_short));
+    const bool surplus = memory_.random().below(live.size()) >= most_kept;
+    group.spawn(
+        check_page(page, surplus ? Tree::Reclaim::kEvenIfUseful : Tree::Reclaim::kIfUnderused));
     if (group.size() >= kCheckedAtOnce) co_await group.join();
   }
   co_await group.join();
@@ -141,9 +151,21 @@ Task<> Sweep::unpark(Attempt attempt, const BlockScan& scan, BlockRange range, F
   if (!requests.empty()) std::ignore = co_await memory_.cas_all(attempt, requests);
 }
 
-Task<Step<void>> Sweep::check_page(Held block, bool pages_are_short) {
+// One home's being full is no shortage, since a list takes its pages from any home.
+bool Sweep::pages_are_running_out() const {
+  const size_t pages_of_a_home = memory_.geometry().pages().size();
+  return pages_of_a_home > kFewPages && 8 * live_pages_ > 7 * homes_.size() * pages_of_a_home;
+}
+
+// In each home.
+size_t Sweep::most_pages_kept() const {
+  const size_t pages_of_a_home = memory_.geometry().pages().size();
+  return pages_are_running_out() ? pages_of_a_home * 3 / 4 : pages_of_a_home;
+}
+
+Task<Step<void>> Sweep::check_page(Held block, Tree::Reclaim reclaim) {
   return memory_.try_once(Urgency::kNow, memory_.homes().era(), [=, this](Attempt attempt) {
-    return index_.tree().check_reachable(attempt, block, pages_are_short);
+    return index_.tree().check_reachable(attempt, block, reclaim);
   });
 }
 

@@ -20,13 +20,15 @@ class Sweep {
   Sweep(Memory& memory, Eras& eras, Allocator& slots, Index& index, HarrisList& list, Calls& calls)
       : memory_(memory), eras_(eras), slots_(slots), index_(index), list_(list), calls_(calls) {}
 
-  // Visits every home that has changed since it was last found clean, spread over about `duration`.
+  // Visits every home that has changed since it was last found clean, or has pages to give
+  // back, spread over about `duration`.
   Task<> pass(Nanos duration);
 
  private:
   struct HomeState {
     Era clean_below = 1;             // A home that has never changed needs no visit.
     std::vector<uint64_t> suspects;  // Those unaccounted for at the last visit, sorted.
+    size_t live_pages = 0;           // At the last visit.
   };
   // What one visit has found.
   struct Findings {
@@ -40,7 +42,9 @@ class Sweep {
   Task<> inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findings& findings);
   Task<> inspect_pages(Attempt attempt, HomeId home, Findings& findings);
   Task<> unpark(Attempt attempt, const BlockScan& scan, BlockRange range, Findings& findings);
-  Task<Step<void>> check_page(Held block, bool pages_are_short);
+  Task<Step<void>> check_page(Held block, Tree::Reclaim reclaim);
+  bool pages_are_running_out() const;
+  size_t most_pages_kept() const;
   Task<Result<void>> check_slot(Attempt attempt, Held block);
   Task<bool> is_named(Attempt attempt, const Slot& head);
   Task<bool> is_in_list(Attempt attempt, const Slot& entry);
@@ -52,6 +56,7 @@ class Sweep {
   HarrisList& list_;
   Calls& calls_;
   std::vector<HomeState> homes_;
+  size_t live_pages_ = 0;  // The sum of the homes' figures.
 };
 
 }  // namespace farlist

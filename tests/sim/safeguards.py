@@ -133,6 +133,9 @@ STORIES = {
     "SlowMassCancel.KeepsItsPaceAndHoldsUpNoOtherList/Ascending64": [
         Edit("src/list/unlinker.cc", "backlogs_.find(list.id); if (found == backlogs_.end())", "backlogs_.begin(); if (found == backlogs_.end())")
     ],
+    "IndexPages.SmallListsLeaveSomeWithoutWaitingForTheSweep": [
+        Edit("src/slots/allocator.cc", "4 * found.count(BlockScan::kFree) < width", "false")
+    ],
     "Search.IndexThatOutlastsEveryEraIsPassedOver": [Edit("src/list/search.cc", "expiries >= tuning::kExpiriesUntilNoIndex", "false")],
     "Search.LastMachineServesReadsPastAHalfMergedPage": [
         Edit("src/index/tree.cc", "(left.left.marked() && writable)", "left.left.marked()")
