@@ -22,6 +22,13 @@ namespace farlist {
 
 class Unlinker {
  public:
+  struct Victim {
+    Slot slot;
+    Era era = 0;  // `slot` may be relied on only in an attempt of this era.
+  };
+  // Victims of one list, by rising key, each of whose links leads to the next.
+  using Run = absl::InlinedVector<Victim, 1>;
+
   Unlinker(Memory& memory, Allocator& slots, Index& index, Search& search, HarrisList& list)
       : memory_(memory), slots_(slots), index_(index), search_(search), list_(list) {}
 
@@ -34,13 +41,10 @@ class Unlinker {
   // list that is behind are answered late, which slows a mass cancel to the pace of its unlinks.
   bool is_behind(List list) const;
 
+  // Puts victims of one list together into runs, and gives those by rising key.
+  static std::vector<Run> split_into_runs(std::vector<Victim> victims);
+
  private:
-  struct Victim {
-    Slot slot;
-    Era era = 0;  // `slot` may be relied on only in an attempt of this era.
-  };
-  // Victims of one list, by rising key, each of whose links leads to the next.
-  using Run = absl::InlinedVector<Victim, 1>;
   // It exists only while the list has workers.
   struct Backlog {
     std::vector<Victim> waiting;
@@ -57,7 +61,6 @@ class Unlinker {
   Task<> free_stuck(List list);
   Task<Result<void>> unlink(Run& run, Urgency urgency, Nanos limit);
   Task<Result<void>> try_unlink(Attempt attempt, Run& run, bool as_marked);
-  static std::vector<Run> split_into_runs(std::vector<Victim> victims);
   void forget_if_idle(List list);
 
   Memory& memory_;

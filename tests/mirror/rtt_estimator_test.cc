@@ -1,0 +1,58 @@
+#include "mirror/rtt_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace farlist {
+namespace {
+
+// An estimator that hears a reply every millisecond.
+class RttEstimatorTest : public testing::Test {
+ protected:
+  void hear(Nanos round_trip, Nanos duration = 10 * kSecond) {
+    for (const Nanos until = now_ + duration; now_ < until; now_ += kMillisecond) {
+      rtt_.replied(round_trip);
+      rtt_.age(now_);
+    }
+  }
+
+  RttEstimator rtt_;
+  Nanos now_ = 0;
+};
+
+TEST_F(RttEstimatorTest, FollowsTheNetworkUpAndDown) {
+  for (const Nanos round_trip : {5 * kMicrosecond, 100 * kMillisecond, 200 * kMicrosecond}) {
+    hear(round_trip);
+    EXPECT_NEAR(rtt_.round_trip(), round_trip, round_trip / 100.0);
+    EXPECT_GT(rtt_.timeout(), 4 * round_trip);
+  }
+}
+
+TEST_F(RttEstimatorTest, OneStallLengthensTheTimeoutForAWhileAndHardlyTheRoundTrip) {
+  hear(10 * kMicrosecond);
+  const Nanos usual_timeout = rtt_.timeout();
+  rtt_.replied(50 * kMillisecond);
+  EXPECT_LT(rtt_.round_trip(), 13 * kMicrosecond);
+  hear(10 * kMicrosecond, 200 * kMillisecond);
+  EXPECT_GT(rtt_.timeout(), 100 * kMillisecond);
+  hear(10 * kMicrosecond);
+  EXPECT_EQ(rtt_.timeout(), usual_timeout);
+}
+
+TEST_F(RttEstimatorTest, FalseSuspicionDoublesTheTimeout) {
+  hear(10 * kMicrosecond);
+  const Nanos before = rtt_.timeout();
+  rtt_.suspected_wrongly();
+  EXPECT_EQ(rtt_.timeout(), 2 * before);
+}
+
+TEST_F(RttEstimatorTest, NoMeasurementMakesTheTimeoutUseless) {
+  hear(0);
+  EXPECT_GT(rtt_.round_trip(), 0);
+  EXPECT_GE(rtt_.timeout(), 10 * kMillisecond);
+  hear(60 * kSecond);
+  rtt_.suspected_wrongly();
+  EXPECT_LT(rtt_.timeout(), kSecond);
+}
+
+}  // namespace
+}  // namespace farlist
