@@ -51,3 +51,39 @@ them. Next to the end of a busy price level it never does. With a round trip of 
 change holds its link still. So one look is enough, and with 6 gateways flat out the longest cancel
 went from 393 round trips to 22. We thought that this also explained the cancels of 3,000 round trips
 with 16 gateways flat out. It did not; see `docs/performance.md`.
+
+## The second design: both copies at once
+
+Everything above describes the first design, which plain words such as claims still use. Links now take the option that
+the first table dismissed. The CAS goes to both copies in one round trip, and the mirror alone picks the winner. So the
+primary's CAS is only the old second step, sent early, and "someone has to decide and undo" comes down to copying the
+mirror's value over a loser's. The rules are V1 to V7 in [rules.md](../docs/rules.md). They come from a study that had
+model-checked them, and [data-path.md](data-path.md) has what they gain.
+
+The study offered more than we built.
+
+| the study's rule | why not |
+| --- | --- |
+| A *sure* bit in the link, so that a reader needs only one copy | Our readers already sent an empty chain to the second copy (R1). Letting that chain read two words gives the same knowledge for 16 bytes a slot, and saves a bit, a CAS for each change and a second round for walks. |
+| Write the new entry in the same chain as the link | It needs four more rules, one of which bends E3, and it saves a round trip only when the write cannot share one with the search. With claims that share the search's round trips ([slots.md](slots.md)) it nearly always can. |
+| A drawn ticket, so that any cancel can recognise its own mark | It needs a word of the slot and a CAS before every cancel by key. The mirror's late reply proves most wins without it (V5). |
+| Settle a CAS that only one copy refused for its age | Not built. Such a call ends `unknown`, which is true but unhelpful. A call that has lost races avoids that by starting a new attempt before its last era ends. |
+
+### What a review found
+
+The simulator passed 30,000 schedules, and then a reader who had not written the code found five faults in it.
+
+| fault | mended by |
+| --- | --- |
+| A mark on the primary alone, in a home that was otherwise idle, was never settled, because only the mirror's chain told the sweep of a change. The entry stayed in walks until some later failover took it away. | Both chains note the change. |
+| A call that was refused while its claim was half done left the slot to the sweep: 807 slots after 1,000 `replace` calls that answered `absent`. | It completes the claim and retires the slot. |
+| A reader that polls a key made a writer lose every time, if the writer's way to the mirror was the slower one (V4). A cancel starved for 888 ms. | After one such loss the writer goes to the mirror first. |
+| Parking a slot only at its last generation left a hole, which a stale hint could lead an attempt through. | It is parked twice in each cycle (E6). |
+| A mark could enter a new segment of versions without the guard (E5). | Marks are guarded too. |
+
+A sixth came from running one story with more timings. The age of an attempt was looked at after a lost CAS, but the
+search that follows could outlast the era, and an insert then ended `unknown` on a healthy cluster in 3 of 101 timings.
+The age is now looked at just before the next CAS, and none of 151 timings fails.
+
+Our first story for the starved writer went on failing after the fault was mended. It held the writer's messages back by a
+means that never answers them, so `unknown` was the right answer to it.

@@ -50,3 +50,31 @@ That makes *garbage* hints merely unlikely to hurt. We moved the evidence into t
 sets a flag there after linking, and the slot names its list. Any 40 bits can then be tried as a hint,
 and the other 88 bits of a two-word cell are left for the key (see `hints.md`). It costs one more word
 in each read, 7 in place of 6, and one write that rides on a later message.
+
+## The second layout
+
+The CAS in one round trip ([mirrored-cas.md](mirrored-cas.md)) compares versions to tell which copy is ahead, so a marked
+link must keep its version, and the signature had to go.
+
+    link:  | home 14 | slot 16 | target's generation 10 | mark 2 | version 22 |
+    slot:  | owner | link | price | time | id | value | extra | claim |
+
+The mark says who set it: nobody, anybody, or the entry's inserter. The inserter cancels most orders, and it is one
+client, so it can always recognise its own mark. Any other cancel relies on the mirror's reply, as described above. A
+slot is one cache line. Its `extra` word is unused in an entry, and is kept for an account number. The dummy nodes that are
+planned for the hot spot will take three of the generation's bits. That is safe only because nothing depends any more on
+the fields being wide:
+
+**Nothing can wrap.** The first design argued from time: 2^23 versions last 40 s, and an attempt is admitted for 0.35 s. But
+if the janitors pause, attempts are admitted for as long as they pause. The simulator, whose fields are narrow, had to
+abandon such schedules.
+
+| option | why not |
+| --- | --- |
+| Wider fields | There is no room, and it would still be an argument from time. |
+| Clients refuse attempts that are old by their own clocks | A client can pause between looking at its clock and sending. |
+| **Whoever takes a link into the next eighth of its versions first makes its home refuse every attempt that had begun at the last such step (E5)** | Kept. It costs a few round trips once in 524,288 changes of one link, and it needs no janitor. |
+| **A slot is set aside twice in each cycle of its generation, until every home refuses the attempts that could have seen it (E6)** | Kept. Minimum eras differ between homes, and an attempt that one home refuses may still be served by another. |
+
+The simulator now runs those schedules to their end. It is thin on E5: a version wraps only 31 times in 30,000 schedules,
+so a story of its own covers that rule.

@@ -51,3 +51,20 @@ A sweep reads four words of every slot, which an idle cluster cannot afford. The
 also writes the era into its home's header, and the janitor reads that as it raises the floor. It visits
 only homes touched since they were last tidy, and searches only for slots that stay loose from one visit
 to the next.
+
+## The second design: beside the leaf after all
+
+A new entry now goes into its leaf's home, so that an update talks to two nodes. The objection above still holds: a
+client cannot keep claimed slots in every home. The claim has to be made on demand, without a round trip of its own.
+
+| option | why not |
+| --- | --- |
+| Read six random slots with the leaf, and take one by a CAS on each of its words, on both copies at once (the study's design) | A loser's CAS can hit a word that the winner has not written yet. Making that safe takes a pad that every word is XORed with, and the argument had not been model-checked. It was weighed on paper only. |
+| **Remember slots that were free on the last visit, and put the two steps of the ordinary claim into the search's two round trips** | Kept. E3 is unchanged, and a candidate costs nothing if it goes stale. |
+
+The claim's first step goes with the read of the leaf. Its second step, the writing of the entry and a look at six more
+claims go with the read of the neighbours. The first visit to a home has no candidate, and pays a round trip.
+
+A home counts as crowded when under a quarter of the claims that a client has seen there were free. The client then takes
+its next 256 slots from the emptier of two random homes. A leaf that splits may move too, which is what spreads a deep
+list. The stock of the first design remains for when memory is nearly full, since only a complete scan can say `full`.

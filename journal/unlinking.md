@@ -53,6 +53,18 @@ The options were compared in the simulator, at a round trip of about 5 ms, cance
 | **Start all at once, and let slow searches return to the backlog** | 2 left, at 526 verbs an entry. |
 | Pieces no longer than the brake's limit | Descending with 64 in flight took 8.5 s against 5.6, since the second piece reads the hints of the first. |
 
+### Runs found from the victims' own links
+
+After the data path was rebuilt, marks came faster, and the six simulated mass cancels took 1.5 to 4.7 s, with 6.9 s in
+one timing. The worker above searched in order to learn whether its entries were adjacent. But a marked link never
+changes, so a client that has marked two entries already knows whether one leads to the other. It now sorts its backlog into
+runs without reading anything, and searches once for each run (`src/list/unlinker.h`).
+
+| option | the mass cancels, over 12 timings |
+| --- | --- |
+| Runs one after another | up to 10 s: scattered entries are runs of one |
+| **Runs side by side. Those whose search is slow are put together again, and taken from the lowest key up** | 0.9 to 2.0 s |
+
 ## Figures
 
 All are from a 32-core machine that others were using, so compare only neighbours. `slow.toml` with one chain at 5 ms:
