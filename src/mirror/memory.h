@@ -149,7 +149,7 @@ std::invoke_result_t<Body&, Attempt> Memory::retry(Op operation, Body body) {
     co_await scheduler_
         .yield();  // Calls that begin together then share the wait for their prefetches.
   }
-  const auto end = [&operation](const auto& result) {
+  const auto end = [&](const auto& result) {
     if constexpr (requires { operation.end(result); }) operation.end(result);
     return result;
   };
