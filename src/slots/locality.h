@@ -30,10 +30,6 @@ class Locality {
   // Learns from the claims of the slots from `first` on.
   void note_sample(HomeId home, uint32_t first, std::span<const Claim> claims, Era min_era);
 
-  void prefetch(HomeId home) const {
-    if (home < homes_.size()) __builtin_prefetch(&homes_[home]);
-  }
-
  private:
   struct alignas(kLineBytes) HomeState {
     static constexpr size_t kCandidates = 5;
