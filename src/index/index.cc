@@ -44,13 +44,6 @@ uint64_t cells_below(const Page& page, KeyPrefix prefix) {
 }  // namespace
 
 Task<> Index::propose(Attempt attempt, Query& query) {
-  // Searches that are ready together wait for their cache misses together.
-  if (tree_.cache().prefetch_branch(query.list)) {
-    co_await memory_.scheduler().yield();
-    tree_.cache().prefetch_steps(query.list);
-    co_await memory_.scheduler().yield();
-  }
-
   // The first round trip reads the leaf that the cache names.
   LeafScan scan(query.list, query.key, query.leaf, memory_.random().next());
   Round round(attempt);

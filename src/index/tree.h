@@ -44,7 +44,7 @@ class Tree {
   Root root(List list) const { return cache_.root(list); }
   void note_root(List list, Root root) { cache_.remember(list, root); }
   Pointer guess_leaf(List list, const Key& key) { return cache_.guess(list, 0, key); }
-  const TreeCache& cache() const { return cache_; }
+  void prefetch(List list) const { cache_.prefetch(list); }
 
   // Lookups (tree.cc). They give false if the list has no index that reaches that level.
 

@@ -54,18 +54,6 @@ class TreeCache {
     for (const size_t probe : {0, 1})
       __builtin_prefetch(&tops_[(home_row(list) + probe) & (tops_.size() - 1)]);
   }
-  // Each starts to fetch what `guess` will read next, and reads only what the one before fetched.
-  // The first returns false if `guess` needs neither.
-  bool prefetch_branch(List list) const {
-    const Top& top = tops_[row_of(list)];
-    if (top.row == 0 || top.leaves[0].page != 0) return false;
-    farlist::prefetch(&branches_[top.row], sizeof(Branch));
-    return true;
-  }
-  void prefetch_steps(List list) const {
-    const std::vector<Step>& steps = branches_[tops_[row_of(list)].row].steps;
-    farlist::prefetch(steps.data(), steps.size() * sizeof(Step));
-  }
 
  private:
   // A child of a branch.   High to low: | prefix of its `high` 64 | its copy's row 24 | page 40 |

@@ -28,7 +28,7 @@ class Calls {
 
   // What a client knows of one list among thousands is seldom in the processor's cache.
   void prefetch(List list, const Key& key) {
-    index_.tree().cache().prefetch(list);
+    index_.tree().prefetch(list);
     recent_.prefetch(list, key);
   }
 
