@@ -87,15 +87,19 @@ class Faults:
                        f"{trader.name} walks every list")
 
     def await_mirrors(self, away=None):
-        running = {node.number for node in self.cluster.with_role("node") if node.machine != away}
+        nodes = self.cluster.with_role("node")
 
         def mirrored():
             status = self.cluster.status()
-            if status and status["homes_lost"]:
+            if not status:
+                return False
+            if status["homes_lost"]:
                 raise Violation("a home is lost, though only one machine failed at a time")
-            return status and status["homes_without_mirror"] == 0 and all(
-                row["state"] == ("up" if row["id"] in running else "down")
-                for row in status["nodes"]) and running <= {row["id"] for row in status["nodes"]}
+            listed = {row["id"] for row in status["nodes"]}
+            # The check touches no node of a cluster that it was given, so all of those must be up.
+            running = {node.number for node in nodes if node.machine != away} if nodes else listed
+            return status["homes_without_mirror"] == 0 and running <= listed and all(
+                row["state"] == ("up" if row["id"] in running else "down") for row in status["nodes"])
 
         # Twice, since `status` is no snapshot.
         wait_until(lambda: mirrored() and mirrored(), "every home is mirrored")
