@@ -11,6 +11,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
+| [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |
 | [hints](hints.md) | The index: four round trips wherever the key falls |
 | [index-pages](index-pages.md) | Keeping pages of the index free for as long as slots are |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
