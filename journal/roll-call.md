@@ -67,3 +67,11 @@ and cannot be mended.
   faults. Now it fails any schedule in which a copy is dropped on a node that was never frozen.
 - Every system test and the outside check ran all nodes in one pid namespace, where `/proc` answered.
   They now run each node in its own.
+
+## On separate machines
+
+One run each at 35f3182, over TCP with etcd. Of three machines, the first was destroyed under load: the longest wait was 0.19 s, and
+the mirrors were rebuilt in about 6 s. After the second was destroyed, the last served all 4,000 acknowledged entries by walk, by
+`find` and by `dump`. Each new client then took about 1 s to connect, against 0.15 s with one dead node, and we have not traced why.
+
+Of two machines, one was cut off from one client for 32 s. No home lost its mirror, and the other client's longest wait was 59 ms.

@@ -93,6 +93,25 @@ At 2 µs nothing else moved beyond the noise, which was great. Flat out, four ga
 a second before, and 1.40, 1.51 and 1.19 after. `storm.toml` made 283,000, 260,000 and 374,000 before, and 328,000, 75,000 and
 372,000 after; in the second pair both programs suspected healthy nodes.
 
+### With the second data path, on idle machines
+
+`slow.toml` with one chain at 5 ms, three runs at 24cd35b: 330,000 updates a second and no errors, with a median of 15 ms, a p99 of
+289 to 294 ms and a longest wait of 0.9 to 1.4 s.
+
+On 32 separate machines of 4 cores, over TCP with etcd, with a round trip of 4 to 5 ms, at 35f3182. Each row is one run of 8 s.
+
+| workload | in flight | lanes | updates/s | median, ms | p99, ms | errors | entries/s, of those asked |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| their share of `harlow.toml` | 512 | 1 | 327,000 | 24 | 688 | 48 | 54% |
+| the same | 512 | 1 | 329,000 | 24 | 696 | 57 | 54% |
+| `slow.toml` | 2,048 | 1 | 326,000 | 22 | 612 | 55 | 48% |
+| their share of `harlow.toml` | 64 | 1 | 140,000 | 2,010 | 2,180 | 795,903 | 91% |
+| the same | 512 | 256 | 326,000 | 20 | 96 | 0 | all |
+
+The collapse is gone there too, and cancelling the 1.17 million resting orders afterwards takes 35 to 37 s. The fifty errors seem to be
+inserts that lose the race for the best price until their deadline: no cancel waited over 0.8 s. With 64 in flight the
+racing inserts fill a gateway's places. Neither older program was run on those machines.
+
 ## What is not cured
 
 - **Inserts near a busy best price can still use up their 2 s.** Both e52f35f and the present code had two or three such
