@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [waiting](waiting.md) | Spinning, yielding and sleeping |
 | [crowded-cores](crowded-cores.md) | 1,200 processes on one machine, and why that target is missed |
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
+| [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [simulator](simulator.md) | How it works, and every bug that it found |
 | [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |
 | [one-host](one-host.md) | Other users, containers and floods: what was assumed of folders, pids, clocks and addresses |

@@ -86,6 +86,8 @@ void add_init(CLI::App& program) {
   add_number(command, "--relay-columns", arguments->relay_columns,
              "Of the grid in which nodes relay, to save packets; 0 for no relaying", 0,
              fabric::kMaxNodes);
+  command.add_flag("--relay-always", arguments->spec.relay_always,
+                   "Relay even while a machine has packets to spare");
   add_number(command, "--wait-s", arguments->wait_s, "How long to wait for them", 0, UINT32_MAX)
       ->capture_default_str();
   add_secret_option(command, arguments->secret_file);

@@ -20,6 +20,7 @@ Answer<Exit> up(const Arguments& arguments) {
   spec.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
   spec.directory = arguments.directory == "etcd" ? DirectoryKind::kEtcd : DirectoryKind::kEmbedded;
   spec.latency = std::llround(arguments.latency_us * kMicrosecond);
+  spec.relay_always = spec.relay_columns != 0;  // Packets never run short on one machine.
   FARLIST_TRY(LocalCluster::start(arguments.folder, spec));
   fmt::print("{} nodes of {} MiB on {} machines are serving {} over {}.\n", spec.nodes,
              spec.node_memory_mib(), spec.machine_count(), arguments.folder, arguments.transport);
@@ -53,7 +54,8 @@ void add_up(CLI::App& program) {
   command.add_option("--latency-us", arguments->latency_us, "Injected into each reply on shm")
       ->capture_default_str();
   add_number(command, "--relay-columns", spec.relay_columns,
-             "On tcp, relay as many machines would, in a grid this wide", 0, fabric::kMaxNodes);
+             "On tcp, relay as many busy machines would, in a grid this wide", 0,
+             fabric::kMaxNodes);
   add_number(command, "--janitors", spec.janitors, "How many upkeep processes", 0, 64)
       ->capture_default_str();
 }

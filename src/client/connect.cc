@@ -37,15 +37,18 @@ Answer<void> greet(fabric::Transport& transport, const std::vector<NodeInfo>& no
   return verdict;
 }
 
-// A client relays if its machine has a node. Otherwise that would only add a trip over the network.
+// A client can relay if its machine has a node. Otherwise that would only add a trip over the
+// network.
 Answer<std::unique_ptr<fabric::Transport>> make_tcp_transport(const ClusterSettings& settings,
                                                               const std::string& secret,
                                                               const std::vector<NodeInfo>& nodes) {
   if (settings.relay_columns != 0) {
+    using fabric::RelayPolicy;
+    const RelayPolicy policy = settings.relay_always ? RelayPolicy::always() : RelayPolicy();
     for (const NodeInfo& node : nodes) {
       if (!fabric::is_on_this_machine(node.endpoint)) continue;
       return fabric::make_relayed_transport(settings.cluster_id, secret, settings.relay_columns,
-                                            node.id);
+                                            node.id, policy);
     }
   }
   return fabric::make_tcp_transport(settings.cluster_id, secret);

@@ -14,7 +14,7 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
   const Answer<ClusterSettings> standing =
       directory.propose({spec.transport, region_bytes, spec.latency, shm_name, false,
                          static_cast<NodeId>(spec.relay_columns), fabric::draw_id(), kLayoutVersion,
-                         fabric::kWireVersion});
+                         fabric::kWireVersion, spec.relay_always});
   FARLIST_TRY(standing.and_then(check_versions));
   if (standing->bootstrapped) return failure("this cluster is founded already");
   return {};

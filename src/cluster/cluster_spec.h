@@ -23,6 +23,7 @@ struct ClusterSpec {
   uint32_t memory_mib = 0;  // Of each node. Zero: the default, or less if there are many nodes.
   Nanos latency = 2 * kMicrosecond;
   uint32_t relay_columns = 0;  // As in ClusterSettings.
+  bool relay_always = false;   // Likewise.
   uint32_t janitors = 2;
   uint32_t clients = 0;  // How many client processes to check this host's limits for.
   ChildLifetime lifetime = ChildLifetime::kDetached;

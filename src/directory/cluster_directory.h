@@ -3,7 +3,7 @@
 //
 //   settings   six fields that make farlist 0.1.0 fail (see records.cc); layout version,
 //              wire version, cluster id, transport, region bytes, latency, shared memory,
-//              bootstrapped, relay columns
+//              bootstrapped, relay columns, relay always
 //   node/ID    machine, endpoint, incarnation, regions, draining, process, missed calls, ended
 //   home/ID    primary node and region, mirror node and region, nonce; the version is the epoch
 #pragma once
@@ -35,6 +35,7 @@ struct ClusterSettings {
   // The versions of the program that proposed the settings. They are zero for farlist 0.1.0.
   uint32_t layout_version = 0;
   uint32_t wire_version = 0;
+  bool relay_always = false;  // Otherwise clients relay only while their machine is busy.
 
   bool operator==(const ClusterSettings&) const = default;
 };

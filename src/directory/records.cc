@@ -58,25 +58,29 @@ std::string node_key(NodeId node) { return fmt::format("{}{}", kNodePrefix, node
 std::string home_key(HomeId home) { return fmt::format("{}{}", kHomePrefix, home); }
 
 std::string encode(const ClusterSettings& settings) {
-  return fmt::format("{}{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", kForUnversionedPrograms,
+  return fmt::format("{}{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}\t{}", kForUnversionedPrograms,
                      settings.layout_version, settings.wire_version, settings.cluster_id,
                      name_of(settings.transport), settings.region_bytes, settings.latency,
-                     settings.shm_name, settings.bootstrapped, settings.relay_columns);
+                     settings.shm_name, settings.bootstrapped, settings.relay_columns,
+                     settings.relay_always);
 }
 
 // A later version may add fields, but must keep these, so that this one can report the mismatch.
 Answer<ClusterSettings> decode_settings(const Record& record) {
   ClusterSettings settings;
+  std::string relay_always;  // Missing before wire version 4.
   const auto parse_after = [&](size_t skipped, auto&... first) {
     return parse_fields(std::string_view(record.value).substr(skipped), first...,
                         settings.transport, settings.region_bytes, settings.latency,
-                        settings.shm_name, settings.bootstrapped, settings.relay_columns);
+                        settings.shm_name, settings.bootstrapped, settings.relay_columns,
+                        relay_always);
   };
   const bool parsed = record.value.starts_with(kForUnversionedPrograms)
                           ? parse_after(kForUnversionedPrograms.size(), settings.layout_version,
                                         settings.wire_version, settings.cluster_id)
                           : parse_after(0);
   if (!parsed) return damaged(record);
+  settings.relay_always = relay_always == "true";
   return settings;
 }
 

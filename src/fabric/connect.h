@@ -20,10 +20,25 @@ Answer<std::unique_ptr<Transport>> make_shm_transport(ClusterId cluster,
 // `secret` is the nodes', or empty if they have none.
 Answer<std::unique_ptr<Transport>> make_tcp_transport(ClusterId cluster, const std::string& secret);
 
-// The same through the relays of a grid (relay/envelope.h), starting from the node `entry`.
+// When a client relays: while its machine's clients send more than a *budget* (relay/load.h).
+struct RelayPolicy {
+  static constexpr RelayPolicy always() {
+    return {.least_budget = 0, .messages_per_round_trip = 0};
+  }
+
+  // The budget is the greater of these two. Networks with short round trips also carry more
+  // packets, and a client that makes one call at a time stays below the second on any network.
+  double least_budget = 20'000;  // Messages a second.
+  double messages_per_round_trip = 6;
+  // Relaying ends when the load has been below half the budget for this long.
+  Nanos calm_time = kSecond;
+};
+
+// A TCP transport that, while `policy` calls for it, sends through the relays of a grid
+// (relay/envelope.h), starting from the node `entry`.
 Answer<std::unique_ptr<Transport>> make_relayed_transport(ClusterId cluster,
                                                           const std::string& secret, NodeId columns,
-                                                          NodeId entry);
+                                                          NodeId entry, const RelayPolicy& policy);
 // Blocks to look up a host name.
 bool is_on_this_machine(const std::string& endpoint);
 

@@ -7,9 +7,6 @@ namespace {
 
 constexpr Nanos kLeastWaitForStragglers = 100 * kMillisecond;
 
-// A message without chains. A client counts its ids up from zero, so it ignores a late reply.
-constexpr MessageHeader kEmptyMessage{.id = UINT32_MAX, .reply_bytes = sizeof(uint64_t)};
-
 class Ping final : private Receiver {
  public:
   Ping(Transport& transport, std::span<const NodeId> nodes)

@@ -24,7 +24,7 @@ namespace farlist::fabric {
 
 // Raise it with any change to this file, to the handshake, to envelopes or to the shm segment.
 // Processes of different versions refuse each other.
-constexpr uint32_t kWireVersion = 3;
+constexpr uint32_t kWireVersion = 4;
 
 using NodeId = uint16_t;
 using RegionId = uint16_t;
@@ -45,6 +45,9 @@ struct MessageHeader {
   uint32_t reply_bytes;  // Room that the sender has for the reply. Too little is malformed.
 };
 static_assert(sizeof(MessageHeader) == 8);
+
+// A message without chains. A client counts its ids up from zero, so it ignores a late reply.
+inline constexpr MessageHeader kEmptyMessage{.id = UINT32_MAX, .reply_bytes = sizeof(uint64_t)};
 
 struct [[gnu::packed]] ChainHeader {
   uint64_t fence_key;

@@ -137,8 +137,9 @@ TEST_F(RelayTest, NorDoesAMessageForTheWrongMachineOnceTheRelaysAreLinked) {
   const uint64_t served = rig_.counters(kTarget).messages;
   Peer misplaced = rig_.peer(kTarget);
   misplaced.machine = "elsewhere";
-  caller_.emplace(
-      make_relayed_transport(rig_.settings().cluster, "sesame", kColumns, kEntry).value());
+  caller_.emplace(make_relayed_transport(rig_.settings().cluster, "sesame", kColumns, kEntry,
+                                         RelayPolicy::always())
+                      .value());
   for (NodeId node = 0; node < kTarget; ++node)
     caller_->transport().set_endpoint(node, rig_.peer(node));
   caller_->transport().set_endpoint(kTarget, misplaced);
@@ -178,6 +179,118 @@ TEST_F(RelayTest, RelayingResumesAfterEachNodeRestartsAtTheOthersAddress) {
     caller_->poll_for(0);
     await_relaying();
   }
+}
+
+// Clients that relay only while their machine is busy. The caller's direct connection to the target
+// passes through a wiretap, which shows which way a message went.
+class RelayOnDemandTest : public RelayTest {
+ protected:
+  static constexpr RelayPolicy kPolicy = {
+      .least_budget = 200, .messages_per_round_trip = 0, .calm_time = 20 * kMillisecond};
+  static constexpr uint32_t kFlood = 600;  // More than a client may send at once without relaying.
+  static constexpr Nanos kLightPause = 20 * kMillisecond;
+
+  RelayOnDemandTest() {
+    await_relaying();
+    caller_.emplace(
+        make_relayed_transport(rig_.settings().cluster, "sesame", kColumns, kEntry, kPolicy)
+            .value());
+    for (NodeId node = 0; node <= kTarget; ++node) {
+      Peer peer = rig_.peer(node);
+      if (node == kTarget) peer.endpoint = tap_.endpoint();
+      caller_->transport().set_endpoint(node, peer);
+    }
+  }
+
+  // Sends an increment, and returns whether it took the direct connection.
+  bool goes_directly() {
+    constexpr uint32_t kPaddingWords = 1000;  // Far more than a handshake and a ping.
+    Message message = increment().chain(0);
+    for (uint32_t i = 0; i < kPaddingWords; ++i) message.write(2 * kWord, 0);
+    const size_t before = tap_.recorded().size();
+    caller_->send(kTarget, message);
+    ++count_;
+    EXPECT_TRUE(caller_->poll_until([&] { return caller_->replies(kTarget).size() == count_; }));
+    return tap_.recorded().size() - before > kPaddingWords * sizeof(uint64_t);
+  }
+
+  void await_going_directly() {
+    ASSERT_TRUE(caller_->poll_until([&] {
+      // Two more, so that the path changes while it owes replies.
+      for (int i = 0; i < 2; ++i, ++count_) {
+        caller_->poll_for(i == 0 ? 3 * kLightPause : 50 * kMicrosecond);
+        caller_->send(kTarget, increment());
+      }
+      return goes_directly();
+    }));
+  }
+
+  Wiretap tap_{rig_.endpoint(kTarget)};
+};
+
+TEST_F(RelayOnDemandTest, ALightClientGoesDirectlyUntilAnotherKeepsItsMachineBusy) {
+  await_going_directly();
+  Caller busy(rig_.connect_through(kEntry, kPolicy));
+  EXPECT_TRUE(caller_->poll_until([&] {
+    for (uint32_t i = 0; i < kFlood; ++i) busy.send(kEntry, Message().chain(0));
+    busy.poll_for(kLightPause);
+    return !goes_directly();
+  }));
+  await_going_directly();
+}
+
+TEST_F(RelayOnDemandTest, MessagesRunOnceAndInOrderWhileTheLoadComesAndGoes) {
+  constexpr int kFloods = 2;
+  for (int floods = 0; floods < kFloods; ++floods) {
+    await_going_directly();
+    const size_t before = tap_.recorded().size();
+    for (uint32_t i = 0; i < 10 * kFlood; ++i, ++count_) caller_->send(kTarget, increment());
+    ASSERT_TRUE(caller_->poll_until([&] { return caller_->replies(kTarget).size() == count_; }));
+    EXPECT_LT(tap_.recorded().size() - before, 10 * kFlood * increment().bytes().size());
+  }
+  for (uint64_t i = 0; i < count_; ++i) {
+    const Caller::Reply& reply = caller_->replies(kTarget)[i];
+    ASSERT_THAT(std::vector(reply.begin(), reply.begin() + 3), ElementsAre(i, kServed, i));
+  }
+  EXPECT_EQ(caller_->losses(kTarget) + caller_->breaks(kTarget), 0);
+}
+
+TEST_F(RelayOnDemandTest, DeadRelaysDoNotStopAClientThatBecomesBusy) {
+  await_going_directly();
+  for (const NodeId node : {kUsualVia, kOtherVia}) rig_.kill(node);
+  for (uint32_t i = 0; i < kFlood; ++i) caller_->send(kTarget, Message().chain(0));
+  ASSERT_TRUE(caller_->poll_until([&] {
+    caller_->send(kTarget, Message().chain(0));
+    caller_->poll_for(kMillisecond);
+    return caller_->losses(kTarget) != 0 || caller_->transport().try_another_path(kTarget);
+  }));
+  EXPECT_THAT(caller_->call(kTarget, Message().chain(0)), testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(caller_->breaks(kTarget), 0);
+}
+
+TEST(LoadGauge, ACallAtATimeStaysDirectOnAnyNetwork) {
+  for (const Nanos round_trip : {10 * kMicrosecond, 400 * kMicrosecond, 5 * kMillisecond}) {
+    relay::LoadMeter meter;
+    relay::LoadGauge gauge({});
+    gauge.set_round_trip(round_trip);
+    for (Nanos now = kSecond; now < 3 * kSecond; now += round_trip / 4) {
+      if (const auto count = gauge.count(now)) gauge.hear_load(meter.add(*count, now), now);
+      ASSERT_FALSE(gauge.should_relay());
+    }
+  }
+}
+
+TEST(LoadGauge, RelaysAboveTheBudgetAndUntilTheLoadHasStayedBelowHalfOfIt) {
+  relay::LoadGauge gauge({.least_budget = 1000, .calm_time = kSecond});
+  auto relays_at = [&, now = kSecond](uint64_t load) mutable {
+    gauge.hear_load(load, now += 600 * kMillisecond);
+    return gauge.should_relay();
+  };
+  EXPECT_FALSE(relays_at(900));
+  EXPECT_TRUE(relays_at(1100));
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(relays_at(600));
+  EXPECT_TRUE(relays_at(400));
+  EXPECT_FALSE(relays_at(400));
 }
 
 TEST(RelayWire, NoValueCrossesAnyHopInTheClear) {

@@ -119,9 +119,9 @@ std::unique_ptr<Transport> Rig::connect() const {
                                   : make_tcp_transport(settings_.cluster, settings_.secret)));
 }
 
-std::unique_ptr<Transport> Rig::connect_through(NodeId entry) const {
-  return introduce_nodes(must(
-      make_relayed_transport(settings_.cluster, settings_.secret, settings_.relay_columns, entry)));
+std::unique_ptr<Transport> Rig::connect_through(NodeId entry, const RelayPolicy& policy) const {
+  return introduce_nodes(must(make_relayed_transport(settings_.cluster, settings_.secret,
+                                                     settings_.relay_columns, entry, policy)));
 }
 
 std::unique_ptr<Transport> Rig::introduce_nodes(std::unique_ptr<Transport> transport) const {

@@ -80,7 +80,8 @@ class Rig {
   const std::string& segment() const { return segment_; }
   // Knows the nodes that have been started so far.
   std::unique_ptr<Transport> connect() const;
-  std::unique_ptr<Transport> connect_through(NodeId entry) const;
+  std::unique_ptr<Transport> connect_through(
+      NodeId entry, const RelayPolicy& policy = RelayPolicy::always()) const;
 
  private:
   struct Board {

@@ -200,7 +200,7 @@ class SplitCluster(Cluster):
             machine = self.machines[number % len(self.machines)]
             self.processes.append(Node(self, number, machine, self.new_address(machine)))
         self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", MEMORY_MIB,
-                     *relay_words(self.options))
+                     *relay_words(self.options), *(["--relay-always"] if self.options.relay_columns else []))
         for number in range(self.JANITORS):
             self.add("janitor", number, self.machines[-1 - number], self.command("janitor"))
 

@@ -46,6 +46,7 @@ struct RouteHeader {
     kEcho,       // Of a probe.
     kReturned,   // A request or a probe could go no further.
     kHeartbeat,  // From `origin` to its neighbour, to keep their link alive.
+    kLoad,       // Between a client and its entry, with one word: see load.h.
   };
 
   uint32_t generation = 0;   // Of the client's path to the target. Relays only echo it.

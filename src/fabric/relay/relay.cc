@@ -96,6 +96,7 @@ bool Relay::unpack(RelayLink& link) {
 
 bool Relay::accept(RelayLink& from, RouteHeader route, std::span<const std::byte> contents) {
   if (route.kind == RouteHeader::kHeartbeat) return from.neighbour == route.origin;
+  if (route.kind == RouteHeader::kLoad) return answer_report(from, route, contents);
   if (route.outbound()) {
     if (contents.size() > kMaxMessageBytes) return false;
     if (!from.neighbour) {
@@ -107,6 +108,16 @@ bool Relay::accept(RelayLink& from, RouteHeader route, std::span<const std::byte
     if (!from.neighbour) return false;
     send_back(route, contents);
   }
+  return true;
+}
+
+bool Relay::answer_report(RelayLink& client, const RouteHeader& route,
+                          std::span<const std::byte> report) {
+  uint64_t messages = 0;
+  if (client.neighbour || report.size() != sizeof messages) return false;
+  std::memcpy(&messages, report.data(), sizeof messages);
+  const uint64_t load = load_.add(static_cast<uint32_t>(messages), monotonic_now());
+  put(client, route, std::as_bytes(std::span(&load, 1)));
   return true;
 }
 

@@ -14,6 +14,7 @@
 
 #include "fabric/relay/connector.h"
 #include "fabric/relay/envelope.h"
+#include "fabric/relay/load.h"
 #include "fabric/tcp/server.h"
 
 namespace farlist::fabric::relay {
@@ -47,6 +48,8 @@ class Relay final : public tcp::Extension {
 
   bool unpack(RelayLink& link);
   bool accept(RelayLink& from, RouteHeader route, std::span<const std::byte> contents);
+  bool answer_report(RelayLink& client, const RouteHeader& route,
+                     std::span<const std::byte> report);
   void forward(RouteHeader route, std::span<const std::byte> contents);
   void send_back(const RouteHeader& route, std::span<const std::byte> contents);
   void serve(RouteHeader route, std::span<const std::byte> message);
@@ -70,6 +73,7 @@ class Relay final : public tcp::Extension {
   std::vector<uint64_t> reply_;
   std::unique_ptr<std::byte[]> scratch_;
   RefusalLog log_;
+  LoadMeter load_;
   uint64_t next_tag_;
   Nanos next_send_ = 0;
   Nanos next_check_ = 0;

@@ -1,5 +1,5 @@
-// A client's side of relaying (envelope.h). Messages go through the node on its own machine, the
-// *entry*, for as long as that works, and otherwise directly.
+// A client's side of relaying (envelope.h). While its machine is busy (load.h), messages go through
+// the node on that machine, the *entry*, for as long as that works. Otherwise they go directly.
 //
 // Z1: Only a direct connection can show a node to be silent or broken. After any failure on the
 //     path through relays the client uses that connection, so a faulty relay can neither block a
@@ -7,6 +7,8 @@
 // Z2: A node's answered messages ran in the order sent. So the path to it changes only once every
 //     message on the old path has been answered or given up. Giving up raises the path's
 //     generation, and replies of an earlier generation are ignored.
+// Z3: Messages leave relays that work only for a direct connection that has just answered a ping,
+//     so that none waits for a handshake.
 #include <array>
 #include <vector>
 
@@ -21,6 +23,9 @@ namespace relay {
 namespace {
 
 constexpr Nanos kProbePeriod = 100 * kMillisecond;
+// A client that has been going directly has timeouts to suit. For this long after a path has gone
+// over to the relays, silence on it does not count, and the client learns the longer round trip.
+constexpr Nanos kSettlingTime = 100 * kMillisecond;
 
 // The inner transport knows the entry twice: as a node, and under this number for envelopes.
 constexpr NodeId kEnvelopeLink = 0;
@@ -30,8 +35,8 @@ constexpr NodeId node_of(NodeId link) { return link - 1; }
 class RelayedTransport final : public Transport, private Receiver {
  public:
   RelayedTransport(std::unique_ptr<tcp::DirectTransport> inner, ClusterId cluster, Grid grid,
-                   NodeId entry)
-      : inner_(std::move(inner)), cluster_(cluster), grid_(grid), entry_(entry) {}
+                   NodeId entry, const RelayPolicy& policy)
+      : inner_(std::move(inner)), cluster_(cluster), grid_(grid), entry_(entry), gauge_(policy) {}
 
   void set_endpoint(NodeId node, const Peer& peer) override {
     const Identity wanted = peer.identity(cluster_, node);
@@ -40,29 +45,40 @@ class RelayedTransport final : public Transport, private Receiver {
     Path& path = path_to(node);
     const uint64_t before = std::exchange(path.fingerprint, wanted.fingerprint());
     if (before == 0 || before == path.fingerprint) return;
-    const bool held_any = !std::exchange(path.held, {}).empty();  // For the earlier process.
-    if (go_direct(node) || held_any) lost_.push_back(node);
+    if (give_up_relays(node)) lost_.push_back(node);  // They were for the earlier process.
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
-    Path& path = path_to(node);
-    if (path.state == Path::kRelayed) return send_relayed(node, message);
-    if (path.state == Path::kReturning) {
-      if (path.held.bytes().size() < kMaxBacklogBytes) path.held.push(message);
-      return;
+    const Nanos time = now();
+    if (const std::optional<uint64_t> count = gauge_.count(time)) {
+      post({.origin = entry_, .kind = RouteHeader::kLoad}, std::as_bytes(std::span(&*count, 1)));
     }
-    inner_->send(direct_link(node), message);
-    if (now() >= path.next_probe) probe(node);
+    Path& path = path_to(node);
+    const bool wants_relays = gauge_.should_relay();
+    if (path.state == Path::kDirect && wants_relays && !path.relays_failed) {
+      begin_change(node, Path::kToRelayed);
+    }
+    if (path.state == Path::kRelayed) {
+      send_relayed(node, message);
+      if (!wants_relays && time >= path.next_probe) ping(node);
+    } else if (path.state == Path::kDirect) {
+      send_direct(node, message);
+      if (wants_relays && time >= path.next_probe) probe(node);
+    } else if (path.held.bytes().size() < kMaxBacklogBytes) {
+      path.held.push(message);
+    }
   }
 
-  void flush() override { inner_->flush(); }
+  void flush() override {
+    std::erase_if(changing_, [&](NodeId node) { return finish_change(node); });
+    inner_->flush();
+  }
 
   void poll(Receiver& receiver) override {
     receiver_ = &receiver;
     inner_->poll(*this);
     for (const NodeId node : std::exchange(lost_, {})) receiver.on_lost(node);
-    std::erase_if(returning_, [&](NodeId node) { return try_return(node); });
-    inner_->flush();
+    flush();
   }
 
   void wait(Nanos limit) override {
@@ -70,14 +86,16 @@ class RelayedTransport final : public Transport, private Receiver {
   }
 
   bool try_another_path(NodeId node) override {
-    if (path_to(node).state != Path::kRelayed) return false;
-    go_direct(node);
+    if (!path_to(node).uses_relays()) return false;
+    give_up_relays(node);
     return true;
   }
 
   Nanos held_back_until(NodeId node) const override {
-    const bool relayed = node < paths_.size() && paths_[node].state == Path::kRelayed;
-    return inner_->held_back_until(relayed ? kEnvelopeLink : direct_link(node));
+    if (node >= paths_.size()) return 0;
+    const Path& path = paths_[node];
+    const NodeId link = path.uses_relays() ? kEnvelopeLink : direct_link(node);
+    return std::max(path.settled_at, inner_->held_back_until(link));
   }
 
   std::optional<Refusal> refusal(NodeId node) const override {
@@ -89,15 +107,24 @@ class RelayedTransport final : public Transport, private Receiver {
     enum State : uint8_t {
       kRelayed,
       kDirect,
-      kReturning,  // Relays work again. New messages are held until the direct ones are answered.
+      // In these two, new messages are held until those on the old path are answered (Z2).
+      kToRelayed,
+      kToDirect,
     };
 
+    bool uses_relays() const { return state == kRelayed || state == kToDirect; }
+
     State state = kRelayed;
+    bool relays_failed = false;  // They are not used again until a probe is echoed.
+    bool pinged = false;         // The next reply on the direct connection is to a ping.
     NodeId via = 0;
     uint32_t generation = 0;
-    uint32_t unanswered = 0;  // Of this generation.
+    uint32_t unanswered = 0;  // Envelopes of this generation.
     uint64_t fingerprint = 0;
-    Nanos next_probe = 0;
+    Nanos next_probe = 0;  // Or the next ping.
+    Nanos settled_at = 0;  // Silence counts from no earlier, because the path has changed.
+    Nanos timed_from = 0;  // When the message was sent that the next direct reply answers, or zero.
+    Nanos shortest_round_trip = 0;
     FrameQueue held;
   };
 
@@ -136,6 +163,32 @@ class RelayedTransport final : public Transport, private Receiver {
          message);
   }
 
+  void send_direct(NodeId node, std::span<const std::byte> message) {
+    if (node != entry_ && !inner_->awaits_reply(direct_link(node))) paths_[node].timed_from = now();
+    inner_->send(direct_link(node), message);
+  }
+
+  // The gauge gets the mean, over the other nodes, of the shortest round trip to each.
+  void time_reply(Path& path) {
+    const Nanos took = std::max<Nanos>(1, now() - std::exchange(path.timed_from, 0));
+    if (path.shortest_round_trip == 0) {
+      ++paths_timed_;
+    } else if (took >= path.shortest_round_trip) {
+      return;
+    }
+    sum_of_round_trips_ += took - std::exchange(path.shortest_round_trip, took);
+    gauge_.set_round_trip(sum_of_round_trips_ / paths_timed_);
+  }
+
+  // Asks whether the direct connection works (Z3).
+  void ping(NodeId node) {
+    Path& path = paths_[node];
+    path.next_probe = now() + kProbePeriod;
+    if (std::exchange(path.pinged, true)) return;
+    send_direct(node, std::as_bytes(std::span(&kEmptyMessage, 1)));
+  }
+
+  // Asks whether either way through the relays works.
   void probe(NodeId node) {
     Path& path = paths_[node];
     path.next_probe = now() + kProbePeriod;
@@ -150,52 +203,87 @@ class RelayedTransport final : public Transport, private Receiver {
     }
   }
 
-  // Returns whether any message was given up.
-  bool go_direct(NodeId node) {
+  // Goes directly from now on. Returns whether any message was given up.
+  bool give_up_relays(NodeId node) {
     Path& path = paths_[node];
     path.state = Path::kDirect;
+    path.relays_failed = true;
     ++path.generation;
-    return std::exchange(path.unanswered, 0) != 0;
+    const bool held_any = !std::exchange(path.held, {}).empty();
+    return std::exchange(path.unanswered, 0) != 0 || held_any;
   }
 
-  bool try_return(NodeId node) {
+  void begin_change(NodeId node, Path::State state) {
+    paths_[node].state = state;
+    changing_.push_back(node);
+  }
+
+  // Sends the held messages once the old path owes no reply. Returns false until then.
+  bool finish_change(NodeId node) {
     Path& path = paths_[node];
-    if (path.state != Path::kReturning) return true;
-    if (inner_->awaits_reply(direct_link(node))) return false;
-    path.state = Path::kRelayed;
-    for (; !path.held.empty(); path.held.pop()) send_relayed(node, *path.held.front());
+    if (path.state == Path::kToRelayed) {
+      if (inner_->awaits_reply(direct_link(node))) return false;
+      path.state = Path::kRelayed;
+      path.settled_at = now() + kSettlingTime;
+      for (; !path.held.empty(); path.held.pop()) send_relayed(node, *path.held.front());
+    } else if (path.state == Path::kToDirect) {
+      if (path.unanswered != 0) return false;
+      path.state = Path::kDirect;
+      path.settled_at = now();
+      for (; !path.held.empty(); path.held.pop()) send_direct(node, *path.held.front());
+    }
     return true;
   }
 
   void on_reply(NodeId link, std::span<const uint64_t> reply) override {
-    if (link != kEnvelopeLink) return receiver_->on_reply(node_of(link), reply);
-    const std::optional<RouteHeader> route = route_header_of(std::as_bytes(reply));
-    if (!route || route->target >= paths_.size()) return;
-    const NodeId node = route->target;
+    if (link != kEnvelopeLink) return on_direct_reply(node_of(link), reply);
+    if (const std::optional<RouteHeader> route = route_header_of(std::as_bytes(reply))) {
+      on_envelope(*route, reply.subspan(sizeof(RouteHeader) / sizeof(uint64_t)));
+    }
+  }
+
+  void on_direct_reply(NodeId node, std::span<const uint64_t> reply) {
     Path& path = paths_[node];
-    if (route->generation != path.generation) return;
-    if (route->kind == RouteHeader::kEcho && path.state == Path::kDirect) {
-      path.state = Path::kReturning;
-      path.via = route->via;
-      returning_.push_back(node);
-    } else if (path.state != Path::kRelayed || route->via != path.via) {
+    if (path.timed_from != 0) time_reply(path);
+    if (!std::exchange(path.pinged, false)) return receiver_->on_reply(node, reply);
+    if (path.state == Path::kRelayed && !gauge_.should_relay()) begin_change(node, Path::kToDirect);
+  }
+
+  void on_envelope(const RouteHeader& route, std::span<const uint64_t> contents) {
+    if (route.kind == RouteHeader::kLoad) {
+      if (!contents.empty()) gauge_.hear_load(contents[0], now());
+      return;
+    }
+    const NodeId node = route.target;
+    if (node >= paths_.size() || route.generation != paths_[node].generation) return;
+    Path& path = paths_[node];
+    if (route.kind == RouteHeader::kEcho && path.relays_failed) {
+      path.relays_failed = false;
+      path.via = route.via;
+      begin_change(node, Path::kToRelayed);
+    } else if (!path.uses_relays() || route.via != path.via) {
       return;  // Of a probe that no longer matters.
-    } else if (route->kind == RouteHeader::kReply) {
+    } else if (route.kind == RouteHeader::kReply) {
       --path.unanswered;
-      receiver_->on_reply(node, reply.subspan(sizeof(RouteHeader) / sizeof(uint64_t)));
-    } else if (route->kind == RouteHeader::kReturned && go_direct(node)) {
+      receiver_->on_reply(node, contents);
+    } else if (route.kind == RouteHeader::kReturned && give_up_relays(node)) {
       lost_.push_back(node);
     }
   }
 
   void on_broken(NodeId link) override {
-    if (link != kEnvelopeLink) {
-      paths_[node_of(link)].held = {};
-      return receiver_->on_broken(node_of(link));
+    if (link == kEnvelopeLink) {
+      for (size_t node = 0; node < paths_.size(); ++node) {
+        if (paths_[node].uses_relays() && give_up_relays(node)) lost_.push_back(node);
+      }
+      return;
     }
-    for (size_t node = 0; node < paths_.size(); ++node) {
-      if (paths_[node].state == Path::kRelayed && go_direct(node)) lost_.push_back(node);
-    }
+    Path& path = paths_[node_of(link)];
+    path.pinged = false;
+    path.timed_from = 0;
+    if (path.uses_relays()) return;  // The connection carried nothing but a ping.
+    path.held = {};
+    receiver_->on_broken(node_of(link));
   }
 
   const std::unique_ptr<tcp::DirectTransport> inner_;
@@ -203,7 +291,10 @@ class RelayedTransport final : public Transport, private Receiver {
   const Grid grid_;
   const NodeId entry_;
   std::vector<Path> paths_;  // By node.
-  std::vector<NodeId> returning_;
+  LoadGauge gauge_;
+  Nanos sum_of_round_trips_ = 0;
+  Nanos paths_timed_ = 0;
+  std::vector<NodeId> changing_;
   std::vector<NodeId> lost_;
   std::vector<std::byte> envelope_;
   Receiver* receiver_ = nullptr;  // During `poll`.
@@ -214,11 +305,11 @@ class RelayedTransport final : public Transport, private Receiver {
 
 Answer<std::unique_ptr<Transport>> make_relayed_transport(ClusterId cluster,
                                                           const std::string& secret, NodeId columns,
-                                                          NodeId entry) {
+                                                          NodeId entry, const RelayPolicy& policy) {
   auto inner = tcp::make_direct_transport(cluster, secret);
   FARLIST_TRY(inner);
   return std::make_unique<relay::RelayedTransport>(std::move(*inner), cluster, relay::Grid{columns},
-                                                   entry);
+                                                   entry, policy);
 }
 
 }  // namespace farlist::fabric
