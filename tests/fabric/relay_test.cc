@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "fabric/relay/load.h"
 #include "rig.h"
 #include "wiretap.h"
 

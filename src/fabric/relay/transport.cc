@@ -16,6 +16,7 @@
 #include "fabric/connect.h"
 #include "fabric/frames.h"
 #include "fabric/relay/envelope.h"
+#include "fabric/relay/load.h"
 #include "fabric/tcp/transport.h"
 
 namespace farlist::fabric {
