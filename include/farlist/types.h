@@ -107,6 +107,8 @@ struct Stats {
   uint64_t slots_swept = 0;  // Slots that others left behind and this client recovered.
   uint64_t page_splits = 0;
   uint64_t page_merges = 0;
+  uint64_t fans_laid = 0;  // Blocks of dummy nodes, which keep racing inserts apart.
+  uint64_t fans_lifted = 0;
 };
 
 struct Options {

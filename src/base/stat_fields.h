@@ -30,6 +30,8 @@ inline constexpr std::array kStatFields = {
     StatField{"slots_swept", &Stats::slots_swept},
     StatField{"page_splits", &Stats::page_splits},
     StatField{"page_merges", &Stats::page_merges},
+    StatField{"fans_laid", &Stats::fans_laid},
+    StatField{"fans_lifted", &Stats::fans_lifted},
 };
 static_assert(kStatFields.size() * sizeof(uint64_t) == sizeof(Stats), "a field has no name here");
 

@@ -30,15 +30,18 @@ Engine::Engine(std::unique_ptr<fabric::Transport> transport,
       eras_(memory_),
       slots_(memory_, eras_, settings.geometry.slots(), kLeastSlotBatch),
       pages_(memory_, eras_, settings.geometry.pages(), kLeastPageBatch),
+      fans_(memory_, eras_, settings.geometry.fans(), 1),
       locality_(memory_),
       tree_(memory_, pages_, locality_, settings.cache_bytes),
       index_(memory_, tree_),
       search_(memory_, index_),
       list_(memory_, eras_, search_),
-      calls_(memory_, slots_, locality_, index_, search_, list_),
+      lifter_(memory_, fans_, index_, list_),
+      paver_(memory_, fans_, index_, list_, lifter_),
+      calls_(memory_, slots_, locality_, index_, search_, list_, paver_),
       walker_(memory_, index_, search_, list_),
       catalogue_(memory_, slots_, calls_, walker_),
-      sweep_(memory_, eras_, slots_, index_, list_, calls_),
+      sweep_(memory_, eras_, slots_, index_, list_, calls_, lifter_),
       janitor_(memory_, eras_, slots_, sweep_, balancer_) {}
 
 Engine::~Engine() { scheduler_.drop_tasks(); }
@@ -64,6 +67,7 @@ Task<Result<void>> Engine::bootstrap() {
 Task<> Engine::settle() {
   while (scheduler_.background_tasks() != 0) co_await scheduler_.sleep(memory_.rtt().round_trip());
   co_await slots_.flush_retired();
+  co_await fans_.flush_retired();
   batcher_.send_all();
   co_await scheduler_.sleep(0);
 }

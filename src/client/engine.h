@@ -70,11 +70,14 @@ class Engine {
   Eras eras_;
   Allocator slots_;
   Allocator pages_;
+  Allocator fans_;
   Locality locality_;
   Tree tree_;
   Index index_;
   Search search_;
   HarrisList list_;
+  Lifter lifter_;
+  Paver paver_;
   Calls calls_;
   Walker walker_;
   Catalogue catalogue_;

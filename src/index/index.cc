@@ -65,6 +65,9 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   const Slot* const at_key = copy_of(seen, scan.hints[LeafScan::kAt].slot());
   const bool is_victim = at_key != nullptr && at_key->link.marked();
   const Hint victim = is_victim ? std::exchange(scan.hints[LeafScan::kAt], {}) : Hint();
+  std::unique_ptr<Fan> fan;
+  if (scan.fan() != LeafScan::kCandidates) [[unlikely]]
+    fan = add_stones(round, scan);
   for (const Hint& hint : scan.hints) {
     if (hint.bits != 0) seen.emplace_back().self = hint.slot();
   }
@@ -92,6 +95,10 @@ Task<> Index::propose(Attempt attempt, Query& query) {
     if (older != nullptr || kept++ != i) (older != nullptr ? *older : seen[kept - 1]) = seen[i];
   }
   seen.resize(kept);
+  if (fan) [[unlikely]] {
+    const bool has_stone = co_await take_stones(round, query, scan, *fan);
+    satisfied |= has_stone;
+  }
 
   // If this search is for the unlink of a marked entry, that entry's hint is erased now, unless the
   // entry lies in a run of marked ones. Without their hints, other searches could get past such a
@@ -106,6 +113,33 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   if (!scan.tied && (satisfied || exhausted)) co_return;
   const bool leaf_used_up = !scan.tied && scan.hints[LeafScan::kSecondBelow].bits == 0;
   co_await propose_widely(attempt, query, leaf_used_up ? scan.low : query.key);
+}
+
+// Adds to a round the reading of the key's stone and the next, in the fan that the scan has found.
+std::unique_ptr<Fan> Index::add_stones(Round& round, LeafScan& scan) {
+  const FanHint hint(scan.hints[scan.fan()]);
+  if (!could_be_stone(memory_, hint.first())) {
+    erase_cell(round.attempt(), scan.cell_ref(scan.fan()));
+    return nullptr;
+  }
+  const uint32_t own = std::min(hint.index_for(scan.key), Slices::kLast);
+  if (own != Slices::kLast) scan.next = hint.stone(own + 1);
+  auto fan = std::make_unique<Fan>(hint.first(), own, std::min(own + 2, Slices::kCount));
+  round.read_array(*fan);
+  return fan;
+}
+
+// Puts those stones into the read set. Gives whether the search can start from one.
+Task<bool> Index::take_stones(const Round& read, Query& query, const LeafScan& scan, Fan& fan) {
+  if (!FanHint(scan.hints[scan.fan()]).stands_for(fan, query.list)) {
+    erase_cell(read.attempt(), scan.cell_ref(scan.fan()));
+  }
+  if (!fan.is_linked_in(query.list) || fan.first < fan.owner().first_stone()) co_return false;
+  if (!fan.decided()) co_await finish_links(read, fan);
+  for (uint32_t i = fan.first; i < fan.end; ++i) put_in(query.seen, fan.stone(i));
+  const bool is_start = precedes(fan.stone(fan.first), query.key);
+  query.in_fan = is_start && fan.slices().covers(query.key);
+  co_return is_start;
 }
 
 // The cache was wrong or empty, so the leaf is found from the levels above.
@@ -179,6 +213,7 @@ Task<bool> Index::read_cells(Attempt attempt, Query& query, const Page& page, ui
 }
 
 bool Index::erase_if_dead(Attempt attempt, List list, const CellRef& hint, const Slot& slot) {
+  if (slot.self.is_stone()) return false;  // It is the hint of a fan, and nothing was read.
   const bool alive = slot.intact() && slot.claim.held() && slot.owner.list() == list &&
                      slot.owner.kind() == Owner::kEntry;
   if (!alive) erase_cell(attempt, hint);
@@ -201,19 +236,21 @@ void Index::remove_all(std::span<const Slot> entries) {
   }
 }
 
-Task<> Index::erase_hints(Attempt attempt, std::span<const Slot> entries) {
-  const List list = entries.front().owner.list();
-  for (Page leaf; !entries.empty();) {
-    const bool found = co_await tree_.fetch(attempt, list, 0, entries.front().key, leaf);
+Task<> Index::erase_hints(Attempt attempt, std::span<const Slot> nodes) {
+  for (Page leaf; !nodes.empty();) {
+    const List list = nodes.front().owner.list();
+    const bool found = co_await tree_.fetch(attempt, list, 0, nodes.front().key, leaf);
     if (!found) co_return;
     uint32_t left = 0;
     for_each_bit(leaf.occupied(), [&](uint32_t i) {
-      const bool unlinked = std::ranges::count(entries, leaf.hint(i).slot(), &Slot::self) != 0;
+      const Hint hint = leaf.hint(i);
+      const Pointer node = FanHint::is_one(hint) ? FanHint(hint).first() : hint.slot();
+      const bool unlinked = std::ranges::count(nodes, node, &Slot::self) != 0;
       if (unlinked) erase_cell(attempt, leaf.cell_ref(i));
       left += static_cast<uint32_t>(!unlinked);
     });
     if (!leaf.leftmost()) tree_.merge_if_sparse(list, 0, leaf.self, left);
-    while (!entries.empty() && entries.front().key <= leaf.high) entries = entries.subspan(1);
+    while (!nodes.empty() && nodes.front().key <= leaf.high) nodes = nodes.subspan(1);
   }
 }
 
@@ -240,6 +277,13 @@ bool Index::add(Era era, const Slot& entry, const Leaf& leaf, Contention content
     tree_.put_at(era, put, leaf);
   }
   return true;
+}
+
+void Index::add_fan(Era era, List list, const Held& block, const Slices& slices, uint32_t first) {
+  set_linked_bit(memory_, era, Urgency::kNow, block.pointer.address(memory_.geometry().fans()),
+                 Owner(list, Owner::kFan, block.claim), first);
+  tree_.put({list, 0, true, slices.key_of(first),
+             Cell::of(FanHint(block.pointer, slices, first).hint())});
 }
 
 void Index::restore(Era era, std::vector<Slot> entries) {

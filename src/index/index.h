@@ -6,8 +6,10 @@
 // and nothing else: an entry is proposed only if its own slot shows that it is in the list (H1).
 #pragma once
 
+#include <memory>
 #include <vector>
 
+#include "index/fan_hint.h"
 #include "index/leaf_scan.h"
 #include "index/read_set.h"
 #include "index/tree.h"
@@ -20,6 +22,7 @@ struct Query {
   List list;
   bool wants_pred = true;    // False if a live entry with the key will do by itself.
   bool erased_hint = false;  // Of a marked entry with the key, which was in the read set already.
+  bool in_fan = false;       // The key lies in a slice of a fan, where entries get no hints.
   Key key;
   NewEntry* entry = nullptr;  // If it is for an insert. Its steps then share the search's rounds.
   Leaf leaf;
@@ -50,6 +53,8 @@ class Index {
   bool add(Era era, const Slot& entry, const Leaf& leaf, Contention contention);
   // The same for entries that a search found without hints, if the client has time for it.
   void restore(Era era, std::vector<Slot> entries);
+  // Stores the hint of a fan that has just been linked, from the stone `first` on.
+  void add_fan(Era era, List list, const Held& block, const Slices& slices, uint32_t first);
   // Erases the hints of entries of one list that have been unlinked, given by rising key.
   void remove_all(std::span<const Slot> entries);
   // Tells the leaf which entry a search found next, if that lies beyond it.
@@ -58,6 +63,9 @@ class Index {
   // did.
   static bool erase_if_dead(Attempt attempt, List list, const CellRef& hint, const Slot& slot);
 
+  // Erases the hints of entries or fans of one list, given by rising key. A fan is given as its
+  // first linked stone.
+  Task<> erase_hints(Attempt attempt, std::span<const Slot> nodes);
   // Adds the erasing of a hint to a round. It was there if `found[0]` is the cell's first word.
   static void remove(Round& round, const CellRef& hint, std::span<uint64_t, 2> found);
 
@@ -69,9 +77,10 @@ class Index {
 
  private:
   Task<> scan_slowly(Attempt attempt, LeafScan& scan);
+  std::unique_ptr<Fan> add_stones(Round& round, LeafScan& scan);
+  Task<bool> take_stones(const Round& read, Query& query, const LeafScan& scan, Fan& fan);
   Task<> propose_widely(Attempt attempt, Query& query, Key key);
   Task<bool> read_cells(Attempt attempt, Query& query, const Page& page, uint64_t cells);
-  Task<> erase_hints(Attempt attempt, std::span<const Slot> entries);
   Task<> put_all(std::vector<Slot> entries);
 
   Memory& memory_;

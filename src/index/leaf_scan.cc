@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "index/fan_hint.h"
+
 namespace farlist {
 
 // Every update comes through here. So the two passes over all cells look only at the high words of
@@ -73,6 +75,7 @@ void LeafScan::choose(const PageWords& page, uint64_t near, KeyPrefix prefix) {
   const bool at_edge = above.bits == ~__uint128_t{0};
   const bool has_beyond = at_edge && page.high != Key::max();
   next = at_edge ? Pointer(has_beyond ? page.beyond.bits() : 0) : above.slot();
+  if (!at_edge && FanHint::is_one(above)) next = FanHint(above).first();
   leaf.beyond = next;
   leaf.edge = has_beyond ? high_word(prefix_of(page.high)) : ~uint64_t{0};
 }

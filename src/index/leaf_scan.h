@@ -41,6 +41,12 @@ struct LeafScan {
   static void scan_reply(void* self, std::span<const uint64_t> words) {
     static_cast<LeafScan*>(self)->scan(*reinterpret_cast<const PageWords*>(words.data()));
   }
+  // The nearest candidate that is the hint of a fan, or kCandidates.
+  size_t fan() const {
+    size_t candidate = 0;
+    while (candidate < kCandidates && !hints[candidate].slot().is_stone()) ++candidate;
+    return candidate;
+  }
   CellRef cell_ref(size_t candidate) const {
     return {leaf.page, 0, cells[candidate], Cell::of(hints[candidate])};
   }

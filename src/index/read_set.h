@@ -26,7 +26,7 @@ inline void put_in(ReadSet& seen, const Slot& slot) {
 
 // Whether a search for `key` can start from `slot`.
 inline bool precedes(const Slot& slot, const Key& key) {
-  return !slot.link.marked() && slot.key < key;
+  return !slot.link.marked() && slot.before(key);
 }
 
 // The last entry from which a search for `key` can start, or null.

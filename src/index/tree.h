@@ -76,9 +76,10 @@ class Tree {
  private:
   using Need = Allocator::Need;
 
-  struct Cut {
-    Key high;  // Of the lower part.
-    Page::Indexes moved;
+  // The contents of one new page of a split.
+  struct Part {
+    Key high;
+    std::vector<Cell> cells;
   };
 
   static Task<> read(Attempt attempt, Page& page);
@@ -97,13 +98,17 @@ class Tree {
   Task<bool> store(Attempt attempt, const Put& put, const Leaf& page, Cell before);
 
   Task<std::optional<Page>> new_page(Attempt attempt, List list, uint8_t level, Need need);
-  static Task<> write(Attempt attempt, const Page& page);
+  static Task<> write(Attempt attempt, std::span<const Page> pages);
   Task<bool> add_root(Attempt attempt, List list, uint8_t level, Need need);
   Task<> split_if_full(Attempt attempt, List list, uint8_t level, Key key);
-  Task<bool> split(Attempt attempt, const Page& page, Key key);
-  Task<bool> move_lower_part(Attempt attempt, const Page& page, Key key);
-  static Task<std::optional<Cut>> cut_leaf(Attempt attempt, const Page& page, Key key);
-  static Cut cut_branch(const Page& page, Key key);
+  Task<bool> split(Attempt attempt, const Page& page, Key key,
+                   std::span<const Slot>* entries = nullptr);
+  Task<bool> move_lower_parts(Attempt attempt, const Page& page, Key key,
+                              std::span<const Slot>* entries);
+  static Task<std::optional<Part>> cut_leaf(Attempt attempt, const Page& page, Key key);
+  static Task<std::optional<Part>> cut_past_fan(Attempt attempt, const Page& page, uint32_t cell);
+  static Part cut_branch(const Page& page, Key key);
+  static std::vector<Part> cut_at_entries(const Page& page, std::span<const Slot> entries);
   Task<> forward_strays(Attempt attempt, const Page& upper, const Page& lower);
   void add_to_parent(const Page& page);
 

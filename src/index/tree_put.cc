@@ -104,8 +104,17 @@ Task<> Tree::put_all(Attempt attempt, std::span<const Slot> entries) {
       if (!worth_another_try && need == Need::kOptional) co_return;
       continue;
     }
-    Page after = page;
     uint64_t occupied = page.occupied();
+    const auto lacks_hint = [&](const Slot& entry) {
+      return page.covers(entry.key) && !page.holds(Cell::of(entry));
+    };
+    if (page.count() + std::ranges::count_if(entries, lacks_hint) > page.capacity()) {
+      const size_t before = entries.size();
+      const bool changed = co_await split(attempt, page, key, &entries);
+      if (entries.size() != before) idle = -1;
+      if (changed) continue;
+    }
+    Page after = page;
     for (; !entries.empty() && page.covers(entries.front().key); entries = entries.subspan(1)) {
       key = entries.front().key;
       const Cell cell = Cell::of(entries.front());

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "index/fan_hint.h"
 #include "index/page_access.h"
 #include "index/tree.h"
 #include "index/tuning.h"
@@ -14,6 +15,12 @@ namespace {
 // level, so what lies below them will not grow, and can move to a page that is nearly full.
 size_t cut_position(size_t below_key, size_t cells) {
   return std::clamp(below_key, std::max<size_t>(1, cells / 4), std::max<size_t>(1, cells * 3 / 4));
+}
+
+std::vector<Cell> cells_of(const Page& page, const Page::Indexes& indexes) {
+  std::vector<Cell> cells;
+  for (const uint32_t index : indexes) cells.push_back(page.cell(index));
+  return cells;
 }
 
 }  // namespace
@@ -42,11 +49,13 @@ Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t lev
   co_return page;
 }
 
-Task<> Tree::write(Attempt attempt, const Page& page) {
-  FARLIST_CHECK(attempt.era() <= page.claim.era());  // E3
+Task<> Tree::write(Attempt attempt, std::span<const Page> pages) {
   Round round(attempt);
-  round.write(Page::word(page.self, Page::kLowWord), page.words().subspan(Page::kLowWord));
-  round.write_block(Page::word(page.self, 0), page.words().first(Slot::kClaimWord));
+  for (const Page& page : pages) {
+    FARLIST_CHECK(attempt.era() <= page.claim.era());  // E3
+    round.write(Page::word(page.self, Page::kLowWord), page.words().subspan(Page::kLowWord));
+    round.write_block(Page::word(page.self, 0), page.words().first(Slot::kClaimWord));
+  }
   co_await round.run();
 }
 
@@ -59,7 +68,7 @@ Task<bool> Tree::add_root(Attempt attempt, List list, uint8_t level, Need need) 
   if (!top) co_return false;
   if (level != 0) top->set(0, Cell::of(Child{Key::max(), root.page()}));
   const Attempt as_claimed = attempt.in_era(std::min(attempt.era(), top->claim.era()));
-  co_await write(as_claimed, *top);
+  co_await write(as_claimed, std::span(&*top, 1));
   const bool won = co_await replace_root(as_claimed, list, root, root.changed_to(top->self, level));
   if (won) {
     set_linked_bit(memory_, as_claimed.era(), Urgency::kSoon, Page::word(top->self, 0), top->owner);
@@ -81,49 +90,69 @@ Task<> Tree::split_if_full(Attempt attempt, List list, uint8_t level, Key key) {
                      [&](Chain&& chain) { chain.write(token.offset, 0); });
 }
 
-// True if the page has changed, by this split or by a rival's.
-Task<bool> Tree::split(Attempt attempt, const Page& page, Key key) {
+// Splits the page near `key`. Or, if `entries` are given, moves all up to the last of those into
+// new leaves, which get their hints too, and leaves in `entries` those that got none. True if the
+// page has changed, by this split or by a rival's.
+Task<bool> Tree::split(Attempt attempt, const Page& page, Key key, std::span<const Slot>* entries) {
   if (page.left.marked() || !reshaping_.insert(page.self.bits()).second) co_return false;
-  const Step<bool> changed = co_await attempt.run(move_lower_part(attempt, page, key));
+  const Step<bool> changed = co_await attempt.run(move_lower_parts(attempt, page, key, entries));
   reshaping_.erase(page.self.bits());
   if (!changed) co_await attempt.interrupt(changed.error());
   co_return *changed;
 }
 
-Task<bool> Tree::move_lower_part(Attempt attempt, const Page& page, Key key) {
-  std::optional<Cut> cut;
-  if (page.level() == 0) cut = co_await cut_leaf(attempt, page, key);
-  if (page.level() != 0) cut = cut_branch(page, key);
-  if (!cut || !page.covers(cut->high) || cut->high == page.high) co_return false;
-  std::optional<Page> lower =
-      co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
-  if (!lower) co_return false;
+Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
+                                  std::span<const Slot>* entries) {
+  std::vector<Part> parts;
+  if (entries != nullptr) parts = cut_at_entries(page, *entries);
+  if (parts.empty()) entries = nullptr;
+  std::optional<Part> only;
+  if (parts.empty() && page.level() == 0) only = co_await cut_leaf(attempt, page, key);
+  if (parts.empty() && page.level() != 0) only = cut_branch(page, key);
+  if (only && page.covers(only->high) && only->high != page.high) parts.push_back(*only);
 
-  lower->high = cut->high;
-  lower->set_left(Link(page.left.target()), page.low);
+  // Each new page leads to the one before it, so one CAS links them all.
+  std::vector<Page> lower;
   Page upper = page;
-  upper.set_left(page.left.pointing_to(lower->self), cut->high);
-  const uint64_t all = (uint64_t{1} << page.capacity()) - 1;
-  for_each_bit(all & ~page.occupied(), [&](uint32_t stray) { upper.set(stray, Cell()); });
-  uint32_t filled = 0;
-  for (const uint32_t index : cut->moved) {
-    if (!lower->holds(page.cell(index))) lower->set(filled++, page.cell(index));
-    upper.set(index, Cell());
+  Era era = attempt.era();
+  for (const Part& part : parts) {
+    std::optional<Page> made =
+        co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
+    if (!made) break;
+    made->high = part.high;
+    made->set_left(Link(upper.left.target()), upper.low);
+    upper.set_left(page.left.pointing_to(made->self), part.high);
+    for (uint32_t filled = 0; const Cell& cell : part.cells) {
+      if (!made->holds(cell)) made->set(filled++, cell);
+    }
+    era = std::min(era, made->claim.era());
+    lower.push_back(*made);
   }
-  const Attempt as_claimed = attempt.in_era(std::min(attempt.era(), lower->claim.era()));
-  co_await write(as_claimed, *lower);
+  if (lower.empty()) co_return false;
+  const uint64_t staying = upper.occupied();
+  for (uint32_t i = 0; i < page.capacity(); ++i) {
+    if ((staying >> i & 1) == 0 || lower.back().holds(page.cell(i))) upper.set(i, Cell());
+  }
+
+  const Attempt as_claimed = attempt.in_era(era);
+  co_await write(as_claimed, lower);
   Round round(as_claimed);
   const CasResult cas = co_await relink(round, page, upper);
-  if (cas.outcome == CasResult::kLost) pages_.retire(lower->held());
+  for (const Page& made : lower) {
+    if (cas.outcome == CasResult::kLost) pages_.retire(made.held());
+    if (cas.outcome != CasResult::kWon) continue;
+    ++memory_.stats().page_splits;
+    set_linked_bit(memory_, era, Urgency::kNow, Page::word(made.self, 0), made.owner);
+    add_to_parent(made);
+  }
   if (cas.outcome != CasResult::kWon) co_return true;
-
-  ++memory_.stats().page_splits;
-  set_linked_bit(memory_, round.era(), Urgency::kNow, Page::word(lower->self, 0), lower->owner);
-  add_to_parent(*lower);
+  while (entries != nullptr && !entries->empty() && entries->front().key <= upper.low) {
+    *entries = entries->subspan(1);
+  }
   change_cells(round, page, upper);
   read_page(round, upper);
   co_await round.run();
-  co_await forward_strays(as_claimed, upper, *lower);
+  co_await forward_strays(as_claimed, upper, lower.back());
   co_return true;
 }
 
@@ -144,21 +173,69 @@ Task<> Tree::forward_strays(Attempt attempt, const Page& upper, const Page& lowe
   co_await round.run();
 }
 
-Tree::Cut Tree::cut_branch(const Page& page, Key key) {
+Tree::Part Tree::cut_branch(const Page& page, Key key) {
   Page::Indexes cells = page.sorted();
   const auto below =
       std::ranges::count_if(cells, [&](auto i) { return page.child(i)->high < key; });
   cells.resize(cut_position(below, cells.size()));
-  return {page.child(cells.back())->high, cells};
+  return {page.child(cells.back())->high, cells_of(page, cells)};
+}
+
+// Deals a leaf's hints, and those of `entries`, out to new leaves. Each ends with one of the
+// entries, as only those have whole keys.
+std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const Slot> entries) {
+  std::vector<Part> parts;
+  const Page::Indexes cells = page.sorted();
+  auto next = cells.begin();
+  for (const Slot& entry : entries) {
+    if (entry.key >= page.high) break;
+    const auto beyond = std::find_if(next, cells.end(), [&](uint32_t i) {
+      return page.hint(i).prefix() > prefix_of(entry.key);
+    });
+    const size_t more = beyond - next + 1;
+    if (more > page.capacity()) break;
+    if (parts.empty() || parts.back().cells.size() + more > tuning::kHintsOfANewLeaf) {
+      if (parts.size() == tuning::kMostNewLeaves) break;
+      parts.emplace_back();
+    }
+    for (; next != beyond; ++next) parts.back().cells.push_back(page.cell(*next));
+    parts.back().cells.push_back(Cell::of(entry));
+    parts.back().high = entry.key;
+  }
+  return parts;
+}
+
+// A cut must not run through a fan, or the keys beyond it would not find the fan's hint.
+Task<std::optional<Tree::Part>> Tree::cut_past_fan(Attempt attempt, const Page& page,
+                                                   uint32_t cell) {
+  const FanHint hint(page.hint(cell));
+  const auto fan = std::make_unique<Fan>(hint.first(), 0, 1);
+  Round round(attempt);
+  if (could_be_stone(attempt.memory(), hint.first())) round.read_array(*fan);
+  co_await round.run();
+  if (!hint.stands_for(*fan, page.list())) {
+    erase_cell(attempt, page.cell_ref(cell));
+    co_return std::nullopt;
+  }
+  const Key end = fan->slices().end();
+  const Key high = std::min(page.high, key_at(end.price, offset_of(end) - 1));
+  Page::Indexes cells = page.sorted();
+  while (cells.back() != cell && page.hint(cells.back()).prefix() >= prefix_of(high)) {
+    cells.pop_back();
+  }
+  co_return Part{high, cells_of(page, cells)};
 }
 
 // A page's `high` is a whole key, which only the entries know. So this reads those at the cut: one,
 // unless prefixes are tied.
-Task<std::optional<Tree::Cut>> Tree::cut_leaf(Attempt attempt, const Page& page, Key key) {
+Task<std::optional<Tree::Part>> Tree::cut_leaf(Attempt attempt, const Page& page, Key key) {
   const Page::Indexes cells = page.sorted();
   const auto prefix = [&](uint32_t i) { return page.hint(i).prefix(); };
   const size_t below = std::ranges::lower_bound(cells, prefix_of(key), {}, prefix) - cells.begin();
   const size_t position = cut_position(below, cells.size());
+  if (FanHint::is_one(page.hint(cells[position - 1]))) {
+    co_return co_await cut_past_fan(attempt, page, cells[position - 1]);
+  }
   const auto tied = std::ranges::equal_range(cells, prefix(cells[position - 1]), {}, prefix);
 
   struct Candidate {
@@ -182,9 +259,9 @@ Task<std::optional<Tree::Cut>> Tree::cut_leaf(Attempt attempt, const Page& page,
 
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) { return candidate.slot.key; });
   candidates.resize((candidates.size() + 1) / 2);
-  Cut cut{candidates.back().slot.key, Page::Indexes(cells.begin(), tied.begin())};
-  for (const Candidate& candidate : candidates) cut.moved.push_back(candidate.index);
-  co_return cut;
+  Page::Indexes moved(cells.begin(), tied.begin());
+  for (const Candidate& candidate : candidates) moved.push_back(candidate.index);
+  co_return Part{candidates.back().slot.key, cells_of(page, moved)};
 }
 
 void Tree::add_to_parent(const Page& page) {

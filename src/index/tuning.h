@@ -16,6 +16,10 @@ constexpr uint32_t underused_at(uint8_t level) { return Page::capacity(level) / 
 // are, and keeps it.
 constexpr uint32_t kEntriesThatEarnAPage = most_after_merge(0);
 
+// When many hints come at once, new leaves are made for them.
+constexpr uint32_t kHintsOfANewLeaf = split_at(0) - 1;
+constexpr size_t kMostNewLeaves = 16;
+
 // A page costs as much as 16 slots, so a list gets its first after about this many inserts.
 constexpr uint64_t kInsertsBeforeIndex = 4;
 // A list whose root is no higher than this keeps its pages in the home of its head.

@@ -1,5 +1,7 @@
 #include "list/calls.h"
 
+#include "list/tuning.h"
+
 namespace farlist {
 
 // One attempt at an insert. docs/architecture.md follows it round trip by round trip.
@@ -22,6 +24,7 @@ Task<Result<Handle>> Calls::insert(Attempt attempt, List list, const Entry& entr
   NewEntry new_entry(own, locality_, list, entry, block);
   Position at(list, entry.key, Position::Goal::kGap);
   at.entry = &new_entry;
+  at.on_loss = [this](Attempt loser, Position& lost) { paver_.note_loss(loser, lost); };
 
   // Round trips 1 and 2, and then the CAS. `run` catches an interruption (mirror/attempt.h), so
   // that the slot can be given back.
@@ -92,6 +95,7 @@ Task<Result<bool>> Calls::was_linked(Attempt attempt, const Slot& entry) {
 // Starts what follows an insert in the background: the linked bit and a hint for `entry`, which has
 // just been linked at the position. Also remembers the insert, for a quick cancel (recent.h).
 void Calls::publish(Attempt attempt, Position& at, const Slot& entry) {
+  paver_.note_win(attempt, at, entry);
   const Slot* const next = at.copy_of(at.next());
   const bool met_rivals = at.hops != 0 || attempt.operation().cost.failed_cas != 0;
   Contention contention = Contention::kNone;
@@ -101,14 +105,19 @@ void Calls::publish(Attempt attempt, Position& at, const Slot& entry) {
   } else if (at.pred().claim.era() + 1 >= attempt.era()) {
     contention = Contention::kSome;
   }
-  const bool in_vacant_cell = index_.add(attempt.era(), entry, at.leaf, contention);
-  if (next != nullptr) index_.note_next(attempt, at.leaf, *next);
+  const bool needs_hint = !at.in_fan || at.hops >= tuning::kHopsInASliceWorthAHint;
+  const bool in_vacant_cell = needs_hint && index_.add(attempt.era(), entry, at.leaf, contention);
+  if (!needs_hint) {
+    set_linked_bit(memory_, attempt.era(), Urgency::kSoon, entry.address(), entry.owner);
+  }
+  if (next != nullptr && !at.in_fan) index_.note_next(attempt, at.leaf, *next);
   search_.end(attempt, at);
 
   if (attempt.era() != entry.claim.era() || is_catalogue(at.list)) return;
   RecentInsert& recent = recent_.add(at.list, entry.key, attempt.era());
   recent.list = at.list;
   recent.cell = at.leaf.vacant;
+  recent.hinted = needs_hint;
   recent.key = entry.key;
   recent.self = entry.self;
   recent.link = entry.link;

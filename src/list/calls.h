@@ -2,6 +2,7 @@
 // algorithm (harris.h) a position to start from, and afterwards tells the index and the unlinker.
 #pragma once
 
+#include "list/paver.h"
 #include "list/unlinker.h"
 
 namespace farlist {
@@ -9,13 +10,14 @@ namespace farlist {
 class Calls {
  public:
   Calls(Memory& memory, Allocator& slots, Locality& locality, Index& index, Search& search,
-        HarrisList& list)
+        HarrisList& list, Paver& paver)
       : memory_(memory),
         slots_(slots),
         locality_(locality),
         index_(index),
         search_(search),
         list_(list),
+        paver_(paver),
         unlinker_(memory, slots, index, search, list) {}
 
   // No chain that links the entry is newer than `latest`.
@@ -49,6 +51,7 @@ class Calls {
   Index& index_;
   Search& search_;
   HarrisList& list_;
+  Paver& paver_;
   RecentInserts recent_;
   uint32_t inserts_from_stock_ = 0;  // Still to come, since one found no slot near its leaf.
   Unlinker unlinker_;

@@ -16,9 +16,9 @@ Task<bool> HarrisList::find(Attempt attempt, Position& at) {
     }
     if (at.is_victim(*entry)) co_return at.stop_past_victim();
     if (!entry->link.marked()) {
-      if (entry->key >= at.key) co_return at.stop_at(current, entry);
+      if (!entry->before(at.key)) co_return at.stop_at(current, entry);
       at.set_pred(*entry);
-    } else if (entry->key > at.key && at.goal != Position::Goal::kFirstLive) {
+    } else if (entry->key > at.key) {
       co_return at.stop_at(current, entry);
     }
     // A marked entry is gone, though its link may lead to a replacement with its key (M5).
@@ -58,6 +58,7 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
     at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
     ++attempt.operation().cost.failed_cas;
+    if (at.on_loss) at.on_loss(attempt, at);
   }
 }
 

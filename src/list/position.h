@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "index/index.h"
@@ -11,16 +12,15 @@ namespace farlist {
 // `next`, and the copies of entries that led to them.
 //
 // I1: `pred` is the head, or was unmarked and in the list at some time during this attempt.
-// I2: `pred.key < key <= next.key`, and only marked entries lay between the two.
+// I2: `pred` lies before the key and `next` does not, and only marked nodes lay between the two.
 // I3: A marked link never changes. So while pred's link is the same, I2 still holds, and a CAS on
 //     that one word validates the whole position.
 class Position : public Query {
  public:
   // What the search is for, which decides where it may stop.
   enum class Goal : uint8_t {
-    kGap,        // Both neighbours. `next` may be marked if its key is greater.
-    kEntry,      // The entry with the key. If there is one, `pred` may be unknown.
-    kFirstLive,  // The first unmarked entry at or after the key.
+    kGap,    // Both neighbours. `next` may be marked if its key is greater.
+    kEntry,  // The entry with the key. If there is one, `pred` may be unknown.
   };
 
   Position(List list, const Key& key, Goal goal)
@@ -56,7 +56,7 @@ class Position : public Query {
   bool has_entry() {
     if (goal != Goal::kEntry) return false;
     const auto slot = std::ranges::find_if(seen, [&](const Slot& slot) {
-      return slot.key == key && !slot.link.marked() && slot.self != head_of(list);
+      return slot.key == key && !slot.link.marked() && slot.owner.kind() == Owner::kEntry;
     });
     return slot != seen.end() && stop_at(slot->self, slot);
   }
@@ -87,7 +87,8 @@ class Position : public Query {
   Held victim;
   Pointer past_victim;
 
-  std::vector<Slot> unhinted;  // Passed by hops, and in need of hints.
+  std::function<void(Attempt, Position&)> on_loss;  // Called when an insert has lost a CAS.
+  std::vector<Slot> unhinted;                       // Passed by hops, and in need of hints.
 
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};

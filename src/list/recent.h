@@ -16,14 +16,15 @@ namespace farlist {
 
 struct RecentInsert {
   List list;
-  uint32_t cell = 0;  // Of its hint.
+  uint8_t cell = 0;  // Of its hint.
+  bool hinted = true;
   Key key;
   Pointer self;
   Link link;
   Claim claim;
   Pointer pred;
   Link pred_link;
-  Pointer leaf;  // Of its hint, or null.
+  Pointer leaf;  // Of its hint, or null if that is not known.
 
   // The entry as it was inserted, but for its value.
   Slot entry() const {

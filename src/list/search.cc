@@ -57,30 +57,35 @@ Task<> Search::read_head(Attempt attempt, Position& at) {
   read_slot(round, head);
   if (at.entry != nullptr) at.entry->add_claim(round, at.home_for_entry());
   co_await round.run();
-  const bool is_head = head.owner.kind() == Owner::kHead && head.owner.list() == at.list;
-  if (!is_head && !is_catalogue(at.list)) co_await attempt.fail(Error::kNoSuchList);
-  if (!head.decided()) co_await finish_link(round, head);
-  index_.tree().note_root(at.list, Root(head.extra));
+  co_await take_head(round, at.list, head);
   head.key = Key::max();  // So that it is never chosen for its key.
   put_in(at.seen, head);
 }
 
-Task<Pointer> Search::fetch(Attempt attempt, Position& at, Pointer wanted) {
-  return at.hops == at.hops_until_seek ? seek_again(attempt, at, wanted) : hop(attempt, at, wanted);
+Task<> Search::take_head(const Round& read, List list, Slot& head) {
+  const bool is_head = head.owner.kind() == Owner::kHead && head.owner.list() == list;
+  if (!is_head && !is_catalogue(list)) co_await read.attempt().fail(Error::kNoSuchList);
+  if (!head.decided()) co_await finish_link(read, head);
+  index_.tree().note_root(list, Root(head.extra));
 }
 
-Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
+Task<Pointer> Search::fetch(Attempt attempt, Position& at, Pointer wanted) {
+  if (at.hops == at.hops_until_seek) return seek_again(attempt, at, wanted);
   if (at.seen.size() >= tuning::kLargestReadSet) {
     at.seen.assign(1, Slot(at.pred()));
     at.set_pred(at.seen[0]);
   }
+  return wanted.is_stone() ? enter_fan(attempt, at, wanted) : hop(attempt, at, wanted);
+}
+
+Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
   Slot& slot = at.seen.emplace_back();
   slot.self = to;
   Round round(attempt);
   read_slot(round, slot);
   // On its first hop an insert guesses that this entry will be its successor, and writes its own
   // link to it in the same round trip. A wrong guess costs only another write.
-  const bool first = at.hops++ == 0 && attempt.operation().cost.failed_cas == 0;
+  const bool first = at.hops++ == 0 && attempt.operation().cost.failed_cas == 0 && !at.in_fan;
   if (at.entry != nullptr && (first || !at.entry->written())) {
     at.entry->add_step(round, at.home_for_entry(), to);
   }
@@ -90,7 +95,7 @@ Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
   if (!slot.decided()) co_await finish_link(round, slot);
   ++memory_.stats().hops;
 
-  if (!slot.link.marked() && slot.key <= at.key &&
+  if (!slot.link.marked() && slot.key <= at.key && !at.in_fan &&
       (!at.leaf.indexed || index_.lacks_hint_for_long(slot))) {
     at.unhinted.push_back(slot);
     if (at.hops >= tuning::kHopsWorthAnIndex) attempt.operation().progress = at.pred().self.bits();
@@ -98,6 +103,36 @@ Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
       index_.restore(attempt.era(), std::exchange(at.unhinted, {}));
     }
   }
+  co_return to;
+}
+
+// Reads the stones from `to` on, which a link has led to. The search can go straight to the last
+// unmarked one before its key, since that is in the list too (S2).
+Task<Pointer> Search::enter_fan(Attempt attempt, Position& at, Pointer to) {
+  const auto fan = std::make_unique<Fan>(to, to.stone());
+  Round round(attempt);
+  round.read_array(*fan);
+  co_await round.run();
+  FARLIST_CHECK(fan->intact() && fan->owner().list() == at.list);
+  const uint32_t beyond = std::max(fan->first, fan->slices().count_up_to(at.key));
+  uint32_t start = beyond;
+  while (start > fan->first && fan->link(start - 1).marked()) --start;
+  const bool has_start = start > fan->first;
+
+  // Only the stones that the search may need are worth deciding.
+  fan->first = has_start ? start - 1 : start;
+  fan->end = std::min(beyond + 1, Slices::kCount);
+  if (!fan->decided()) co_await finish_links(round, *fan);
+  ++at.hops;
+  ++memory_.stats().hops;
+  if (beyond < fan->end) put_in(at.seen, fan->stone(beyond));
+  if (has_start) {
+    put_in(at.seen, fan->stone(fan->first));
+    at.set_pred(*at.copy_of(fan->pointer(fan->first)));
+    at.in_fan = start == beyond && fan->slices().covers(at.key);
+    to = at.pred().link.target();
+  }
+  while (fan->has(to) && to.stone() < beyond) to = fan->link(to.stone()).target();  // All marked.
   co_return to;
 }
 

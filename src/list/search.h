@@ -20,6 +20,9 @@ class Search {
   // Tells the index what the search has found missing in it.
   void end(Attempt attempt, Position& at);
 
+  // Checks a head that the last run of `read` fetched, and decides its link.
+  Task<> take_head(const Round& read, List list, Slot& head);
+
   // Whether this attempt may use the index. A damaged index can make a lookup take longer than an
   // attempt may last, whereas following links always makes progress. So once a few attempts have
   // been refused for their age, every second one does without the index.
@@ -29,6 +32,7 @@ class Search {
   Task<> begin_at_head(Attempt attempt, Position& at);
   Task<> read_head(Attempt attempt, Position& at);
   Task<Pointer> hop(Attempt attempt, Position& at, Pointer to);
+  Task<Pointer> enter_fan(Attempt attempt, Position& at, Pointer to);
   Task<Pointer> seek_again(Attempt attempt, Position& at, Pointer wanted);
 
   Memory& memory_;

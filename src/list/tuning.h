@@ -1,6 +1,7 @@
 // The numbers of src/list. They bear on speed alone.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/time.h"
@@ -21,6 +22,31 @@ constexpr size_t kLongestBacklog = 256;  // Victims, before cancels are answered
 constexpr Nanos kRoundTripsUntilStuck = 24;
 constexpr size_t kStuckRunsAtOnce = 8;
 constexpr Nanos kLongestUnlink = 2 * kSecond;
+
+// Laying fans. journal/stones.md
+constexpr uint32_t kRivalsWorthAFan = 3;  // Lost CASes and hops of one insert.
+constexpr Nanos kRoundTripsForAPace = 8;
+constexpr size_t kMostPaces = 16384;
+constexpr Nanos kFirstFanRoundTrips = 32;  // How far on in time the first fan reaches.
+constexpr Nanos kRoundTripsReady = 16;
+constexpr int kTriesToLinkFans = 3;
+constexpr double kInsertsInASlice = 0.4;
+// More fans are laid when the last will be reached this soon, and they last as long again.
+constexpr Nanos kLeadRoundTrips = 24;
+constexpr Nanos kLeastLead = 2 * kMillisecond;
+constexpr size_t kMostFansAtOnce = 16;
+constexpr Nanos kLongestFan = kSecond / 2;
+// The inserts have ebbed if there are fewer than this in so long.
+constexpr uint32_t kFewestInsertsWhileBusy = 4;
+constexpr Nanos kRoundTripsUntilEbb = 64;
+constexpr Nanos kLeastEbb = 2 * kMillisecond;
+constexpr Nanos longest_glance(Nanos round_trip) { return std::max(16 * round_trip, kMillisecond); }
+
+// Lifting fans.
+constexpr Nanos stillness(Nanos round_trip) { return std::max(8 * round_trip, 10 * kMillisecond); }
+constexpr int kMostLooksBeforeLifting = 8;
+constexpr uint32_t kDeepestSliceHinted = 6;  // Entries.
+constexpr uint32_t kHopsInASliceWorthAHint = 4;
 
 // Remembering inserts. journal/young-orders.md
 constexpr size_t kMostRecentInserts = 8192;

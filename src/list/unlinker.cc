@@ -9,7 +9,7 @@ namespace farlist {
 void Unlinker::unlink_later(const RecentInsert& insert, Link marked) {
   RecentInsert now = insert;
   now.link = marked;
-  if (!insert.leaf) return enqueue({now.entry(), now.claim.era()});
+  if (insert.hinted && !insert.leaf) return enqueue({now.entry(), now.claim.era()});
   memory_.scheduler().spawn_background(unlink_as_remembered(now));
 }
 
@@ -23,10 +23,11 @@ Task<> Unlinker::unlink_as_remembered(RecentInsert insert) {
   Slot pred{.self = insert.pred};
   pred.set_link(insert.pred_link);
   Round round(attempt);
-  Index::remove(round, hint, in_cell);
+  if (insert.hinted) Index::remove(round, hint, in_cell);
   const Link bypass = pred.link.pointing_to(insert.link.target());
   const Step<CasResult> cas = co_await attempt.run(list_.cas_link(round, pred, bypass));
-  if (cas && cas->outcome == CasResult::kWon && in_cell[0] == hint.cell.words[0]) {
+  const bool hint_is_gone = !insert.hinted || in_cell[0] == hint.cell.words[0];
+  if (cas && cas->outcome == CasResult::kWon && hint_is_gone) {
     slots_.retire({insert.self, insert.claim});  // I4
   } else {
     enqueue({insert.entry(), insert.claim.era()});
@@ -162,7 +163,7 @@ Task<Result<void>> Unlinker::try_unlink(Attempt attempt, Run& run, bool as_marke
     std::vector<Slot> unlinked;
     for (const Victim& victim : std::span(run.begin(), still_linked)) {
       slots_.retire(victim.slot.held());
-      if (run.size() > 1 || !at.erased_hint) unlinked.push_back(victim.slot);
+      if (run.size() > 1 || !(at.erased_hint || at.in_fan)) unlinked.push_back(victim.slot);
     }
     if (at.leaf.indexed) index_.remove_all(unlinked);
     run.erase(run.begin(), still_linked);

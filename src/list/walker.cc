@@ -10,12 +10,12 @@ namespace {
 constexpr size_t kMostLeaves = 96;
 constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;
 constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
-// Fewer entries than this are reached sooner by their links.
-constexpr size_t kLeastWorthHints = 3;
+constexpr size_t kFewEntriesInFan = Slices::kCount / 12;
+constexpr size_t kSpareFans = 3;
 constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
 constexpr int kGapRoundsBeforeHints = 5;
-constexpr size_t kMostToCatchUp = 400;
+constexpr size_t kMostToCatchUp = 4096;
 constexpr size_t kBatchWhenSlow = 64;  // For a client that did not finish within its era.
 constexpr size_t kMostSpareBuffers = 4;
 
@@ -35,93 +35,158 @@ Task<Result<std::optional<Key>>> Walker::scan(Attempt attempt, List list, Key fr
   if (spare_.empty()) spare_.push_back(std::make_unique<Copies>());
   std::unique_ptr<Copies> copies = std::move(spare_.back());
   spare_.pop_back();
+  copies->clear();
   copies->list = list;
-  copies->from = from;
+  copies->from = copies->reached = from;
   copies->limit = attempt.operation().expiries != 0 ? std::min(limit, kBatchWhenSlow) : limit;
 
   const size_t before = out.size();
   const Step<bool> list_ended = co_await attempt.run(read_batch(attempt, *copies, out));
+  std::optional<Key> next = copies->reached;
+  if (out.size() != before && out.back().key >= *next) next = out.back().key.successor();
   if (spare_.size() < kMostSpareBuffers) spare_.push_back(std::move(copies));
-  // If the attempt was interrupted after it had delivered entries, those are returned as a short
-  // batch.
-  if (!list_ended && out.size() == before) co_await attempt.interrupt(list_ended.error());
+  // If the attempt was interrupted after it had made headway, that is returned as a short batch.
+  if (!list_ended && next == from) co_await attempt.interrupt(list_ended.error());
   if (list_ended && *list_ended) co_return std::nullopt;
-  co_return out.back().key.successor();
+  co_return next;
+}
+
+void Walker::Copies::clear() {
+  hinted_until = Key::max();
+  all_hints = true;
+  head.reset();
+  leaves.clear();
+  slots.clear();
+  by_pointer.erase(by_pointer.begin(), by_pointer.end());  // Keeps its table.
+  targets.clear();
+  fans.clear();
+  fan_by_block.clear();
+  fans_followed = 0;
+  unhinted.clear();
 }
 
 Task<bool> Walker::read_batch(Attempt attempt, Copies& copies, std::vector<Entry>& out) {
-  copies.hinted_until = Key::max();
-  copies.leaves.clear();
-  copies.slots.clear();
-  copies.by_pointer.erase(copies.by_pointer.begin(), copies.by_pointer.end());  // Keeps its table.
-  copies.targets.clear();
-  copies.unhinted.clear();
-  if (copies.limit >= kLeastWorthHints && search_.may_use_index(attempt, copies.list)) {
-    copies.hinted_until = co_await read_by_hints(attempt, copies, copies.from, copies.limit);
+  if (search_.may_use_index(attempt, copies.list)) {
+    copies.needs_head = copies.from == Key::min();
+    if (copies.needs_head) copies.head = Slot{.self = head_of(copies.list)};
+    co_await read_by_hints(attempt, copies, copies.from, copies.limit);
   }
+  Pointer first;
+  if (copies.head) first = copies.head->link.target();
+  if (!copies.head) first = co_await find_first_node(attempt, copies);
 
-  Position at(copies.list, copies.from, Position::Goal::kFirstLive);
-  if (const Slot* start = last_before(copies.slots, copies.from)) at.seen.push_back(*start);
-  if (const Slot* next = first_from(copies.slots, copies.from)) at.seen.push_back(*next);
-  const Cursor& cursor = cursor_of(copies.list);
-  uint64_t& progress = attempt.operation().progress;
-  if (progress == 0 && cursor.key.successor() == copies.from) progress = cursor.slot.bits();
-  co_await list_.find(attempt, at);
-  search_.end(attempt, at);
-  if (at.next()) {
-    copies.by_pointer[at.next().bits()] = copies.slots.size();
-    copies.slots.push_back(*at.copy_of(at.next()));
-  }
-
-  const bool list_ended = co_await follow(attempt, copies, at.next(), out);
-  if (copies.unhinted.size() >= (copies.leaves.empty() ? kSpareHints : 1)) {
+  const bool list_ended = co_await follow(attempt, copies, first, out);
+  if (copies.all_hints && copies.unhinted.size() >= (copies.leaves.empty() ? kSpareHints : 1)) {
     index_.restore(attempt.era(), std::move(copies.unhinted));
   }
   co_return list_ended;
 }
 
-// Adds copies of about `limit` hinted entries from `from` on. Gives the key up to which they go.
-Task<Key> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_t limit) {
+// Searches for the first node that does not lie before the batch, starting from the copies.
+Task<Pointer> Walker::find_first_node(Attempt attempt, Copies& copies) {
+  Position at(copies.list, copies.from, Position::Goal::kGap);
+  if (const Slot* start = last_before(copies.slots, copies.from)) at.seen.push_back(*start);
+  if (const Slot* next = first_from(copies.slots, copies.from)) at.seen.push_back(*next);
+  for (const std::unique_ptr<Fan>& fan : copies.fans) {
+    const uint32_t beyond = fan->slices().count_up_to(copies.from);
+    if (beyond <= fan->owner().first_stone()) continue;
+    for (uint32_t i = beyond - 1; i < std::min(beyond + 1, Slices::kCount); ++i) {
+      at.seen.push_back(fan->stone(i));
+    }
+  }
+  const Cursor& cursor = cursor_of(copies.list);
+  uint64_t& progress = attempt.operation().progress;
+  if (progress == 0 && cursor.key.successor() == copies.from) progress = cursor.slot.bits();
+  co_await list_.find(attempt, at);
+  search_.end(attempt, at);
+  if (at.next() && !at.next().is_stone()) {
+    copies.by_pointer[at.next().bits()] = copies.slots.size();
+    copies.slots.push_back(*at.copy_of(at.next()));
+  }
+  co_return at.next();
+}
+
+// Adds copies of about `limit` hinted entries from `from` on, and of the fans among them.
+Task<> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_t limit) {
+  const bool begins_at_head = copies.needs_head;
   co_await read_leaves(attempt, copies, from, limit);
-  const Key hinted_until = choose_hints(copies, from, limit);
+  choose_hints(copies, from, limit);
 
   std::vector<Slot>& slots = copies.slots;
   const size_t first = slots.size();
   slots.resize(first + copies.sources.size());
-  for (size_t i = first; const Copies::Source& source : copies.sources)
+  for (size_t i = first; const Copies::Source& source : copies.sources) {
     slots[i++].self = source.slot;
+  }
+  std::vector<std::unique_ptr<Fan>> fans;
+  for (const Copies::Source& source : copies.fan_sources) {
+    if (could_be_stone(memory_, source.slot)) fans.push_back(std::make_unique<Fan>(source.slot));
+  }
+  // The first entry is often too young to have a hint, or has lost it to a cancel.
+  const Pointer unhinted = begins_at_head ? copies.head->link.target() : Pointer();
+  if (unhinted && !unhinted.is_stone() &&
+      std::ranges::count(copies.sources, unhinted, &Copies::Source::slot) == 0) {
+    slots.push_back({.self = unhinted});
+  }
   Round round(attempt);
   read_hinted(round, std::span(slots).subspan(first));
+  for (const std::unique_ptr<Fan>& fan : fans) round.read_array(*fan);
   co_await round.run();
 
   // A copy whose link is not decided is left out, and read again if a link leads to it.
   size_t kept = first;
-  for (size_t i = first; const Copies::Source& source : copies.sources) {
-    const Slot& slot = slots[i++];
-    if (!slot.is_linked_in(copies.list) || !slot.claim.held()) {
+  for (size_t i = first; i < slots.size(); ++i) {
+    const Slot& slot = slots[i];
+    const bool by_link = i - first == copies.sources.size();
+    if (!by_link && (!slot.is_linked_in(copies.list) || !slot.claim.held())) {
+      const Copies::Source& source = copies.sources[i - first];
       Index::erase_if_dead(attempt, copies.list, copies.leaves[source.leaf].cell_ref(source.cell),
                            slot);
-    } else if (slot.witnessed() && slot.decided() &&
+    } else if (slot.owner.kind() == Owner::kEntry && slot.witnessed() && slot.decided() &&
                copies.by_pointer.emplace(slot.self.bits(), kept).second) {
-      if (++kept != i) slots[kept - 1] = slot;
+      if (kept++ != i) slots[kept - 1] = slot;
     }
   }
   slots.resize(kept);
-  co_return hinted_until;
+
+  for (const Copies::Source& source : copies.fan_sources) {
+    const Page& leaf = copies.leaves[source.leaf];
+    const auto is_it = [&](const std::unique_ptr<Fan>& fan) {
+      return fan->has(source.slot) && FanHint(leaf.hint(source.cell)).stands_for(*fan, copies.list);
+    };
+    if (std::ranges::none_of(fans, is_it)) erase_cell(attempt, leaf.cell_ref(source.cell));
+  }
+  std::erase_if(fans, [&](const auto& fan) { return !fan->is_linked_in(copies.list); });
+  if (!fans.empty()) co_await keep_fans(round, copies, std::move(fans));
 }
 
-// One round trip for the branches, if the cache knows them, and one for all their leaves.
+// Decides the links of fans that the last run of `read` fetched, and adds them to the copies.
+Task<> Walker::keep_fans(const Round& read, Copies& copies,
+                         std::vector<std::unique_ptr<Fan>> fans) {
+  std::vector<WordArray*> arrays;
+  for (const std::unique_ptr<Fan>& fan : fans) arrays.push_back(fan.get());
+  co_await memory_.finish(read, arrays);
+  for (std::unique_ptr<Fan>& fan : fans) {
+    if (copies.fan_by_block.emplace(fan->pointer(0).block(), fan.get()).second) {
+      copies.fans.push_back(std::move(fan));
+    }
+  }
+}
+
+// One round trip for the branches, unless one leaf will do, and one for the leaves. If the batch
+// begins at the list's head, the latter reads that too.
 Task<> Walker::read_leaves(Attempt attempt, Copies& copies, Key first, size_t limit) {
   Tree& tree = index_.tree();
-  const auto is_one_leaf = [&] {
-    return tree.root(copies.list).page() && tree.root(copies.list).level() == 0;
-  };
+  const List list = copies.list;
+  const bool needs_head = std::exchange(copies.needs_head, false);
+  const bool is_short = limit < kFewHintsInLeaf;
+  const auto is_one_leaf = [&] { return tree.root(list).page() && tree.root(list).level() == 0; };
   std::vector<Page>& leaves = copies.leaves;
   leaves.clear();
-  const size_t wanted = std::min(kMostLeaves, 2 + limit / kFewHintsInLeaf);
+  const size_t wanted = is_short ? 0 : std::min(kMostLeaves, 2 + limit / kFewHintsInLeaf);
   for (std::optional<Key> from = first; from && leaves.size() < wanted && !is_one_leaf();) {
     const size_t branches = 1 + (wanted - leaves.size()) / kFewLeavesInBranch;
-    co_await tree.fetch_branches(attempt, copies.list, *from, branches, copies.branches);
+    co_await tree.fetch_branches(attempt, list, *from, branches, copies.branches);
     if (copies.branches.empty()) break;
     for (const Page& branch : copies.branches) {
       for (const uint32_t index : branch.sorted()) {
@@ -131,21 +196,26 @@ Task<> Walker::read_leaves(Attempt attempt, Copies& copies, Key first, size_t li
     }
     from = copies.branches.back().high.successor();
   }
-  if (leaves.empty() && is_one_leaf()) {
-    const bool found = co_await tree.fetch(attempt, copies.list, 0, first, leaves.emplace_back());
-    if (!found) leaves.clear();
-    co_return;
-  }
+  const bool guessed = leaves.empty() && (is_short || is_one_leaf());
+  if (guessed) leaves.emplace_back().self = tree.guess_leaf(list, first);
+
   Round round(attempt);
   for (Page& leaf : leaves) read_page(round, leaf);
+  if (needs_head) read_slot(round, *copies.head);
   co_await round.run();
+  if (needs_head) co_await search_.take_head(round, list, *copies.head);
+  if (!guessed || (leaves[0].serves(list, 0) && leaves[0].covers(first))) co_return;
+  bool found = !needs_head || tree.root(list).page();
+  if (found) found = co_await tree.descend_to(attempt, list, 0, first, leaves[0]);
+  if (!found) leaves.clear();
 }
 
-Key Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
+void Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
   std::vector<Copies::Source>& sources = copies.sources;
   sources.clear();
+  copies.fan_sources.clear();
   const KeyPrefix first = prefix_of(from);
-  Key hinted_until = Key::max();
+  copies.hinted_until = Key::max();
   size_t ahead = 0;
   for (size_t i = 0; i < copies.leaves.size(); ++i) {
     const Page& leaf = copies.leaves[i];
@@ -153,9 +223,14 @@ Key Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
     auto ungrouped = static_cast<ptrdiff_t>(sources.size());
     for_each_bit(leaf.occupied(), [&](uint32_t cell) {
       const Hint hint = leaf.hint(cell);
-      if (!copies.slots.empty() && copies.find(hint.slot()) != nullptr) return;
-      sources.push_back({hint.slot(), static_cast<uint16_t>(i), static_cast<uint8_t>(cell)});
-      ahead += static_cast<size_t>(hint.prefix() >= first);
+      const Copies::Source source{hint.slot(), static_cast<uint16_t>(i),
+                                  static_cast<uint8_t>(cell)};
+      if (FanHint::is_one(hint)) {
+        if (copies.fan_of(hint.slot()) == nullptr) copies.fan_sources.push_back(source);
+      } else if (copies.slots.empty() || copies.find(hint.slot()) == nullptr) {
+        sources.push_back(source);
+        ahead += static_cast<size_t>(hint.prefix() >= first);
+      }
     });
     // A leaf's entries are in few homes, and those of one home can share a chain.
     while (ungrouped < std::ssize(sources)) {
@@ -165,10 +240,32 @@ Key Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
       ungrouped =
           std::partition(sources.begin() + ungrouped, sources.end(), in_home) - sources.begin();
     }
-    hinted_until = leaf.high;
+    copies.hinted_until = leaf.high;
     if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
   }
-  return hinted_until;
+  if (limit < kFewHintsInLeaf) keep_nearest(copies, sources, from, limit + kSpareHints / 2);
+  if (limit < kFewHintsInLeaf && !sources.empty() && !copies.all_hints) {
+    const auto prefix = [&](const Copies::Source& source) {
+      return copies.leaves[source.leaf].hint(source.cell).prefix();
+    };
+    std::erase_if(copies.fan_sources,
+                  [&](const Copies::Source& fan) { return prefix(fan) > prefix(sources.back()); });
+  }
+  keep_nearest(copies, copies.fan_sources, from, kSpareFans + limit / kFewEntriesInFan);
+}
+
+// Keeps of `sources` the last before `from`, and the `most` that follow it.
+void Walker::keep_nearest(Copies& copies, std::vector<Copies::Source>& sources, const Key& from,
+                          size_t most) {
+  const auto prefix = [&](const Copies::Source& source) {
+    return copies.leaves[source.leaf].hint(source.cell).prefix();
+  };
+  std::ranges::sort(sources, {}, prefix);
+  const auto before = std::ranges::lower_bound(sources, prefix_of(from), {}, prefix);
+  if (before != sources.begin()) sources.erase(sources.begin(), before - 1);
+  if (sources.size() <= most) return;
+  sources.resize(most);
+  copies.all_hints = false;
 }
 
 const Slot* Walker::Copies::find(Pointer slot) const {
@@ -176,75 +273,122 @@ const Slot* Walker::Copies::find(Pointer slot) const {
   return found == by_pointer.end() ? nullptr : &slots[found->second];
 }
 
-const Slot* Walker::Copies::after(const Slot& slot) const {
+const Fan* Walker::Copies::fan_of(Pointer stone) const {
+  const auto found = fan_by_block.find(stone.block());
+  return found == fan_by_block.end() ? nullptr : found->second;
+}
+
+bool Walker::Copies::in_fan(const Key& key) const {
+  return std::ranges::any_of(fans, [&](const auto& fan) { return fan->slices().covers(key); });
+}
+
+const Slot* Walker::Copies::entry_at(Pointer& at) {
+  while (at.is_stone()) {
+    const Fan* const fan = fan_of(at);
+    if (fan == nullptr) return nullptr;
+    uint32_t passed = 0;
+    for (; fan->has(at); at = fan->link(passed).target()) passed = at.stone();
+    reached = std::max(reached, fan->slices().key_of(passed));
+  }
+  return find(at);
+}
+
+const Slot* Walker::Copies::after(const Slot& slot, Pointer& at) {
   constexpr size_t kSlotsAhead = 64;  // A leaf's entries are together, in no order.
   const size_t index = &slot - slots.data();
   if (index + kSlotsAhead < slots.size()) __builtin_prefetch(&slots[index + kSlotsAhead]);
   const bool known = index < targets.size() && targets[index] != kUnknown;
-  return known ? &slots[targets[index]] : find(slot.link.target());
+  return known ? &slots[targets[index]] : entry_at(at);
 }
 
-// `at` is the first entry to deliver.
+// `at` is the first node that does not lie before the batch.
 Task<bool> Walker::follow(Attempt attempt, Copies& copies, Pointer at, std::vector<Entry>& out) {
   size_t delivered = 0;
-  for (int gap_rounds = 0; at;) {
-    Pointer last;
-    for (const Slot* slot = copies.find(at); slot != nullptr && delivered != copies.limit;
-         slot = copies.after(*slot)) {
+  size_t to_catch_up = std::min(copies.limit, kMostToCatchUp / 16);
+  for (int gap_rounds = 0;;) {
+    const Slot* last = nullptr;
+    const Slot* passed = nullptr;
+    for (const Slot* slot = copies.entry_at(at); slot != nullptr; slot = copies.after(*slot, at)) {
+      passed = slot;
       at = slot->link.target();
       if (slot->link.marked()) continue;
       out.push_back({slot->key, slot->value});
-      last = slot->self;
-      ++delivered;
+      last = slot;
+      if (++delivered == copies.limit) break;
     }
-    if (!at) break;
-    const Key reached = out.back().key;
-    if (last) cursor_of(copies.list) = {reached, last};
-    if (delivered == copies.limit || reached >= copies.hinted_until) co_return false;
-    if (++gap_rounds > kMostGapRounds) co_return false;
-    if (gap_rounds % kGapRoundsBeforeHints == 0 && !copies.leaves.empty()) {
-      // Inserts can extend a busy price level faster than a walk follows links, so the walk asks
-      // the index again. A fresh hint leads to the level's last entry, whose link leads on to the
-      // next level.
-      const size_t limit = std::min(kMostToCatchUp, copies.limit - delivered);
-      co_await read_by_hints(attempt, copies, reached, limit);
+    if (passed != nullptr) copies.reached = std::max(copies.reached, passed->key);
+    if (last != nullptr) cursor_of(copies.list) = {last->key, last->self};
+    if (!at) co_return true;
+    if (delivered == copies.limit) co_return false;
+    ++gap_rounds;
+    const bool past_hints = copies.reached >= copies.hinted_until;
+    if (delivered != 0 && (past_hints || gap_rounds > kMostGapRounds)) co_return false;
+    if ((past_hints || gap_rounds % kGapRoundsBeforeHints == 0) && !copies.leaves.empty() &&
+        gap_rounds % 2 == 1) {
+      // Inserts can extend a price level, and cancels a run of marked entries, faster than a walk
+      // follows links. So it asks the index again, and each time for more.
+      to_catch_up = std::min(kMostToCatchUp, 4 * std::max(to_catch_up, kFewHintsInLeaf));
+      co_await read_by_hints(attempt, copies, copies.reached, to_catch_up);
     } else {
-      co_await fill_gaps(attempt, copies, at, reached);
+      co_await fill_gaps(attempt, copies, at, copies.limit - delivered);
     }
   }
-  co_return true;
 }
 
-// Reads `needed`, an entry that a link leads to and no hint did. The same round trip reads the
-// missing targets of the other links that the walk has yet to follow.
-Task<> Walker::fill_gaps(Attempt attempt, Copies& copies, Pointer needed, Key reached) {
+// Reads `needed`, a node that a link leads to and no hint did. The same round trip reads the
+// missing targets of other links that the walk has yet to follow: of all entries, and of enough
+// stones for `limit` more entries.
+Task<> Walker::fill_gaps(Attempt attempt, Copies& copies, Pointer needed, size_t limit) {
   std::vector<Slot>& slots = copies.slots;
   const size_t first = slots.size();
-  const auto want = [&](Pointer slot) {
-    const auto [entry, is_new] = copies.by_pointer.emplace(slot.bits(), slots.size());
-    if (is_new) slots.push_back({.self = slot});
+  std::vector<std::unique_ptr<Fan>> fans;
+  const auto want = [&](Pointer node) {
+    if (node != needed && (!node || memory_.homes().lost(node.home()))) return Copies::kUnknown;
+    if (node.is_stone()) {
+      const auto has_it = [&](const std::unique_ptr<Fan>& fan) { return fan->has(node); };
+      if (copies.fan_of(node) == nullptr && std::ranges::none_of(fans, has_it)) {
+        fans.push_back(std::make_unique<Fan>(node));
+      }
+      return Copies::kUnknown;
+    }
+    const auto [entry, is_new] = copies.by_pointer.emplace(node.bits(), slots.size());
+    if (is_new) slots.push_back({.self = node});
     return entry->second;
+  };
+  // If only a hint led to a marked node, it may have left the list long ago (I2).
+  const auto is_ahead = [&](Link link, const Key& key) {
+    return !link.marked() && key > copies.reached && key < copies.hinted_until;
   };
   want(needed);
   for (size_t i = copies.targets.size(); i < first; ++i) {
-    copies.targets.push_back(Copies::kUnknown);
     const Link link = slots[i].link;
-    if (link.marked()) continue;  // If only a hint led to it, it may have left long ago (I2).
-    if (slots[i].key <= reached || slots[i].key >= copies.hinted_until) continue;
-    if (!link.target() || memory_.homes().lost(link.target().home())) continue;
-    copies.targets.back() = want(link.target());
+    copies.targets.push_back(is_ahead(link, slots[i].key) ? want(link.target()) : Copies::kUnknown);
+  }
+  for (; copies.fans_followed < copies.fans.size(); ++copies.fans_followed) {
+    const Fan& fan = *copies.fans[copies.fans_followed];
+    for (uint32_t i = 0; i < Slices::kCount && slots.size() - first <= limit + kSpareHints; ++i) {
+      if (!fan.has(fan.link(i).target()) && is_ahead(fan.link(i), fan.slices().key_of(i))) {
+        want(fan.link(i).target());
+      }
+    }
+    if (slots.size() - first > limit + kSpareHints) break;
   }
 
   Round round(attempt);
   for (size_t i = first; i < slots.size(); ++i) read_slot(round, slots[i]);
+  for (const std::unique_ptr<Fan>& fan : fans) round.read_array(*fan);
   co_await round.run();
   ++memory_.stats().hops;
+  for (const std::unique_ptr<Fan>& fan : fans) {
+    FARLIST_CHECK(fan->intact() && fan->owner().list() == copies.list);
+  }
+  if (!fans.empty()) co_await keep_fans(round, copies, std::move(fans));
   for (size_t i = first; i < slots.size(); ++i) {
     Slot& slot = slots[i];
     FARLIST_CHECK(slot.intact() && slot.witnessed() && slot.owner.list() == copies.list);
     if (!slot.decided()) co_await finish_link(round, slot);
     if (!slot.link.marked() && slot.key <= copies.hinted_until &&
-        index_.lacks_hint_for_long(slot)) {
+        index_.lacks_hint_for_long(slot) && !copies.in_fan(slot.key)) {
       copies.unhinted.push_back(slot);
     }
   }

@@ -42,7 +42,12 @@ class Walker {
     List list;
     Key from;
     size_t limit = 0;
-    Key hinted_until;  // The hints that were read go no further.
+    // No entry that is still to be delivered has a lesser key. It is that of the last node passed.
+    Key reached;
+    Key hinted_until;          // The leaves that were read go no further.
+    bool all_hints = true;     // Whether every hint in them was followed.
+    std::optional<Slot> head;  // If the batch begins there.
+    bool needs_head = false;   // It has yet to be read.
     std::vector<Page> branches;
     std::vector<Page> leaves;
     std::vector<Source> sources;
@@ -51,10 +56,19 @@ class Walker {
     // For each slot whose link's target has been asked for: where that is among the slots, or
     // kUnknown. It is found while the table is in the cache, which it is not a round trip later.
     std::vector<uint32_t> targets;
+    std::vector<Source> fan_sources;
+    std::vector<std::unique_ptr<Fan>> fans;
+    absl::flat_hash_map<uint32_t, const Fan*> fan_by_block;
+    size_t fans_followed = 0;  // Those whose stones' targets have been asked for.
     std::vector<Slot> unhinted;
 
+    void clear();
     const Slot* find(Pointer slot) const;
-    const Slot* after(const Slot& slot) const;
+    const Fan* fan_of(Pointer stone) const;
+    bool in_fan(const Key& key) const;
+    // Moves `at` past the stones of which there are copies, and gives the copy of the entry there.
+    const Slot* entry_at(Pointer& at);
+    const Slot* after(const Slot& slot, Pointer& at);
   };
   // Where a batch ended: a hint for the next, which without an index would start from the head.
   struct Cursor {
@@ -66,10 +80,14 @@ class Walker {
   // These two give whether the list has ended.
   Task<bool> read_batch(Attempt attempt, Copies& copies, std::vector<Entry>& out);
   Task<bool> follow(Attempt attempt, Copies& copies, Pointer at, std::vector<Entry>& out);
-  Task<Key> read_by_hints(Attempt attempt, Copies& copies, Key from, size_t limit);
+  Task<Pointer> find_first_node(Attempt attempt, Copies& copies);
+  Task<> read_by_hints(Attempt attempt, Copies& copies, Key from, size_t limit);
   Task<> read_leaves(Attempt attempt, Copies& copies, Key first, size_t limit);
-  static Key choose_hints(Copies& copies, const Key& from, size_t limit);
-  Task<> fill_gaps(Attempt attempt, Copies& copies, Pointer needed, Key reached);
+  static void choose_hints(Copies& copies, const Key& from, size_t limit);
+  static void keep_nearest(Copies& copies, std::vector<Copies::Source>& sources, const Key& from,
+                           size_t most);
+  Task<> keep_fans(const Round& read, Copies& copies, std::vector<std::unique_ptr<Fan>> fans);
+  Task<> fill_gaps(Attempt attempt, Copies& copies, Pointer needed, size_t limit);
 
   Memory& memory_;
   Index& index_;

@@ -1,8 +1,10 @@
 // The layout of a region, and so of the home that it is a copy of.
 //
-//   | header 64 B | slots of 64 B, two thirds | hint pages of 1 KiB, the rest |
+//   | header 64 B | slots of 64 B, two thirds | fans of 1 KiB, a 32nd | hint pages of 1 KiB |
 //
-// The header takes the place of slot 0.
+// The header takes the place of slot 0. Fans and pages are the same size, but must not share
+// blocks: a page may be written to after it has been reused, which a hint survives and a link would
+// not.
 #pragma once
 
 #include <algorithm>
@@ -16,7 +18,7 @@ namespace farlist {
 
 // Raise it with any change to the words in a region, or to the rules by which clients change them.
 // Every client writes the layout, so a cluster refuses a program that has another version.
-constexpr uint32_t kLayoutVersion = 2;
+constexpr uint32_t kLayoutVersion = 3;
 
 // The clock by which memory is reclaimed: see slots/eras.h.
 using Era = uint64_t;
@@ -83,22 +85,25 @@ class Geometry {
   }
 
   explicit constexpr Geometry(uint32_t region_bytes)
-      : Geometry(region_bytes, region_bytes / kPageBytes / 3) {}
-  constexpr Geometry(uint32_t region_bytes, uint32_t pages)
-      : Geometry(region_bytes, pages, (region_bytes - pages * kPageBytes) / kSlotBytes - 2) {}
-  constexpr Geometry(uint32_t region_bytes, uint32_t pages, uint32_t slots)
+      : Geometry(region_bytes, region_bytes / kPageBytes / 3 - region_bytes / kPageBytes / 32,
+                 (region_bytes - region_bytes / kPageBytes / 3 * kPageBytes) / kSlotBytes - 2,
+                 region_bytes / kPageBytes / 32) {}
+  constexpr Geometry(uint32_t region_bytes, uint32_t pages, uint32_t slots, uint32_t fans = 0)
       : region_bytes_(region_bytes),
         slots_{kSlotBytes, kCatalogueSlot + 1, kCatalogueSlot + 1 + slots},
-        pages_{kPageBytes, region_bytes / kPageBytes - pages, region_bytes / kPageBytes} {}
+        pages_{kPageBytes, region_bytes / kPageBytes - pages, region_bytes / kPageBytes},
+        fans_{kPageBytes, pages_.first - fans, pages_.first} {}
 
   constexpr uint32_t region_bytes() const { return region_bytes_; }
   constexpr const BlockRange& slots() const { return slots_; }
   constexpr const BlockRange& pages() const { return pages_; }
+  constexpr const BlockRange& fans() const { return fans_; }
 
  private:
   uint32_t region_bytes_;
   BlockRange slots_;
   BlockRange pages_;
+  BlockRange fans_;
 };
 
 }  // namespace farlist

@@ -94,13 +94,15 @@ class Memory {
   // copy is then known to have. As this asks after every home, it also finds failures in idle ones.
   Task<Era> raise_min_eras(std::span<MinEras> homes, Era era);
 
-  // Versioned words. These three are in versioned.cc.
+  // Versioned words. These are in versioned.cc.
 
   // One round trip, which it shares with whatever is in `round`, and one more if rivals split the
   // copies. It is interrupted only if it has certainly not been done.
   Task<CasResult> cas(Round& round, VersionedCas request);
   // Makes a value decided that was seen, with its witness, in the last `run` of `read`.
   Task<> finish(const Round& read, Address address, uint64_t seen, Witness& witness);
+  // The same for all the words of some arrays, in shared round trips.
+  Task<> finish(const Round& read, std::span<WordArray* const> arrays);
   // Returns the word's value, after which no change that was half done before can take effect (M6).
   Task<uint64_t> settle(Attempt attempt, Address address);
 

@@ -43,6 +43,36 @@ void Round::read_each(Address address, uint32_t count, uint32_t stride, void* re
   on_primary(route, results).read_each(address.offset, count, stride);
 }
 
+void Round::read_array(WordArray& array) {
+  constexpr uint32_t kLast = WordArray::kHeaderWords - 1;
+  constexpr Results::Scanner kWhole = [](void* target, std::span<const uint64_t> words) {
+    auto& array = *static_cast<WordArray*>(target);
+    std::ranges::copy(words.first(kLast), array.header.begin());
+    std::copy(words.begin() + kLast, words.end() - 1, array.words.begin() + array.first);
+    array.header.back() = words.back();
+  };
+  constexpr Results::Scanner kWitnesses = [](void* target, std::span<const uint64_t> words) {
+    auto& array = *static_cast<WordArray*>(target);
+    std::copy(words.begin() + 1, words.end() - 1, array.witnesses.begin() + array.first);
+    array.witnessed_ends = {words.front(), words.back()};
+  };
+  const auto add_reads = [&](Chain&& chain, uint32_t header_words) {
+    chain.read(array.block.offset, header_words);
+    chain.read(array.address(array.first).offset, array.end - array.first);
+    chain.read(array.block.word(kLast).offset);
+  };
+  const Route route = this->route(array.block.home);
+  add_reads(batch_.add(hint_copy(route), era(), {&array, kWhole}), kLast);
+  add_reads(on_primary(route, {&array, kWitnesses}), 1);
+}
+
+void Round::offer(std::span<const CasRequest> requests) {
+  if (requests.empty()) return;
+  Chain chain = on_mirror(route(requests.front().address.home));
+  note_change(chain);
+  for (const CasRequest& cas : requests) chain.cas(cas.address.offset, cas.expected, cas.desired);
+}
+
 void Round::write(Address address, std::span<const uint64_t> words) {
   const Route route = this->route(address.home);
   on_mirror(route).write(address.offset, words);

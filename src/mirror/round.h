@@ -5,6 +5,7 @@
 #include "mirror/attempt.h"
 #include "mirror/homes.h"
 #include "mirror/version.h"
+#include "mirror/word_array.h"
 
 namespace farlist {
 
@@ -53,6 +54,7 @@ class [[nodiscard]] Round {
   // `kWords` words at its start, an `address()` and a `witness`.
   template <typename Block>
   void read_blocks(std::span<Block> blocks);
+  void read_array(WordArray& array);
   // Writes a block to both copies. Its first word goes last, so that a reader who finds that word
   // finds the others too.
   void write_block(Address address, std::span<const uint64_t> words) {
@@ -70,6 +72,10 @@ class [[nodiscard]] Round {
   void commit_and_write(const StagedCas& cas, uint32_t offset, std::span<const uint64_t> words) {
     write_block(cas.route_, offset, words, &cas);
   }
+
+  // The first step of CASes of versioned words in one home, for a caller that does not care who
+  // wins them. It learns the outcome by reading the words, and finishes them like anybody else's.
+  void offer(std::span<const CasRequest> requests);
 
   // *Hints* are words on which no answer depends, such as the index. They are read from one copy,
   // unchecked, and the other copy follows lazily, so that most of them outlive a failover.

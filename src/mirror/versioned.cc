@@ -167,6 +167,32 @@ Task<> Memory::finish(const Round& read, Address address, uint64_t seen, Witness
   witness.word = seen;
 }
 
+Task<> Memory::finish(const Round& read, std::span<WordArray* const> arrays) {
+  const Attempt attempt = read.attempt();
+  for (Round round(attempt);;) {
+    for (WordArray* const array : arrays) {
+      if (array->decided()) continue;
+      const HomeId home = array->block.home;
+      if (homes_.moved_since(home, read.news_before_)) co_await attempt.interrupt();  // M2
+      const Route route = homes_.route(home);
+      Chain chain = round.on_primary(route);
+      for (uint32_t i = array->first; i < array->end; ++i) {
+        if (array->decided(i)) continue;
+        chain.cas(array->address(i).offset, array->witnesses[i], array->words[i]);  // V2
+      }
+    }
+    if (round.batch_.size() == 0) co_return;
+    // If a read overtakes its CASes, they are only sent once more.
+    for (WordArray* const array : arrays) {
+      if (array->decided()) continue;
+      round.on_primary(homes_.route(array->block.home), &array->witnesses[array->first])
+          .read(array->address(array->first).offset, array->end - array->first);
+    }
+    co_await round.run();
+    ++stats().helps;
+  }
+}
+
 Task<uint64_t> Memory::settle(Attempt attempt, Address address) {
   const Route route = homes_.route(address.home);
   uint64_t on_mirror = 0;

@@ -68,7 +68,8 @@ Task<> Eras::guard_against_wrap(Attempt attempt, Pointer slot, Link next) {
     uint64_t note = 0;
     round.read(address, 1, &note);
     co_await round.run();
-    if (WrapGuard::Crossing::of(note) == crossing) co_return;  // A rival has seen to it.
+    // A rival may have seen to it already. The note does not tell the stones of one fan apart.
+    if (WrapGuard::Crossing::of(note) == crossing && !slot.is_stone()) co_return;
     const EraWord now = co_await read(attempt);
     if (round.min_era() <= WrapGuard::When::of(note)) {
       co_await advance(now, now.by_stand_in());

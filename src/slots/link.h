@@ -19,6 +19,10 @@ namespace farlist {
 // One use of one *block*, which is a slot or a page. Zero is null, since no block has index 0.
 //
 //   High to low: | home 14 | index 16 | low bits of the block's generation 10 |
+//
+// Or else one stone of a fan (fan.h). No slot or page has an index whose two highest bits are set.
+//
+//   High to low: | home 14 | ones 2 | index of the fan 14 | unused 3 | stone 7 |
 class Pointer {
  public:
   static constexpr unsigned kBits = 40;
@@ -31,6 +35,15 @@ class Pointer {
   static constexpr Pointer to_block(uint32_t block, uint64_t generation) {
     return Pointer(uint64_t{block} << 10 | Generation::put(generation));
   }
+
+  static constexpr Pointer to_stone(Pointer fan, uint32_t stone) {
+    return Pointer(Home::put(fan.home()) | Index::put(kFanIndexes | fan.index()) | stone);
+  }
+
+  constexpr bool is_stone() const { return index() >= kFanIndexes; }
+  // These two are for a stone. Its fan's generation is not known.
+  constexpr Pointer fan() const { return {home(), index() - kFanIndexes, 0}; }
+  constexpr uint32_t stone() const { return Stone::of(bits_); }
 
   constexpr HomeId home() const { return Home::of(bits_); }
   constexpr uint32_t index() const { return Index::of(bits_); }
@@ -49,6 +62,8 @@ class Pointer {
   using Home = Field<26, 14>;
   using Index = Field<10, 16>;
   using Generation = Field<0, FARLIST_GENERATION_BITS>;
+  using Stone = Field<0, 7>;
+  static constexpr uint32_t kFanIndexes = 0xc000;
 
   uint64_t bits_ = 0;
 };
@@ -96,6 +111,10 @@ static_assert(sizeof(Link) == 8, "a link changes in one remote CAS");
 template <>
 struct fmt::formatter<farlist::Pointer> : fmt::formatter<fmt::string_view> {
   auto format(farlist::Pointer pointer, fmt::format_context& context) const {
+    if (pointer.is_stone()) {
+      return fmt::format_to(context.out(), "{}:fan {}/{}", pointer.home(), pointer.fan().index(),
+                            pointer.stone());
+    }
     return fmt::format_to(context.out(), "{}:{}.{}", pointer.home(), pointer.index(),
                           pointer.generation());
   }

@@ -9,6 +9,7 @@
 #include <cstddef>
 
 #include "farlist/types.h"
+#include "mirror/word_array.h"
 #include "slots/link.h"
 
 namespace farlist {
@@ -63,11 +64,11 @@ class Claim {
 // validate itself: whatever a hint said, a slot with that bit and an unmarked link is in its list
 // (H1).
 //
-//   High to low: | list 30 | unused 9 | kind 8 | generation 16 | linked 1 |
+//   High to low: | list 30 | unused 2 | first stone 7 | kind 8 | generation 16 | linked 1 |
 class Owner {
  public:
   // The kind of a page is its level in the index.
-  enum Kind : uint8_t { kEntry = 0x80, kHead };
+  enum Kind : uint8_t { kEntry = 0x80, kHead, kFan };
 
   constexpr Owner() = default;
   explicit constexpr Owner(uint64_t word) : word_(word) {}
@@ -80,13 +81,19 @@ class Owner {
   constexpr bool written_under(Claim claim) const {
     return Generation::of(word_) == claim.generation();
   }
-  constexpr Owner as_linked() const { return Owner(word_ | Linked::put(1)); }
+  // Of a fan with its linked bit: the stone from which on it was linked.
+  constexpr uint32_t first_stone() const { return FirstStone::of(word_); }
+  constexpr Owner as_linked(uint32_t first_stone = 0) const {
+    return Owner((word_ & ~FirstStone::put(FirstStone::kMax)) | FirstStone::put(first_stone) |
+                 Linked::put(1));
+  }
   constexpr uint64_t word() const { return word_; }
 
   constexpr bool operator==(const Owner&) const = default;
 
  private:
   using ListId = Field<34, 30>;
+  using FirstStone = Field<25, 7>;
   using KindBits = Field<17, 8>;
   using Generation = Field<1, 16>;
   using Linked = Field<0, 1>;
@@ -111,6 +118,8 @@ constexpr Address slot_word(Pointer slot, uint32_t word) {
 //
 // The words are read in that order. A new user changes the claim before it writes and the owner
 // after, so if those two show one generation, all between them belongs to it.
+//
+// To a search, a stone (fan.h) is a Slot too: an entry that nobody ever finds.
 struct Slot {
   static constexpr uint32_t kOwnerWord = 0;
   static constexpr uint32_t kLinkWord = 1;
@@ -140,6 +149,10 @@ struct Slot {
   constexpr bool witnessed() const {
     return Owner(witness.identity).as_linked() == owner.as_linked();
   }
+  // Whether it lies before the entry with `other`, if there is one. A stone with that key does.
+  constexpr bool before(const Key& other) const {
+    return key < other || (self.is_stone() && key == other);
+  }
   constexpr bool decided() const { return witness.decides(link.word()); }
   constexpr bool settled() const { return witness.settles(link.word()); }
   // Records a decided value of the link.
@@ -156,6 +169,10 @@ static_assert(offsetof(Slot, link) == Slot::kLinkWord * kWordBytes);
 static_assert(offsetof(Slot, claim) == Slot::kClaimWord * kWordBytes);
 static_assert(Slot::kWords * kWordBytes == Geometry::kSlotBytes);
 
-constexpr Address link_of(Pointer slot) { return slot_word(slot, Slot::kLinkWord); }
+constexpr Address link_of(Pointer node) {
+  if (!node.is_stone()) return slot_word(node, Slot::kLinkWord);
+  return Address{node.home(), node.fan().index() * Geometry::kPageBytes}.word(
+      WordArray::kHeaderWords + node.stone());
+}
 
 }  // namespace farlist

@@ -47,9 +47,11 @@ inline std::span<const uint64_t> user_words(const Slot& slot) {
 }
 
 // Does not wait. Requires that the block was seen to be linked in `era`.
-inline void set_linked_bit(Memory& memory, Era era, Urgency urgency, Address block, Owner owner) {
+inline void set_linked_bit(Memory& memory, Era era, Urgency urgency, Address block, Owner owner,
+                           uint32_t first_stone = 0) {
+  const uint64_t word = owner.as_linked(first_stone).word();
   memory.post_hints(era, urgency, block.home,
-                    [&](Chain&& chain) { chain.write(block.offset, owner.as_linked().word()); });
+                    [&](Chain&& chain) { chain.write(block.offset, word); });
 }
 
 }  // namespace farlist

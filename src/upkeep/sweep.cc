@@ -10,6 +10,7 @@ constexpr size_t kMostWorkers = 32;
 constexpr size_t kCheckedAtOnce = 32;
 constexpr size_t kFewPages = 8;  // A home with no more than these in use is not short of them.
 constexpr Era kErasUntilQuiet = 2;
+constexpr Era kErasUntilFanIsLeft = 24;  // By then its paver has usually lifted it.
 constexpr int kExtraPausesWhenBusy = 3;
 
 uint64_t fingerprint(const Held& block) { return mix(block.claim.word()) ^ block.pointer.bits(); }
@@ -71,8 +72,10 @@ Task<> Sweep::visit(HomeId home) {
   }
 
   HomeState& state = homes_[home];
-  if (findings.slots.empty() && findings.pages.empty() && !findings.parked)
+  if (findings.slots.empty() && findings.pages.empty() && findings.fans.empty() &&
+      !findings.parked) {
     state.clean_below = safe_era;
+  }
   const std::vector<uint64_t> suspects = std::exchange(state.suspects, {});
   for (const auto& blocks : {&findings.slots, &findings.pages}) {
     for (const Held& block : *blocks) state.suspects.push_back(fingerprint(block));
@@ -85,6 +88,10 @@ Task<> Sweep::visit(HomeId home) {
 
   Group group(memory_.scheduler());
   for (const Held& page : findings.pages) group.spawn(check_page(page, Tree::Reclaim::kNone));
+  for (const Held& fan : findings.fans) {
+    if (fan.claim.era() + kErasUntilFanIsLeft >= safe_era) continue;  // Also I1.
+    group.spawn(lifter_.lift(std::vector{fan}));
+  }
   for (const Held& slot : findings.slots) {
     const auto check = [this, slot](Attempt attempt) { return check_slot(attempt, slot); };
     group.spawn(memory_.retry(memory_.begin(), check));
@@ -110,6 +117,7 @@ Task<> Sweep::inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findin
 // Where more than half are in use all are checked, and the underused ones are taken back. If the
 // whole cluster is running out, so are enough others, drawn at random, to leave a quarter free.
 Task<> Sweep::inspect_pages(Attempt attempt, HomeId home, Findings& findings) {
+  co_await inspect_fans(attempt, home, findings);
   const BlockRange& range = memory_.geometry().pages();
   const BlockScan scan = co_await BlockScan::take(attempt, home, range, BlockScan::kAsHints);
   co_await unpark(attempt, scan, range, findings);
@@ -135,6 +143,15 @@ Task<> Sweep::inspect_pages(Attempt attempt, HomeId home, Findings& findings) {
     if (group.size() >= kCheckedAtOnce) co_await group.join();
   }
   co_await group.join();
+}
+
+Task<> Sweep::inspect_fans(Attempt attempt, HomeId home, Findings& findings) {
+  const BlockRange& range = memory_.geometry().fans();
+  const BlockScan scan = co_await BlockScan::take(attempt, home, range, BlockScan::kClaims);
+  co_await unpark(attempt, scan, range, findings);
+  for (size_t i = 0; i < scan.size(); ++i) {
+    if (scan.block(i).claim.held()) findings.fans.push_back(scan.block(i));
+  }
 }
 
 // No attempt that saw a parked block in use is admitted anywhere once the safe era has passed its

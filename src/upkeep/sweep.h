@@ -17,8 +17,15 @@ namespace farlist {
 
 class Sweep {
  public:
-  Sweep(Memory& memory, Eras& eras, Allocator& slots, Index& index, HarrisList& list, Calls& calls)
-      : memory_(memory), eras_(eras), slots_(slots), index_(index), list_(list), calls_(calls) {}
+  Sweep(Memory& memory, Eras& eras, Allocator& slots, Index& index, HarrisList& list, Calls& calls,
+        Lifter& lifter)
+      : memory_(memory),
+        eras_(eras),
+        slots_(slots),
+        index_(index),
+        list_(list),
+        calls_(calls),
+        lifter_(lifter) {}
 
   // Visits every home that has changed since it was last found clean, or has pages to give
   // back, spread over about `duration`.
@@ -34,6 +41,7 @@ class Sweep {
   struct Findings {
     std::vector<Held> slots;  // Unaccounted for.
     std::vector<Held> pages;  // Likewise.
+    std::vector<Held> fans;   // All that are held, since none is meant to stay.
     bool parked = false;      // Some block is still parked.
   };
 
@@ -41,6 +49,7 @@ class Sweep {
   Task<> visit(HomeId home);
   Task<> inspect_slots(Attempt attempt, HomeId home, BlockRange run, Findings& findings);
   Task<> inspect_pages(Attempt attempt, HomeId home, Findings& findings);
+  Task<> inspect_fans(Attempt attempt, HomeId home, Findings& findings);
   Task<> unpark(Attempt attempt, const BlockScan& scan, BlockRange range, Findings& findings);
   Task<Step<void>> check_page(Held block, Tree::Reclaim reclaim);
   bool pages_are_running_out() const;
@@ -55,6 +64,7 @@ class Sweep {
   Index& index_;
   HarrisList& list_;
   Calls& calls_;
+  Lifter& lifter_;
   std::vector<HomeState> homes_;
   size_t live_pages_ = 0;  // The sum of the homes' figures.
 };

@@ -1,0 +1,192 @@
+#include "list/lifter.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "list/tuning.h"
+
+namespace farlist {
+
+Task<Result<void>> Lifter::lift(std::vector<Held> blocks) {
+  const auto body = [this, &blocks](Attempt attempt) { return try_lift(attempt, blocks); };
+  const Result<void> lifted = co_await memory_.retry(memory_.begin(), body);
+  co_return lifted;
+}
+
+Task<Result<void>> Lifter::try_lift(Attempt attempt, std::span<const Held> blocks) {
+  Fans fans = co_await read_linked(attempt, blocks);
+  const std::vector<Slot> entries = co_await read_entries(attempt, fans);
+  // Only the first attempt spends time on hints, so that a later one is short enough for its era.
+  if (std::exchange(attempt.operation().progress, 1) == 0)
+    co_await move_hints(attempt, fans, entries);
+  co_await mark_stones(attempt, fans);
+
+  // The entry before a run has usually just been read, and its unlink is then one round trip.
+  absl::flat_hash_map<uint64_t, const Slot*> by_target;
+  for (const Slot& entry : entries) by_target[entry.link.target().bits()] = &entry;
+  const std::vector<Run> runs = runs_of(fans);
+  std::optional<Interruption> failure;
+  Group group(memory_.scheduler());
+  for (const Run& run : runs) {
+    group.spawn(unlink(attempt.era(), run, by_target[run.first.self.bits()], failure));
+  }
+  co_await group.join();
+  if (failure) co_await attempt.interrupt(*failure);
+
+  for (const Linked& fan : fans) fans_.retire(fan.block);  // S3
+  memory_.stats().fans_lifted += fans.size();
+  co_return Result<void>();
+}
+
+// Reads the fans, and retires those that need no lifting.
+Task<Lifter::Fans> Lifter::read_linked(Attempt attempt, std::span<const Held> blocks) {
+  Fans all;
+  Round round(attempt);
+  for (const Held& block : blocks) {
+    all.push_back({block, Fan(Pointer::to_stone(block.pointer, 0))});
+    round.read_array(all.back().copy);
+  }
+  co_await round.run();
+
+  Fans linked;
+  for (Linked& fan : all) {
+    // If somebody has retired it already, this completes that, in case it is half done. What was
+    // not written on both copies was never linked.
+    bool needs_lifting = fan.copy.claim() == fan.block.claim && fan.copy.intact();
+    if (needs_lifting && !fan.copy.owner().linked()) {
+      needs_lifting = co_await was_linked(attempt, fan.copy);
+    }
+    if (!needs_lifting) {
+      fans_.retire(fan.block);
+      continue;
+    }
+    fan.safe = std::ranges::any_of(std::span(fan.copy.words).first(Slices::kCount),
+                                   [](uint64_t word) { return !Link(word).marked(); });
+    linked.push_back(fan);
+  }
+  co_await decide_links(round, linked);
+  co_return linked;
+}
+
+// For a fan without its linked bit. It was linked if its last stone is in the list or is marked.
+Task<bool> Lifter::was_linked(Attempt attempt, Fan& fan) {
+  Position at(fan.owner().list(), fan.slices().key_of(Slices::kLast), Position::Goal::kGap);
+  co_await list_.find_settled(attempt, at);  // E4
+  Fan last(fan.pointer(0), Slices::kLast);
+  Round round(attempt);
+  round.read_array(last);
+  co_await round.run();
+  if (last.claim() != fan.claim()) co_return false;
+  co_return at.pred().self == last.pointer(Slices::kLast) || last.link(Slices::kLast).marked();
+}
+
+Task<> Lifter::decide_links(const Round& read, Fans& fans) {
+  std::vector<WordArray*> arrays;
+  for (Linked& fan : fans) arrays.push_back(&fan.copy);
+  co_await memory_.finish(read, arrays);
+}
+
+// Gives the unmarked entries in the fans' slices, or at least the first few of each.
+Task<std::vector<Slot>> Lifter::read_entries(Attempt attempt, const Fans& fans) {
+  std::vector<Slot> entries;
+  std::vector<Slot> wanted;
+  const auto want = [&](Link link) {
+    const Pointer target = link.target();
+    if (!target || target.is_stone() || memory_.homes().lost(target.home())) return;
+    wanted.push_back({.self = target});
+  };
+  for (const Linked& fan : fans) {
+    for (uint32_t i = 0; i < Slices::kCount; ++i) {
+      if (!fan.copy.link(i).marked()) want(fan.copy.link(i));
+    }
+  }
+  Round round(attempt);
+  for (uint32_t depth = 0; !wanted.empty() && depth < tuning::kDeepestSliceHinted; ++depth) {
+    std::vector<Slot> read = std::exchange(wanted, {});
+    std::ranges::sort(read, {}, [](const Slot& slot) { return slot.self.bits(); });
+    read_hinted(round, read);
+    co_await round.run();
+    for (const Slot& slot : read) {
+      const bool beyond = slot.key >= fans.back().copy.slices().end();
+      if (slot.owner.kind() != Owner::kEntry || !slot.decided() || beyond) continue;
+      if (!slot.link.marked()) entries.push_back(slot);
+      want(slot.link);
+    }
+  }
+  co_return entries;
+}
+
+// Puts hints for the entries into the index, and takes those of the fans out.
+Task<> Lifter::move_hints(Attempt attempt, const Fans& fans, std::vector<Slot> entries) {
+  std::ranges::sort(entries, {}, &Slot::key);
+  co_await index_.tree().put_all(attempt, entries);
+  std::vector<Slot> firsts;
+  for (const Linked& fan : fans) firsts.push_back(fan.copy.stone(fan.copy.owner().first_stone()));
+  co_await index_.erase_hints(attempt, firsts);
+}
+
+// Marks every stone, even those before the first that was linked, which a lifter may not know (S3).
+// A mark that loses, to an insert or an unlink, is offered again.
+Task<> Lifter::mark_stones(Attempt attempt, Fans& fans) {
+  for (Round round(attempt);;) {
+    std::optional<Slot> crossing;  // A stone whose mark needs the guard against wrapping (E5).
+    bool all_marked = true;
+    for (const Linked& fan : fans) {
+      std::vector<CasRequest> marks;
+      for (uint32_t i = 0; i < Slices::kCount; ++i) {
+        const Link link = fan.copy.link(i);
+        if (link.marked()) continue;
+        all_marked = false;
+        const Link marked = link.pointing_to(link.target(), Link::kAnonymous);
+        if (Eras::begins_segment(marked)) {
+          crossing = fan.copy.stone(i);
+        } else {
+          marks.push_back({fan.copy.address(i), link.word(), marked.word()});
+        }
+      }
+      round.offer(marks);
+    }
+    if (all_marked) co_return;
+    if (crossing) {
+      const Link marked = crossing->link.pointing_to(crossing->link.target(), Link::kAnonymous);
+      std::ignore = co_await list_.cas_link(round, *crossing, marked);
+    }
+    for (Linked& fan : fans) {
+      if (fan.safe) round.read_array(fan.copy);
+    }
+    co_await round.run();
+    co_await decide_links(round, fans);
+  }
+}
+
+std::vector<Lifter::Run> Lifter::runs_of(const Fans& fans) {
+  std::vector<Run> runs;
+  for (const Linked& fan : fans) {
+    for (uint32_t i = fan.copy.owner().first_stone(); i < Slices::kCount; ++i) {
+      const Slot stone = fan.copy.stone(i);
+      if (runs.empty() || runs.back().last.link.target() != stone.self) runs.push_back({stone});
+      runs.back().last = stone;
+      runs.back().safe &= fan.safe;
+    }
+  }
+  return runs;
+}
+
+// An insert may have unlinked the first part of a run, but never the last part alone. So once a
+// search for the last stone passes no marked node, the whole run is gone.
+Task<> Lifter::unlink(Era era, const Run& run, const Slot* pred,
+                      std::optional<Interruption>& failure) {
+  Position at(run.last.owner.list(), run.last.key, Position::Goal::kGap);
+  if (pred != nullptr) at.seen.push_back(*pred);
+  if (run.safe) {
+    at.seen.push_back(run.first);
+    at.victim = run.first.held();
+    at.past_victim = run.last.link.target();
+  }
+  const auto body = [this, &at](Attempt attempt) { return list_.unlink(attempt, at); };
+  const Step<void> step = co_await memory_.try_once(Urgency::kNow, era, body);
+  if (!step) failure = step.error();
+}
+
+}  // namespace farlist

@@ -1,0 +1,56 @@
+// Takes fans (slots/fan.h) out of their list again, and frees them. Any number of clients may lift
+// one fan at once, and each may stop at any step: whoever laid a fan lifts it, and the sweep lifts
+// it if that client does not.
+//
+// The entries among the stones stay where they are. They have no hints, so they get those first.
+// Then every stone is marked, the runs of stones are unlinked, and the block is retired.
+#pragma once
+
+#include <deque>
+
+#include "list/harris.h"
+
+namespace farlist {
+
+class Lifter {
+ public:
+  Lifter(Memory& memory, Allocator& fans, Index& index, HarrisList& list)
+      : memory_(memory), fans_(fans), index_(index), list_(list) {}
+
+  // Lifts fans of one list, given by rising key. Requires of each that it was linked, or that it
+  // no longer can be (E4). What is not done by the deadline is left to the sweep.
+  Task<Result<void>> lift(std::vector<Held> blocks);
+
+ private:
+  // Stones that are marked, each of which leads to the next.
+  struct Run {
+    Slot first;
+    Slot last;
+    // Whether their fans are safe from reuse, so that the search may rely on the copies (S3).
+    bool safe = true;
+  };
+  // A fan that was linked, and is not retired yet.
+  struct Linked {
+    Held block;
+    Fan copy;
+    bool safe = false;
+  };
+  using Fans = std::deque<Linked>;
+
+  Task<Result<void>> try_lift(Attempt attempt, std::span<const Held> blocks);
+  Task<Fans> read_linked(Attempt attempt, std::span<const Held> blocks);
+  Task<bool> was_linked(Attempt attempt, Fan& fan);
+  Task<std::vector<Slot>> read_entries(Attempt attempt, const Fans& fans);
+  Task<> move_hints(Attempt attempt, const Fans& fans, std::vector<Slot> entries);
+  Task<> mark_stones(Attempt attempt, Fans& fans);
+  Task<> decide_links(const Round& read, Fans& fans);
+  static std::vector<Run> runs_of(const Fans& fans);
+  Task<> unlink(Era era, const Run& run, const Slot* pred, std::optional<Interruption>& failure);
+
+  Memory& memory_;
+  Allocator& fans_;
+  Index& index_;
+  HarrisList& list_;
+};
+
+}  // namespace farlist

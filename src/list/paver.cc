@@ -1,0 +1,295 @@
+#include "list/paver.h"
+
+#include <algorithm>
+
+#include "list/tuning.h"
+
+namespace farlist {
+namespace {
+
+// Whether the offsets of `fans` fans from `slices` on can be counted without overflow.
+bool fits_its_level(const Slices& slices, size_t fans) {
+  return ~offset_of(slices.base) >> slices.shift > fans * Slices::kCount;
+}
+
+// Whether the gap at the position reaches beyond `key`.
+bool has_room(Position& at, const Key& key) {
+  const Slot* const next = at.copy_of(at.next());
+  return !at.next() || (next != nullptr && next->key > key);
+}
+
+}  // namespace
+
+double Paver::measure_speed(List list, const Key& key) {
+  if (paces_.size() >= tuning::kMostPaces) paces_.clear();
+  const Nanos now = memory_.scheduler().now();
+  const auto [found, is_new] = paces_.try_emplace(list.id, Pace{offset_of(key), now});
+  Pace& pace = found->second;
+  const Nanos elapsed = now - pace.at;
+  if (elapsed < tuning::kRoundTripsForAPace * memory_.rtt().round_trip()) return pace.speed;
+  const bool advanced = offset_of(key) > pace.offset;
+  if (advanced) {
+    pace.speed = static_cast<double>(offset_of(key) - pace.offset) / static_cast<double>(elapsed);
+  }
+  if (!advanced || elapsed > kSecond) pace = {offset_of(key), now, pace.speed};
+  return pace.speed;
+}
+
+void Paver::note_loss(Attempt attempt, Position& at) {
+  if (is_catalogue(at.list) || fans_.range().size() == 0) return;
+  const double speed = measure_speed(at.list, at.key);
+  const uint32_t rivals = attempt.operation().cost.failed_cas + at.hops;
+  if (speed == 0 || rivals < tuning::kRivalsWorthAFan) return;
+
+  const uint64_t shift = Traffic::first_plan(speed, memory_.rtt().round_trip()).shift;
+  const Slices slices{key_at(at.key.price, offset_of(at.key) >> shift << shift), shift};
+  if (!fits_its_level(slices, 1) || !has_room(at, slices.key_of(Slices::kLast))) return;
+  const auto [site, is_new] = sites_.try_emplace(Level(at.list.id, at.key.price));
+  if (!is_new) return;
+  site->second.speed = speed;
+  memory_.scheduler().spawn_background(prepare(at.list, slices, at.next()));
+}
+
+// Writes a first fan, and keeps it ready for a while.
+Task<> Paver::prepare(List list, Slices slices, Pointer next) {
+  const Level level(list.id, slices.base.price);
+  const Era era = memory_.homes().era();
+  std::vector<Held> blocks;
+  co_await claim(era, blocks);
+  Stretch stretch{list};
+  Step<void> written = tl::unexpected(Interruption());
+  if (!blocks.empty()) {
+    stretch.fans.push_back({blocks.front(), slices});
+    const auto body = [&](Attempt attempt) { return write(attempt, stretch, next); };
+    written = co_await memory_.try_once(Urgency::kNow, era, body);
+  }
+  if (written) {
+    ++ready_;
+    sites_[level].ready = stretch;
+    co_await memory_.scheduler().sleep(tuning::kRoundTripsReady * memory_.rtt().round_trip());
+    const auto site = sites_.find(level);
+    const bool unused = site != sites_.end() && site->second.ready &&
+                        site->second.ready->fans.front().block.pointer == blocks.front().pointer;
+    if (!unused) co_return;
+    --ready_;
+  }
+  discard(stretch, stretch.fans.size());
+  sites_.erase(level);
+}
+
+void Paver::link_if_ready(Attempt attempt, Position& at, const Slot& entry) {
+  const auto site = sites_.find(Level(at.list.id, at.key.price));
+  if (site == sites_.end() || !site->second.ready) return;
+  std::optional<Stretch>& ready = site->second.ready;
+  const Slices& slices = ready->fans.front().slices;
+  if (slices.count_up_to(entry.key) > Slices::kCount * 3 / 4 || !has_room(at, ready->last_key())) {
+    return;
+  }
+  ReadSet neighbours{entry};
+  neighbours.back().set_link(entry.link);
+  if (at.next()) neighbours.push_back(*at.copy_of(at.next()));
+  const Era era = std::min(attempt.era(), ready->fans.front().block.claim.era());  // E3
+  --ready_;
+  memory_.scheduler().spawn_background(pave(*std::exchange(ready, {}), neighbours, era));
+}
+
+Task<> Paver::pave(Stretch first, ReadSet neighbours, Era era) {
+  const Level level(first.list.id, first.last_key().price);
+  Position at(first.list, first.last_key(), Position::Goal::kGap);
+  at.seen = neighbours;
+  const auto body = [&](Attempt attempt) { return link(attempt, first, at); };
+  const Step<bool> linked = co_await memory_.try_once(Urgency::kNow, era, body);
+  std::deque<Stretch> ahead;
+  if (linked == true) {
+    ahead.push_back(first);
+    co_await keep_ahead(ahead, sites_[level].speed);
+  } else {
+    discard(first, first.fans.size());
+  }
+  sites_.erase(level);
+  for (const Stretch& stretch : ahead)
+    memory_.scheduler().spawn_background(lift_when_still(stretch));
+}
+
+// The paver's loop. `ahead` holds the fans that the inserts have not passed yet.
+Task<> Paver::keep_ahead(std::deque<Stretch>& ahead, double speed) {
+  Scheduler& scheduler = memory_.scheduler();
+  const Laid& first = ahead.front().fans.front();
+  Traffic traffic(offset_of(first.slices.key_of(first.first)), speed, first.slices.shift,
+                  scheduler.now());
+  for (Nanos spare = 0;;) {
+    const Nanos round_trip = memory_.rtt().round_trip();
+    co_await scheduler.sleep(
+        std::clamp(spare / 2, 2 * round_trip, tuning::longest_glance(round_trip)));
+
+    std::vector<Laid*> fans;
+    std::vector<uint32_t> used_before;
+    for (Stretch& stretch : ahead) {
+      for (Laid& fan : stretch.fans) {
+        if (offset_of(fan.slices.end()) <= traffic.front()) continue;
+        fans.push_back(&fan);
+        used_before.push_back(fan.used);
+      }
+    }
+    const auto body = [&](Attempt attempt) { return look(attempt, fans); };
+    const Result<void> seen = co_await memory_.retry(memory_.begin(), body);
+    if (!seen) co_return;
+    for (size_t i = 0; i < fans.size(); ++i) {
+      if (fans[i]->used <= used_before[i]) continue;
+      traffic.note(fans[i]->used - used_before[i], fans[i]->slices, fans[i]->last_used,
+                   scheduler.now());
+    }
+    if (traffic.has_ebbed(scheduler.now(), round_trip)) co_return;
+    while (offset_of(ahead.front().last_key()) < traffic.front()) {
+      scheduler.spawn_background(lift_when_still(ahead.front()));
+      ahead.pop_front();
+    }
+
+    spare = traffic.time_to_spare(offset_of(ahead.back().last_key()), round_trip);
+    if (spare > 0) continue;
+    const bool extended = co_await extend(ahead, traffic.plan(scheduler.now(), round_trip));
+    if (!extended) co_return;
+  }
+}
+
+// Lays more fans behind the last. Gives whether it did.
+Task<bool> Paver::extend(std::deque<Stretch>& ahead, Plan plan) {
+  const Key end = ahead.back().fans.back().slices.end();
+  const Slices slices{key_at(end.price, offset_of(end) >> plan.shift << plan.shift), plan.shift};
+  if (!fits_its_level(slices, plan.fans)) co_return false;
+  Stretch stretch{ahead.back().list};
+  const auto body = [&](Attempt attempt) { return lay(attempt, stretch, slices, plan.fans); };
+  const Step<bool> laid = co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), body);
+  if (laid != true) discard(stretch, stretch.fans.size());
+  if (laid == true) ahead.push_back(stretch);
+  co_return laid == true;
+}
+
+Task<bool> Paver::lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans) {
+  // The blocks are claimed while the search finds the level's end.
+  std::vector<Held> blocks;
+  Group group(memory_.scheduler());
+  for (size_t i = 0; i < fans; ++i) group.spawn(claim(attempt.era(), blocks));
+  Position at(stretch.list, slices.key_of(fans * Slices::kCount - 1), Position::Goal::kGap);
+  const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
+  co_await group.join();
+  for (const Held& block : blocks) {
+    stretch.fans.push_back({block, slices});
+    slices.base = slices.end();
+  }
+  // A stone that far on is another paver's.
+  if (!found || blocks.empty() ||
+      (at.pred().self.is_stone() && at.pred().key > stretch.fans.front().slices.key_of(1))) {
+    co_return false;
+  }
+  co_return co_await link(attempt, stretch, at);
+}
+
+// Adds a block to `blocks`, unless the home that it draws has none to spare.
+Task<> Paver::claim(Era era, std::vector<Held>& blocks) {
+  const auto body = [this](Attempt attempt) {
+    return fans_.take_in(attempt, memory_.homes().draw_writable(), Allocator::Need::kRequired);
+  };
+  const Step<std::optional<Held>> block = co_await memory_.try_once(Urgency::kNow, era, body);
+  if (block && *block) blocks.push_back(**block);
+}
+
+Task<> Paver::write(Attempt attempt, Stretch& stretch, Pointer next) {
+  Round round(attempt);
+  Pointer after = next;
+  for (auto fan = stretch.fans.rbegin(); fan != stretch.fans.rend(); ++fan) {
+    Fan::write(round, fan->block, stretch.list, fan->slices, after);
+    if (stretch.written_next) break;  // Only the last fan has changed.
+    after = Pointer::to_stone(fan->block.pointer, 0);
+  }
+  co_await round.run();
+  stretch.written_next = next;
+}
+
+// Links the stones that lie beyond the last node before the position. Gives whether it did. If not,
+// or if it is interrupted, the fans that are still in the stretch were never linked.
+Task<bool> Paver::link(Attempt attempt, Stretch& stretch, Position& at) {
+  Round round(attempt);
+  for (int tries = 0; tries < tuning::kTriesToLinkFans; ++tries) {
+    co_await list_.find(attempt, at);
+    // S1: every stone that is linked lies strictly between the two neighbours.
+    const bool at_head = at.pred().self == head_of(at.list);
+    const Key after = at_head ? Key::min() : at.pred().key;
+    if (after >= stretch.last_key() || !has_room(at, stretch.last_key())) co_return false;
+    while (stretch.fans.front().slices.count_up_to(after) == Slices::kCount) discard(stretch, 1);
+    if (stretch.written_next != at.next()) co_await write(attempt, stretch, at.next());  // S2
+
+    Laid& front = stretch.fans.front();
+    front.first = front.slices.count_up_to(after);
+    const Link desired =
+        at.pred().link.pointing_to(Pointer::to_stone(front.block.pointer, front.first));
+    const CasResult cas = co_await list_.cas_link(round, at.pred(), desired);
+    if (cas.outcome == CasResult::kWon) {
+      for (const Laid& fan : stretch.fans) {
+        index_.add_fan(attempt.era(), stretch.list, fan.block, fan.slices, fan.first);
+      }
+      memory_.stats().fans_laid += stretch.fans.size();
+      co_return true;
+    }
+    if (cas.outcome != CasResult::kLost) {
+      stretch.fans.clear();  // They may be linked, so they are left to the sweep.
+      co_return false;
+    }
+    at.pred().set_link(Link(cas.found));
+  }
+  co_return false;
+}
+
+// Retires the first fans of a stretch, which were never linked.
+void Paver::discard(Stretch& stretch, size_t fans) {
+  for (const Laid& fan : std::span(stretch.fans).first(fans)) fans_.retire(fan.block);
+  stretch.fans.erase(stretch.fans.begin(), stretch.fans.begin() + static_cast<ptrdiff_t>(fans));
+}
+
+// Notes how the fans have been used. The last stone of each is not counted, since it also changes
+// when more fans are laid, or the next price level changes.
+Task<Result<void>> Paver::look(Attempt attempt, std::span<Laid* const> fans) {
+  constexpr Results::Scanner kCount = [](void* target, std::span<const uint64_t> words) {
+    Laid& fan = *static_cast<Laid*>(target);
+    fan.used = fan.changes = 0;
+    for (uint32_t i = 0; i < words.size(); ++i) {
+      const Link link(words[i]);
+      if (link.version() == 0 || link.marked()) continue;
+      ++fan.used;
+      fan.last_used = i;
+      fan.changes += link.version();
+    }
+  };
+  Round round(attempt);
+  for (Laid* const fan : fans) {
+    const Address first = link_of(Pointer::to_stone(fan->block.pointer, 0));
+    round.read_hints(first.home, {fan, kCount}).read(first.offset, Slices::kLast);
+  }
+  co_await round.run();
+  co_return Result<void>();
+}
+
+// Most orders are cancelled young. Those that go before their fan does never need a hint.
+Task<> Paver::lift_when_still(Stretch stretch) {
+  std::vector<Laid*> fans;
+  std::vector<Held> blocks;
+  for (Laid& fan : stretch.fans) {
+    fans.push_back(&fan);
+    blocks.push_back(fan.block);
+  }
+  const auto changes = [&] {
+    uint64_t sum = 0;
+    for (const Laid& fan : stretch.fans) sum += fan.changes;
+    return sum;
+  };
+  for (int i = 0; i < tuning::kMostLooksBeforeLifting; ++i) {
+    const uint64_t before = changes();
+    co_await memory_.scheduler().sleep(tuning::stillness(memory_.rtt().round_trip()));
+    const auto body = [&](Attempt attempt) { return look(attempt, fans); };
+    const Result<void> seen = co_await memory_.retry(memory_.begin(), body);
+    if (!seen || changes() <= before + before / 16) break;
+  }
+  std::ignore = co_await lifter_.lift(blocks);
+}
+
+}  // namespace farlist

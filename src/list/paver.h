@@ -1,0 +1,92 @@
+// Lays fans (slots/fan.h) where inserts race: at the end of a busy price level, over the times that
+// are about to come. It all happens in the background, and no call ever waits for it.
+//
+// 1. A client whose insert keeps losing there writes a private fan.
+// 2. If one of its inserts then wins the level's last link, it links the fan behind that entry. It
+//    cannot lose: it knows its own entry's link, which rivals need a round trip to read.
+// 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
+//    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
+//
+// Nobody relies on the paver. If it pauses, the inserts run off its last fan and race again, which
+// makes another client the paver. If it crashes, the sweep lifts its fans.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "list/lifter.h"
+#include "list/traffic.h"
+
+namespace farlist {
+
+class Paver {
+ public:
+  Paver(Memory& memory, Allocator& fans, Index& index, HarrisList& list, Lifter& lifter)
+      : memory_(memory), fans_(fans), index_(index), list_(list), lifter_(lifter) {}
+
+  // An insert has lost a CAS at its position.
+  void note_loss(Attempt attempt, Position& at);
+  // An insert has linked `entry` at its position.
+  void note_win(Attempt attempt, Position& at, const Slot& entry) {
+    if (ready_ != 0) [[unlikely]]
+      link_if_ready(attempt, at, entry);
+  }
+
+ private:
+  using Level = std::pair<uint32_t, int64_t>;  // A list and a price.
+
+  struct Laid {
+    Held block;
+    Slices slices;
+    uint32_t first = 0;  // The stone from which on it was linked.
+    uint32_t used = 0;   // How many stones had been changed, at the last look,
+    uint32_t last_used = 0;
+    uint64_t changes = 0;  // and how often.
+  };
+  // Fans that follow each other, and are linked by one CAS.
+  struct Stretch {
+    List list;
+    std::vector<Laid> fans;
+    std::optional<Pointer> written_next;  // Where the last stone leads, once they are written.
+
+    Key last_key() const { return fans.back().slices.key_of(Slices::kLast); }
+  };
+  // A level that this client paves, or is preparing to.
+  struct Site {
+    std::optional<Stretch> ready;  // Written, and waiting for a win.
+    double speed = 0;
+  };
+  // How fast the keys of this client's inserts into one list advance.
+  struct Pace {
+    Offset offset = 0;
+    Nanos at = 0;
+    double speed = 0;  // In offsets a nanosecond, or zero if it is not known yet.
+  };
+
+  double measure_speed(List list, const Key& key);
+  Task<> prepare(List list, Slices slices, Pointer next);
+  void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
+  Task<> pave(Stretch first, ReadSet neighbours, Era era);
+  Task<> keep_ahead(std::deque<Stretch>& ahead, double speed);
+  Task<bool> extend(std::deque<Stretch>& ahead, Plan plan);
+  Task<bool> lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans);
+  Task<> claim(Era era, std::vector<Held>& blocks);
+  Task<> write(Attempt attempt, Stretch& stretch, Pointer next);
+  Task<bool> link(Attempt attempt, Stretch& stretch, Position& at);
+  void discard(Stretch& stretch, size_t fans);
+  Task<Result<void>> look(Attempt attempt, std::span<Laid* const> fans);
+  Task<> lift_when_still(Stretch stretch);
+
+  Memory& memory_;
+  Allocator& fans_;
+  Index& index_;
+  HarrisList& list_;
+  Lifter& lifter_;
+  absl::node_hash_map<Level, Site> sites_;
+  size_t ready_ = 0;                           // How many of them are waiting for a win.
+  absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.
+};
+
+}  // namespace farlist

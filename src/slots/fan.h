@@ -1,0 +1,102 @@
+// Dummy nodes that keep rivals apart, as in the split-ordered lists of Shalev and Shavit (2006).
+//
+// A *stone* is a node of the list that holds no entry: just a link, and a key that follows from its
+// place. A *fan* is a block of stones whose keys are evenly spaced, each of which at first leads to
+// the next. They cut one gap of the list into *slices*, so that inserts which would all have raced
+// for one link each get their own. list/paver.h lays fans, and list/lifter.h takes them away.
+//
+//   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shift | 6 zero | 7 claim | 8 and on: stones |
+//
+// I1: A fan is linked by one CAS, from some stone on to its last. So if one stone was linked, every
+//     later one is in the list for as long as it is unmarked.
+// I2: A fan that was linked is retired only after all its stones have been marked. So an attempt
+//     that has seen one of them unmarked is safe from the fan's reuse, and a pointer to a stone
+//     needs no generation.
+#pragma once
+
+#include <algorithm>
+
+#include "mirror/memory.h"
+#include "slots/slot.h"
+
+// The simulator narrows fans, so that a few inserts use one up.
+#ifndef FARLIST_STONES
+#define FARLIST_STONES 120
+#endif
+
+namespace farlist {
+
+// A key's time and id as one number: its place in its price level.
+using Offset = __uint128_t;
+constexpr Offset offset_of(const Key& key) { return Offset{key.time} << 64 | key.id; }
+constexpr Key key_at(int64_t price, Offset offset) {
+  return {price, static_cast<uint64_t>(offset >> 64), static_cast<uint64_t>(offset)};
+}
+
+// The keys of a fan's stones. Each slice is 2^shift offsets wide.
+struct Slices {
+  static constexpr uint32_t kCount = FARLIST_STONES;
+  static constexpr uint32_t kLast = kCount - 1;
+  static constexpr uint64_t kGreatestShift = 112;
+  static_assert(kCount <= WordArray::kMostWords);
+
+  Key base;
+  uint64_t shift = 0;
+
+  constexpr Key key_of(uint32_t stone) const {
+    return key_at(base.price, offset_of(base) + (Offset{stone} << shift));
+  }
+  // The least key beyond the last slice.
+  constexpr Key end() const { return key_of(kCount); }
+  constexpr bool covers(const Key& key) const { return base <= key && key < end(); }
+  // How many stones have a key of at most `key`.
+  constexpr uint32_t count_up_to(const Key& key) const {
+    if (!covers(key)) return key < base ? 0 : kCount;
+    return 1 + static_cast<uint32_t>((offset_of(key) - offset_of(base)) >> shift);
+  }
+};
+
+// A copy of a fan, or of some adjacent stones of it.
+class Fan : public WordArray {
+ public:
+  // Of the fan that `stone` is in.
+  explicit Fan(Pointer stone, uint32_t first = 0, uint32_t end = Slices::kCount) : self_(stone) {
+    block = {stone.home(), stone.fan().index() * Geometry::kPageBytes};
+    this->first = first;
+    this->end = end;
+  }
+
+  // Adds the writing of a new fan to a round. Its last stone leads to `next`.
+  static void write(Round& round, const Held& block, List list, const Slices& slices, Pointer next);
+
+  Owner owner() const { return Owner(header[Slot::kOwnerWord]); }
+  Claim claim() const { return Claim(header[Slot::kClaimWord]); }
+  Slices slices() const {
+    return {{static_cast<int64_t>(header[2]), header[3], header[4]}, header[5]};
+  }
+  Pointer pointer(uint32_t stone) const { return Pointer::to_stone(self_, stone); }
+  bool has(Pointer stone) const { return stone.block() == self_.block(); }
+  Link link(uint32_t stone) const { return Link(words[stone]); }
+  // Requires that its link is decided.
+  Slot stone(uint32_t index) const;
+
+  // Whether all that was read belongs to one use of the block, as a fan.
+  bool intact() const;
+  // Whether a fan to which only a hint led is in `list`, and safe from reuse (I2). Its stones from
+  // `owner().first_stone()` on can then be used as if a link had led to them.
+  bool is_linked_in(List list) const;
+
+ private:
+  Pointer self_;
+};
+
+// Whether a pointer that may be anything is worth following.
+inline bool could_be_stone(Memory& memory, Pointer stone) {
+  return stone.is_stone() && memory.geometry().fans().has(stone.fan().index()) &&
+         memory.homes().worth_trying(stone.home());
+}
+
+// Decides the links of a fan that the last run of `read` fetched. Requires that it was linked.
+Task<> finish_links(const Round& read, Fan& fan);
+
+}  // namespace farlist
