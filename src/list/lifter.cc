@@ -9,30 +9,31 @@
 namespace farlist {
 
 Task<Result<void>> Lifter::lift(std::vector<Held> blocks) {
-  const auto body = [this, &blocks](Attempt attempt) { return try_lift(attempt, blocks); };
+  bool hints_are_due = true;
+  const auto body = [&](Attempt attempt) { return try_lift(attempt, blocks, hints_are_due); };
   const Result<void> lifted = co_await memory_.retry(memory_.begin(), body);
   co_return lifted;
 }
 
-Task<Result<void>> Lifter::try_lift(Attempt attempt, std::span<const Held> blocks) {
+Task<Result<void>> Lifter::try_lift(Attempt attempt, std::span<const Held> blocks,
+                                    bool& hints_are_due) {
   Fans fans = co_await read_linked(attempt, blocks);
   const std::vector<Slot> entries = co_await read_entries(attempt, fans);
-  // Only the first attempt spends time on hints, so that a later one is short enough for its era.
-  if (std::exchange(attempt.operation().progress, 1) == 0)
-    co_await move_hints(attempt, fans, entries);
+  // Only one attempt spends time on hints, so that a later one is short enough for its era.
+  if (std::exchange(hints_are_due, false)) co_await move_hints(attempt, fans, entries);
   co_await mark_stones(attempt, fans);
 
   // The entry before a run has usually just been read, and its unlink is then one round trip.
   absl::flat_hash_map<uint64_t, const Slot*> by_target;
   for (const Slot& entry : entries) by_target[entry.link.target().bits()] = &entry;
   const std::vector<Run> runs = runs_of(fans);
-  std::optional<Interruption> failure;
+  Result<void> unlinked;
   Group group(memory_.scheduler());
   for (const Run& run : runs) {
-    group.spawn(unlink(attempt.era(), run, by_target[run.first.self.bits()], failure));
+    group.spawn(unlink(attempt.era(), run, by_target[run.first.self.bits()], unlinked));
   }
   co_await group.join();
-  if (failure) co_await attempt.interrupt(*failure);
+  if (!unlinked) co_return unlinked;
 
   for (const Linked& fan : fans) fans_.retire(fan.block);  // S3
   memory_.stats().fans_lifted += fans.size();
@@ -71,6 +72,7 @@ Task<Lifter::Fans> Lifter::read_linked(Attempt attempt, std::span<const Held> bl
 
 // For a fan without its linked bit. It was linked if its last stone is in the list or is marked.
 Task<bool> Lifter::was_linked(Attempt attempt, Fan& fan) {
+  if (fan.link(Slices::kLast).marked()) co_return true;
   Position at(fan.owner().list(), fan.slices().key_of(Slices::kLast), Position::Goal::kGap);
   co_await list_.find_settled(attempt, at);  // E4
   Fan last(fan.pointer(0), Slices::kLast);
@@ -173,20 +175,31 @@ std::vector<Lifter::Run> Lifter::runs_of(const Fans& fans) {
   return runs;
 }
 
+// The copies serve only in `era`, in which they were read. Where hints are missing, the search for
+// a run may take many attempts, each of which goes on from where the last one stopped.
+Task<> Lifter::unlink(Era era, const Run& run, const Slot* pred, Result<void>& outcome) {
+  bool first = true;
+  const auto body = [&](Attempt attempt) {
+    if (!std::exchange(first, false)) return try_unlink(attempt, run, nullptr, false);
+    return try_unlink(attempt.in_era(era), run, pred, run.safe);
+  };
+  const Result<void> unlinked = co_await memory_.retry(memory_.begin(), body);
+  if (!unlinked) outcome = unlinked;
+}
+
 // An insert may have unlinked the first part of a run, but never the last part alone. So once a
 // search for the last stone passes no marked node, the whole run is gone.
-Task<> Lifter::unlink(Era era, const Run& run, const Slot* pred,
-                      std::optional<Interruption>& failure) {
+Task<Result<void>> Lifter::try_unlink(Attempt attempt, const Run& run, const Slot* pred,
+                                      bool safe) {
   Position at(run.last.owner.list(), run.last.key, Position::Goal::kGap);
   if (pred != nullptr) at.seen.push_back(*pred);
-  if (run.safe) {
+  if (safe) {
     at.seen.push_back(run.first);
     at.victim = run.first.held();
     at.past_victim = run.last.link.target();
   }
-  const auto body = [this, &at](Attempt attempt) { return list_.unlink(attempt, at); };
-  const Step<void> step = co_await memory_.try_once(Urgency::kNow, era, body);
-  if (!step) failure = step.error();
+  co_await list_.unlink(attempt, at);
+  co_return Result<void>();
 }
 
 }  // namespace farlist

@@ -37,7 +37,7 @@ class Lifter {
   };
   using Fans = std::deque<Linked>;
 
-  Task<Result<void>> try_lift(Attempt attempt, std::span<const Held> blocks);
+  Task<Result<void>> try_lift(Attempt attempt, std::span<const Held> blocks, bool& hints_are_due);
   Task<Fans> read_linked(Attempt attempt, std::span<const Held> blocks);
   Task<bool> was_linked(Attempt attempt, Fan& fan);
   Task<std::vector<Slot>> read_entries(Attempt attempt, const Fans& fans);
@@ -45,7 +45,8 @@ class Lifter {
   Task<> mark_stones(Attempt attempt, Fans& fans);
   Task<> decide_links(const Round& read, Fans& fans);
   static std::vector<Run> runs_of(const Fans& fans);
-  Task<> unlink(Era era, const Run& run, const Slot* pred, std::optional<Interruption>& failure);
+  Task<> unlink(Era era, const Run& run, const Slot* pred, Result<void>& outcome);
+  Task<Result<void>> try_unlink(Attempt attempt, const Run& run, const Slot* pred, bool safe);
 
   Memory& memory_;
   Allocator& fans_;

@@ -98,7 +98,8 @@ Task<Pointer> Search::hop(Attempt attempt, Position& at, Pointer to) {
   if (!slot.link.marked() && slot.key <= at.key && !at.in_fan &&
       (!at.leaf.indexed || index_.lacks_hint_for_long(slot))) {
     at.unhinted.push_back(slot);
-    if (at.hops >= tuning::kHopsWorthAnIndex) attempt.operation().progress = at.pred().self.bits();
+    const Pointer reached = at.pred().self.is_stone() ? to : at.pred().self;
+    if (at.hops >= tuning::kHopsWorthAnIndex) attempt.operation().progress = reached.bits();
     if (at.unhinted.size() == tuning::kHintsRestoredAtOnce) {
       index_.restore(attempt.era(), std::exchange(at.unhinted, {}));
     }
@@ -125,14 +126,12 @@ Task<Pointer> Search::enter_fan(Attempt attempt, Position& at, Pointer to) {
   if (!fan->decided()) co_await finish_links(round, *fan);
   ++at.hops;
   ++memory_.stats().hops;
-  if (beyond < fan->end) put_in(at.seen, fan->stone(beyond));
+  for (uint32_t i = fan->first; i < fan->end; ++i) put_in(at.seen, fan->stone(i));
   if (has_start) {
-    put_in(at.seen, fan->stone(fan->first));
     at.set_pred(*at.copy_of(fan->pointer(fan->first)));
     at.in_fan = start == beyond && fan->slices().covers(at.key);
     to = at.pred().link.target();
   }
-  while (fan->has(to) && to.stone() < beyond) to = fan->link(to.stone()).target();  // All marked.
   co_return to;
 }
 

@@ -66,6 +66,9 @@ void Walker::Copies::clear() {
 }
 
 Task<bool> Walker::read_batch(Attempt attempt, Copies& copies, std::vector<Entry>& out) {
+  const Cursor& cursor = cursor_of(copies.list);
+  uint64_t& progress = attempt.operation().progress;
+  if (progress == 0 && cursor.key.successor() == copies.from) progress = cursor.slot.bits();
   if (search_.may_use_index(attempt, copies.list)) {
     copies.needs_head = copies.from == Key::min();
     if (copies.needs_head) copies.head = Slot{.self = head_of(copies.list)};
@@ -94,9 +97,6 @@ Task<Pointer> Walker::find_first_node(Attempt attempt, Copies& copies) {
       at.seen.push_back(fan->stone(i));
     }
   }
-  const Cursor& cursor = cursor_of(copies.list);
-  uint64_t& progress = attempt.operation().progress;
-  if (progress == 0 && cursor.key.successor() == copies.from) progress = cursor.slot.bits();
   co_await list_.find(attempt, at);
   search_.end(attempt, at);
   if (at.next() && !at.next().is_stone()) {
@@ -122,8 +122,10 @@ Task<> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_t l
   for (const Copies::Source& source : copies.fan_sources) {
     if (could_be_stone(memory_, source.slot)) fans.push_back(std::make_unique<Fan>(source.slot));
   }
-  // The first entry is often too young to have a hint, or has lost it to a cancel.
-  const Pointer unhinted = begins_at_head ? copies.head->link.target() : Pointer();
+  // The list's first entry is often too young to have a hint, or has lost it to a cancel. And the
+  // last batch or attempt may have come far beyond the nearest hint.
+  const Pointer reached(first == 0 ? attempt.operation().progress : 0);
+  const Pointer unhinted = begins_at_head ? copies.head->link.target() : reached;
   if (unhinted && !unhinted.is_stone() &&
       std::ranges::count(copies.sources, unhinted, &Copies::Source::slot) == 0) {
     slots.push_back({.self = unhinted});
@@ -137,8 +139,10 @@ Task<> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_t l
   size_t kept = first;
   for (size_t i = first; i < slots.size(); ++i) {
     const Slot& slot = slots[i];
-    const bool by_link = i - first == copies.sources.size();
+    const bool is_unhinted = i - first == copies.sources.size();
+    const bool by_link = is_unhinted && begins_at_head;
     if (!by_link && (!slot.is_linked_in(copies.list) || !slot.claim.held())) {
+      if (is_unhinted) continue;
       const Copies::Source& source = copies.sources[i - first];
       Index::erase_if_dead(attempt, copies.list, copies.leaves[source.leaf].cell_ref(source.cell),
                            slot);
