@@ -7,6 +7,11 @@ namespace farlist {
 namespace {
 
 std::string describe(const Slot& slot) {
+  if (slot.self.is_stone()) {
+    return fmt::format("stone {} of fan {} of home {} (claim {:x}, link {:x})", slot.self.stone(),
+                       slot.self.fan().index(), slot.self.home(), slot.claim.word(),
+                       slot.link.word());
+  }
   return fmt::format("slot {} of home {} (claim {:x}, link {:x})", slot.self.index(),
                      slot.self.home(), slot.claim.word(), slot.link.word());
 }
@@ -16,9 +21,11 @@ bool same_contents(const Slot& one, const Slot& other) {
          one.value == other.value;
 }
 
-// A replaced entry is marked, and leads to its replacement, which has the same key.
-bool in_order(const Slot& entry, const Slot& next) {
-  return entry.link.marked() ? entry.key <= next.key : entry.key < next.key;
+// A replaced entry is marked, and leads to its replacement, which has the same key. A stone sorts
+// before an entry with its key.
+bool in_order(const Slot& node, const Slot& next) {
+  const bool may_tie = !next.self.is_stone() && (node.link.marked() || node.self.is_stone());
+  return may_tie ? node.key <= next.key : node.key < next.key;
 }
 
 }  // namespace
@@ -32,6 +39,7 @@ Answer<CheckReport> MemoryImage::read_and_check(Observer& observer) {
   for (size_t home = 0; home < observer.homes().count(); ++home) image.check_placement(home);
   for (uint32_t part = 0; part < Name::kParts; ++part) image.trace_catalogue(part);
   for (const auto& [block, slot] : image.slots_) image.check_for_leak(slot);
+  for (const auto& [block, fan] : image.fans_) image.check_for_leak(fan);
   return std::move(image.report_);
 }
 
@@ -44,8 +52,13 @@ Task<bool> MemoryImage::take(HomeId home) {
     if (!sample) co_return false;
     samples.push_back(std::move(*sample));
   }
+  // One copy of the fans will do, since each is a flaw if it stays.
+  const Copy first = copies.primary ? *copies.primary : *copies.mirror;
+  const std::optional<std::vector<Fan>> fans = co_await observer_.read_fans(first);
+  if (!fans) co_return false;
   compare(samples.front().held, samples.back().held);
   for (const Slot& slot : samples.front().held) slots_[slot.self.block()] = slot;
+  for (const Fan& fan : *fans) fans_.insert_or_assign(fan.pointer(0).block(), fan);
   co_return true;
 }
 
@@ -82,7 +95,7 @@ void MemoryImage::trace_catalogue(uint32_t part) {
     // Hints may still lead a client to the names beyond the break.
     report_.names_lost = true;
     for (const auto& [block, slot] : slots_) {
-      if (slot.is_linked_in(catalogue) && !reached_.contains(block)) entries.push_back(&slot);
+      if (slot.is_linked_in(catalogue) && !reached_.contains(&slot)) entries.push_back(&slot);
     }
   }
   for (const Slot* entry : entries) {
@@ -109,37 +122,61 @@ MemoryImage::Outcome MemoryImage::trace(List list, std::vector<const Slot*>& ent
   };
   for (Pointer next = head_of(list); next; next = previous->link.target()) {
     if (observer_.homes().lost(next.home())) return outcome = Outcome::kLost;
-    const auto found = slots_.find(next.block());
-    if (found == slots_.end()) return flawed("to a slot that is not in use");
-    if (!reached_.insert(next.block()).second) return flawed("to a slot that was reached before");
+    const Slot* const found = node_at(next);
+    if (found == nullptr) return flawed("to a slot that is not in use");
+    if (!reached_.insert(found).second) return flawed("to a slot that was reached before");
 
-    const Slot& slot = found->second;
+    const Slot& slot = *found;
     if (previous != nullptr) {
-      if (slot.self != next || !slot.intact()) return flawed("to a slot that has been reused");
-      if (slot.owner.list() != list || slot.owner.kind() != Owner::kEntry) {
-        return flawed("out of its list");
-      }
+      const bool intact = next.is_stone() ? slot.owner.written_under(slot.claim) : slot.intact();
+      if (slot.self != next || !intact) return flawed("to a slot that has been reused");
+      const Owner::Kind kind = next.is_stone() ? Owner::kFan : Owner::kEntry;
+      if (slot.owner.list() != list || slot.owner.kind() != kind) return flawed("out of its list");
       if (previous->self.block() != list.id && !in_order(*previous, slot)) {
         return flawed("to a key that is out of order");
       }
-      if (!slot.link.marked()) entries.push_back(&slot);
+      if (!slot.link.marked() && !next.is_stone()) entries.push_back(&slot);
     }
     previous = &slot;
   }
   return outcome = Outcome::kWhole;
 }
 
+const Slot* MemoryImage::node_at(Pointer node) {
+  if (!node.is_stone()) {
+    const auto slot = slots_.find(node.block());
+    return slot == slots_.end() ? nullptr : &slot->second;
+  }
+  const auto fan = fans_.find(node.block());
+  if (fan == fans_.end() || node.stone() >= Slices::kCount) return nullptr;
+  return &stones_.try_emplace(node.bits(), fan->second.stone(node.stone())).first->second;
+}
+
+MemoryImage::Outcome MemoryImage::outcome_of(List list) const {
+  const auto traced = outcomes_.find(list.id);
+  const Outcome if_untraced = report_.names_lost ? Outcome::kLost : Outcome::kWhole;
+  return traced == outcomes_.end() ? if_untraced : traced->second;
+}
+
+// No fan is meant to stay. One that is in use is lifted within seconds, and so is not in every
+// image. One in a broken list cannot be lifted, and has been accounted for with the break.
+void MemoryImage::check_for_leak(const Fan& fan) {
+  const bool written = fan.owner().written_under(fan.claim());
+  if (written && outcome_of(fan.owner().list()) != Outcome::kWhole) return;
+  report_.flaws.insert(fmt::format("fan {} of home {} (claim {:x}) is leaked: nobody lifts it",
+                                   fan.pointer(0).fan().index(), fan.block.home,
+                                   fan.claim().word()));
+}
+
 void MemoryImage::check_for_leak(const Slot& slot) {
   if (is_catalogue_head(slot.self)) return;
-  const bool reached = reached_.contains(slot.self.block());
+  const bool reached = reached_.contains(&slot);
   if (reached && !slot.link.marked()) return;
   if (!reached && slot.intact()) {
     // What lies beyond a break in its list has been accounted for with the break.
     const bool is_head = slot.owner.kind() == Owner::kHead;
     const List list = is_head ? Name::of_head(slot).catalogue() : slot.owner.list();
-    const auto traced = outcomes_.find(list.id);
-    const Outcome if_untraced = report_.names_lost ? Outcome::kLost : Outcome::kWhole;
-    const Outcome outcome = traced == outcomes_.end() ? if_untraced : traced->second;
+    const Outcome outcome = outcome_of(list);
     if (is_head && outcome == Outcome::kLost) {
       report_.lists_affected.insert(Name::of_head(slot).text());
     }

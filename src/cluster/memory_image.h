@@ -1,10 +1,11 @@
-// A copy in this process of every slot that is in use, on which `farlist check` follows the lists'
-// links. It is not a snapshot. On a busy cluster, a flaw means something only if later images show
-// it too.
+// A copy in this process of every slot and fan that is in use, on which `farlist check` follows the
+// lists' links. It is not a snapshot. On a busy cluster, a flaw means something only if later
+// images show it too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <set>
 #include <string>
@@ -41,11 +42,17 @@ class MemoryImage {
   void trace_list(const Name& name, List list);
   // Follows a list's links from its head, and appends the entries that are present.
   Outcome trace(List list, std::vector<const Slot*>& entries);
+  // A slot in use or a stone of a fan in use, or null.
+  const Slot* node_at(Pointer node);
   void check_for_leak(const Slot& slot);
+  void check_for_leak(const Fan& fan);
+  Outcome outcome_of(List list) const;
 
   Observer& observer_;
-  absl::flat_hash_map<uint32_t, Slot> slots_;  // By block.
-  absl::flat_hash_set<uint32_t> reached_;
+  absl::flat_hash_map<uint32_t, Slot> slots_;   // By block.
+  absl::flat_hash_map<uint32_t, Fan> fans_;     // Likewise.
+  absl::node_hash_map<uint64_t, Slot> stones_;  // Those that links have led to, by pointer.
+  absl::flat_hash_set<const Slot*> reached_;
   absl::flat_hash_map<uint32_t, Outcome> outcomes_;  // By list.
   CheckReport report_;
 };

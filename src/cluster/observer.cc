@@ -151,6 +151,31 @@ Task<std::optional<SlotSample>> Observer::read(Copy copy, uint32_t first, uint32
   co_return sample;
 }
 
+Task<std::optional<std::vector<Fan>>> Observer::read_fans(Copy copy) {
+  const BlockRange& range = engine_->memory().geometry().fans();
+  std::vector<uint64_t> claims(range.size());
+  Batch batch(engine_->memory().batcher());
+  read_claims(batch, copy, range.first * range.stride, range.stride, claims);
+  bool served = co_await batch.run();
+  if (!served) co_return std::nullopt;
+
+  std::vector<Fan> fans;
+  for (uint32_t i = 0; i < range.size(); ++i) {
+    if (!Claim(claims[i]).held()) continue;
+    fans.emplace_back(Pointer::to_stone(Pointer(copy.key.home(), range.first + i, 0), 0));
+  }
+  if (fans.empty()) co_return fans;
+  batch.clear();
+  for (Fan& fan : fans) {
+    batch.add(copy, kTimeless, fan.header.data()).read(fan.block.offset, Fan::kHeaderWords);
+    batch.add(copy, kTimeless, fan.words.data()).read(fan.address(0).offset, Slices::kCount);
+  }
+  served = co_await batch.run();
+  if (!served) co_return std::nullopt;
+  for (Fan& fan : fans) fan.witnesses = fan.words;
+  co_return fans;
+}
+
 Task<std::optional<uint32_t>> Observer::count_pages_in_use(Copy copy) {
   std::vector<uint64_t> claims(pages().size());
   Batch batch(engine_->memory().batcher());

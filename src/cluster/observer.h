@@ -55,6 +55,8 @@ class Observer {
   // Reads every `step`-th slot from `first` on, in two round trips: the claims, then the slots in
   // use.
   Task<std::optional<SlotSample>> read(Copy copy, uint32_t first, uint32_t step);
+  // Reads the fans that are in use, in two round trips likewise. Each is its own witness.
+  Task<std::optional<std::vector<Fan>>> read_fans(Copy copy);
   // Reads the claims of the copy's index pages, in one round trip.
   Task<std::optional<uint32_t>> count_pages_in_use(Copy copy);
 
