@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 set(SIM_SOURCES
   audit.cc caller.cc history.cc linearizability.cc market.cc monitor.cc network.cc node.cc plan.cc
+  fan_monitor.cc
   process.cc registry.cc saboteur.cc schedule.cc scribble.cc timeline.cc world.cc)
 
 # simulator(NAME ENGINE) makes the library NAME and the program farlist_NAME.
@@ -14,7 +15,7 @@ function(simulator name engine)
   add_test(NAME ${name} COMMAND farlist_${name} --from 0 --schedules 2000 --threads 2)
 endfunction()
 
-# The same sources once more, with tags that wrap and pages that split all the time.
+# The same sources once more, with tags that wrap, pages that split and fans that run out all the time.
 add_library(narrow_engine STATIC)
 foreach(layer farlist_runtime farlist_mirror farlist_slots farlist_index farlist_list farlist_upkeep
               farlist_engine)
@@ -28,7 +29,7 @@ foreach(layer farlist_runtime farlist_mirror farlist_slots farlist_index farlist
 endforeach()
 target_compile_definitions(narrow_engine PUBLIC
   FARLIST_VERSION_BITS=5 FARLIST_GENERATION_BITS=3
-  FARLIST_PAGE_CELL_WORDS=16)
+  FARLIST_PAGE_CELL_WORDS=16 FARLIST_STONES=12)
 
 simulator(sim farlist_engine)
 simulator(sim_narrow narrow_engine)

@@ -1,6 +1,7 @@
 // Reads a message as the simulator needs to: verb by verb, and knowing what each word is for.
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <span>
 
@@ -29,6 +30,22 @@ struct Access {
     const uint32_t slot = offset() / Geometry::kSlotBytes;
     return slot != 0 && slot < geometry.slots().end &&
            offset() % Geometry::kSlotBytes == word * kWordBytes;
+  }
+  bool in_fan(const Geometry& geometry) const {
+    return geometry.fans().has(offset() / Geometry::kPageBytes);
+  }
+  // These two require `in_fan`. The header's words are those of a slot.
+  uint32_t fan_word() const { return offset() % Geometry::kPageBytes / kWordBytes; }
+  Pointer stone() const {
+    const Pointer fan(key.home(), offset() / Geometry::kPageBytes, 0);
+    return Pointer::to_stone(fan, std::max(fan_word(), Slot::kWords) - Slot::kWords);
+  }
+  bool at_stone(const Geometry& geometry) const {
+    return in_fan(geometry) && fan_word() >= Slot::kWords;
+  }
+  // Of a head, an entry or a stone.
+  bool at_link(const Geometry& geometry) const {
+    return at_slot_word(geometry, Slot::kLinkWord) || at_stone(geometry);
   }
 };
 

@@ -1,6 +1,9 @@
 #include "sim/audit.h"
 
 #include <algorithm>
+#include <set>
+
+#include "slots/fan.h"
 
 namespace farlist::sim {
 namespace {
@@ -24,13 +27,40 @@ class Auditor {
     if (!finding) finding = fmt::format(format, std::forward<Args>(args)...);
   }
   static void note(std::optional<std::string>& finding, Pointer slot, std::string_view what) {
+    if (slot.is_stone()) return note(finding, "stone {} {}", slot, what);
     note(finding, "slot {}:{} {}", slot.home(), slot.index(), what);
   }
 
   auto reached(Pointer slot) { return reached_[slot.home() * range_.end + slot.index()]; }
 
+  static bool is_current(const Slot& node) {
+    return node.claim.held() &&
+           (node.self.is_stone() ? node.owner.written_under(node.claim) : node.intact());
+  }
+
+  std::optional<Slot> visit_stone(List list, Pointer at) {
+    if (at.home() >= world_.homes() || !world_.geometry().fans().has(at.fan().index()) ||
+        at.stone() >= Slices::kCount || !stones_reached_.insert(at.bits()).second) {
+      note(audit_.damage, at, "is linked twice, or does not exist");
+      return std::nullopt;
+    }
+    if (!world_.sound(at.home())) {
+      broken_.push_back(list);
+      return std::nullopt;
+    }
+    const Placement sites = world_.route(at.home()).at;
+    const Slot stone = world_.slot(sites.mirror, at);
+    compare(world_.slot(sites.primary, at), stone);
+    if (is_current(stone) && stone.owner.list() == list && stone.owner.kind() == Owner::kFan) {
+      return stone;
+    }
+    note(audit_.damage, at, "is in a list, and retired or reused");
+    return std::nullopt;
+  }
+
   // Nothing, if it is out of sight or not what a list may lead to.
   std::optional<Slot> visit(List list, Pointer at) {
+    if (at.is_stone()) return visit_stone(list, at);
     if (at.home() >= world_.homes() || at.index() >= range_.end || reached(at)) {
       note(audit_.damage, at, "is linked twice, or does not exist");
       return std::nullopt;
@@ -77,23 +107,25 @@ class Auditor {
     const Pointer target = primary.link.target();
     if (!target || !world_.sound(target.home())) return;
     const Slot next = world_.slot(world_.route(target.home()).at.mirror, target);
-    if (!next.claim.held() || !next.intact()) {
+    if (!is_current(next)) {
       note(audit_.damage, target, "is linked on a primary, and retired or reused");
     }
   }
 
   void follow(List list) {
     std::optional<Slot> slot = visit(list, head_of(list));
-    std::optional<Key> last;
+    std::optional<std::pair<Key, bool>> last;
     while (slot && slot->link.target()) {
       slot = visit(list, slot->link.target());
       if (!slot) return;
-      if (last && slot->key <= *last) return note(audit_.damage, slot->self, "is out of order");
+      const std::pair rank(slot->key, !slot->self.is_stone());  // S1
+      if (last && rank <= *last) return note(audit_.damage, slot->self, "is out of order");
+      if (slot->self.is_stone()) last = rank;
       if (slot->link.marked()) {
         untidy_.push_back(*slot);
         continue;
       }
-      last = slot->key;
+      last = rank;
       if (is_catalogue(list)) follow(List{static_cast<uint32_t>(slot->value)});
     }
   }
@@ -127,11 +159,27 @@ class Auditor {
         note(audit_.litter, "page {}:{} has leaked", home, index);
       }
     }
+    const BlockRange& fans = world_.geometry().fans();
+    for (uint32_t index = fans.first; index < fans.end; ++index) inspect_fan({home, index, 0});
     for (const Slot& slot : untidy_) {
       if (!excused(slot)) note(audit_.litter, slot.self, "has a change half done");
     }
     for (const Slot& slot : without_linked_bit_) {
       if (!excused(slot)) note(audit_.litter, slot.self, "is in a list without its linked bit");
+    }
+  }
+
+  void inspect_fan(Pointer fan) {
+    const Placement at = world_.route(fan.home()).at;
+    const Slot first = world_.slot(at.mirror, Pointer::to_stone(fan, 0));
+    if (!world_.slot(at.primary, first.self).claim.held() || excused(first)) return;
+    ++audit_.fans;
+    note(audit_.litter, "fan {}:{} is still held", fan.home(), fan.index());
+    if (!first.owner.written_under(first.claim) || !first.owner.linked()) return;
+    for (uint32_t i = first.owner.first_stone(); i < Slices::kCount; ++i) {
+      const Slot stone = world_.slot(at.mirror, Pointer::to_stone(fan, i));
+      if (stone.link.marked() || stones_reached_.contains(stone.self.bits())) continue;
+      note(audit_.damage, stone.self, "is unmarked, and not in its list");  // S2
     }
   }
 
@@ -148,6 +196,7 @@ class Auditor {
   World& world_;
   BlockRange range_;
   std::vector<bool> reached_;
+  std::set<uint64_t> stones_reached_;
   std::vector<List> broken_;
   std::vector<Slot> untidy_;
   std::vector<Slot> without_linked_bit_;

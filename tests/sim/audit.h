@@ -13,10 +13,11 @@ struct Audit {
   // it, and on both copies, with the mirror at most one change ahead.
   std::optional<std::string> damage;
   // What the janitors have yet to put right: a home without a mirror, a copy on a draining node, a
-  // slot or a region that is held for nothing, a change left half done.
+  // slot or a region that is held for nothing, a change left half done, any fan.
   std::optional<std::string> litter;
   size_t live_slots = 0;
   size_t usable_slots = 0;
+  size_t fans = 0;  // That are held.
 };
 
 Audit audit(World& world);

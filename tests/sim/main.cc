@@ -56,6 +56,7 @@ struct Campaign {
   uint64_t first_seed = std::random_device()() * uint64_t{1'000'000'000};
   uint64_t schedules = 100'000;
   uint64_t most_failures = 1;
+  bool only_rushes = false;
   unsigned threads = std::thread::hardware_concurrency();
 };
 
@@ -84,6 +85,7 @@ class Run {
     for (uint64_t i = begun_++; i < campaign_.schedules; i = begun_++) {
       if (failures_ >= campaign_.most_failures) return;
       current_seed = campaign_.first_seed + i;
+      if (campaign_.only_rushes && !is_a_rush(current_seed)) continue;
       watchdog.restart();
       record(run_schedule(current_seed));
     }
@@ -145,6 +147,7 @@ int main(int argc, char** argv) {
   app.add_option("--from", campaign.first_seed, "The first seed (default: a fresh one)");
   app.add_option("--threads", campaign.threads)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--failures", campaign.most_failures, "Stop after so many")->capture_default_str();
+  app.add_flag("--rushes", campaign.only_rushes, "Skip the schedules that lay no fans");
   app.add_option("--replay", replayed, "Run this seed alone, and print all that happens");
   CLI11_PARSE(app, argc, argv);
 

@@ -21,6 +21,24 @@ std::vector<Key> draw_keys(size_t count, Dice& dice) {
   return keys;
 }
 
+// Ascending too. Nearly all have one price, and times that advance as one of several kinds of clock
+// would. Many have the very key of a stone. The last few have the next price.
+std::vector<Key> draw_keys_of_a_rush(size_t count, Dice& dice) {
+  static constexpr std::array<uint64_t, 5> kTicks{1, 1, 4, 1000, uint64_t{1} << 40};
+  static constexpr std::array<int64_t, 4> kPrices{0, 100, INT64_MIN, INT64_MAX - 1};
+  const uint64_t tick = dice.among(kTicks);
+  const uint64_t keys_a_tick = dice.one_in(4) ? dice.spread(2, count) : 1;
+  const uint64_t first_time =
+      dice.one_in(8) ? UINT64_MAX - count * tick : dice.below(3) * tick << 12;
+  const int64_t price = dice.among(kPrices);
+  std::vector<Key> keys;
+  for (size_t i = 0; i < count; ++i) {
+    keys.push_back({price, first_time + i / keys_a_tick * tick, i % keys_a_tick});
+  }
+  for (Key& key : std::span(keys).last(dice.below(4))) ++key.price;
+  return keys;
+}
+
 Task<> run_janitor(Process& process) {
   process.engine().become_janitor();
   co_await join(process);
@@ -32,7 +50,7 @@ Market::Market(World& world, const Plan& plan)
     : world_(world), dice_(world.timeline().dice()), plan_(plan), calls_left_(plan.calls) {
   for (size_t i = 0; i < plan.lists; ++i) {
     books_.push_back({.name = fmt::format("{}-{}", i, dice_.below(100)),
-                      .keys = draw_keys(plan.keys, dice_),
+                      .keys = (plan.rush ? draw_keys_of_a_rush : draw_keys)(plan.keys, dice_),
                       .guesses = std::vector<uint64_t>(plan.keys)});
   }
 }
@@ -114,7 +132,17 @@ Task<> Market::trade(Member& member) {
 Task<> Market::call(Caller& caller, Book& book) {
   uint64_t choice = dice_.below(32);
   size_t i = dice_.below(plan_.keys);
-  if (plan_.tides && choice < 21 && !dice_.one_in(4)) {
+  if (plan_.rush) {
+    // The other calls meet the inserts, or come just behind them, or go anywhere.
+    const bool inserts = dice_.below(8) < 5;
+    if (inserts) choice = 1;
+    const size_t front = inserts ? book.tide++ : book.tide + plan_.keys - dice_.spread(1, 24);
+    if (inserts || !dice_.one_in(4)) i = front % plan_.keys;
+    if (inserts && book.tide > plan_.keys && book.tide <= plan_.keys * 3 / 2) {
+      i = plan_.keys - 1 - i;  // Makes room for a second rush.
+      choice = 12;
+    }
+  } else if (plan_.tides && choice < 21 && !dice_.one_in(4)) {
     i = book.tide % plan_.keys;
     choice = (book.tide++ / plan_.keys) % 2 == 0 ? 1 : 12;
   }

@@ -27,10 +27,18 @@ std::string show_change(const Access& access, const Geometry& geometry) {
   }
   if (access.offset() < Geometry::kSlotBytes) return {};
 
+  if (access.at_stone(geometry)) {
+    return access.is_cas() ? fmt::format("stone {} link {}", access.stone(), Link(value)) : "";
+  }
+
   const bool is_page = geometry.pages().has(access.offset() / Geometry::kPageBytes);
-  const uint32_t stride = (is_page ? geometry.pages() : geometry.slots()).stride;
-  const std::string block = fmt::format("{} {}:{}", is_page ? "page" : "slot", access.key.home(),
-                                        access.offset() / stride);
+  const bool is_fan = access.in_fan(geometry);
+  const uint32_t stride = is_page || is_fan ? Geometry::kPageBytes : Geometry::kSlotBytes;
+  const std::string block = fmt::format("{} {}:{}",
+                                        is_page  ? "page"
+                                        : is_fan ? "fan"
+                                                 : "slot",
+                                        access.key.home(), access.offset() / stride);
   switch (access.offset() % stride / kWordBytes) {
     case Slot::kOwnerWord:
       return Owner(value).linked() ? block + " linked bit" : "";
@@ -62,20 +70,21 @@ void Monitor::on_effect(const Effect& effect) {
   if (access.offset() == header::kMinEra && access.desired < access.expected) {
     return world_.timeline().fail("p{} lowered a minimum era", effect.process);
   }
-  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
+  if (access.at_link(world_.geometry())) {
     world_.history().landed(effect.process, effect.sent);
   }
   if (current) on_primary(access);
   if (!access.on_mirror()) return;
-  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) on_link(effect);
+  if (access.at_link(world_.geometry())) on_link(effect);
+  if (world_.geometry().pages().has(access.offset() / Geometry::kPageBytes)) on_page_link(access);
   if (access.at_slot_word(world_.geometry(), Slot::kClaimWord)) on_claim(access);
 }
 
-// E3, for slots and pages: an owner word is written only under the claim that the block has.
+// E3, for all blocks: an owner word is written only under the claim that the block has.
 void Monitor::check_writer(const Effect& effect) {
   const Access& access = effect.access;
-  const bool is_page = world_.geometry().pages().has(access.offset() / Geometry::kPageBytes);
-  if (access.offset() % (is_page ? Geometry::kPageBytes : Geometry::kSlotBytes) != 0) return;
+  const bool is_slot = access.offset() / Geometry::kSlotBytes < world_.geometry().slots().end;
+  if (access.offset() % (is_slot ? Geometry::kSlotBytes : Geometry::kPageBytes) != 0) return;
   const std::span<const uint64_t> words = world_.words({effect.node, access.region});
   const Claim claim(words[access.offset() / kWordBytes + Slot::kClaimWord]);
   if (!Owner(access.desired).written_under(claim)) {
@@ -86,16 +95,19 @@ void Monitor::check_writer(const Effect& effect) {
 // Only the primary that the directory names: what lands on a deposed copy has no effect.
 void Monitor::on_primary(const Access& access) {
   if (access.offset() == header::kEra) era_ = EraWord{access.key.home(), access.desired}.era();
-  if (access.at_slot_word(world_.geometry(), Slot::kLinkWord)) {
+  if (access.at_link(world_.geometry())) {
     // A loser's value, which the winner's replaces, never led anywhere.
     const bool was_a_losers = !is_later(access.desired, access.expected);
     tally_[Rare::kSplitCas] += static_cast<uint64_t>(was_a_losers);
     if (!was_a_losers) reachable_in_[Link(access.expected).target().block()] = era_;
   }
-  if (access.at_slot_word(world_.geometry(), Slot::kClaimWord) && !Claim(access.desired).held()) {
+  const bool of_fan = access.in_fan(world_.geometry()) && access.fan_word() == Slot::kClaimWord;
+  const bool is_claim = of_fan || access.at_slot_word(world_.geometry(), Slot::kClaimWord);
+  if (is_claim && !Claim(access.desired).held()) {
     const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
-    if (Claim(access.desired).era() >= reachable_in_[slot.block()]) return;
-    world_.timeline().fail("a slot was retired with an era before its unlink");  // E1
+    const uint32_t block = (of_fan ? access.stone() : slot).block();
+    if (Claim(access.desired).era() >= reachable_in_[block]) return;
+    world_.timeline().fail("a block was retired with an era before its unlink");  // E1
   }
 }
 
@@ -109,6 +121,20 @@ void Monitor::on_link(const Effect& effect) {
   const Link link(access.desired);
   tally_[Rare::kVersionWrap] += static_cast<uint64_t>(link.version() == 0);
   tally_[Rare::kBump] += static_cast<uint64_t>(access.desired == next_version(access.expected));
+}
+
+// A split links all its new pages by one CAS, and sets their linked bits afterwards.
+void Monitor::on_page_link(const Access& access) {
+  if (access.offset() % Geometry::kPageBytes != Slot::kLinkWord * kWordBytes) return;
+  Pointer at = Link(access.desired).target();
+  for (int pages = 0; pages < 2; ++pages) {
+    const bool exists = at.home() < world_.homes() && world_.geometry().pages().has(at.index());
+    if (!exists || at == Link(access.expected).target() || !world_.sound(at.home())) return;
+    const Page page = world_.page(world_.route(at.home()).at.mirror, at);
+    if (page.owner.linked()) return;
+    at = page.left.target();
+  }
+  ++tally_[Rare::kManyLeaves];
 }
 
 void Monitor::on_claim(const Access& access) {

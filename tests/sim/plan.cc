@@ -10,6 +10,7 @@ constexpr Nanos kLatenciesInADeadline = 128;
 // A long list outgrows a page. With the shipped pages that takes many calls, so it is rarer.
 constexpr uint32_t kLongListOdds = kNarrow ? 4 : 64;
 constexpr size_t kLongestList = kNarrow ? 64 : 160;
+constexpr uint32_t kRushOdds = kNarrow ? 8 : 16;
 
 // Room for the entries, the heads, and not much more.
 Shape draw_shape(Dice& dice, size_t entries) {
@@ -19,6 +20,23 @@ Shape draw_shape(Dice& dice, size_t entries) {
           .slots_per_home = static_cast<uint32_t>(entries / 8 + dice.spread(2, 12)),
           .pages_per_home = static_cast<uint32_t>(entries > Page::capacity(0) ? dice.between(1, 4)
                                                                               : dice.below(2))};
+}
+
+// Enough rivals to be worth a fan, for long enough to use up several.
+void make_a_rush(Plan& plan, Dice& dice) {
+  plan.rush = true;
+  plan.lists = dice.one_in(8) ? 2 : 1;
+  plan.keys = dice.spread(48, 192);
+  plan.shape.slots_per_home = plan.lists * plan.keys / 8 + dice.spread(2, 12);
+  plan.shape.pages_per_home = dice.one_in(6) ? 0 : dice.between(1, 6);
+  plan.shape.fans_per_home = dice.between(1, 3);
+  plan.prefilled = dice.below(plan.keys / 4);
+  plan.tides = true;
+  plan.traders = dice.between(3, 5);
+  plan.calls_at_once = dice.between(2, 3);
+  plan.calls = plan.lists * plan.keys * dice.between(3, 6) / 2;
+  plan.rest_odds *= 8;
+  if (plan.shape.pages_per_home == 0) plan.scribbles = 0;
 }
 
 }  // namespace
@@ -67,6 +85,7 @@ Plan Plan::draw(Dice& dice) {
   plan.scribbles = plan.shape.pages_per_home != 0 ? perhaps(2, 1, 32) : 0;
   plan.reckless = dice.one_in(4);
   plan.last_machine = plan.shape.machines == 2 && dice.one_in(2);
+  if (dice.one_in(kRushOdds)) make_a_rush(plan, dice);
   return plan;
 }
 

@@ -23,6 +23,9 @@ struct Plan {
   size_t keys;       // Of each list.
   size_t prefilled;  // Keys that are inserted before the trouble starts.
   bool tides;        // Whether calls sweep along the keys, filling and emptying whole ranges.
+  // Whether inserts crowd at the end of one price level, with ever later keys. Only then are there
+  // fans.
+  bool rush;
   size_t traders;
   size_t calls_at_once;  // By each trader.
   size_t calls;          // By all together.

@@ -149,6 +149,8 @@ class Schedule {
       tally[Rare::kSweep] += stats.slots_swept;
       tally[Rare::kSplit] += stats.page_splits;
       tally[Rare::kMerge] += stats.page_merges;
+      tally[Rare::kFanLaid] += stats.fans_laid;
+      tally[Rare::kFanLifted] += stats.fans_lifted;
     }
   }
 
@@ -162,6 +164,8 @@ class Schedule {
 };
 
 }  // namespace
+
+bool is_a_rush(uint64_t seed) { return plan_for(seed).rush; }
 
 Verdict run_schedule(uint64_t seed, bool traced) { return Schedule(seed, traced).run(); }
 

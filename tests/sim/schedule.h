@@ -16,6 +16,7 @@ struct Verdict {
   bool operator==(const Verdict&) const = default;
 };
 
+bool is_a_rush(uint64_t seed);  // See Plan::rush.
 Verdict run_schedule(uint64_t seed, bool traced = false);
 
 }  // namespace farlist::sim

@@ -1,5 +1,7 @@
 #include "sim/scribble.h"
 
+#include "index/fan_hint.h"
+
 namespace farlist::sim {
 namespace {
 
@@ -64,7 +66,20 @@ void Scribbler::forge_hints(Page& page) {
     const Slot slot = any_slot();
     const KeyPrefix prefix = dice_.one_in(2) ? prefix_of(slot.key) : page.hint(i).prefix();
     page.set(i, Cell::of(Hint{prefix | slot.self.bits()}));
+    if (world_.geometry().fans().size() != 0 && dice_.one_in(2)) {
+      page.set(i, Cell::of(any_fan(page.hint(i))));
+    }
   }
+}
+
+// The hint of a block for fans, whatever that holds, from any stone on.
+Hint Scribbler::any_fan(Hint was) {
+  const BlockRange& range = world_.geometry().fans();
+  const Pointer fan(dice_.below(world_.homes()), range.first + dice_.below(range.size()), 0);
+  const Hint wild{was.prefix() | Pointer::to_stone(fan, dice_.below(128)).bits()};
+  if (!world_.sound(fan.home()) || dice_.one_in(2)) return wild;
+  const Slot stone = world_.slot(world_.route(fan.home()).at.primary, Pointer::to_stone(fan, 0));
+  return FanHint(fan, {stone.key, stone.value}, dice_.below(Slices::kCount)).hint();
 }
 
 Slot Scribbler::any_slot() {

@@ -19,6 +19,7 @@ class Scribbler {
   void spoil(Page& page);
   void forge_hints(Page& page);
   Slot any_slot();
+  Hint any_fan(Hint was);
 
   World& world_;
   Dice& dice_;

@@ -12,8 +12,7 @@ uint64_t seed() { return GTEST_FLAG_GET(random_seed); }
 
 Cue link_swap(const Geometry& geometry, FenceKey::State copy) {
   return [geometry, copy](const Access& access) {
-    return access.is_cas() && access.key.state() == copy &&
-           access.at_slot_word(geometry, Slot::kLinkWord);
+    return access.is_cas() && access.key.state() == copy && access.at_link(geometry);
   };
 }
 

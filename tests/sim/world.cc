@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "slots/fan.h"
+
 namespace farlist::sim {
 namespace {
 
@@ -24,8 +26,9 @@ uint32_t Shape::regions_per_node() const {
 
 Geometry Shape::geometry() const {
   const size_t slot_bytes = (Geometry::kCatalogueSlot + 1 + slots_per_home) * Geometry::kSlotBytes;
-  const uint32_t blocks = divide_up(slot_bytes, Geometry::kPageBytes) + pages_per_home;
-  return {blocks * Geometry::kPageBytes, pages_per_home, slots_per_home};
+  const uint32_t blocks =
+      divide_up(slot_bytes, Geometry::kPageBytes) + fans_per_home + pages_per_home;
+  return {blocks * Geometry::kPageBytes, pages_per_home, slots_per_home, fans_per_home};
 }
 
 World::World(uint64_t seed, const Shape& shape, bool traced)
@@ -75,8 +78,14 @@ void World::set_state(size_t machine, Node::State state) {
 
 Slot World::slot(Site site, Pointer pointer) {
   Slot slot{.self = pointer};
-  std::memcpy(static_cast<void*>(&slot), &words(site)[slot_word(pointer, 0).offset / kWordBytes],
+  const Address block =
+      pointer.is_stone() ? pointer.fan().address(geometry_.fans()) : slot_word(pointer, 0);
+  std::memcpy(static_cast<void*>(&slot), &words(site)[block.offset / kWordBytes],
               Slot::kWords * kWordBytes);
+  if (pointer.is_stone()) {
+    slot.link = Link(words(site)[link_of(pointer).offset / kWordBytes]);
+    slot.key = Slices{slot.key, slot.value}.key_of(pointer.stone());
+  }
   return slot;
 }
 

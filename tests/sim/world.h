@@ -14,6 +14,7 @@ struct Shape {
   size_t nodes_per_machine = 1;
   uint32_t slots_per_home = 8;
   uint32_t pages_per_home = 1;
+  uint32_t fans_per_home = 0;
 
   uint32_t regions_per_node() const;
   Geometry geometry() const;
@@ -39,6 +40,7 @@ class World {
   size_t homes() const { return registry_.placements().size(); }
   Node& node(Site site) { return network_.nodes()[site.node]; }
   std::span<uint64_t> words(Site site) { return node(site).memory.region(site.region); }
+  // A stone is given as a Slot too, with its fan's shift for a value.
   Slot slot(Site site, Pointer pointer);
   Page page(Site site, Pointer pointer);
   // Whether both copies are open, on nodes that run.
