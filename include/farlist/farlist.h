@@ -4,7 +4,6 @@
 #include "farlist/async_client.h"
 #include "farlist/client.h"
 #include "farlist/huge_pages.h"
-#include "farlist/lanes.h"
 #include "farlist/log.h"
 #include "farlist/task.h"
 #include "farlist/types.h"

@@ -14,25 +14,6 @@ Market harlow_with(const std::vector<std::string>& overrides) {
   return Market(load_workload(WORKLOADS "/harlow.toml", overrides).value());
 }
 
-TEST(Market, LanesFollowTheRateAndTheRoundTrip) {
-  const Market whole = harlow_with({"gateways.in_flight=512"});
-  EXPECT_EQ(enough_lanes(whole, 20 * kMicrosecond), 1);
-  EXPECT_EQ(enough_lanes(whole, kMillisecond), 512);
-  EXPECT_EQ(enough_lanes(whole, kSecond), kMaxLanes);
-  EXPECT_EQ(enough_lanes(harlow_with({"gateways.rate=80000"}), 2 * kMillisecond), 32);
-  EXPECT_EQ(enough_lanes(harlow_with({"gateways.rate=1000"}), 2 * kMillisecond), 1);
-  // A lone order in flight has no rival, however fast its gateway is.
-  const Market lone = harlow_with({"gateways.rate=0", "gateways.count=1", "gateways.in_flight=1"});
-  EXPECT_EQ(enough_lanes(lone, 2 * kMillisecond), 1);
-}
-
-TEST(Market, EveryListBelongsToOneBook) {
-  const Market market = harlow_with({"books.instruments=3", "books.lanes=3"});
-  std::vector<BookId> books;
-  for (uint32_t list = 0; list < market.lists(); ++list) books.push_back(market.book_of_list(list));
-  EXPECT_EQ(books, (std::vector<BookId>{0, 0, 0, 1, 1, 1, 2, 2, 3, 3, 4, 5}));
-}
-
 TEST(Market, TrafficFollowsZipfOnBothSides) {
   const Market market = harlow_with({"books.instruments=3"});
   Random random(1);

@@ -16,11 +16,10 @@
 
 namespace outside {
 
-// Book N is named "outside.N", and its keys are numbered from 0 in ascending order. To the judge a
-// book is one list, however many lanes it has, and the names of new lists are the keys of one more.
+// Book N is named "outside.N", and its keys are numbered from 0 in ascending order. To the judge
+// the names of new lists are the keys of one more list.
 inline constexpr std::array<uint32_t, 8> kKeysOfList = {16384, 4096, 1024, 256, 64, 32, 512, 4096};
-inline constexpr std::array<size_t, 7> kLanesOfBook = {1, 1, 1, 1, 1, 1, 4};
-inline constexpr size_t kBooks = kLanesOfBook.size();
+inline constexpr size_t kBooks = kKeysOfList.size() - 1;
 inline constexpr uint16_t kCatalogue = kBooks;
 inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
 inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".

@@ -22,7 +22,7 @@ CALL = np.dtype([(name, "u8") for name in ("began_ns", "ended_ns", "value", "exp
 
 PROGRAMS = Path(os.environ.get("FARLIST", "build/release/bin/farlist")).resolve().parent
 KEY = 3
-LANED_BOOK, CATALOGUE, NAMES = 6, 7, 4096
+LAST_BOOK, CATALOGUE, NAMES = 6, 7, 4096
 
 
 def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
@@ -202,8 +202,8 @@ def flip_one_bit(_, seen):
     seen["value"][len(seen) // 2] ^= np.uint64(1 << 40)
 
 
-def hide_the_lanes(calls, _):
-    calls["expected"][calls["list"] == LANED_BOOK] = 0
+def hide_one_book(calls, _):
+    calls["expected"][calls["list"] == LAST_BOOK] = 0
 
 
 def drop_last_name(calls, _):
@@ -214,7 +214,7 @@ def move_into_the_past(calls, _):
     calls["began_ns"], calls["ended_ns"] = 1, 2
 
 
-@pytest.mark.parametrize("doctor", [None, drop_last_entry, flip_one_bit, hide_the_lanes,
+@pytest.mark.parametrize("doctor", [None, drop_last_entry, flip_one_bit, hide_one_book,
                                     drop_last_name, move_into_the_past])
 def test_real_record(tmp_path, real_records, doctor):
     """Doctors the last reading of the lists, and leaves the traders' records as they are."""

@@ -63,10 +63,9 @@ struct Receipt {
 
 struct Book {
   uint16_t position_of(Key key) const { return std::ranges::lower_bound(keys, key) - keys.begin(); }
-  farlist::List list_of(const Call& call) const { return lane_for(lanes, keys[call.key]); }
 
   uint16_t number = 0;
-  std::vector<farlist::List> lanes;
+  farlist::List list;
   std::vector<Key> keys;
   std::vector<std::optional<Receipt>> receipts;
   std::vector<bool> busy;  // One update a key from each trader keeps the judge's search small.
@@ -116,13 +115,13 @@ class Trader {
   Task<> open_book(uint16_t number) {
     const std::string name = "outside." + std::to_string(number);
     Book book{.number = number, .keys = make_keys(number)};
-    while (book.lanes.size() < kLanesOfBook[number]) {
+    for (bool open = false; !open;) {
       Call& call = scribe_.begin({.list = number, .verb = Verb::kOpen});
-      const Result<farlist::List> list =
-          co_await client_.open(farlist::lane_name(name, book.lanes.size(), kLanesOfBook[number]));
+      const Result<farlist::List> list = co_await client_.open(name);
       Scribe::end(call, answer_of(list));
       if (stopping || (!list && call.answer != Answer::kUnavailable)) co_return;
-      if (list) book.lanes.push_back(*list);
+      open = list.has_value();
+      if (open) book.list = *list;
     }
     book.receipts.resize(book.keys.size());
     book.busy.resize(book.keys.size());
@@ -222,8 +221,7 @@ class Trader {
   }
 
   Task<Answer> insert(Book& book, Call& call) {
-    const auto handle =
-        co_await client_.insert(book.list_of(call), book.keys[call.key], call.value);
+    const auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value);
     if (handle) {
       call.expected = handle->slot;
       book.receipts[call.key] = Receipt{*handle, now_ns()};
@@ -239,21 +237,21 @@ class Trader {
     if (receipt) call.expected = call.began_ns - receipt->at_ns;
     call.end_key = by_handle ? 1 : 0;
     auto task = by_handle ? client_.cancel(receipt->handle)
-                          : client_.cancel(book.list_of(call), book.keys[call.key]);
+                          : client_.cancel(book.list, book.keys[call.key]);
     const Result<void> result = co_await task;
     co_return answer_of(result);
   }
 
   Task<Answer> replace(const Book& book, Call& call) {
-    const auto replaced = co_await client_.replace(book.list_of(call), book.keys[call.key],
-                                                   call.expected, call.value);
+    const auto replaced =
+        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value);
     if (!replaced) co_return answer_of(replaced);
     call.value = replaced->value;
     co_return replaced->done ? Answer::kOk : Answer::kDiffers;
   }
 
   Task<Answer> find(const Book& book, Call& call) {
-    const Result<uint64_t> value = co_await client_.find(book.list_of(call), book.keys[call.key]);
+    const Result<uint64_t> value = co_await client_.find(book.list, book.keys[call.key]);
     call.value = value.value_or(kNoValue);
     co_return answer_of(value);
   }
@@ -277,26 +275,12 @@ class Trader {
     --running_;
   }
 
-  // Reads in several steps, and sometimes goes on after an error.
-  Task<Result<std::optional<Key>>> scan_lanes(const Book& book, Key from, size_t limit,
-                                              std::vector<farlist::Entry>& entries) {
-    farlist::MergedWalk walk(client_, book.lanes, from);
-    while (!walk.at_end() && entries.size() < limit) {
-      const Result<void> step = co_await walk.advance(1 + below(limit - entries.size()), entries);
-      if (!step && below(2) == 0) co_return tl::unexpected(step.error());
-    }
-    if (walk.at_end()) co_return std::optional<Key>();
-    co_return entries.back().key.successor();
-  }
-
   // Returns where to go on, which is nowhere after `lost`.
   Task<std::optional<Key>> walk_batch(const Book& book, Key from, size_t limit) {
     std::vector<farlist::Entry> entries;
     Call& call =
         scribe_.begin({.key = book.position_of(from), .list = book.number, .verb = Verb::kWalk});
-    auto task = book.lanes.size() == 1 ? client_.scan(book.lanes[0], from, limit, entries)
-                                       : scan_lanes(book, from, limit, entries);
-    const auto next = co_await task;
+    const auto next = co_await client_.scan(book.list, from, limit, entries);
     std::optional<Key> rest = from;
     if (!entries.empty()) rest = entries.back().key.successor();
     if (next) rest = *next;
@@ -310,9 +294,7 @@ class Trader {
 
   Task<> peek(const Book& book) {
     Call& call = scribe_.begin({.list = book.number, .verb = Verb::kWalk});
-    auto task =
-        book.lanes.size() == 1 ? client_.first(book.lanes[0]) : first_of(client_, book.lanes);
-    const Result<farlist::Entry> first = co_await task;
+    const Result<farlist::Entry> first = co_await client_.first(book.list);
     if (first) {
       end_walk(book, call, {*first}, first->key.successor(), Answer::kOk);
     } else if (first.error() == Error::kAbsent) {

@@ -99,7 +99,7 @@ def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, t
         "books.deepest=0 books.shallowest=0 gateways.fills=0.5 gateways.cancel_after_ms=0",
         "books.price_levels=1 books.drift_ticks_per_s=0 gateways.cancel_by_key=1",
         "books.rerank_every_s=0.2 books.drift_ticks_per_s=1000 gateways.clock_skew_us=20000",
-        "books.lanes=8 gateways.fills=0.5 checkers.depth=20",
+        "gateways.fills=0.5 checkers.depth=20",
         "books.deepest=3 books.shallowest=3 gateways.replaces=0.8 gateways.fills=0.5 gateways.rate=0",
     ],
 )
@@ -129,16 +129,12 @@ def test_replaces_keep_the_promises_through_faults(workload, report_of, kind):
     assert report["memory"]["leaked_slots"] == 0
 
 
-def test_a_slow_cluster_gets_lanes_unless_told_otherwise(workload, report_of, up):
-    cluster = up(nodes=4, latency_us=3000)
-    floor = ["floor", workload(), "--set=gateways.rate=6000", "--cluster", cluster.address]
-    assert report_of(*floor)["load"]["busiest_list_lanes"] > 1
-    assert report_of(*floor, "--set=books.lanes=1")["load"]["busiest_list_lanes"] == 1
-
-
-def test_lanes_keep_the_promises_through_faults(workload, report_of):
-    faults = [fault(0.2, "pause", "checker", 600), fault(0.5, "kill", "busiest_machine", 500)]
-    report = report_of("floor", workload(*faults), "--set=books.lanes=4")
+def test_a_storm_keeps_the_promises_through_faults(workload, report_of):
+    faults = [fault(0.2, "pause", "checker", 600), fault(0.3, "kill", "gateway", 100),
+              fault(0.5, "kill", "busiest_machine", 500)]
+    storm = "books.instruments=1 books.at_best=1 gateways.rate=0".split()
+    report = report_of("floor", workload(*faults), *(f"--set={one}" for one in storm))
+    assert report["clients"]["gateways"]["fans_laid"] > 0
     assert report["check"]["walks_against_history"] > 0
     assert report["memory"]["leaked_slots"] == 0
 

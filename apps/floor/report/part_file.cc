@@ -90,7 +90,7 @@ void describe_results(Archive& archive, Results& results) {
   archive.text(info.workload);
   archive.text(info.transport);
   archive.plain(info.seed, info.nodes, info.memory_mib, info.gateways, info.checkers, info.lists,
-                info.sampled_lists, info.lanes, info.parts, info.run, info.warmup, info.measured,
+                info.sampled_lists, info.parts, info.run, info.warmup, info.measured,
                 info.row_width);
   archive.plain(results.hosts.front(), results.updates, results.walks, results.memory,
                 results.check_result.by_kind);

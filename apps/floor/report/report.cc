@@ -118,7 +118,6 @@ Report load_of(const Results& results) {
   }
   Report load = {{"busiest_node_verb_share", ratio(most, all)},
                  {"busiest_list_nodes", results.memory.busiest_list_nodes},
-                 {"busiest_list_lanes", results.info.lanes},
                  {"nodes", Report::array()}};
   for (const NodeLoad& node : results.nodes) {
     load["nodes"].push_back({{"id", node.id},

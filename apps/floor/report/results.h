@@ -39,7 +39,6 @@ struct RunInfo {
   uint32_t checkers = 0;
   uint32_t lists = 0;
   uint32_t sampled_lists = 0;  // Those whose full history is checked.
-  uint32_t lanes = 1;          // The lanes of the busiest book.
   uint32_t parts = 1;
   uint64_t run = 0;  // Keeps `merge` from mixing the parts of different runs.
   Nanos warmup = 0;

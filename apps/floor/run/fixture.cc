@@ -24,7 +24,7 @@ constexpr Nanos kSurveyPeriod = 250 * kMillisecond;
 constexpr Nanos kTimeToDrain = 10 * kSecond;
 constexpr Nanos kRoundTripsToDrain = 5000;
 
-// Runs `job` for each number below `count` that falls to this part.
+// Runs `job` for each book below `count` that falls to this part.
 template <typename Job>
 Answer<void> for_share(AsyncClient& client, Part part, uint32_t count, size_t width, Job job) {
   return with_message(for_each_concurrently(client, part.share_of(count), width, [&](size_t i) {
@@ -53,18 +53,6 @@ Nanos measure_round_trip(AsyncClient& client) {
   return times.empty() ? 0 : times[times.size() / 2];
 }
 
-Answer<Nanos> measure_round_trip(const ClusterAddress& address) {
-  Arena arena;
-  auto& median = arena.make<Nanos>();
-  const auto measure = [&](AsyncClient& client) {
-    median = measure_round_trip(client);
-    return Answer<void>();
-  };
-  FARLIST_TRY(
-      run_to_end(Worker("timing a round trip", arena.make<WorkerState>(), address, measure)));
-  return median;
-}
-
 Fixture::Fixture(SharedState& shared, ClusterAddress address)
     : shared_(shared),
       address_(std::move(address)),
@@ -75,18 +63,12 @@ Answer<void> Fixture::in_process(std::string name, Worker::Body body) {
   return run_to_end(Worker(std::move(name), state_.worker, address_, std::move(body)));
 }
 
-std::string Fixture::name_of_list(uint32_t number) const {
-  const Market& market = shared_.market();
-  const BookId book = market.book_of_list(number);
-  return lane_name(market.name(book), number - market.first_list(book), market.lanes(book));
-}
-
 Answer<void> Fixture::prepare_lists() {
   return in_process("preparing the lists", [this](AsyncClient& client) -> Answer<void> {
     const Part part = shared_.part();
     const size_t width = std::clamp<size_t>(kChangesInFlightInAll / part.count, 1, kReadsInFlight);
-    FARLIST_TRY(for_share(client, part, shared_.market().lists(), width,
-                          [&](uint32_t number) { return prepare(client, number); }));
+    FARLIST_TRY(for_share(client, part, shared_.market().books(), width,
+                          [&](BookId book) { return prepare(client, book); }));
     if (leftovers_.empty()) return {};
     fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
     Random random(shared_.workload().seed);
@@ -98,14 +80,15 @@ Answer<void> Fixture::prepare_lists() {
   });
 }
 
-Task<Result<void>> Fixture::prepare(AsyncClient& client, uint32_t number) {
-  const Result<List> list = co_await open_or_create(client, name_of_list(number));
+Task<Result<void>> Fixture::prepare(AsyncClient& client, BookId book) {
+  const Result<List> list = co_await open_or_create(client, shared_.market().name(book));
   if (!list) co_return tl::unexpected(list.error());
-  shared_.list(number) = *list;
+  shared_.list(book) = *list;
   std::vector<Entry> entries;
-  for (MergedWalk walk(client, {&*list, 1}); !walk.at_end();) {
-    const Result<void> outcome = co_await walk.advance(kBatch, entries);
-    if (!outcome) co_return outcome;
+  for (std::optional<Key> from = Key::min(); from;) {
+    const Result<std::optional<Key>> next = co_await client.scan(*list, *from, kBatch, entries);
+    if (!next) co_return tl::unexpected(next.error());
+    from = *next;
   }
   for (const Entry& entry : entries) leftovers_.push_back({.list = *list, .key = entry.key});
   co_return Result<void>();
@@ -114,8 +97,8 @@ Task<Result<void>> Fixture::prepare(AsyncClient& client, uint32_t number) {
 Answer<void> Fixture::open_lists() {
   return in_process("opening the lists", [this](AsyncClient& client) -> Answer<void> {
     FARLIST_TRY(
-        with_message(for_each_concurrently(client, shared_.market().lists(), kReadsInFlight,
-                                           [&](size_t number) { return open(client, number); })));
+        with_message(for_each_concurrently(client, shared_.market().books(), kReadsInFlight,
+                                           [&](size_t book) { return open(client, book); })));
     client.run(client.settle());
     state_.round_trip = measure_round_trip(client);
     if (shared_.part().index != 0) return {};
@@ -129,11 +112,11 @@ Answer<void> Fixture::open_lists() {
   });
 }
 
-Task<Result<void>> Fixture::open(AsyncClient& client, uint32_t number) {
-  if (shared_.part().has(number)) co_return Result<void>();
+Task<Result<void>> Fixture::open(AsyncClient& client, BookId book) {
+  if (shared_.part().has(book)) co_return Result<void>();
   for (int attempt = 1;; ++attempt) {
-    const Result<List> list = co_await client.open(name_of_list(number));
-    if (list) shared_.list(number) = *list;
+    const Result<List> list = co_await client.open(shared_.market().name(book));
+    if (list) shared_.list(book) = *list;
     if (list) co_return Result<void>();
     if (!is_retryable(list.error()) || attempt == kAttempts) co_return tl::unexpected(list.error());
   }

@@ -13,8 +13,6 @@ namespace farlist::floor {
 
 // The median of a lone 8-byte read, or zero if none was answered.
 Nanos measure_round_trip(AsyncClient& client);
-// The same, in a process of its own.
-Answer<Nanos> measure_round_trip(const ClusterAddress& address);
 
 class Fixture {
  public:
@@ -42,9 +40,8 @@ class Fixture {
   };
 
   Answer<void> in_process(std::string name, Worker::Body body);
-  std::string name_of_list(uint32_t number) const;
-  Task<Result<void>> prepare(AsyncClient& client, uint32_t number);
-  Task<Result<void>> open(AsyncClient& client, uint32_t number);
+  Task<Result<void>> prepare(AsyncClient& client, BookId book);
+  Task<Result<void>> open(AsyncClient& client, BookId book);
   Answer<void> read_books(AsyncClient& client);
   Task<Result<void>> read_book(AsyncClient& client, BookId book);
   Answer<void> count_leaks(AsyncClient& client);

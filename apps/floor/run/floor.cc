@@ -77,7 +77,7 @@ class Floor {
   }
 
   Answer<void> prepare() {
-    fmt::print(stderr, "Creating {} lists.\n", shared_.market().lists());
+    fmt::print(stderr, "Creating {} lists.\n", shared_.market().books());
     FARLIST_TRY(fixture_.prepare_lists());
     FARLIST_TRY(rendezvous_.meet("prepared"));
     FARLIST_TRY(fixture_.open_lists());
@@ -208,26 +208,12 @@ Answer<std::unique_ptr<TestCluster>> open_cluster(const Market& market, const Fl
   return TestCluster::start(spec);
 }
 
-// Chooses the lanes of the busiest book from the round trip. Part 0 measures that for all parts,
-// because they must agree on the lists.
-Answer<uint32_t> choose_lanes(const Market& market, const TestCluster& cluster, Part part,
-                              Rendezvous& rendezvous) {
-  const uint32_t given = market.workload().books.lanes;
-  if (given != 0 || cluster.is_own()) return std::max(given, 1U);
-  const Answer<Nanos> measured = part.index == 0 ? measure_round_trip(cluster.address()) : 0;
-  return measured.and_then([&](Nanos own) { return rendezvous.broadcast("round trip", own); })
-      .map([&](Nanos round_trip) { return enough_lanes(market, round_trip); });
-}
-
 Answer<void> run_part(const Market& market, const FloorOptions& options, TestCluster& cluster,
                       Rendezvous& rendezvous, Results& results) {
-  Workload workload = market.workload();
+  const Workload& workload = market.workload();
   const Answer<uint64_t> run = rendezvous.join(workload.canonical_text);
   FARLIST_TRY(run);
   results.info.run = *run;
-  const Answer<uint32_t> lanes = choose_lanes(market, cluster, options.part, rendezvous);
-  FARLIST_TRY(lanes);
-  results.info.lanes = workload.books.lanes = *lanes;
   SharedState shared(workload, options.part);
   results.info.sampled_lists = shared.sampled_books();
   return Floor(shared, cluster, rendezvous, results, options.calls).run();

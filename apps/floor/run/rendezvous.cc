@@ -116,15 +116,6 @@ Answer<void> Rendezvous::meet(std::string_view step) {
   return poll(step, [&] { return store_.get(key(step)).value_or(Record()).version != 0; });
 }
 
-Answer<int64_t> Rendezvous::broadcast(std::string_view step, int64_t number) {
-  if (part_.count == 1) return number;
-  if (part_.index == 0) FARLIST_TRY(set(key(step), std::to_string(number)));
-  FARLIST_TRY(poll(step, [&] {
-    return absl::SimpleAtoi(store_.get(key(step)).value_or(Record()).value, &number);
-  }));
-  return number;
-}
-
 void Rendezvous::give_up(std::string_view why) {
   if (run_ == 0) return;
   std::ignore = store_.put(key("failed"), fmt::format("part {} gave up: {}", part_.index, why), 0);

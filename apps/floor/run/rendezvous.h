@@ -23,8 +23,6 @@ class Rendezvous {
   // Returns the run's number once every part has joined. All must pass the same workload text.
   Answer<uint64_t> join(const std::string& canonical_text);
   Answer<void> meet(std::string_view step);
-  // Returns the `number` that part 0 passed.
-  Answer<int64_t> broadcast(std::string_view step, int64_t number);
   // A barrier like `meet`, which returns the time at which trading starts, on this machine's clock.
   Answer<Nanos> agree_on_start(HostInfo& host);
   // A barrier like `meet`, which adds to the clock's error whatever it has drifted since the start.

@@ -9,10 +9,12 @@ namespace farlist::floor {
 Task<Result<void>> CheckedWalk::advance(size_t depth, Cost* cost) {
   constexpr size_t kBatch = 4096;
   batch_.clear();
-  const Result<void> outcome =
-      co_await walk_.advance(std::min(kBatch, depth - delivered_), batch_, cost);
+  const Result<std::optional<Key>> next =
+      co_await client_.scan(list_, *from_, std::min(kBatch, depth - delivered_), batch_, cost);
   check_batch();
-  co_return outcome;
+  if (!next) co_return tl::unexpected(next.error());
+  from_ = *next;
+  co_return Result<void>();
 }
 
 void CheckedWalk::check_batch() {

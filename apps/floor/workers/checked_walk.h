@@ -12,14 +12,13 @@ class CheckedWalk {
  public:
   CheckedWalk(const SharedState& shared, WorkerState& worker, AsyncClient& client, BookId book,
               std::vector<Entry>& buffer)
-      : worker_(worker), walk_(client, shared.lanes(book)), book_(book), batch_(buffer) {}
+      : worker_(worker), client_(client), list_(shared.list(book)), book_(book), batch_(buffer) {}
 
-  bool at_end() const { return walk_.at_end(); }
+  bool at_end() const { return !from_; }
   bool is_correct() const { return correct_; }
   size_t delivered() const { return delivered_; }
 
-  // Reads the next batch, but no more than `depth` entries in the whole walk. `batch()` may hold
-  // entries even after an error.
+  // Reads the next batch, but no more than `depth` entries in the whole walk.
   Task<Result<void>> advance(size_t depth, Cost* cost);
   std::span<const Entry> batch() const { return batch_; }
 
@@ -27,9 +26,11 @@ class CheckedWalk {
   void check_batch();
 
   WorkerState& worker_;
-  MergedWalk walk_;
+  AsyncClient& client_;
+  List list_;
   BookId book_;
   std::vector<Entry>& batch_;
+  std::optional<Key> from_ = Key::min();
   Key last_ = Key::min();  // No order of the floor has this key.
   size_t delivered_ = 0;
   bool correct_ = true;

@@ -81,10 +81,9 @@ class Gateway {
     const double inserts = expected_rate(shared_.workload()) / 2 / market.gateway_processes() *
                            shared_.workload().total_seconds();
     const auto books = static_cast<BookId>(std::min<double>(market.books(), inserts));
-    // Many lanes mean a slow network, which needs more in flight.
-    const uint32_t width = std::clamp(market.lanes(0), kMinWidth, kMaxWidth);
-    std::ignore = for_each_concurrently(client_, market.first_list(books), width,
-                                        [&](size_t number) { return warm_cache(number); });
+    std::ignore =
+        for_each_concurrently(client_, books, std::clamp(in_flight_, kMinWidth, kMaxWidth),
+                              [&](size_t book) { return warm_cache(book); });
   }
 
   void trade(const Schedule& schedule) {
@@ -123,9 +122,9 @@ class Gateway {
     }
   }
 
-  Task<Result<void>> warm_cache(uint32_t number) {
-    const Key key = flow_.end_of_best_level(shared_.market().book_of_list(number));
-    const Result<uint64_t> found = co_await client_.find(shared_.list(number), key);
+  Task<Result<void>> warm_cache(BookId book) {
+    const Key key = flow_.end_of_best_level(book);
+    const Result<uint64_t> found = co_await client_.find(shared_.list(book), key);
     if (!found && found.error() != Error::kAbsent) co_return tl::unexpected(found.error());
     co_return Result<void>();
   }

@@ -38,7 +38,7 @@ RecordingClient::RecordingClient(const SharedState& shared, GatewayState& state,
 void RecordingClient::begin_insert(PendingUpdate& update, const Order& order) {
   open_orders_.prefetch(order.book);
   update.order = order;
-  update.list = shared_.list_of(order);
+  update.list = shared_.list(order.book);
   update.record = open_orders_.begin_insert(order);
 }
 
@@ -125,7 +125,7 @@ void RecordingClient::on_replace(PendingUpdate& update, const Result<Replaced>& 
 Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   update.order = {.book = book};
   log_call(Operation::Kind::kFirst, update);
-  const Result<Entry> first = co_await first_of(calls_.client(), shared_.lanes(book), &update.cost);
+  const Result<Entry> first = co_await calls_.client().first(shared_.list(book), &update.cost);
   const std::optional<Revision> revision = first ? revision_of(book, *first) : std::nullopt;
   if (first) update.order.key = first->key;
   update.revision = revision.value_or(0);
@@ -136,7 +136,7 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   }
   if (!revision) report(Violation::kGarbage, update.order, "is garbage");
 
-  update.list = shared_.list_of(update.order);
+  update.list = shared_.list(book);
   LedgerLine& line = add_line(update.order, Line::kFillInDoubt);
   while (update.pending()) {
     const Result<void> answer = co_await send_cancel(update, true);

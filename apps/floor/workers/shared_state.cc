@@ -22,7 +22,7 @@ SharedState::SharedState(const Workload& workload, Part part)
     : market_(workload),
       part_(part),
       start_(arena_.make<std::atomic<Nanos>>(kNever)),
-      lists_(arena_.array<List>(market_.lists())),
+      lists_(arena_.array<List>(market_.books())),
       sample_(choose_sample(market_)) {
   add_gateways();
   add_checkers();

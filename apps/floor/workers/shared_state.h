@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "farlist/lanes.h"
+#include "farlist/async_client.h"
 #include "floor/check/check_result.h"
 #include "floor/check/history.h"
 #include "floor/check/sample.h"
@@ -95,14 +95,7 @@ class SharedState {
   Part part() const { return part_; }
   Arena& arena() { return arena_; }
 
-  std::span<List> lanes(BookId book) const {
-    return lists_.subspan(market_.first_list(book), market_.lanes(book));
-  }
-  List& list(uint32_t number) const { return lists_[number]; }
-  List list_of(const Order& order) const {
-    // If every book is one list, which is usual, this saves a cache miss on the table of lanes.
-    return has_lanes_ ? lane_for(lanes(order.book), order.key) : lists_[order.book];
-  }
+  List& list(BookId book) const { return lists_[book]; }
   // Whether this book's full history is kept.
   bool is_sampled(BookId book) const { return sample_.has[book]; }
   uint32_t sampled_books() const { return sample_.books; }
@@ -130,7 +123,6 @@ class SharedState {
   Arena arena_;
   std::atomic<Nanos>& start_;
   std::span<List> lists_;
-  bool has_lanes_ = market_.lists() != market_.books();
   Sample sample_;
   CpuPinning pinning_;
   Forecast forecast_;

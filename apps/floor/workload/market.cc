@@ -1,7 +1,6 @@
 #include "floor/workload/market.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -20,8 +19,6 @@ Market::Market(const Workload& workload)
     shares_.push_back(weight);
     depths_.push_back(std::max(depth, books.shallowest));
     resting_orders_ += uint64_t{depths_.back()} * books.sides;
-    const auto lanes = std::max(static_cast<uint32_t>(std::ceil(books.lanes * weight)), 1U);
-    for (uint32_t side = 0; side < books.sides; ++side) first_lists_.push_back(lists() + lanes);
   }
   const double total = std::accumulate(shares_.begin(), shares_.end(), 0.0);
   for (double& share : shares_) share /= total;
@@ -56,10 +53,6 @@ void Market::build_alias_table() {
 
 std::string Market::name(BookId book) const {
   return fmt::format("floor.{}.{}", instrument_of(book) + 1, is_bid(book) ? "bid" : "ask");
-}
-
-BookId Market::book_of_list(uint32_t list) const {
-  return std::ranges::upper_bound(first_lists_, list) - first_lists_.begin() - 1;
 }
 
 uint32_t Market::resting_share(uint32_t gateway, BookId book) const {
@@ -114,34 +107,15 @@ uint32_t enough_memory_mib(const Market& market) {
   const double slots_per_second = expected_rate(workload) * (1 + workload.gateways.replaces) / 2;
   const double in_passing = slots_per_second * (kSecondsAwaitingReuse + open_seconds);
   const double at_rest = static_cast<double>(market.resting_orders()) +
-                         market.lists() * kSlotsPerList +
+                         market.books() * kSlotsPerList +
                          market.gateway_processes() * kSlotsInStock;
   // Very many short lists run out of pages for their hints before they run out of slots.
-  const double slots = std::max(at_rest + in_passing, market.lists() * kSlotsPerPage);
+  const double slots = std::max(at_rest + in_passing, market.books() * kSlotsPerPage);
   const uint32_t nodes = workload.cluster.nodes;
   const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
   const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
   const auto mib = static_cast<uint32_t>(std::ceil(surviving_mib / (nodes - largest_machine)));
   return std::max(mib, kMinMib);
-}
-
-// Orders at the best price all compete for one link. Each order changes that link up to three times
-// (link, mark and unlink), and any change within two round trips makes another order's CAS fail.
-uint32_t enough_lanes(const Market& market, Nanos round_trip) {
-  constexpr double kLanesPerArrival = 16;
-  constexpr double kRoundTripsPerUpdate = 4;
-  // On a faster network a lost CAS costs less than reading every lane does.
-  constexpr Nanos kMinSlowRoundTrip = 500 * kMicrosecond;
-  if (round_trip < kMinSlowRoundTrip) return 1;
-
-  const Workload& workload = market.workload();
-  const double open = static_cast<double>(workload.gateways.count) * workload.gateways.in_flight;
-  const double updates =
-      std::min(expected_rate(workload) * to_seconds(round_trip), open / kRoundTripsPerUpdate);
-  const double arrivals = updates / 2 * market.share_of_rank(0) * workload.books.at_best;
-  const double lanes = std::min<double>(kLanesPerArrival * arrivals, kMaxLanes);
-  // A power of two, so that the next floor on this cluster most likely finds the same lists.
-  return std::bit_ceil(static_cast<uint32_t>(lanes));
 }
 
 }  // namespace farlist::floor

@@ -13,7 +13,7 @@
 
 namespace farlist::floor {
 
-// A book is one side (bids or asks) of one instrument. ProcessControl are numbered from the
+// A book is one side (bids or asks) of one instrument. Books are numbered from the
 // deepest, and instrument i has the books from i * sides on.
 using BookId = uint32_t;
 
@@ -54,12 +54,6 @@ class Market {
   std::string name(BookId book) const;
 
   uint32_t depth(BookId book) const { return depths_[instrument_of(book)]; }
-  // A book is stored as one list for each of its lanes (see farlist/lanes.h). Lists are numbered
-  // consecutively, book after book.
-  uint32_t lanes(BookId book) const { return first_lists_[book + 1] - first_lists_[book]; }
-  uint32_t first_list(BookId book) const { return first_lists_[book]; }
-  BookId book_of_list(uint32_t list) const;
-  uint32_t lists() const { return first_lists_.back(); }
   uint64_t resting_orders() const { return resting_orders_; }
   // At least one, because a gateway must load the books even if the workload has no gateways.
   uint32_t gateway_processes() const { return std::max(workload_.gateways.count, 1U); }
@@ -84,7 +78,6 @@ class Market {
 
   Workload workload_;
   std::vector<uint32_t> depths_;
-  std::vector<uint32_t> first_lists_ = {0};
   std::vector<double> shares_;
   std::vector<Column> columns_;
   std::vector<uint32_t> shuffled_;
@@ -97,7 +90,5 @@ class Market {
 double expected_rate(const Workload& workload);
 // What `memory_mib = 0` stands for.
 uint32_t enough_memory_mib(const Market& market);
-// What `lanes = 0` stands for, on a cluster whose idle round trip is this long.
-uint32_t enough_lanes(const Market& market, Nanos round_trip);
 
 }  // namespace farlist::floor

@@ -162,7 +162,9 @@ void read_books(Section in, Workload::Books& books) {
   in.read("scatter", books.scatter, kShare);
   in.read("near_best_ticks", books.near_best_ticks, {0, 4e9});
   in.read("drift_ticks_per_s", books.drift_ticks_per_s, {0, 1e6});
-  in.read("lanes", books.lanes, {0, kMaxLanes});
+  // A book was once spread over several lists. Workloads that asked for one are still valid.
+  uint32_t lanes = 1;
+  in.read("lanes", lanes, {1, 1});
   in.finish();
 }
 

@@ -15,8 +15,6 @@ constexpr Nanos from_seconds(double seconds) { return static_cast<Nanos>(seconds
 constexpr Nanos from_millis(double millis) { return static_cast<Nanos>(millis * kMillisecond); }
 constexpr double to_seconds(Nanos span) { return static_cast<double>(span) / kSecond; }
 
-constexpr uint32_t kMaxLanes = 1024;
-
 struct Fault {
   enum class Kind : uint8_t { kPause, kKill, kPartition };
   enum class Target : uint8_t { kGateway, kChecker, kJanitor, kMachine, kBusiestMachine };
@@ -55,7 +53,6 @@ struct Workload {
     double scatter = 0.3;
     double near_best_ticks = 8;
     double drift_ticks_per_s = 5;
-    uint32_t lanes = 0;
   };
   struct Gateways {
     uint32_t count = 0;
