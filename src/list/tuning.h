@@ -19,16 +19,18 @@ constexpr uint8_t kExpiriesUntilNoIndex = 3;
 // Unlinking. journal/unlinking.md
 constexpr size_t kUnlinkWorkersOfAList = 2;
 constexpr size_t kLongestBacklog = 256;  // Victims, before cancels are answered late.
-constexpr Nanos kRoundTripsUntilStuck = 24;
+constexpr uint32_t kRoundTripsUntilStuck = 16;
 constexpr size_t kStuckRunsAtOnce = 8;
-constexpr Nanos kLongestUnlink = 2 * kSecond;
+constexpr uint32_t kLongestUnlink = 4096;  // Round trips.
 
 // Laying fans. journal/stones.md
-constexpr uint32_t kRivalsWorthAFan = 3;  // Lost CASes and hops of one insert.
+constexpr uint32_t kRivalsWorthAFan = 4;  // Lost CASes and hops of one insert.
 constexpr Nanos kRoundTripsForAPace = 8;
 constexpr size_t kMostPaces = 16384;
-constexpr Nanos kFirstFanRoundTrips = 32;  // How far on in time the first fan reaches.
-constexpr Nanos kRoundTripsReady = 16;
+constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.
+constexpr Nanos kLongestStreak = 4 * kMillisecond;
+// How far on in time the first fan reaches.
+constexpr Nanos first_fan(Nanos round_trip) { return std::max(32 * round_trip, kMillisecond); }
 constexpr int kTriesToLinkFans = 3;
 constexpr double kInsertsInASlice = 0.4;
 // More fans are laid when the last will be reached this soon, and they last as long again.

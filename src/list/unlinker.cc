@@ -89,18 +89,16 @@ Task<> Unlinker::work_off_backlog(List list, Run first) {
 }
 
 Task<> Unlinker::unlink_or_set_aside(Run run) {
-  const Nanos limit = tuning::kRoundTripsUntilStuck * memory_.rtt().round_trip();
-  std::ignore = co_await unlink(run, Urgency::kSoon, limit);
+  std::ignore = co_await unlink(run, Urgency::kSoon, tuning::kRoundTripsUntilStuck);
   set_aside(run);
 }
 
 // Unlinks the list's stuck victims, from the lowest key up. Even the lowest run may be held up by a
-// lower one that gets stuck later, so each try has a time limit, which doubles after a try that
+// lower one that gets stuck later, so each try has a limit, which doubles after a try that
 // unlinked nothing. What remains in the end is left to the sweep.
 Task<> Unlinker::free_stuck(List list) {
-  const Nanos shortest =
-      std::min(tuning::kRoundTripsUntilStuck * memory_.rtt().round_trip(), tuning::kLongestUnlink);
-  for (Nanos limit = shortest; !backlogs_[list.id].stuck.empty();) {
+  constexpr uint32_t kShortest = tuning::kRoundTripsUntilStuck;
+  for (uint32_t limit = kShortest; !backlogs_[list.id].stuck.empty();) {
     std::vector<Run> runs = split_into_runs(std::exchange(backlogs_[list.id].stuck, {}));
     const auto lowest = std::span(runs).first(std::min(runs.size(), tuning::kStuckRunsAtOnce));
     for (const Run& run : std::span(runs).subspan(lowest.size())) set_aside(run);
@@ -109,7 +107,7 @@ Task<> Unlinker::free_stuck(List list) {
     co_await group.join();
 
     const bool progress = std::ranges::any_of(lowest, &Run::empty);
-    limit = progress ? shortest : 2 * limit;
+    limit = progress ? kShortest : 2 * limit;
     if (limit > tuning::kLongestUnlink) break;
     for (const Run& run : lowest) set_aside(run);
   }
@@ -128,10 +126,11 @@ void Unlinker::set_aside(const Run& run) {
   }
 }
 
-// Unlinks and retires the run. Leaves in it the victims that are still to do when `limit` has
-// passed.
-Task<Result<void>> Unlinker::unlink(Run& run, Urgency urgency, Nanos limit) {
-  const Operation operation(memory_, memory_.scheduler().active_time() + limit, urgency);
+// Unlinks and retires the run. Leaves in it the victims that are still to do after `limit` round
+// trips. A limit on time would take every unlink of a busy client for stuck.
+Task<Result<void>> Unlinker::unlink(Run& run, Urgency urgency, uint32_t limit) {
+  Operation operation = memory_.begin(urgency);
+  operation.most_round_trips = limit;
   return memory_.retry(operation, [this, &run, first = true](Attempt attempt) mutable {
     if (!std::exchange(first, false)) return try_unlink(attempt, run, false);
     return try_unlink(attempt.in_era(std::ranges::min(run, {}, &Victim::era).era), run, true);

@@ -59,7 +59,7 @@ class Unlinker {
   Task<> unlink_or_set_aside(Run run);
   void set_aside(const Run& run);
   Task<> free_stuck(List list);
-  Task<Result<void>> unlink(Run& run, Urgency urgency, Nanos limit);
+  Task<Result<void>> unlink(Run& run, Urgency urgency, uint32_t limit);
   Task<Result<void>> try_unlink(Attempt attempt, Run& run, bool as_marked);
   void forget_if_idle(List list);
 

@@ -38,6 +38,7 @@ struct Operation {
   Memory* memory = nullptr;
   Nanos deadline = 0;  // In Scheduler::active_time.
   Cost cost;
+  uint32_t most_round_trips = UINT32_MAX;  // Beyond these it is late, as after its deadline.
   Urgency urgency = Urgency::kNow;
   uint8_t expiries = 0;   // How many attempts were refused for their age.
   uint64_t progress = 0;  // A hint that an attempt may leave for the next, of how far it came.

@@ -66,7 +66,10 @@ class Memory {
   Operation begin(Urgency urgency = Urgency::kNow) {
     return {*this, scheduler_.active_time() + deadline_, urgency};
   }
-  bool late(const Operation& operation) { return scheduler_.active_time() > operation.deadline; }
+  bool late(const Operation& operation) {
+    return scheduler_.active_time() > operation.deadline ||
+           operation.cost.round_trips > operation.most_round_trips;
+  }
 
   // Makes attempts until one ends, or the deadline passes, or one is interrupted fatally. The
   // body's Task gives a Result. `Op` is an Operation, a reference to one, or derived from it.
