@@ -67,6 +67,7 @@ Task<Result<void>> Engine::bootstrap() {
 Task<> Engine::settle() {
   while (scheduler_.background_tasks() != 0) co_await scheduler_.sleep(memory_.rtt().round_trip());
   co_await slots_.flush_retired();
+  fans_.drop_stock();
   co_await fans_.flush_retired();
   batcher_.send_all();
   co_await scheduler_.sleep(0);

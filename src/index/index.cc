@@ -71,7 +71,14 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   for (const Hint& hint : scan.hints) {
     if (hint.bits != 0) seen.emplace_back().self = hint.slot();
   }
-  if (query.entry != nullptr && scan.next) seen.emplace_back().self = scan.next;
+  // Near the front of the list the search may have to start from the head, and to read past the
+  // key.
+  const bool at_front = scan.near_front;
+  if ((query.entry != nullptr || at_front) && scan.next) seen.emplace_back().self = scan.next;
+  Slot head{.self = head_of(query.list)};
+  if (at_front && (query.entry == nullptr || scan.hints[LeafScan::kBelow].bits == 0)) {
+    read_slot(round, head);
+  }
   read_hinted(round, std::span(seen).subspan(known));
   if (query.entry != nullptr) query.entry->add_step(round, query.leaf.page.home(), scan.next);
   co_await round.run();
@@ -95,6 +102,7 @@ Task<> Index::propose(Attempt attempt, Query& query) {
     if (older != nullptr || kept++ != i) (older != nullptr ? *older : seen[kept - 1]) = seen[i];
   }
   seen.resize(kept);
+  if (at_front && head.is_head_of(query.list) && head.decided()) put_head_in(seen, head);
   if (fan) [[unlikely]] {
     const bool has_stone = co_await take_stones(round, query, scan, *fan);
     satisfied |= has_stone;
@@ -106,11 +114,9 @@ Task<> Index::propose(Attempt attempt, Query& query) {
   if (is_victim && !in_run) {
     query.erased_hint = true;
     erase_cell(attempt, {query.leaf.page, 0, scan.cells[LeafScan::kAt], Cell::of(victim)});
-    if (!scan.leftmost)
-      tree_.merge_if_sparse(query.list, 0, query.leaf.page, --query.leaf.occupied);
+    tree_.merge_if_sparse(query.list, query.leaf.page, --query.leaf.occupied, scan.leftmost);
   }
-  const bool exhausted = scan.leftmost && scan.hints[LeafScan::kSecondBelow].bits == 0;
-  if (!scan.tied && (satisfied || exhausted)) co_return;
+  if (!scan.tied && (satisfied || at_front)) co_return;
   const bool leaf_used_up = !scan.tied && scan.hints[LeafScan::kSecondBelow].bits == 0;
   co_await propose_widely(attempt, query, leaf_used_up ? scan.low : query.key);
 }
@@ -160,8 +166,7 @@ Task<> Index::propose_widely(Attempt attempt, Query& query, Key key) {
     const bool found = co_await tree_.fetch(attempt, query.list, 0, key, page);
     if (!found) co_return;
     uint64_t untried = page.occupied() & cells_below(page, prefix_of(key) + kPrefixStep);
-    if (page.occupied() == 0 && !page.leftmost())
-      tree_.merge_if_sparse(query.list, 0, page.self, 0);
+    if (page.occupied() == 0) tree_.merge_if_sparse(query.list, page.self, 0, page.leftmost());
     while (untried != 0) {
       // From the second try on, the search is probably in a run of marked entries, which grows
       // while it waits. So its chains are no longer held back.
@@ -206,9 +211,8 @@ Task<bool> Index::read_cells(Attempt attempt, Query& query, const Page& page, ui
     satisfied |= satisfies(slot, query);
     put_in(query.seen, slot);
   }
-  if (erased != 0 && !page.leftmost()) {
-    tree_.merge_if_sparse(query.list, 0, page.self, page.count() - erased);
-  }
+  if (erased != 0)
+    tree_.merge_if_sparse(query.list, page.self, page.count() - erased, page.leftmost());
   co_return satisfied;
 }
 
@@ -249,7 +253,7 @@ Task<> Index::erase_hints(Attempt attempt, std::span<const Slot> nodes) {
       if (unlinked) erase_cell(attempt, leaf.cell_ref(i));
       left += static_cast<uint32_t>(!unlinked);
     });
-    if (!leaf.leftmost()) tree_.merge_if_sparse(list, 0, leaf.self, left);
+    tree_.merge_if_sparse(list, leaf.self, left, leaf.leftmost());
     while (!nodes.empty() && nodes.front().key <= leaf.high) nodes = nodes.subspan(1);
   }
 }

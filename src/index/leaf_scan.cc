@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/fan_hint.h"
+#include "index/tuning.h"
 
 namespace farlist {
 
@@ -36,6 +37,11 @@ void LeafScan::scan(const PageWords& page) {
   }
 
   leftmost = page.leftmost();
+  uint32_t below = 0;
+  for (uint32_t i = 0; leftmost && i < Page::capacity(0); ++i) {
+    below += static_cast<uint32_t>(page.high_word_at(i) - 1 < high - 1);  // A vacant cell is zero.
+  }
+  near_front = leftmost && below <= tuning::kHintsNearFront;
   low = page.low;
   leaf.left = page.left;
   leaf.split = page.split;

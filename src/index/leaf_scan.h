@@ -58,6 +58,7 @@ struct LeafScan {
   bool covers = false;  // The page is a live leaf of the list, and its range has the key.
   bool tied = false;    // More hints share a prefix than there are candidates.
   bool leftmost = false;
+  bool near_front = false;  // The list has only a few hints below the key.
   std::array<uint8_t, kCandidates> cells{};
   Pointer next;                           // The entry that is likely to follow the key.
   std::array<Hint, kCandidates> hints{};  // Zero where there is none.

@@ -24,6 +24,11 @@ inline void put_in(ReadSet& seen, const Slot& slot) {
   (older != nullptr ? *older : seen.emplace_back()) = slot;
 }
 
+inline void put_head_in(ReadSet& seen, Slot head) {
+  head.key = Key::max();  // So that it is never chosen for its key.
+  put_in(seen, head);
+}
+
 // Whether a search for `key` can start from `slot`.
 inline bool precedes(const Slot& slot, const Key& key) {
   return !slot.link.marked() && slot.before(key);

@@ -69,9 +69,8 @@ class Tree {
   void put_at(Era era, const Put& put, const Leaf& leaf);
   // Stores hints for entries of one list, given by rising key.
   Task<> put_all(Attempt attempt, std::span<const Slot> entries);
-  // Considers merging `page`, which has `occupied` cells in use, with its left neighbour. Requires
-  // that it is not the leftmost.
-  void merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied);
+  // Considers merging a leaf, which has `occupied` cells in use, with a neighbour.
+  void merge_if_sparse(List list, Pointer leaf, uint32_t occupied, bool leftmost);
 
  private:
   using Need = Allocator::Need;
@@ -112,7 +111,9 @@ class Tree {
   Task<> forward_strays(Attempt attempt, const Page& upper, const Page& lower);
   void add_to_parent(const Page& page);
 
-  Task<> merge(List list, uint8_t level, Pointer sparse);
+  void absorb_left_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied);
+  Task<> merge(List list, uint8_t level, Pointer sparse, bool leftmost);
+  Task<> give_up_first_leaf(Attempt attempt, List list, Pointer leaf);
   Task<> absorb_left(Attempt attempt, List list, uint8_t level, Pointer right, uint32_t most_cells);
   Task<> unlink_page(Attempt attempt, const Page& page, const Page& marked);
   Task<> remove_from_parent(Attempt attempt, List list, uint8_t level, Child child);

@@ -5,20 +5,38 @@
 
 namespace farlist {
 
-void Tree::merge_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied) {
+void Tree::merge_if_sparse(List list, Pointer leaf, uint32_t occupied, bool leftmost) {
+  if (!leftmost) return absorb_left_if_sparse(list, 0, leaf, occupied);
+  // Fills empty the first leaf, and `first` looks in no other.
+  if (occupied != 0 || cache_.root(list).level() == 0) return;
+  if (!reshaping_.insert(leaf.bits()).second) return;
+  memory_.scheduler().spawn_background(merge(list, 0, leaf, true));
+}
+
+void Tree::absorb_left_if_sparse(List list, uint8_t level, Pointer page, uint32_t occupied) {
   if (occupied > tuning::sparse_at(level)) return;
   // The neighbour may be too full, so not every cancel should go and look.
   if (occupied != 0 && !memory_.random().one_in(4)) return;
   if (!reshaping_.insert(page.bits()).second) return;
-  memory_.scheduler().spawn_background(merge(list, level, page));
+  memory_.scheduler().spawn_background(merge(list, level, page, false));
 }
 
-Task<> Tree::merge(List list, uint8_t level, Pointer sparse) {
-  Operation operation = memory_.begin(Urgency::kSoon);
-  const Attempt attempt(operation, memory_.homes().era());
-  std::ignore = co_await attempt.run(
-      absorb_left(attempt, list, level, sparse, tuning::most_after_merge(level)));
+Task<> Tree::merge(List list, uint8_t level, Pointer sparse, bool leftmost) {
+  const auto body = [=, this](Attempt attempt) {
+    if (leftmost) return give_up_first_leaf(attempt, list, sparse);
+    return absorb_left(attempt, list, level, sparse, tuning::most_after_merge(level));
+  };
+  const Urgency urgency = leftmost ? Urgency::kNow : Urgency::kSoon;
+  std::ignore = co_await memory_.try_once(urgency, memory_.homes().era(), body);
   reshaping_.erase(sparse.bits());
+}
+
+Task<> Tree::give_up_first_leaf(Attempt attempt, List list, Pointer leaf) {
+  Page page;
+  page.self = leaf;
+  co_await read(attempt, page);
+  if (!page.serves(list, 0) || page.high == Key::max() || page.count() > 1) co_return;
+  co_await merge_with_neighbour(attempt, page, page.capacity());
 }
 
 // Marks the left neighbour and then unlinks it, as for an entry, unless the two pages have more
@@ -69,7 +87,7 @@ Task<> Tree::unlink_page(Attempt attempt, const Page& page, const Page& marked) 
     return remove_from_parent(attempt, list, level, child);
   };
   memory_.try_in_background(Urgency::kSoon, memory_.homes().era(), remove);
-  if (!after.leftmost()) merge_if_sparse(page.list(), page.level(), page.self, after.count());
+  if (!after.leftmost()) absorb_left_if_sparse(page.list(), page.level(), page.self, after.count());
 }
 
 Task<> Tree::remove_from_parent(Attempt attempt, List list, uint8_t level, Child child) {
@@ -82,7 +100,7 @@ Task<> Tree::remove_from_parent(Attempt attempt, List list, uint8_t level, Child
     parent.set(i, Cell());
   }
   cache_.remember(parent);
-  if (!parent.leftmost()) merge_if_sparse(list, level, parent.self, parent.count());
+  if (!parent.leftmost()) absorb_left_if_sparse(list, level, parent.self, parent.count());
 }
 
 }  // namespace farlist

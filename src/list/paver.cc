@@ -36,11 +36,26 @@ double Paver::measure_speed(List list, const Key& key) {
 }
 
 void Paver::note_loss(Attempt attempt, Position& at) {
-  if (is_catalogue(at.list) || fans_.range().size() == 0) return;
   const double speed = measure_speed(at.list, at.key);
-  const uint32_t rivals = attempt.operation().cost.failed_cas + at.hops;
-  if (speed == 0 || rivals < tuning::kRivalsWorthAFan) return;
+  if (attempt.operation().cost.failed_cas + at.hops >= tuning::kRivalsWorthAFan)
+    consider(at, speed);
+}
 
+// One client that appends fast has no rival. But it starves slower clients, which need the level's
+// last link to hold still for a round trip, to insert behind it or to walk past it.
+void Paver::note_append(Position& at) {
+  const Level level(at.list.id, at.key.price);
+  Streak& streak = streaks_[mix(at.list.id + at.key.price) % streaks_.size()];
+  const Nanos now = memory_.scheduler().now();
+  if (streak.level != level || now - streak.began > tuning::kLongestStreak)
+    streak = {level, 0, now};
+  if (++streak.appends % tuning::kAppendsWorthAFan == 0)
+    consider(at, measure_speed(at.list, at.key));
+}
+
+// Prepares a first fan for the position, if there is room for one.
+void Paver::consider(Position& at, double speed) {
+  if (speed == 0 || is_catalogue(at.list) || fans_.range().size() == 0) return;
   const uint64_t shift = Traffic::first_plan(speed, memory_.rtt().round_trip()).shift;
   const Slices slices{key_at(at.key.price, offset_of(at.key) >> shift << shift), shift};
   if (!fits_its_level(slices, 1) || !has_room(at, slices.key_of(Slices::kLast))) return;
@@ -53,27 +68,29 @@ void Paver::note_loss(Attempt attempt, Position& at) {
 // Writes a first fan, and keeps it ready for a while.
 Task<> Paver::prepare(List list, Slices slices, Pointer next) {
   const Level level(list.id, slices.base.price);
-  const Era era = memory_.homes().era();
   std::vector<Held> blocks;
-  co_await claim(era, blocks);
+  if (const std::optional<Held> spare = fans_.take_put_back()) blocks.push_back(*spare);
+  if (blocks.empty()) co_await claim(memory_.homes().era(), blocks);
   Stretch stretch{list};
   Step<void> written = tl::unexpected(Interruption());
   if (!blocks.empty()) {
     stretch.fans.push_back({blocks.front(), slices});
     const auto body = [&](Attempt attempt) { return write(attempt, stretch, next); };
-    written = co_await memory_.try_once(Urgency::kNow, era, body);
+    written = co_await memory_.try_once(Urgency::kNow, blocks.front().claim.era(), body);
   }
   if (written) {
     ++ready_;
     sites_[level].ready = stretch;
-    co_await memory_.scheduler().sleep(tuning::kRoundTripsReady * memory_.rtt().round_trip());
+    co_await memory_.scheduler().sleep(tuning::first_fan(memory_.rtt().round_trip()) / 2);
     const auto site = sites_.find(level);
     const bool unused = site != sites_.end() && site->second.ready &&
                         site->second.ready->fans.front().block.pointer == blocks.front().pointer;
     if (!unused) co_return;
     --ready_;
+    fans_.put_back(blocks.front());
+  } else {
+    discard(stretch, stretch.fans.size());
   }
-  discard(stretch, stretch.fans.size());
   sites_.erase(level);
 }
 
@@ -117,8 +134,8 @@ Task<> Paver::keep_ahead(std::deque<Stretch>& ahead, double speed) {
   const Laid& first = ahead.front().fans.front();
   Traffic traffic(offset_of(first.slices.key_of(first.first)), speed, first.slices.shift,
                   scheduler.now());
+  Nanos round_trip = memory_.rtt().round_trip();
   for (Nanos spare = 0;;) {
-    const Nanos round_trip = memory_.rtt().round_trip();
     co_await scheduler.sleep(
         std::clamp(spare / 2, 2 * round_trip, tuning::longest_glance(round_trip)));
 
@@ -132,8 +149,12 @@ Task<> Paver::keep_ahead(std::deque<Stretch>& ahead, double speed) {
       }
     }
     const auto body = [&](Attempt attempt) { return look(attempt, fans); };
+    const Nanos asked_at = scheduler.now();
     const Result<void> seen = co_await memory_.retry(memory_.begin(), body);
     if (!seen) co_return;
+    // What counts is how long this task waits, which in a busy client is more than a message takes.
+    round_trip += (std::min(scheduler.now() - asked_at, 4 * round_trip) - round_trip) / 2;
+    round_trip = std::max(round_trip, memory_.rtt().round_trip());
     for (size_t i = 0; i < fans.size(); ++i) {
       if (fans[i]->used <= used_before[i]) continue;
       traffic.note(fans[i]->used - used_before[i], fans[i]->slices, fans[i]->last_used,

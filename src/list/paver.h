@@ -32,6 +32,10 @@ class Paver {
   void note_win(Attempt attempt, Position& at, const Slot& entry) {
     if (ready_ != 0) [[unlikely]]
       link_if_ready(attempt, at, entry);
+    if (at.pred().key.price == entry.key.price && at.pred().claim.era() >= attempt.era() &&
+        !at.in_fan) {
+      note_append(at);
+    }
   }
 
  private:
@@ -65,6 +69,15 @@ class Paver {
     double speed = 0;  // In offsets a nanosecond, or zero if it is not known yet.
   };
 
+  // This client's last appends to one level.
+  struct Streak {
+    Level level;
+    uint32_t appends = 0;
+    Nanos began = 0;
+  };
+
+  void note_append(Position& at);
+  void consider(Position& at, double speed);
   double measure_speed(List list, const Key& key);
   Task<> prepare(List list, Slices slices, Pointer next);
   void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
@@ -85,7 +98,8 @@ class Paver {
   HarrisList& list_;
   Lifter& lifter_;
   absl::node_hash_map<Level, Site> sites_;
-  size_t ready_ = 0;                           // How many of them are waiting for a win.
+  size_t ready_ = 0;  // How many of them are waiting for a win.
+  std::array<Streak, 16> streaks_;
   absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.
 };
 

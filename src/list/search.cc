@@ -58,13 +58,12 @@ Task<> Search::read_head(Attempt attempt, Position& at) {
   if (at.entry != nullptr) at.entry->add_claim(round, at.home_for_entry());
   co_await round.run();
   co_await take_head(round, at.list, head);
-  head.key = Key::max();  // So that it is never chosen for its key.
-  put_in(at.seen, head);
+  put_head_in(at.seen, head);
 }
 
 Task<> Search::take_head(const Round& read, List list, Slot& head) {
-  const bool is_head = head.owner.kind() == Owner::kHead && head.owner.list() == list;
-  if (!is_head && !is_catalogue(list)) co_await read.attempt().fail(Error::kNoSuchList);
+  if (!head.is_head_of(list) && !is_catalogue(list))
+    co_await read.attempt().fail(Error::kNoSuchList);
   if (!head.decided()) co_await finish_link(read, head);
   index_.tree().note_root(list, Root(head.extra));
 }

@@ -25,7 +25,7 @@ Nanos lead(Nanos round_trip) {
 }  // namespace
 
 Plan Traffic::first_plan(double speed, Nanos round_trip) {
-  const double span = speed * static_cast<double>(tuning::kFirstFanRoundTrips * round_trip);
+  const double span = speed * static_cast<double>(tuning::first_fan(round_trip));
   return {shift_for(span / Slices::kCount, span)};
 }
 

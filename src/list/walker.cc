@@ -15,6 +15,8 @@ constexpr size_t kSpareFans = 3;
 constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
 constexpr int kGapRoundsBeforeHints = 5;
+constexpr int kGapRoundsBeforeGivingUp = 4;
+constexpr size_t kMoreHintsEachTime = 16;
 constexpr size_t kMostToCatchUp = 4096;
 constexpr size_t kBatchWhenSlow = 64;  // For a client that did not finish within its era.
 constexpr size_t kMostSpareBuffers = 4;
@@ -35,9 +37,8 @@ Task<Result<std::optional<Key>>> Walker::scan(Attempt attempt, List list, Key fr
   if (spare_.empty()) spare_.push_back(std::make_unique<Copies>());
   std::unique_ptr<Copies> copies = std::move(spare_.back());
   spare_.pop_back();
-  copies->clear();
   copies->list = list;
-  copies->from = copies->reached = from;
+  copies->from = from;
   copies->limit = attempt.operation().expiries != 0 ? std::min(limit, kBatchWhenSlow) : limit;
 
   const size_t before = out.size();
@@ -52,6 +53,7 @@ Task<Result<std::optional<Key>>> Walker::scan(Attempt attempt, List list, Key fr
 }
 
 void Walker::Copies::clear() {
+  reached = from;
   hinted_until = Key::max();
   all_hints = true;
   head.reset();
@@ -69,20 +71,28 @@ Task<bool> Walker::read_batch(Attempt attempt, Copies& copies, std::vector<Entry
   const Cursor& cursor = cursor_of(copies.list);
   uint64_t& progress = attempt.operation().progress;
   if (progress == 0 && cursor.key.successor() == copies.from) progress = cursor.slot.bits();
-  if (search_.may_use_index(attempt, copies.list)) {
-    copies.needs_head = copies.from == Key::min();
-    if (copies.needs_head) copies.head = Slot{.self = head_of(copies.list)};
-    co_await read_by_hints(attempt, copies, copies.from, copies.limit);
-  }
-  Pointer first;
-  if (copies.head) first = copies.head->link.target();
-  if (!copies.head) first = co_await find_first_node(attempt, copies);
+  // Cancels can take entries from the front faster than a walk follows their links. Then it begins
+  // again, each time with more hints, until those reach an entry that is still there.
+  for (size_t hints = copies.limit;; hints *= kMoreHintsEachTime) {
+    copies.clear();
+    if (search_.may_use_index(attempt, copies.list)) {
+      copies.needs_head = copies.from == Key::min();
+      if (copies.needs_head) copies.head = Slot{.self = head_of(copies.list)};
+      co_await read_by_hints(attempt, copies, copies.from, hints);
+    }
+    Pointer first;
+    if (copies.head) first = copies.head->link.target();
+    if (!copies.head) first = co_await find_first_node(attempt, copies);
 
-  const bool list_ended = co_await follow(attempt, copies, first, out);
-  if (copies.all_hints && copies.unhinted.size() >= (copies.leaves.empty() ? kSpareHints : 1)) {
-    index_.restore(attempt.era(), std::move(copies.unhinted));
+    const bool may_give_up = !copies.leaves.empty() && hints < kMostToCatchUp;
+    const std::optional<bool> list_ended =
+        co_await follow(attempt, copies, first, may_give_up, out);
+    if (!list_ended) continue;
+    if (copies.all_hints && copies.unhinted.size() >= (copies.leaves.empty() ? kSpareHints : 1)) {
+      index_.restore(attempt.era(), std::move(copies.unhinted));
+    }
+    co_return *list_ended;
   }
-  co_return list_ended;
 }
 
 // Searches for the first node that does not lie before the batch, starting from the copies.
@@ -135,17 +145,25 @@ Task<> Walker::read_by_hints(Attempt attempt, Copies& copies, Key from, size_t l
   for (const std::unique_ptr<Fan>& fan : fans) round.read_array(*fan);
   co_await round.run();
 
+  // A marked entry that lies before the list's first has been unlinked, and its hint left behind.
+  const Slot* const front =
+      begins_at_head && unhinted ? copy_of(std::span(slots).subspan(first), unhinted) : nullptr;
+  const Key least = front != nullptr ? front->key : Key::min();
+
   // A copy whose link is not decided is left out, and read again if a link leads to it.
   size_t kept = first;
   for (size_t i = first; i < slots.size(); ++i) {
     const Slot& slot = slots[i];
     const bool is_unhinted = i - first == copies.sources.size();
     const bool by_link = is_unhinted && begins_at_head;
-    if (!by_link && (!slot.is_linked_in(copies.list) || !slot.claim.held())) {
-      if (is_unhinted) continue;
+    const auto hint = [&] {
       const Copies::Source& source = copies.sources[i - first];
-      Index::erase_if_dead(attempt, copies.list, copies.leaves[source.leaf].cell_ref(source.cell),
-                           slot);
+      return copies.leaves[source.leaf].cell_ref(source.cell);
+    };
+    if (!by_link && (!slot.is_linked_in(copies.list) || !slot.claim.held())) {
+      if (!is_unhinted) Index::erase_if_dead(attempt, copies.list, hint(), slot);
+    } else if (slot.link.marked() && slot.key < least) {
+      erase_cell(attempt, hint());
     } else if (slot.owner.kind() == Owner::kEntry && slot.witnessed() && slot.decided() &&
                copies.by_pointer.emplace(slot.self.bits(), kept).second) {
       if (kept++ != i) slots[kept - 1] = slot;
@@ -208,7 +226,12 @@ Task<> Walker::read_leaves(Attempt attempt, Copies& copies, Key first, size_t li
   if (needs_head) read_slot(round, *copies.head);
   co_await round.run();
   if (needs_head) co_await search_.take_head(round, list, *copies.head);
-  if (!guessed || (leaves[0].serves(list, 0) && leaves[0].covers(first))) co_return;
+  if (!guessed) co_return;
+  if (leaves[0].serves(list, 0) && leaves[0].covers(first)) {
+    if (leaves[0].occupied() == 0)
+      tree.merge_if_sparse(list, leaves[0].self, 0, leaves[0].leftmost());
+    co_return;
+  }
   bool found = !needs_head || tree.root(list).page();
   if (found) found = co_await tree.descend_to(attempt, list, 0, first, leaves[0]);
   if (!found) leaves.clear();
@@ -247,7 +270,7 @@ void Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
     copies.hinted_until = leaf.high;
     if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
   }
-  if (limit < kFewHintsInLeaf) keep_nearest(copies, sources, from, limit + kSpareHints / 2);
+  if (limit < kFewHintsInLeaf) keep_nearest(copies, sources, from, limit + kSpareHints);
   if (limit < kFewHintsInLeaf && !sources.empty() && !copies.all_hints) {
     const auto prefix = [&](const Copies::Source& source) {
       return copies.leaves[source.leaf].hint(source.cell).prefix();
@@ -305,10 +328,12 @@ const Slot* Walker::Copies::after(const Slot& slot, Pointer& at) {
   return known ? &slots[targets[index]] : entry_at(at);
 }
 
-// `at` is the first node that does not lie before the batch.
-Task<bool> Walker::follow(Attempt attempt, Copies& copies, Pointer at, std::vector<Entry>& out) {
+// `at` is the first node that does not lie before the batch. Gives nothing if it has given up, for
+// passing only stones and marked entries.
+Task<std::optional<bool>> Walker::follow(Attempt attempt, Copies& copies, Pointer at,
+                                         bool may_give_up, std::vector<Entry>& out) {
   size_t delivered = 0;
-  size_t to_catch_up = std::min(copies.limit, kMostToCatchUp / 16);
+  size_t to_catch_up = kFewHintsInLeaf;
   for (int gap_rounds = 0;;) {
     const Slot* last = nullptr;
     const Slot* passed = nullptr;
@@ -327,11 +352,13 @@ Task<bool> Walker::follow(Attempt attempt, Copies& copies, Pointer at, std::vect
     ++gap_rounds;
     const bool past_hints = copies.reached >= copies.hinted_until;
     if (delivered != 0 && (past_hints || gap_rounds > kMostGapRounds)) co_return false;
-    if ((past_hints || gap_rounds % kGapRoundsBeforeHints == 0) && !copies.leaves.empty() &&
-        gap_rounds % 2 == 1) {
-      // Inserts can extend a price level, and cancels a run of marked entries, faster than a walk
-      // follows links. So it asks the index again, and each time for more.
-      to_catch_up = std::min(kMostToCatchUp, 4 * std::max(to_catch_up, kFewHintsInLeaf));
+    if (delivered == 0 && may_give_up && gap_rounds > kGapRoundsBeforeGivingUp)
+      co_return std::nullopt;
+    if (gap_rounds % kGapRoundsBeforeHints == 0 && !copies.leaves.empty()) {
+      // Inserts can extend a price level faster than a walk follows links. So it asks the index
+      // again, each time for more.
+      to_catch_up = std::min(
+          {kMostToCatchUp, kMoreHintsEachTime * to_catch_up, copies.limit + kFewHintsInLeaf});
       co_await read_by_hints(attempt, copies, copies.reached, to_catch_up);
     } else {
       co_await fill_gaps(attempt, copies, at, copies.limit - delivered);

@@ -79,7 +79,8 @@ class Walker {
   Cursor& cursor_of(List list) { return cursors_[mix(list.id) % cursors_.size()]; }
   // These two give whether the list has ended.
   Task<bool> read_batch(Attempt attempt, Copies& copies, std::vector<Entry>& out);
-  Task<bool> follow(Attempt attempt, Copies& copies, Pointer at, std::vector<Entry>& out);
+  Task<std::optional<bool>> follow(Attempt attempt, Copies& copies, Pointer at, bool may_give_up,
+                                   std::vector<Entry>& out);
   Task<Pointer> find_first_node(Attempt attempt, Copies& copies);
   Task<> read_by_hints(Attempt attempt, Copies& copies, Key from, size_t limit);
   Task<> read_leaves(Attempt attempt, Copies& copies, Key first, size_t limit);

@@ -34,6 +34,15 @@ void Allocator::drop_stale_stock() {
   while (!stock_.empty() && !usable(stock_.front())) retire(stock_.pop());
 }
 
+void Allocator::drop_stock() {
+  while (!stock_.empty()) retire(stock_.pop());
+}
+
+std::optional<Held> Allocator::take_put_back() {
+  drop_stale_stock();
+  return stock_.empty() ? std::nullopt : std::optional(stock_.pop());
+}
+
 std::optional<Held> Allocator::pop() {
   drop_stale_stock();
   if (stock_.empty()) return std::nullopt;

@@ -42,10 +42,16 @@ class Allocator {
   // One block of `home`, if it has any, in three round trips.
   Task<std::optional<Held>> take_in(Attempt attempt, HomeId home, Need need);
 
+  // Puts a block that was never linked, and has no write on its way, into the stock.
+  void put_back(const Held& block) { stock_.push(block); }
+  // From the stock alone, which it does not refill.
+  std::optional<Held> take_put_back();
+
   // Requires that no link leads to the block, and that none ever will. Harmless if done twice.
   void retire(const Held& block);
   // Retires stock that has grown too old to be used.
   void drop_stale_stock();
+  void drop_stock();
   // Retiring is batched. This writes what is waiting for a batch to fill.
   Task<> flush_retired();
 

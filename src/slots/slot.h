@@ -145,6 +145,9 @@ struct Slot {
   constexpr bool is_linked_in(List list) const {
     return intact() && owner.linked() && owner.kind() == Owner::kEntry && owner.list() == list;
   }
+  constexpr bool is_head_of(List list) const {
+    return owner.kind() == Owner::kHead && owner.list() == list;
+  }
   // Whether the witness speaks of the same use. It need not, if only a hint led to the slot.
   constexpr bool witnessed() const {
     return Owner(witness.identity).as_linked() == owner.as_linked();
