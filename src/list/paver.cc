@@ -45,7 +45,7 @@ void Paver::note_loss(Attempt attempt, Position& at) {
 // last link to hold still for a round trip, to insert behind it or to walk past it.
 void Paver::note_append(Position& at) {
   const Level level(at.list.id, at.key.price);
-  Streak& streak = streaks_[mix(at.list.id + at.key.price) % streaks_.size()];
+  Streak& streak = streaks_[mix(at.list.id ^ at.key.price) % streaks_.size()];
   const Nanos now = memory_.scheduler().now();
   if (streak.level != level || now - streak.began > tuning::kLongestStreak)
     streak = {level, 0, now};

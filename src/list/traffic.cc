@@ -48,7 +48,8 @@ bool Traffic::has_ebbed(Nanos now, Nanos round_trip) const {
 Nanos Traffic::time_to_spare(Offset end, Nanos round_trip) const {
   // Where inserts are sparse, the next may come many slices beyond the front.
   const double room = static_cast<double>(end - front_) - std::ldexp(Slices::kCount / 4, shift_);
-  return static_cast<Nanos>(std::min<double>(room / speed_, kSecond)) - lead(round_trip);
+  return static_cast<Nanos>(std::clamp<double>(room / speed_, -kSecond, kSecond)) -
+         lead(round_trip);
 }
 
 Plan Traffic::plan(Nanos now, Nanos round_trip) {

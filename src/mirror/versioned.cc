@@ -170,12 +170,14 @@ Task<> Memory::finish(const Round& read, Address address, uint64_t seen, Witness
 Task<> Memory::finish(const Round& read, std::span<WordArray* const> arrays) {
   const Attempt attempt = read.attempt();
   for (Round round(attempt);;) {
+    // M2. It comes before any chain is added, since a round that has chains must be run.
+    const auto has_moved = [&](const WordArray* array) {
+      return !array->decided() && homes_.moved_since(array->block.home, read.news_before_);
+    };
+    if (std::ranges::any_of(arrays, has_moved)) co_await attempt.interrupt();
     for (WordArray* const array : arrays) {
       if (array->decided()) continue;
-      const HomeId home = array->block.home;
-      if (homes_.moved_since(home, read.news_before_)) co_await attempt.interrupt();  // M2
-      const Route route = homes_.route(home);
-      Chain chain = round.on_primary(route);
+      Chain chain = round.on_primary(homes_.route(array->block.home));
       for (uint32_t i = array->first; i < array->end; ++i) {
         if (array->decided(i)) continue;
         chain.cas(array->address(i).offset, array->witnesses[i], array->words[i]);  // V2
