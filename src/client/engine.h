@@ -51,6 +51,7 @@ class Engine {
   Tree& tree() { return tree_; }
   Index& index() { return index_; }
   HarrisList& list() { return list_; }
+  Lifter& lifter() { return lifter_; }
   Calls& calls() { return calls_; }
   Walker& walker() { return walker_; }
   Catalogue& catalogue() { return catalogue_; }

@@ -36,6 +36,8 @@ class Edit(NamedTuple):
 
 
 VERSIONED = "src/mirror/versioned.cc"
+LIFTER = "src/list/lifter.cc"
+PAVER = "src/list/paver.cc"
 
 SAFEGUARDS = {
     "generation": [Edit("src/slots/slot.h", "Generation::put(generation() + 1)", "Generation::put(1)")],
@@ -189,6 +191,55 @@ STORIES = {
     "Upkeep.SlowMakersHomeIsNotBornLost": [Edit("src/upkeep/balancer.cc", "revoked_.push_back(copy.key);", "")],
     "Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound": [
         Edit("src/upkeep/balancer.cc", "homes_.count() < kMaxHomes", "false")
+    ],
+    "Fans.S1_StoneSortsBeforeAnEntryWithItsKeyAndIsNeverFound": [
+        Edit("src/slots/slot.h", "|| (self.is_stone() && key == other)", "")
+    ],
+    "Fans.S2_HintOfAFanThatWasNeverLinkedIsNotUsed": [Edit("src/slots/fan.cc", "!owner().linked() ||", "")],
+    "Fans.S2_InsertUsesNoStoneBeforeTheFirstThatWasLinked": [
+        Edit("src/index/index.cc", "|| fan.first < fan.owner().first_stone()", "")
+    ],
+    "Fans.S2_WalkStartsFromNoStoneBeforeTheFirstThatWasLinked": [
+        Edit("src/list/walker.cc", "beyond <= fan->owner().first_stone()", "beyond == 0")
+    ],
+    "Fans.S3_WalkDoesNotTakeALiftedFanForTheNextInItsBlock": [
+        Edit("src/slots/fan.cc", "if (!link(i).marked()) return true;", "return true;")
+    ],
+    "Fans.S3_LateLifterDoesNotUnlinkTheNextFanInTheBlock": [Edit(LIFTER, "runs.back().safe &= fan.safe;", "")],
+    "Fans.S3_StonesThatWereNeverLinkedAreMarkedToo": [
+        Edit(LIFTER, "if (link.marked()) continue;", "if (link.marked() || i < fan.copy.owner().first_stone()) continue;")
+    ],
+    "Fans.S3_FanIsNotRetiredWhileARunIsLinked": [Edit(LIFTER, "if (!unlinked) co_return unlinked;", "")],
+    "Fans.FanWithoutItsLinkedBitIsLiftedAllTheSame": [Edit(LIFTER, "at.pred().self == last.pointer(Slices::kLast) ||", "")],
+    "Fans.FanWithoutItsLinkedBitIsKnownByTheMarkOfItsLastStone": [Edit(LIFTER, "|| last.link(Slices::kLast).marked()", "")],
+    "Fans.E4_LifterFreesNoFanThatAFailoverCouldStillLink": [Edit(LIFTER, "list_.find_settled(", "list_.find(")],
+    "Fans.E5_MarkOfAStoneIsGuardedAgainstWrapping": [Edit(LIFTER, "Eras::begins_segment(marked)", "false")],
+    "Fans.E5_GuardOfOneStoneDoesNotPassForAnothers": [Edit("src/slots/eras.cc", "&& !slot.is_stone()", "")],
+    "Fans.M1_StoneThatAHintLedToIsDecidedBeforeItIsFollowed": [
+        Edit("src/index/index.cc", "co_await finish_links(read, fan);", "fan.witnesses = fan.words;")
+    ],
+    "Fans.M1_StoneThatALinkLedToIsDecidedBeforeItIsFollowed": [
+        Edit("src/list/search.cc", "co_await finish_links(round, *fan);", "fan->witnesses = fan->words;")
+    ],
+    "Fans.M1_WalkDecidesTheStonesThatItFollows": [Edit("src/list/walker.cc", "co_await memory_.finish(read, arrays);", "co_await Round(read.attempt()).run();")],
+    "Fans.M2_StonesThatWereReadInAnOlderEpochAreNotFinished": [Edit(VERSIONED, "std::ranges::any_of(arrays, has_moved)", "false")],
+    "Fans.InterruptedFinishingLeavesNoChainBehind": [
+        Edit(VERSIONED, "std::ranges::any_of(arrays, has_moved)", "false"),
+        Edit(VERSIONED, "Chain chain = round.on_primary(homes_", "if (has_moved(array)) co_await attempt.interrupt(); Chain chain = round.on_primary(homes_"),
+    ],
+    "Fans.SweepLiftsAFanThatTakesSeveralErasToReach": [
+        Edit(LIFTER, "return try_unlink(attempt, run, nullptr, false);", "attempt.operation().progress = 0;")
+    ],
+    "Fans.ShortBatchGoesOnFromTheLastThoughHintsAreMissing": [Edit("src/list/walker.cc", "first == 0 ? attempt.operation().progress : 0", "0")],
+    "Paver.S1_LinksNoStoneBeforeTheEntryThatItFollows": [Edit(PAVER, "front.first = front.slices.count_up_to(after);", "")],
+    "Paver.S1_LinksNoStoneBeyondAnEntryFromTheFuture": [
+        Edit(PAVER, "after >= stretch.last_key() || !has_room(at, stretch.last_key())", "!has_room(at, stretch.fans.front().slices.base)"),
+        Edit(PAVER, "slices.key_of(fans * Slices::kCount - 1)", "slices.base"),
+    ],
+    "Paver.S2_LastStoneLeadsToWhatFollowsWhenItIsLinked": [Edit(PAVER, "stretch.written_next != at.next()", "!stretch.written_next")],
+    "Paver.M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep": [Edit(PAVER, "stretch.fans.clear();", "")],
+    "Paver.E4_SweepFreesNoFanThatACasCanStillLink": [
+        Edit("src/upkeep/sweep.cc", "fan.claim.era() + kErasUntilFanIsLeft >= safe_era", "false")
     ],
 }
 REMOVALS = SAFEGUARDS | STORIES

@@ -1,1 +1,1 @@
-farlist_test(slots_test SOURCES words_test.cc LIBRARIES farlist_slots)
+farlist_test(slots_test SOURCES fan_test.cc words_test.cc LIBRARIES farlist_slots)

@@ -1,0 +1,83 @@
+#include "list/traffic.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "list/tuning.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kRoundTrip = kMillisecond;
+constexpr double kTimeInNanoseconds = 0x1p64;  // The speed of keys whose times count them.
+// Slices of 65 microseconds, from time zero.
+constexpr Slices kSlices{{7, 0, 0}, 64 + 16};
+
+Traffic fresh_traffic() { return {0, kTimeInNanoseconds, kSlices.shift, 0}; }
+
+// Plans after the front has passed 100 slices, of which `used` were.
+Plan plan_after(uint32_t used) {
+  Traffic traffic = fresh_traffic();
+  const auto now = static_cast<Nanos>(kSlices.key_of(100).time);
+  traffic.note(used, kSlices, 100, now);
+  return traffic.plan(now, kRoundTrip / 10);
+}
+
+TEST(Traffic, FirstFanLastsAboutAsLongAsItShould) {
+  const Plan plan = Traffic::first_plan(kTimeInNanoseconds, kRoundTrip);
+  const auto lasts = static_cast<Nanos>(Slices{{7, 0, 0}, plan.shift}.end().time);
+  EXPECT_GT(lasts, tuning::first_fan(kRoundTrip) * 2 / 3);
+  EXPECT_LT(lasts, tuning::first_fan(kRoundTrip) * 3 / 2);
+}
+
+TEST(Traffic, SlicesAreOfIdsOnlyWhileTheTimeStandsStill) {
+  EXPECT_EQ(Traffic::first_plan(kTimeInNanoseconds / kRoundTrip, kRoundTrip).shift, 64U);
+  EXPECT_LT(Traffic::first_plan(1e-3, kRoundTrip).shift, 16U);
+}
+
+TEST(Traffic, CrowdedSlicesAreFollowedByNarrowerOnesAndSparseByWider) {
+  EXPECT_LT(plan_after(95).shift, kSlices.shift);
+  EXPECT_GT(plan_after(5).shift, kSlices.shift);
+}
+
+TEST(Traffic, FrontNeverGoesBack) {
+  Traffic traffic = fresh_traffic();
+  traffic.note(1, kSlices, 50, 1);
+  traffic.note(1, kSlices, 20, 2);
+  EXPECT_TRUE(traffic.front() == offset_of(kSlices.key_of(50)));
+}
+
+TEST(Traffic, EbbsUnlessInsertsKeepComing) {
+  Traffic traffic = fresh_traffic();
+  EXPECT_FALSE(traffic.has_ebbed(kRoundTrip, kRoundTrip));
+  EXPECT_TRUE(traffic.has_ebbed(kSecond, kRoundTrip));
+  traffic.note(1, kSlices, 1, kSecond);
+  EXPECT_TRUE(traffic.has_ebbed(kSecond, kRoundTrip));
+  traffic.note(tuning::kFewestInsertsWhileBusy, kSlices, 9, kSecond);
+  EXPECT_FALSE(traffic.has_ebbed(kSecond, kRoundTrip));
+}
+
+TEST(Traffic, HasTimeToSpareOnlyWhileTheEndIsFar) {
+  EXPECT_GT(fresh_traffic().time_to_spare(offset_of({7, kSecond / 2, 0}), kRoundTrip), 0);
+  EXPECT_LT(fresh_traffic().time_to_spare(offset_of({7, kRoundTrip, 0}), kRoundTrip), 0);
+}
+
+// Users choose the keys, so the speed may be anything.
+TEST(Traffic, PlansStayInBoundsAtAnySpeed) {
+  for (int log = -40; log <= 128; ++log) {
+    for (const uint64_t shift : {uint64_t{0}, uint64_t{64}, Slices::kGreatestShift}) {
+      Traffic traffic(0, std::ldexp(1, log), shift, 0);
+      const Nanos spare = traffic.time_to_spare(1, kRoundTrip);
+      EXPECT_LE(spare, kSecond);
+      EXPECT_GE(spare, -2 * kSecond);
+      const Plan plan = traffic.plan(kRoundTrip, kRoundTrip);
+      EXPECT_LE(plan.shift, Slices::kGreatestShift);
+      EXPECT_GE(plan.fans, 1U);
+      EXPECT_LE(plan.fans, tuning::kMostFansAtOnce);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace farlist

@@ -1,0 +1,464 @@
+// Searches, walks and lifters among fans that the test has put there. paver_test.cc has the laying.
+#include <numeric>
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+using Times = std::vector<uint64_t>;
+
+// All these fans are in one price level. Stone i has the time 1024 + 8 * i, and the id zero.
+constexpr int64_t kLevel = 1000;
+constexpr Key at_time(uint64_t time) { return {kLevel, time, 0}; }
+constexpr Slices kSlices{at_time(1024), 64 + 3};
+constexpr uint64_t time_of(uint32_t stone) { return kSlices.key_of(stone).time; }
+constexpr uint64_t kBeyond = 2000;
+
+constexpr Shape kIndexed{.slots_per_home = 24, .pages_per_home = 2, .fans_per_home = 1};
+constexpr Shape kUnindexed{.slots_per_home = 40, .pages_per_home = 0, .fans_per_home = 1};
+
+Prices first_prices(size_t count) {
+  Prices prices(count);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  return prices;
+}
+
+// A list of some entries at low prices, and then the level, which begins with an entry at time 1.
+// One block serves for every fan.
+class FanStory : public Story {
+ public:
+  explicit FanStory(const Shape& shape, size_t entries = 1)
+      : Story(first_prices(shape.pages_per_home == 0 ? entries : 24), shape) {
+    first = add(1);
+  }
+
+  Pointer stone(uint32_t index) const { return Pointer::to_stone(fan.pointer, index); }
+  Slot on_mirror(Pointer node) { return world().slot(placement(node).mirror, node); }
+  Address header(uint32_t word) {
+    return fan.pointer.address(world().geometry().fans()).word(word);
+  }
+  static Engine& engine(Caller& client) { return client.process().engine(); }
+
+  // Inserts an entry, and sees its linked bit set and its hint stored.
+  Pointer add(uint64_t time) {
+    const Handle handle = run(helper_, helper_.insert(list(), at_time(time), time)).value();
+    quieten();
+    return sim::slot_of(handle);
+  }
+  void erase_hint(Pointer entry) {
+    run(helper_, erasing_hint(engine(helper_), on_mirror(entry)));
+    quieten();
+  }
+  Times times(uint64_t from = 0) {
+    Caller& reader = new_puppet();
+    const std::vector<Entry> entries = run(reader, reader.walk(list(), at_time(from))).value();
+    Times times;
+    for (const Entry& entry : entries) times.push_back(entry.key.time);
+    return times;
+  }
+
+  // The steps of a paver.
+  void write_fan(Pointer next) {
+    const Pointer block(world().homes() - 1, world().geometry().fans().first, 0);
+    const Era era = engine(janitor()).memory().homes().era();
+    const Claim claim = on_mirror(Pointer::to_stone(block, 0)).claim.taken_in(era);
+    fan = {Pointer(block.home(), block.index(), claim.generation()), claim};
+    forge({block.home(), header::kLastChange}, era);
+    forge(header(Slot::kClaimWord), claim.word());
+    run(janitor(), writing(engine(janitor()).memory(), next));
+  }
+  Link leading_to_fan(Pointer pred, uint32_t from) {
+    return on_mirror(pred).link.pointing_to(stone(from));
+  }
+  void link_fan(Pointer pred, uint32_t from = 0) {
+    write_fan(on_mirror(pred).link.target());
+    forge(link_of(pred), leading_to_fan(pred, from).word());
+  }
+  void set_linked_bit(uint32_t from = 0) {
+    forge(header(Slot::kOwnerWord), on_mirror(stone(0)).owner.as_linked(from).word());
+  }
+  void hint_at_fan(uint32_t from = 0) {
+    const Cell cell = Cell::of(FanHint(fan.pointer, kSlices, from).hint());
+    helper_.process().spawn(
+        putting(engine(helper_), {list(), 0, true, kSlices.key_of(from), cell}));
+    quieten();
+  }
+  void lay_fan(Pointer pred, uint32_t from = 0) {
+    link_fan(pred, from);
+    set_linked_bit(from);
+    if (root().page()) hint_at_fan(from);
+  }
+
+  Outcome<Result<void>> start_lifting(Caller& lifter) {
+    return start(lifter, engine(lifter).lifter().lift({fan}));
+  }
+  Result<void> lift(Caller& lifter) {
+    const Result<void> lifted = finish(start_lifting(lifter));
+    run(lifter, engine(lifter).settle());
+    return lifted;
+  }
+  Cue marking() {
+    return [this](const Access& access) {
+      return access.is_cas() && access.at_stone(world().geometry());
+    };
+  }
+  Cue reading_the_fan() {
+    return [this](const Access& access) { return access.in_fan(world().geometry()); };
+  }
+
+  Pointer first;
+  Held fan;
+
+ private:
+  void quieten() {
+    run(helper_, engine(helper_).settle());
+    world().timeline().run_for(20 * kMillisecond);
+  }
+  Task<> writing(Memory& memory, Pointer next) {
+    Operation operation = memory.begin();
+    Round round(Attempt(operation, fan.claim.era()));
+    Fan::write(round, fan, list(), kSlices, next);
+    co_await round.run();
+  }
+  static Task<> putting(Engine& engine, Tree::Put put) {
+    engine.tree().put(put);
+    co_return;
+  }
+  static Task<> erasing_hint(Engine& engine, Slot entry) {
+    engine.index().remove_all(std::span(&entry, 1));
+    co_return;
+  }
+
+  Caller& helper_ = new_puppet();
+};
+
+TEST(Fans, S1_StoneSortsBeforeAnEntryWithItsKeyAndIsNeverFound) {
+  for (const Shape& shape : {kIndexed, kUnindexed}) {
+    FanStory story(shape);
+    story.lay_fan(story.first);
+    Caller& client = story.new_puppet();
+    const Key key = kSlices.key_of(5);
+    EXPECT_EQ(answer(story.run(client, client.find(story.list(), key))), "absent");
+    EXPECT_EQ(answer(story.run(client, client.cancel(story.list(), key))), "absent");
+    EXPECT_EQ(answer(story.run(client, client.insert(story.list(), key, 7))), "ok");
+    EXPECT_EQ(answer(story.run(client, client.insert(story.list(), key, 8))), "exists");
+    EXPECT_EQ(story.times(key.time), Times{key.time});
+    EXPECT_TRUE(story.lift(client));
+    EXPECT_EQ(story.times(), (Times{1, key.time}));
+  }
+}
+
+TEST(Fans, S2_HintOfAFanThatWasNeverLinkedIsNotUsed) {
+  FanStory story(kIndexed);
+  story.write_fan(Pointer());
+  story.hint_at_fan();
+  story.add(time_of(5) + 1);
+  EXPECT_EQ(story.times(), (Times{1, time_of(5) + 1}));
+}
+
+TEST(Fans, S2_InsertUsesNoStoneBeforeTheFirstThatWasLinked) {
+  FanStory story(kIndexed);
+  story.link_fan(story.first, 10);
+  story.set_linked_bit(10);
+  story.hint_at_fan(0);
+  story.add(time_of(9) + 1);
+  EXPECT_EQ(story.times(), (Times{1, time_of(9) + 1}));
+}
+
+TEST(Fans, S2_WalkStartsFromNoStoneBeforeTheFirstThatWasLinked) {
+  FanStory story(kIndexed);
+  story.lay_fan(story.add(time_of(9) + 1), 10);
+  EXPECT_EQ(story.times(time_of(5)), Times{time_of(9) + 1});
+}
+
+// The walker reads a lifted fan by its stale hint. Later in that attempt a link leads to the
+// block's next use, with the very same pointers.
+TEST(Fans, S3_WalkDoesNotTakeALiftedFanForTheNextInItsBlock) {
+  FanStory story(kIndexed);
+  story.lay_fan(story.first);
+  ASSERT_TRUE(story.lift(story.new_puppet()));
+  story.pass_eras(kLag + 1);
+  const Pointer pred = story.add(2);
+  story.erase_hint(story.add(kBeyond));
+  story.erase_hint(pred);
+  story.hint_at_fan();
+
+  Caller& reader = story.new_puppet();
+  story.pause_before(reader, Story::read_of(pred));
+  const auto walked = story.start(reader, reader.walk(story.list(), at_time(0)));
+  story.await_cues();
+  story.link_fan(pred);
+  reader.process().resume();
+  EXPECT_EQ(story.finish(walked)->size(), 3U);
+}
+
+// A second lifter finds all stones marked. The fan's retirement, with an old era, may be on its
+// way.
+TEST(Fans, S3_LateLifterDoesNotUnlinkTheNextFanInTheBlock) {
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  Caller& early = story.new_puppet();
+  ASSERT_TRUE(story.finish(story.start_lifting(early)));
+  early.process().crash();
+
+  Caller& late = story.new_puppet();
+  story.pause_before(late, Story::read_of(story.first));
+  const auto lifted = story.start_lifting(late);
+  story.await_cues();
+  story.lay_fan(story.first);
+  story.add(time_of(5) + 1);
+  late.process().resume();
+  story.finish(lifted);
+  EXPECT_EQ(story.times(), (Times{1, time_of(5) + 1}));
+}
+
+TEST(Fans, S3_StonesThatWereNeverLinkedAreMarkedToo) {
+  FanStory story(kIndexed);
+  story.lay_fan(story.first, 10);
+  EXPECT_TRUE(story.lift(story.new_puppet()));
+  EXPECT_TRUE(story.on_mirror(story.stone(0)).link.marked());
+}
+
+TEST(Fans, S3_FanIsNotRetiredWhileARunIsLinked) {
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  Caller& lifter = story.new_puppet();
+  const Cue unlinking = [&](const Access& access) {
+    return access.is_cas() && access.at_slot_word(story.world().geometry(), Slot::kLinkWord);
+  };
+  story.world().meddler = [&](Process& /*process*/, NodeId /*node*/, auto message) {
+    return any_access(message, unlinking) ? Fate::kLost : Fate::kDelivered;
+  };
+  EXPECT_FALSE(story.lift(lifter));
+  EXPECT_EQ(audit(story.world()).fans, 1U);
+  story.world().meddler = nullptr;
+  story.await_tidiness();
+}
+
+TEST(Fans, FanWithoutItsLinkedBitIsLiftedAllTheSame) {
+  FanStory story(kUnindexed);
+  story.link_fan(story.first, 10);
+  story.add(time_of(20) + 1);
+  EXPECT_TRUE(story.lift(story.new_puppet()));
+  EXPECT_EQ(audit(story.world()).litter.value_or(""), "");
+  EXPECT_EQ(story.times(), (Times{1, time_of(20) + 1}));
+}
+
+// Its last stone has left the list, and its first has not.
+TEST(Fans, FanWithoutItsLinkedBitIsKnownByTheMarkOfItsLastStone) {
+  FanStory story(kUnindexed);
+  story.link_fan(story.first);
+  story.add(time_of(20) + 1);
+  Caller& slow = story.new_puppet();
+  story.pause_before(slow, Story::read_of(story.first));
+  const auto lifted = story.start_lifting(slow);
+  story.await_cues();
+  const Link last = story.on_mirror(story.stone(Slices::kLast)).link;
+  story.forge(link_of(story.stone(Slices::kLast)),
+              last.pointing_to(last.target(), Link::kAnonymous).word());
+  slow.process().resume();
+  EXPECT_TRUE(story.finish(lifted));
+  story.run(slow, FanStory::engine(slow).settle());
+  EXPECT_EQ(story.times(), (Times{1, time_of(20) + 1}));
+}
+
+TEST(Fans, E4_LifterFreesNoFanThatAFailoverCouldStillLink) {
+  FanStory story(kUnindexed);
+  story.write_fan(Pointer());
+  const Placement at = story.placement(story.first);
+  story.world().words(at.primary)[link_of(story.first).offset / kWordBytes] =
+      story.leading_to_fan(story.first, 0).word();
+  story.pass_eras(kLag + 1);
+  EXPECT_TRUE(story.lift(story.new_puppet()));
+  story.lose_and_mend(at.mirror);
+  EXPECT_EQ(story.on_mirror(story.first).link.target(), Pointer());
+}
+
+// Lifts a fan in which two stones' marks begin a segment of versions. Gives the eras that it took.
+Era eras_to_lift_across_segments() {
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  for (const uint32_t index : {3, 4}) {
+    const Link link = story.on_mirror(story.stone(index)).link;
+    story.forge(link_of(story.stone(index)), link.word() + Eras::kSegmentVersions - 1);
+  }
+  Caller& lifter = story.new_puppet();
+  EXPECT_TRUE(story.lift(lifter));
+  return stats(lifter).eras_advanced;
+}
+
+TEST(Fans, E5_MarkOfAStoneIsGuardedAgainstWrapping) {
+  EXPECT_GT(eras_to_lift_across_segments(), 0U);
+}
+
+TEST(Fans, E5_GuardOfOneStoneDoesNotPassForAnothers) {
+  EXPECT_GT(eras_to_lift_across_segments(), kLag);
+}
+
+// Leaves an insert behind a stone on the mirror alone. Once `read` has shown it, it must last.
+void expect_shown_to_last(const Shape& shape, const std::function<bool(FanStory&, Key)>& read) {
+  FanStory story(shape);
+  story.lay_fan(story.first);
+  const Key key = at_time(time_of(5) + 1);
+  Caller& client = story.new_puppet();
+  story.leave_half_done(Story::kMirror, client, client.insert(story.list(), key, 7));
+  EXPECT_TRUE(read(story, key));
+  story.lose_and_mend(story.placement(story.stone(5)).mirror);
+  EXPECT_EQ(story.times(), (Times{1, key.time}));
+}
+
+// It asks twice, so that the second search knows of the index.
+bool finds(FanStory& story, Key key) {
+  Caller& reader = story.new_puppet();
+  story.run(reader, reader.find(story.list(), at(1)));
+  return story.run(reader, reader.find(story.list(), key)).has_value();
+}
+
+TEST(Fans, M1_StoneThatAHintLedToIsDecidedBeforeItIsFollowed) {
+  expect_shown_to_last(kIndexed, finds);
+}
+
+TEST(Fans, M1_StoneThatALinkLedToIsDecidedBeforeItIsFollowed) {
+  expect_shown_to_last(kUnindexed, finds);
+}
+
+TEST(Fans, M1_WalkDecidesTheStonesThatItFollows) {
+  expect_shown_to_last(kIndexed, [](FanStory& story, Key) { return story.times().size() == 2; });
+}
+
+TEST(Fans, M2_StonesThatWereReadInAnOlderEpochAreNotFinished) {
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  Caller& client = story.new_puppet();
+  story.leave_half_done(Story::kMirror, client,
+                        client.insert(story.list(), at_time(time_of(5) + 1), 7));
+  Caller& reader = story.new_puppet();
+  story.befall(reader, story.reading_the_fan(), Fate::kDelivered);
+  bool sent = false;
+  story.before(reader, story.reading_the_fan(), [&] {
+    sent = true;
+    return Fate::kDelivered;
+  });
+  const auto walked = story.start(reader, reader.walk(story.list(), at_time(0)));
+  story.run_until([&] { return sent; });
+  reader.process().pause();  // The replies of both copies wait for it.
+  story.await_cues();
+  const Pointer stone = story.stone(5);
+  story.lose_and_mend(story.placement(stone).mirror);
+
+  FanStory::engine(reader).memory().homes().learn(stone.home(), story.placement(stone));
+  reader.process().resume();
+  EXPECT_EQ(story.finish(walked)->size(), 1U);
+  EXPECT_EQ(story.on_primary(stone).link, story.on_mirror(stone).link);
+}
+
+// Reads the fans of two stones, moves the second's home, and then finishes both.
+Task<> finish_after_a_move(Attempt attempt, Story& story, std::array<Pointer, 2> stones) {
+  std::array<Fan, 2> fans{Fan(stones[0]), Fan(stones[1])};
+  Round round(attempt);
+  for (Fan& fan : fans) round.read_array(fan);
+  co_await round.run();
+  const Copy spare{{story.world().add_node(story.world().machines()).info.id, 0}};
+  Memory& memory = attempt.memory();
+  co_await memory.homes().reload();
+  co_await memory.repair().move(stones[1].home(), story.placement(stones[1]).mirror, spare);
+  const std::array<WordArray*, 2> arrays{&fans[0], &fans[1]};
+  co_await memory.finish(round, arrays);
+}
+
+// The reply to such a chain would be stored in a round that is gone.
+TEST(Fans, InterruptedFinishingLeavesNoChainBehind) {
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  const std::array stones{story.stone(5), Pointer::to_stone({0, story.fan.pointer.index(), 0}, 5)};
+  for (const Pointer stone : stones) {
+    ++story.world().words(story.placement(stone).mirror)[link_of(stone).offset / kWordBytes];
+  }
+  Caller& client = story.new_puppet();
+  Memory& memory = FanStory::engine(client).memory();
+  const auto body = [&](Attempt attempt) { return finish_after_a_move(attempt, story, stones); };
+  EXPECT_FALSE(story.run(client, memory.try_once(Urgency::kNow, memory.homes().era(), body)));
+  story.world().timeline().run_for(kMillisecond);
+  EXPECT_NE(story.on_primary(stones[0]).link, story.on_mirror(stones[0]).link);
+}
+
+TEST(Fans, InsertThatBeatsAMarkIsKeptAndGetsItsStoneMarkedAgain) {
+  FanStory story(kIndexed);
+  story.lay_fan(story.first);
+  Caller& lifter = story.new_puppet();
+  story.pause_before(lifter, story.marking());
+  const auto lifted = story.start_lifting(lifter);
+  story.await_cues();
+  story.add(time_of(5) + 1);
+  lifter.process().resume();
+  EXPECT_TRUE(story.finish(lifted));
+  story.run(lifter, FanStory::engine(lifter).settle());
+  EXPECT_EQ(audit(story.world()).fans, 0U);
+  EXPECT_EQ(story.times(), (Times{1, time_of(5) + 1}));
+}
+
+TEST(Fans, CrashOfTheLifterAtAnyStepBlocksNobodyAndLeaksNothing) {
+  for (int messages = 0;; ++messages) {
+    FanStory story(kIndexed);
+    story.lay_fan(story.first, 2);
+    Times times{1, time_of(3), time_of(3) + 1, time_of(40) + 1, kBeyond};
+    for (const uint64_t time : std::span(times).subspan(1)) story.add(time);
+    Caller& lifter = story.new_puppet();
+    story.world().meddler = [&, left = messages](Process& process, NodeId, auto) mutable {
+      if (&process == &lifter.process() && left-- == 0) process.crash();
+      return Fate::kDelivered;
+    };
+    story.start_lifting(lifter);
+    story.world().timeline().run_for(100 * kMillisecond);
+
+    Caller& survivor = story.new_puppet();
+    const Nanos began = story.world().timeline().now();
+    for (const uint64_t time : {time_of(20), time_of(100) + 1}) {
+      EXPECT_TRUE(story.run(survivor, survivor.insert(story.list(), at_time(time), time)));
+      times.insert(std::ranges::lower_bound(times, time), time);
+    }
+    EXPECT_LT(story.world().timeline().now() - began, 5 * kMillisecond);
+    story.await_tidiness();
+    EXPECT_EQ(story.times(), times);
+    if (!lifter.process().crashed()) return;
+  }
+}
+
+TEST(Fans, SweepLiftsAFanThatTakesSeveralErasToReach) {
+  FanStory story(kUnindexed, 200);
+  story.lay_fan(story.first);
+  story.pass_eras(40);
+  Caller& janitor = story.new_client({.latency = 10 * kMillisecond, .deadline = 10 * kSecond});
+  FanStory::engine(janitor).become_janitor();
+  story.run_until([&] { return !story.on_primary(story.stone(0)).claim.held(); });
+}
+
+TEST(Fans, SearchReadsAFanOfMarkedStonesOnce) {
+  constexpr uint32_t kEntries = 20;
+  FanStory story(kUnindexed);
+  story.lay_fan(story.first);
+  for (uint32_t i = 0; i < kEntries; ++i) story.add(time_of(i) + 1);
+  for (uint32_t i = 0; i < Slices::kCount; ++i) {
+    const Link link = story.on_mirror(story.stone(i)).link;
+    story.forge(link_of(story.stone(i)), link.pointing_to(link.target(), Link::kAnonymous).word());
+  }
+  Caller& reader = story.new_puppet();
+  EXPECT_EQ(answer(story.run(reader, reader.find(story.list(), at_time(kBeyond)))), "absent");
+  EXPECT_LE(stats(reader).hops, kEntries + 4);
+}
+
+// Entries among stones have no hints, and a lifter that crashed leaves them so.
+TEST(Fans, ShortBatchGoesOnFromTheLastThoughHintsAreMissing) {
+  constexpr uint32_t kEntries = 40;
+  FanStory story(kIndexed);
+  std::vector<Pointer> entries;
+  for (uint32_t i = 0; i < kEntries; ++i) entries.push_back(story.add(kBeyond + i));
+  for (const Pointer entry : entries) story.erase_hint(entry);
+  Caller& reader = story.new_puppet();
+  EXPECT_EQ(story.run(reader, reader.walk(story.list(), at_time(0), 1))->size(), kEntries + 1);
+  EXPECT_LE(stats(reader).hops, 2 * kEntries);
+}
+
+}  // namespace
+}  // namespace farlist::sim

@@ -1,0 +1,261 @@
+// Traders append to one price level as fast as they can, so that one of them lays fans.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr int64_t kLevel = 20;
+
+// A list whose level is crowded for a time. An order's time is that of the simulation, in
+// microseconds since the story began.
+class Rush : public Story {
+ public:
+  static constexpr size_t kTraders = 8;
+
+  Rush() : Story({10, 30}, {.slots_per_home = 1024, .pages_per_home = 24, .fans_per_home = 4}) {
+    for (size_t i = 0; i < kTraders; ++i) traders.push_back(&new_puppet());
+    opened_ = world().timeline().now();
+  }
+
+  Key key_now(uint64_t id = 0) {
+    return {kLevel, static_cast<uint64_t>(world().timeline().now() - opened_) / kMicrosecond, id};
+  }
+  // Lets the traders append until `done`, and audits all memory now and then.
+  void trade_until(const std::function<bool()>& done, Nanos rest = 0) {
+    open_ = true;
+    for (Caller* trader : traders) {
+      if (trader->process().running()) trader->process().spawn(append(*trader, rest));
+    }
+    for (int audits = 0; !world().timeline().run_until(done, kMillisecond + rest); ++audits) {
+      if (const auto damage = audit(world()).damage) throw std::runtime_error(*damage);
+      if (audits == 500) throw std::runtime_error("the rush never came to what it was for");
+    }
+    open_ = false;
+    world().timeline().run_for(kMillisecond + rest);
+  }
+  void trade_for(Nanos duration, Nanos rest = 0) {
+    const Nanos end = world().timeline().now() + duration;
+    trade_until([&] { return world().timeline().now() >= end; }, rest);
+  }
+  void trade_for_fans(uint64_t more) {
+    trade_until([this, wanted = fans_laid() + more] { return fans_laid() >= wanted; });
+  }
+  uint64_t fans_laid() const {
+    uint64_t fans = 0;
+    for (const Caller* trader : traders) fans += stats(*trader).fans_laid;
+    return fans;
+  }
+  void settle() {
+    for (Caller* trader : traders) {
+      if (trader->process().running()) run(*trader, trader->process().engine().settle());
+    }
+  }
+  // Calls `act` for every message with a verb of `cue`, before it leaves.
+  void on_each(Cue cue, std::function<Fate(Process&)> act) {
+    world().meddler = [cue = std::move(cue), act = std::move(act)](Process& process, NodeId,
+                                                                   auto message) {
+      return any_access(message, cue) ? act(process) : Fate::kDelivered;
+    };
+  }
+  // The CAS that links a fan, which has no linked bit yet.
+  Cue linking() {
+    return [this](const Access& access) {
+      const Pointer target = Link(access.desired).target();
+      if (!access.is_cas() || !access.at_link(world().geometry()) || !target.is_stone())
+        return false;
+      const Slot stone = world().slot(placement(target).mirror, target);
+      return !stone.owner.linked() && Link(access.expected).target().block() != target.block();
+    };
+  }
+  // The history checks that this shows every order that was acknowledged.
+  void expect_all_orders() { EXPECT_GE(walk(new_puppet()).size(), appended + 2); }
+
+  std::vector<Caller*> traders;
+  size_t appended = 0;
+  size_t failed = 0;
+  Nanos longest_wait = 0;
+
+ private:
+  Task<> append(Caller& trader, Nanos rest) {
+    Timeline& timeline = world().timeline();
+    Scheduler& scheduler = trader.process().engine().scheduler();
+    while (open_) {
+      if (rest != 0) co_await scheduler.sleep(timeline.dice().between(rest / 2, rest));
+      const Nanos began = timeline.now();
+      const Result<Handle> handle = co_await trader.insert(list(), key_now(trader.process().id), 1);
+      ++(handle ? appended : failed);
+      longest_wait = std::max(longest_wait, timeline.now() - began);
+    }
+  }
+
+  Nanos opened_;
+  bool open_ = false;
+};
+
+TEST(Paver, RivalsPartAndNothingIsLeftOnceTheHeatHasPassed) {
+  Rush rush;
+  const auto losses = [&] {
+    uint64_t sum = 0;
+    for (const Caller* trader : rush.traders) sum += stats(*trader).failed_cas;
+    return sum;
+  };
+  uint64_t lost_before = 0;
+  rush.trade_until([&] {
+    if (rush.fans_laid() != 0) return rush.appended >= 1000;
+    lost_before = losses();
+    rush.appended = 0;
+    return false;
+  });
+  EXPECT_LT(losses() - lost_before, rush.appended);
+  EXPECT_EQ(rush.failed, 0U);
+
+  rush.settle();  // No sweep runs.
+  rush.world().timeline().run_for(100 * kMillisecond);
+  EXPECT_EQ(audit(rush.world()).fans, 0U);
+  rush.expect_all_orders();
+}
+
+TEST(Paver, QuietListGetsNoFanThoughTwoInsertsRaceNowAndThen) {
+  Rush rush;
+  rush.trade_for(kSecond, 20 * kMillisecond);
+  EXPECT_GT(rush.appended, 400U);
+  EXPECT_EQ(rush.fans_laid(), 0U);
+}
+
+TEST(Paver, InsertsThatTakeTurnsSendNothingToAnyFan) {
+  Rush rush;
+  const Cue at_a_fan = [&](const Access& access) { return access.in_fan(rush.world().geometry()); };
+  size_t messages = 0;
+  rush.on_each(at_a_fan, [&](Process&) { return ++messages, Fate::kDelivered; });
+  for (size_t i = 0; i < 400; ++i) {
+    Caller& trader = *rush.traders[i % Rush::kTraders];
+    EXPECT_TRUE(rush.run(trader, trader.insert(rush.list(), rush.key_now(), 1)));
+  }
+  EXPECT_EQ(messages, 0U);
+}
+
+// A step is a message that claims, writes, links, marks or retires a fan, whoever sends it.
+TEST(Paver, CrashAtAnyStepBlocksNobodyAndLeaksNothing) {
+  for (int steps = 0;; ++steps) {
+    Rush rush;
+    const Cue is_step = [&, linking = rush.linking()](const Access& access) {
+      const bool by_insert = access.is_cas() && access.at_stone(rush.world().geometry()) &&
+                             !Link(access.desired).marked();
+      return linking(access) ||
+             (access.in_fan(rush.world().geometry()) && !access.reads() && !by_insert);
+    };
+    int left = steps;
+    rush.on_each(is_step, [&](Process& process) {
+      if (left-- == 0) process.crash();
+      return Fate::kDelivered;
+    });
+    rush.trade_for_fans(3);
+    rush.world().timeline().run_for(200 * kMillisecond);
+    rush.world().meddler = nullptr;
+    EXPECT_EQ(rush.failed, 0U);
+    EXPECT_LT(rush.longest_wait, 5 * kMillisecond);
+    rush.await_tidiness();
+    rush.expect_all_orders();
+    if (left >= 0) return;
+  }
+}
+
+TEST(Paver, PausedOneBlocksNobodyAndDoesNoHarmWhenItWakes) {
+  Rush rush;
+  rush.trade_for_fans(2);
+  const auto paver = std::ranges::max_element(
+      rush.traders, {}, [](const Caller* trader) { return stats(*trader).fans_laid; });
+  (*paver)->process().pause();
+  rush.trade_for_fans(3);
+  EXPECT_EQ(rush.failed, 0U);
+  EXPECT_LT(rush.longest_wait, 5 * kMillisecond);
+
+  rush.await_tidiness();
+  rush.pass_eras(kLag + 1);
+  rush.trade_for_fans(8);  // Its blocks may be used again.
+  (*paver)->process().resume();
+  rush.trade_for_fans(2);
+  rush.await_tidiness();
+  rush.expect_all_orders();
+}
+
+TEST(Paver, S1_LinksNoStoneBeforeTheEntryThatItFollows) { Rush().trade_for_fans(8); }
+
+TEST(Paver, S1_LinksNoStoneBeyondAnEntryFromTheFuture) {
+  Rush rush;
+  Caller& early = rush.new_puppet();
+  constexpr Nanos kAhead = 20 * kMillisecond;
+  std::optional<Key> future;
+  rush.trade_until([&] {
+    if (!future && rush.fans_laid() != 0) {
+      future = Key{kLevel, rush.key_now().time + kAhead / kMicrosecond, 0};
+      rush.start(early, early.insert(rush.list(), *future, 1));
+    }
+    return future && rush.key_now() > *future;
+  });
+}
+
+// Whenever a fan is written, the next level gets a new first entry.
+TEST(Paver, S2_LastStoneLeadsToWhatFollowsWhenItIsLinked) {
+  Rush rush;
+  Caller& neighbour = rush.new_puppet();
+  const Cue writing = [&](const Access& access) {
+    return access.writes() && access.on_mirror() && access.at_stone(rush.world().geometry());
+  };
+  uint64_t time = 1000;
+  rush.on_each(writing, [&](Process&) {
+    rush.world().timeline().after(0, [&] {
+      rush.start(neighbour, neighbour.insert(rush.list(), {kLevel + 1, --time, 0}, 1));
+    });
+    return Fate::kDelivered;
+  });
+  rush.trade_for_fans(8);
+  rush.world().meddler = nullptr;
+  rush.settle();
+  rush.expect_all_orders();
+}
+
+TEST(Paver, M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep) {
+  Rush rush;
+  Process* paver = nullptr;
+  const Cue on_primary = [linking = rush.linking()](const Access& access) {
+    return access.on_primary() && linking(access);
+  };
+  rush.on_each(on_primary, [&](Process& process) {
+    if (paver != nullptr) return Fate::kDelivered;
+    paver = &process;
+    rush.world().timeline().after(0, [&] { paver->pause(); });
+    return Fate::kLost;
+  });
+  rush.trade_until([&] { return paver != nullptr; });
+  rush.pass_eras(kLag + 1);
+  paver->resume();
+  rush.world().timeline().run_for(kSecond);
+  EXPECT_EQ(audit(rush.world()).damage.value_or(""), "");
+  rush.await_tidiness();
+  rush.expect_all_orders();
+}
+
+TEST(Paver, E4_SweepFreesNoFanThatACasCanStillLink) {
+  Rush rush;
+  Process* paver = nullptr;
+  rush.on_each(rush.linking(), [&](Process& process) {
+    paver = &process;
+    for (Caller* trader : rush.traders) trader->process().pause();
+    return Fate::kDelivered;
+  });
+  rush.trade_until([&] { return paver != nullptr; });
+  rush.world().meddler = nullptr;
+  const size_t fans = audit(rush.world()).fans;
+  Engine& janitor = rush.janitor().process().engine();
+  rush.pass_eras(2);
+  rush.run(rush.janitor(), janitor.sweep().pass(0));
+  rush.run(rush.janitor(), janitor.settle());
+  rush.world().timeline().run_for(100 * kMillisecond);
+  EXPECT_EQ(audit(rush.world()).fans, fans);
+  paver->resume();
+  rush.await_tidiness();
+}
+
+}  // namespace
+}  // namespace farlist::sim
