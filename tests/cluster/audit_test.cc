@@ -31,9 +31,9 @@ class AuditTest : public testing::Test {
     std::unique_ptr<Engine> engine = connect_engine(folder_, {}, Purpose::kUse).value();
     engine_ = engine.get();
     client_.emplace(std::move(engine));
-    const List list = client_->run(client_->create("asks")).value();
+    list_ = client_->run(client_->create("asks")).value();
     for (int64_t price = 0; price < 5; ++price) {
-      const Handle handle = client_->run(client_->insert(list, {price}, 0)).value();
+      const Handle handle = client_->run(client_->insert(list_, {price}, 0)).value();
       entries_.push_back(Pointer::to_block(handle.slot, Claim(handle.claim).generation()));
     }
     client_->run(client_->settle());
@@ -59,6 +59,20 @@ class AuditTest : public testing::Test {
     engine_->run(write(route_of(slot).primary(), slot_word(slot, word), value));
     damage_mirror(slot, word, value);
   }
+
+  // Links a fan behind an entry, with its stones at `price`.
+  void lay_fan(Pointer pred, Pointer next, int64_t price) {
+    const Held block{Pointer(0, engine_->memory().geometry().fans().first, 1),
+                     Claim().taken_in(engine_->memory().homes().era())};
+    const Pointer first = Pointer::to_stone(block.pointer, 0);
+    const Address claim = Fan(first).block.word(Slot::kClaimWord);
+    engine_->run(write(route_of(first).primary(), claim, block.claim.word()));
+    engine_->run(write(route_of(first).mirror(), claim, block.claim.word()));
+    const auto body = [&](Attempt attempt) { return write_fan(attempt, block, price, next); };
+    EXPECT_TRUE(engine_->run(engine_->memory().try_once(Urgency::kNow, block.claim.era(), body)));
+    damage(pred, Slot::kLinkWord, Link(first).word());
+  }
+  uint64_t entries() const { return audit(folder_, "", 0).value().entries; }
 
   std::vector<Pointer> entries_;
   std::vector<std::unique_ptr<Node>> nodes_;
@@ -96,6 +110,13 @@ class AuditTest : public testing::Test {
     }
   }
 
+  Task<> write_fan(Attempt attempt, Held block, int64_t price, Pointer next) const {
+    Round round(attempt);
+    Fan::write(round, block, list_, {{price, 1, 0}, 64}, next);
+    co_await round.run();
+  }
+
+  List list_;
   std::string folder_ = testing::TempDir() + "farlist-audit-XXXXXX";
   std::optional<AsyncClient> client_;
   Engine* engine_ = nullptr;
@@ -129,6 +150,17 @@ TEST_F(AuditTest, FindsALoop) {
 TEST_F(AuditTest, FindsALinkToAFreedSlot) {
   damage(entries_[2], Slot::kClaimWord, Claim().word());
   EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("not in use")));
+}
+
+TEST_F(AuditTest, FollowsLinksThroughAFanAndFindsOnlyThatItStays) {
+  lay_fan(entries_[2], entries_[3], 2);
+  EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("nobody lifts it")));
+  EXPECT_EQ(entries(), 5U);
+}
+
+TEST_F(AuditTest, FindsAStoneOutOfOrder) {
+  lay_fan(entries_[2], entries_[3], 3);
+  EXPECT_THAT(new_flaws(), ElementsAre(testing::AllOf(HasSubstr("stone"), HasSubstr("order"))));
 }
 
 TEST_F(AuditTest, FindsAMissingCopy) {

@@ -136,7 +136,7 @@ class FanStory : public Story {
 TEST(Fans, S1_StoneSortsBeforeAnEntryWithItsKeyAndIsNeverFound) {
   for (const Shape& shape : {kIndexed, kUnindexed}) {
     FanStory story(shape);
-    story.lay_fan(story.first);
+    story.lay_fan(story.add(time_of(5) - 1), 5);
     Caller& client = story.new_puppet();
     const Key key = kSlices.key_of(5);
     EXPECT_EQ(answer(story.run(client, client.find(story.list(), key))), "absent");
@@ -145,7 +145,7 @@ TEST(Fans, S1_StoneSortsBeforeAnEntryWithItsKeyAndIsNeverFound) {
     EXPECT_EQ(answer(story.run(client, client.insert(story.list(), key, 8))), "exists");
     EXPECT_EQ(story.times(key.time), Times{key.time});
     EXPECT_TRUE(story.lift(client));
-    EXPECT_EQ(story.times(), (Times{1, key.time}));
+    EXPECT_EQ(story.times(), (Times{1, key.time - 1, key.time}));
   }
 }
 
@@ -378,8 +378,8 @@ TEST(Fans, InterruptedFinishingLeavesNoChainBehind) {
   Caller& client = story.new_puppet();
   Memory& memory = FanStory::engine(client).memory();
   const auto body = [&](Attempt attempt) { return finish_after_a_move(attempt, story, stones); };
-  EXPECT_FALSE(story.run(client, memory.try_once(Urgency::kNow, memory.homes().era(), body)));
-  story.world().timeline().run_for(kMillisecond);
+  EXPECT_FALSE(story.run(client, memory.try_once(Urgency::kNow, story.fan.claim.era(), body)));
+  story.run(client, FanStory::engine(client).janitor().tick());  // Sends to every home.
   EXPECT_NE(story.on_primary(stones[0]).link, story.on_mirror(stones[0]).link);
 }
 

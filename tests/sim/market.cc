@@ -132,7 +132,9 @@ Task<> Market::trade(Member& member) {
 Task<> Market::call(Caller& caller, Book& book) {
   uint64_t choice = dice_.below(32);
   size_t i = dice_.below(plan_.keys);
-  if (plan_.rush) {
+  if (plan_.stalls && book.tide >= plan_.keys * 2 / 3) {
+    i = book.tide + dice_.below(2);
+  } else if (plan_.rush) {
     // The other calls meet the inserts, or come just behind them, or go anywhere.
     const bool inserts = dice_.below(8) < 5;
     if (inserts) choice = 1;

@@ -115,6 +115,15 @@ TEST(Paver, RivalsPartAndNothingIsLeftOnceTheHeatHasPassed) {
   rush.expect_all_orders();
 }
 
+TEST(Paver, LoneFastAppenderLaysFansAndLeavesNone) {
+  Rush rush;
+  rush.traders.resize(1);
+  rush.trade_for_fans(3);
+  rush.settle();
+  rush.world().timeline().run_for(100 * kMillisecond);
+  EXPECT_EQ(audit(rush.world()).fans, 0U);
+}
+
 TEST(Paver, QuietListGetsNoFanThoughTwoInsertsRaceNowAndThen) {
   Rush rush;
   rush.trade_for(kSecond, 20 * kMillisecond);

@@ -37,6 +37,7 @@ void make_a_rush(Plan& plan, Dice& dice) {
   plan.calls = plan.lists * plan.keys * dice.between(3, 6) / 2;
   plan.rest_odds *= 8;
   if (plan.shape.pages_per_home == 0) plan.scribbles = 0;
+  plan.stalls = dice.one_in(4);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ struct Plan {
   // Whether inserts crowd at the end of one price level, with ever later keys. Only then are there
   // fans.
   bool rush;
+  bool stalls;  // Whether the rush then dwells on two keys, which wears out the links of stones.
   size_t traders;
   size_t calls_at_once;  // By each trader.
   size_t calls;          // By all together.

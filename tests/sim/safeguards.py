@@ -230,6 +230,13 @@ STORIES = {
     "Fans.SweepLiftsAFanThatTakesSeveralErasToReach": [
         Edit(LIFTER, "return try_unlink(attempt, run, nullptr, false);", "attempt.operation().progress = 0;")
     ],
+    "Fans.SearchReadsAFanOfMarkedStonesOnce": [
+        Edit(
+            "src/list/search.cc",
+            "for (uint32_t i = fan->first; i < fan->end; ++i) put_in",
+            "for (uint32_t i = fan->first; i < fan->end; ++i) if (i < fan->first + 2 || i == beyond) put_in",
+        )
+    ],
     "Fans.ShortBatchGoesOnFromTheLastThoughHintsAreMissing": [Edit("src/list/walker.cc", "first == 0 ? attempt.operation().progress : 0", "0")],
     "Paver.S1_LinksNoStoneBeforeTheEntryThatItFollows": [Edit(PAVER, "front.first = front.slices.count_up_to(after);", "")],
     "Paver.S1_LinksNoStoneBeyondAnEntryFromTheFuture": [
