@@ -145,6 +145,7 @@ Task<bool> Index::take_stones(const Round& read, Query& query, const LeafScan& s
   for (uint32_t i = fan.first; i < fan.end; ++i) put_in(query.seen, fan.stone(i));
   const bool is_start = precedes(fan.stone(fan.first), query.key);
   query.in_fan = is_start && fan.slices().covers(query.key);
+  query.fan_shift = fan.slices().shift;
   co_return is_start;
 }
 
@@ -303,7 +304,8 @@ void Index::restore(Era era, std::vector<Slot> entries) {
 Task<> Index::put_all(std::vector<Slot> entries) {
   ++restoring_;
   std::ranges::sort(entries, {}, &Slot::key);
-  const auto put = [&](Attempt attempt) { return tree_.put_all(attempt, entries); };
+  std::span<const Slot> left = entries;
+  const auto put = [&](Attempt attempt) { return tree_.put_all(attempt, left); };
   std::ignore = co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), put);
   --restoring_;
 }

@@ -23,6 +23,7 @@ struct Query {
   bool wants_pred = true;    // False if a live entry with the key will do by itself.
   bool erased_hint = false;  // Of a marked entry with the key, which was in the read set already.
   bool in_fan = false;       // The key lies in a slice of a fan, where entries get no hints.
+  uint8_t fan_shift = 0;     // Of that fan.
   Key key;
   NewEntry* entry = nullptr;  // If it is for an insert. Its steps then share the search's rounds.
   Leaf leaf;

@@ -31,8 +31,10 @@ void LeafScan::scan(const PageWords& page) {
   const uint64_t greatest = up < ~high ? high + up + 1 : ~uint64_t{0};
   uint64_t filled = 0;
   uint64_t near = 0;
+  bool has_fans = false;
   for (uint32_t i = Page::capacity(0); i-- > 0;) {
     filled = 2 * filled + uint64_t{page.cells[2 * i] != 0};
+    has_fans |= Pointer(page.cells[2 * i]).is_stone();
     near = 2 * near + uint64_t{page.high_word_at(i) - least <= greatest - least};
   }
 
@@ -49,6 +51,19 @@ void LeafScan::scan(const PageWords& page) {
   leaf.vacant = page.vacancy(filled, chance).value_or(Leaf::kNoCell);
   leaf.indexed = true;
   choose(page, near & filled, prefix);
+  if (has_fans && fan() == kCandidates) [[unlikely]]
+    choose_fan(page, filled, prefix);
+}
+
+// Some entries in a fan have hints of their own, which must not hide the fan's.
+void LeafScan::choose_fan(const PageWords& page, uint64_t filled, KeyPrefix prefix) {
+  for_each_bit(filled, [&](uint32_t i) {
+    const Hint hint = page.hint(i);
+    if (!FanHint::is_one(hint) || hint.prefix() > prefix) return;
+    if (FanHint(hint).index_for(key) == Slices::kCount) return;
+    hints[kSecondBelow] = hint;
+    cells[kSecondBelow] = i;
+  });
 }
 
 void LeafScan::choose(const PageWords& page, uint64_t near, KeyPrefix prefix) {

@@ -66,6 +66,7 @@ struct LeafScan {
 
  private:
   void choose(const PageWords& page, uint64_t near, KeyPrefix prefix);
+  void choose_fan(const PageWords& page, uint64_t filled, KeyPrefix prefix);
 };
 
 }  // namespace farlist

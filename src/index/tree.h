@@ -67,8 +67,9 @@ class Tree {
   void put(const Put& put);
   // The same, in one round trip if the cell that was vacant in `leaf` still is.
   void put_at(Era era, const Put& put, const Leaf& leaf);
-  // Stores hints for entries of one list, given by rising key.
-  Task<> put_all(Attempt attempt, std::span<const Slot> entries);
+  // Stores hints for entries of one list, given by rising key. Leaves in `entries` those that it
+  // has not come to.
+  Task<> put_all(Attempt attempt, std::span<const Slot>& entries);
   // Considers merging a leaf, which has `occupied` cells in use, with a neighbour.
   void merge_if_sparse(List list, Pointer leaf, uint32_t occupied, bool leftmost);
 

@@ -90,7 +90,7 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
   co_return Result<void>();
 }
 
-Task<> Tree::put_all(Attempt attempt, std::span<const Slot> entries) {
+Task<> Tree::put_all(Attempt attempt, std::span<const Slot>& entries) {
   constexpr int kTriesWithoutProgress = 3;
   Page page;
   for (int idle = 0; !entries.empty() && idle < kTriesWithoutProgress; ++idle) {

@@ -77,12 +77,12 @@ Task<Change> Calls::conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Cha
   co_return Change::kRefused;
 }
 
-// Finds out whether a CAS with an unknown outcome linked `entry`. Requires that the link has
-// changed since, so that the CAS can no longer land. The entry was linked if it is in the list now,
+// Finds out whether a CAS with an unknown outcome linked `entry`. Requires that the CAS
+// can no longer land. The entry was linked if it is in the list now,
 // or if it is marked. Fails if its slot has been reused.
 Task<Result<bool>> Calls::was_linked(Attempt attempt, const Slot& entry) {
   Position at(entry.owner.list(), entry.key, Position::Goal::kEntry);
-  const bool present = co_await list_.find(attempt, at);
+  const bool present = co_await list_.find_settled(attempt, at);
   if (present && at.found()->self == entry.self && at.found()->claim == entry.claim) co_return true;
   Slot now{.self = entry.self};
   Round round(attempt);

@@ -54,8 +54,8 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     if (has_raced_too_long(attempt)) co_await attempt.interrupt();
     const CasResult cas = co_await cas_link(round, at.pred(), desired);
     if (cas.outcome == CasResult::kWon) co_return Change::kDone;
-    if (cas.outcome == CasResult::kUnknownButOver) co_return Change::kUnknownButOver;
     if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
+    if (cas.outcome != CasResult::kLost) co_return Change::kUnknownButOver;
     at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
     ++attempt.operation().cost.failed_cas;
     if (at.on_loss) at.on_loss(attempt, at);
@@ -78,7 +78,7 @@ Task<Change> HarrisList::mark(Attempt attempt, Slot& victim, Link::Mark mark,
     const bool anonymous = mark == Link::kAnonymous && replacement == nullptr;
     if (has_raced_too_long(attempt)) co_await attempt.interrupt();
     const CasResult cas = co_await cas_link(round, victim, marked, anonymous);
-    if (cas.outcome == CasResult::kUnknown) co_return Change::kUnknown;
+    if (cas.outcome >= CasResult::kUnknownButSent) co_return Change::kUnknown;
     // The link has changed since, which a marked link never does (I3). So this mark was not set.
     if (cas.outcome == CasResult::kUnknownButOver) co_await attempt.interrupt();
     victim.set_link(cas.outcome == CasResult::kWon ? marked : Link(cas.found));

@@ -19,7 +19,7 @@ enum class Change : uint8_t {
   kDone,
   kRefused,         // Nothing changed: the key is present, or the entry is marked already.
   kNoSlot,          // Nothing changed: the new entry found no slot.
-  kUnknownButOver,  // It may have been done. The link has moved on, so a search can tell.
+  kUnknownButOver,  // It may have been done. It can land no more, so a settled search can tell.
   kUnknown,         // It may have been done, or may yet be.
 };
 

@@ -19,8 +19,10 @@ Task<Result<void>> Lifter::try_lift(Attempt attempt, std::span<const Held> block
                                     bool& hints_are_due) {
   Fans fans = co_await read_linked(attempt, blocks);
   const std::vector<Slot> entries = co_await read_entries(attempt, fans);
-  // Only one attempt spends time on hints, so that a later one is short enough for its era.
-  if (std::exchange(hints_are_due, false)) co_await move_hints(attempt, fans, entries);
+  if (std::exchange(hints_are_due, false)) {
+    co_await move_hints(fans, entries);
+    if (!leaves_time(attempt.era(), memory_.homes().era())) co_await attempt.interrupt();
+  }
   co_await mark_stones(attempt, fans);
 
   // The entry before a run has usually just been read, and its unlink is then one round trip.
@@ -119,13 +121,22 @@ Task<std::vector<Slot>> Lifter::read_entries(Attempt attempt, const Fans& fans) 
   co_return entries;
 }
 
-// Puts hints for the entries into the index, and takes those of the fans out.
-Task<> Lifter::move_hints(Attempt attempt, const Fans& fans, std::vector<Slot> entries) {
+// Puts hints for the entries into the index, and takes those of the fans out. On a slow network
+// that outlasts an era, so it is an operation of its own, whose attempts each go on from the last.
+Task<> Lifter::move_hints(const Fans& fans, std::vector<Slot> entries) {
   std::ranges::sort(entries, {}, &Slot::key);
-  co_await index_.tree().put_all(attempt, entries);
   std::vector<Slot> firsts;
   for (const Linked& fan : fans) firsts.push_back(fan.copy.stone(fan.copy.owner().first_stone()));
-  co_await index_.erase_hints(attempt, firsts);
+  std::span<const Slot> left = entries;
+  const auto body = [&](Attempt attempt) { return try_move_hints(attempt, left, firsts); };
+  std::ignore = co_await memory_.retry(memory_.begin(), body);
+}
+
+Task<Result<void>> Lifter::try_move_hints(Attempt attempt, std::span<const Slot>& entries,
+                                          std::span<const Slot> fans) {
+  co_await index_.tree().put_all(attempt, entries);
+  co_await index_.erase_hints(attempt, fans);
+  co_return Result<void>();
 }
 
 // Marks every stone, even those before the first that was linked, which a lifter may not know (S3).

@@ -41,7 +41,9 @@ class Lifter {
   Task<Fans> read_linked(Attempt attempt, std::span<const Held> blocks);
   Task<bool> was_linked(Attempt attempt, Fan& fan);
   Task<std::vector<Slot>> read_entries(Attempt attempt, const Fans& fans);
-  Task<> move_hints(Attempt attempt, const Fans& fans, std::vector<Slot> entries);
+  Task<> move_hints(const Fans& fans, std::vector<Slot> entries);
+  Task<Result<void>> try_move_hints(Attempt attempt, std::span<const Slot>& entries,
+                                    std::span<const Slot> fans);
   Task<> mark_stones(Attempt attempt, Fans& fans);
   Task<> decide_links(const Round& read, Fans& fans);
   static std::vector<Run> runs_of(const Fans& fans);

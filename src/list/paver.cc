@@ -20,92 +20,118 @@ bool has_room(Position& at, const Key& key) {
 
 }  // namespace
 
-double Paver::measure_speed(List list, const Key& key) {
-  if (paces_.size() >= tuning::kMostPaces) paces_.clear();
-  const Nanos now = memory_.scheduler().now();
-  const auto [found, is_new] = paces_.try_emplace(list.id, Pace{offset_of(key), now});
-  Pace& pace = found->second;
-  const Nanos elapsed = now - pace.at;
-  if (elapsed < tuning::kRoundTripsForAPace * memory_.rtt().round_trip()) return pace.speed;
-  const bool advanced = offset_of(key) > pace.offset;
-  if (advanced) {
-    pace.speed = static_cast<double>(offset_of(key) - pace.offset) / static_cast<double>(elapsed);
-  }
-  if (!advanced || elapsed > kSecond) pace = {offset_of(key), now, pace.speed};
-  return pace.speed;
+Era Paver::Stretch::era() const {
+  const auto era_of = [](const Laid& fan) { return fan.block.claim.era(); };
+  return era_of(std::ranges::min(fans, {}, era_of));
 }
 
+Paver::Pace& Paver::measure_pace(Attempt attempt, const Position& at) {
+  if (paces_.size() >= tuning::kMostPaces) paces_.clear();
+  const Nanos began = memory_.began(attempt.operation());
+  const Offset offset = offset_of(at.key);
+  Pace& pace = paces_.try_emplace(at.list.id, Pace{offset, began}).first->second;
+  if (began - pace.least_shift_at > tuning::kHeatRemembered) pace.least_shift = Pace().least_shift;
+  const Nanos elapsed = began - pace.at;
+  if (elapsed < tuning::kRoundTripsForAPace * memory_.rtt().round_trip()) return pace;
+  const bool advanced = offset > pace.offset;
+  if (advanced)
+    pace.speed = static_cast<double>(offset - pace.offset) / static_cast<double>(elapsed);
+  if (!advanced || elapsed > kSecond) {
+    pace.offset = offset;
+    pace.at = began;
+  }
+  return pace;
+}
+
+void Paver::note_slice(Attempt attempt, const Position& at) {
+  Pace& pace = measure_pace(attempt, at);
+  if (at.fan_shift > pace.least_shift) return;
+  pace.least_shift = at.fan_shift;
+  pace.busiest_price = at.key.price;
+  pace.least_shift_at = memory_.scheduler().active_time();
+}
+
+// The plan has no fans if this client cannot tell yet how fast keys advance.
+Plan Paver::first_plan(Attempt attempt, const Position& at) {
+  const Pace& pace = measure_pace(attempt, at);
+  if (pace.speed == 0) return {.fans = 0};
+  const Nanos age = memory_.scheduler().active_time() - memory_.began(attempt.operation());
+  return Traffic::first_plan(
+      {pace.speed, memory_.rtt().round_trip()}, age,
+      at.key.price <= pace.busiest_price ? pace.least_shift : Pace().least_shift);
+}
+
+// At the front of a list that is known to be very busy, one loss is sign enough of a crowd.
 void Paver::note_loss(Attempt attempt, Position& at) {
-  const double speed = measure_speed(at.list, at.key);
-  if (attempt.operation().cost.failed_cas + at.hops >= tuning::kRivalsWorthAFan)
-    consider(at, speed);
+  if (at.in_fan) return;
+  const Plan plan = first_plan(attempt, at);
+  const uint32_t rivals = attempt.operation().cost.failed_cas + at.hops;
+  if (rivals >= tuning::rivals_worth_a_fan(memory_.rtt().round_trip()) || plan.fans > 1) {
+    consider(at, plan);
+  }
 }
 
 // One client that appends fast has no rival. But it starves slower clients, which need the level's
 // last link to hold still for a round trip, to insert behind it or to walk past it.
-void Paver::note_append(Position& at) {
+void Paver::note_append(Attempt attempt, Position& at) {
   const Level level(at.list.id, at.key.price);
   Streak& streak = streaks_[mix(at.list.id ^ at.key.price) % streaks_.size()];
   const Nanos now = memory_.scheduler().now();
   if (streak.level != level || now - streak.began > tuning::kLongestStreak)
     streak = {level, 0, now};
-  if (++streak.appends % tuning::kAppendsWorthAFan == 0)
-    consider(at, measure_speed(at.list, at.key));
+  if (++streak.appends % tuning::kAppendsWorthAFan == 0) consider(at, first_plan(attempt, at));
 }
 
-// Prepares a first fan for the position, if there is room for one.
-void Paver::consider(Position& at, double speed) {
-  if (speed == 0 || is_catalogue(at.list) || fans_.range().size() == 0) return;
-  const uint64_t shift = Traffic::first_plan(speed, memory_.rtt().round_trip()).shift;
+// Prepares a level's first fans, if the position has room for them.
+void Paver::consider(Position& at, Plan plan) {
+  fans_.drop_stale_stock();
+  if (plan.fans == 0 || is_catalogue(at.list) || fans_.range().size() == 0) return;
+  const auto [shift, fans] = plan;
   const Slices slices{key_at(at.key.price, offset_of(at.key) >> shift << shift), shift};
-  if (!fits_its_level(slices, 1) || !has_room(at, slices.key_of(Slices::kLast))) return;
-  const auto [site, is_new] = sites_.try_emplace(Level(at.list.id, at.key.price));
-  if (!is_new) return;
-  site->second.speed = speed;
-  memory_.scheduler().spawn_background(prepare(at.list, slices, at.next()));
+  if (!fits_its_level(slices, fans) || !has_room(at, slices.key_of(fans * Slices::kCount))) return;
+  if (!sites_.try_emplace(Level(at.list.id, at.key.price)).second) return;
+  memory_.scheduler().spawn_background(prepare(at.list, slices, fans, at.next()));
 }
 
-// Writes a first fan, and keeps it ready for a while.
-Task<> Paver::prepare(List list, Slices slices, Pointer next) {
+// Writes them, and keeps them ready for a while.
+Task<> Paver::prepare(List list, Slices slices, size_t fans, Pointer next) {
   const Level level(list.id, slices.base.price);
-  std::vector<Held> blocks;
-  if (const std::optional<Held> spare = fans_.take_put_back()) blocks.push_back(*spare);
-  if (blocks.empty()) co_await claim(memory_.homes().era(), blocks);
   Stretch stretch{list};
+  co_await claim(memory_.homes().era(), stretch, slices, fans);
   Step<void> written = tl::unexpected(Interruption());
-  if (!blocks.empty()) {
-    stretch.fans.push_back({blocks.front(), slices});
+  if (!stretch.fans.empty()) {
     const auto body = [&](Attempt attempt) { return write(attempt, stretch, next); };
-    written = co_await memory_.try_once(Urgency::kNow, blocks.front().claim.era(), body);
+    written = co_await memory_.try_once(Urgency::kNow, stretch.era(), body);
   }
   if (written) {
     ++ready_;
     sites_[level].ready = stretch;
-    co_await memory_.scheduler().sleep(tuning::first_fan(memory_.rtt().round_trip()) / 2);
+    co_await memory_.scheduler().sleep(tuning::kRoundTripsReady * memory_.rtt().round_trip());
     const auto site = sites_.find(level);
     const bool unused = site != sites_.end() && site->second.ready &&
-                        site->second.ready->fans.front().block.pointer == blocks.front().pointer;
+                        site->second.ready->fans[0].block.pointer == stretch.fans[0].block.pointer;
     if (!unused) co_return;
     --ready_;
-    fans_.put_back(blocks.front());
+    site->second.ready.reset();
+    // No insert of this client has won. So the fans join the race themselves.
+    const ReadSet none;
+    co_await pave(stretch, none, stretch.era());
   } else {
     discard(stretch, stretch.fans.size());
+    sites_.erase(level);
   }
-  sites_.erase(level);
 }
 
 void Paver::link_if_ready(Attempt attempt, Position& at, const Slot& entry) {
   const auto site = sites_.find(Level(at.list.id, at.key.price));
   if (site == sites_.end() || !site->second.ready) return;
   std::optional<Stretch>& ready = site->second.ready;
-  const Slices& slices = ready->fans.front().slices;
-  if (slices.count_up_to(entry.key) > Slices::kCount * 3 / 4 || !has_room(at, ready->last_key())) {
-    return;
-  }
+  const Key too_far = ready->fans.back().slices.key_of(Slices::kCount / 2);
+  if (entry.key > too_far || !has_room(at, ready->last_key())) return;
   ReadSet neighbours{entry};
   neighbours.back().set_link(entry.link);
   if (at.next()) neighbours.push_back(*at.copy_of(at.next()));
-  const Era era = std::min(attempt.era(), ready->fans.front().block.claim.era());  // E3
+  const Era era = std::min(attempt.era(), ready->era());
   --ready_;
   memory_.scheduler().spawn_background(pave(*std::exchange(ready, {}), neighbours, era));
 }
@@ -119,7 +145,9 @@ Task<> Paver::pave(Stretch first, ReadSet neighbours, Era era) {
   std::deque<Stretch> ahead;
   if (linked == true) {
     ahead.push_back(first);
-    co_await keep_ahead(ahead, sites_[level].speed);
+    co_await keep_ahead(ahead);
+  } else if (linked) {
+    for (const Laid& fan : first.fans) fans_.put_back(fan.block);
   } else {
     discard(first, first.fans.size());
   }
@@ -129,11 +157,10 @@ Task<> Paver::pave(Stretch first, ReadSet neighbours, Era era) {
 }
 
 // The paver's loop. `ahead` holds the fans that the inserts have not passed yet.
-Task<> Paver::keep_ahead(std::deque<Stretch>& ahead, double speed) {
+Task<> Paver::keep_ahead(std::deque<Stretch>& ahead) {
   Scheduler& scheduler = memory_.scheduler();
   const Laid& first = ahead.front().fans.front();
-  Traffic traffic(offset_of(first.slices.key_of(first.first)), speed, first.slices.shift,
-                  scheduler.now());
+  Traffic traffic(offset_of(first.slices.key_of(first.first)), first.slices.shift, scheduler.now());
   Nanos round_trip = memory_.rtt().round_trip();
   for (Nanos spare = 0;;) {
     co_await scheduler.sleep(
@@ -166,9 +193,11 @@ Task<> Paver::keep_ahead(std::deque<Stretch>& ahead, double speed) {
       ahead.pop_front();
     }
 
-    spare = traffic.time_to_spare(offset_of(ahead.back().last_key()), round_trip);
+    const Tempo tempo{paces_[ahead.front().list.id].speed, round_trip};
+    if (tempo.speed == 0) co_return;
+    spare = traffic.time_to_spare(offset_of(ahead.back().last_key()), tempo);
     if (spare > 0) continue;
-    const bool extended = co_await extend(ahead, traffic.plan(scheduler.now(), round_trip));
+    const bool extended = co_await extend(ahead, traffic.plan(tempo));
     if (!extended) co_return;
   }
 }
@@ -188,26 +217,31 @@ Task<bool> Paver::extend(std::deque<Stretch>& ahead, Plan plan) {
 
 Task<bool> Paver::lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans) {
   // The blocks are claimed while the search finds the level's end.
-  std::vector<Held> blocks;
   Group group(memory_.scheduler());
-  for (size_t i = 0; i < fans; ++i) group.spawn(claim(attempt.era(), blocks));
+  group.spawn(claim(attempt.era(), stretch, slices, fans));
   Position at(stretch.list, slices.key_of(fans * Slices::kCount - 1), Position::Goal::kGap);
   const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
+  co_await group.join();
+  if (!found || stretch.fans.empty()) co_return false;
+  co_return co_await link(attempt.in_era(std::min(attempt.era(), stretch.era())), stretch, at);
+}
+
+// Gives the stretch up to `fans` blocks, and their slices.
+Task<> Paver::claim(Era era, Stretch& stretch, Slices slices, size_t fans) {
+  std::vector<Held> blocks;
+  Group group(memory_.scheduler());
+  for (size_t i = 0; i < fans; ++i) group.spawn(claim_one(era, blocks));
   co_await group.join();
   for (const Held& block : blocks) {
     stretch.fans.push_back({block, slices});
     slices.base = slices.end();
   }
-  // A stone that far on is another paver's.
-  if (!found || blocks.empty() ||
-      (at.pred().self.is_stone() && at.pred().key > stretch.fans.front().slices.key_of(1))) {
-    co_return false;
-  }
-  co_return co_await link(attempt, stretch, at);
 }
 
-// Adds a block to `blocks`, unless the home that it draws has none to spare.
-Task<> Paver::claim(Era era, std::vector<Held>& blocks) {
+// Adds a block to `blocks`: one that was prepared in vain, or else one of a random home, if that
+// has any to spare.
+Task<> Paver::claim_one(Era era, std::vector<Held>& blocks) {
+  if (const std::optional<Held> spare = fans_.take_put_back()) co_return blocks.push_back(*spare);
   const auto body = [this](Attempt attempt) {
     return fans_.take_in(attempt, memory_.homes().draw_writable(), Allocator::Need::kRequired);
   };
@@ -237,6 +271,8 @@ Task<bool> Paver::link(Attempt attempt, Stretch& stretch, Position& at) {
     const bool at_head = at.pred().self == head_of(at.list);
     const Key after = at_head ? Key::min() : at.pred().key;
     if (after >= stretch.last_key() || !has_room(at, stretch.last_key())) co_return false;
+    // A stone that far on is another paver's.
+    if (at.pred().self.is_stone() && after > stretch.fans.front().slices.key_of(1)) co_return false;
     while (stretch.fans.front().slices.count_up_to(after) == Slices::kCount) discard(stretch, 1);
     if (stretch.written_next != at.next()) co_await write(attempt, stretch, at.next());  // S2
 

@@ -32,9 +32,10 @@ class Paver {
   void note_win(Attempt attempt, Position& at, const Slot& entry) {
     if (ready_ != 0) [[unlikely]]
       link_if_ready(attempt, at, entry);
-    if (at.pred().key.price == entry.key.price && at.pred().claim.era() >= attempt.era() &&
-        !at.in_fan) {
-      note_append(at);
+    if (at.in_fan) {
+      note_slice(attempt, at);
+    } else if (at.pred().key.price == entry.key.price && at.pred().claim.era() >= attempt.era()) {
+      note_append(attempt, at);
     }
   }
 
@@ -55,18 +56,22 @@ class Paver {
     std::vector<Laid> fans;
     std::optional<Pointer> written_next;  // Where the last stone leads, once they are written.
 
+    Era era() const;  // The latest in which it may be written and linked (E3).
     Key last_key() const { return fans.back().slices.key_of(Slices::kLast); }
   };
   // A level that this client paves, or is preparing to.
   struct Site {
     std::optional<Stretch> ready;  // Written, and waiting for a win.
-    double speed = 0;
   };
-  // How fast the keys of this client's inserts into one list advance.
+  // What this client's own inserts have shown of one list: how fast their keys advance.
   struct Pace {
     Offset offset = 0;
     Nanos at = 0;
     double speed = 0;  // In offsets a nanosecond, or zero if it is not known yet.
+    // Of the finest slices that it has used lately. A new best price will be as busy as the last.
+    uint64_t least_shift = Slices::kGreatestShift;
+    int64_t busiest_price = 0;
+    Nanos least_shift_at = 0;
   };
 
   // This client's last appends to one level.
@@ -76,16 +81,19 @@ class Paver {
     Nanos began = 0;
   };
 
-  void note_append(Position& at);
-  void consider(Position& at, double speed);
-  double measure_speed(List list, const Key& key);
-  Task<> prepare(List list, Slices slices, Pointer next);
+  void note_append(Attempt attempt, Position& at);
+  void note_slice(Attempt attempt, const Position& at);
+  Pace& measure_pace(Attempt attempt, const Position& at);
+  Plan first_plan(Attempt attempt, const Position& at);
+  void consider(Position& at, Plan plan);
+  Task<> prepare(List list, Slices slices, size_t fans, Pointer next);
   void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
   Task<> pave(Stretch first, ReadSet neighbours, Era era);
-  Task<> keep_ahead(std::deque<Stretch>& ahead, double speed);
+  Task<> keep_ahead(std::deque<Stretch>& ahead);
   Task<bool> extend(std::deque<Stretch>& ahead, Plan plan);
   Task<bool> lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans);
-  Task<> claim(Era era, std::vector<Held>& blocks);
+  Task<> claim(Era era, Stretch& stretch, Slices slices, size_t fans);
+  Task<> claim_one(Era era, std::vector<Held>& blocks);
   Task<> write(Attempt attempt, Stretch& stretch, Pointer next);
   Task<bool> link(Attempt attempt, Stretch& stretch, Position& at);
   void discard(Stretch& stretch, size_t fans);

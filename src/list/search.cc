@@ -126,9 +126,12 @@ Task<Pointer> Search::enter_fan(Attempt attempt, Position& at, Pointer to) {
   ++at.hops;
   ++memory_.stats().hops;
   for (uint32_t i = fan->first; i < fan->end; ++i) put_in(at.seen, fan->stone(i));
+  if (fan->slices().covers(at.key)) {
+    at.in_fan = !fan->link(fan->end - 1).marked();
+    at.fan_shift = fan->slices().shift;
+  }
   if (has_start) {
     at.set_pred(*at.copy_of(fan->pointer(fan->first)));
-    at.in_fan = start == beyond && fan->slices().covers(at.key);
     to = at.pred().link.target();
   }
   co_return to;

@@ -24,9 +24,14 @@ Nanos lead(Nanos round_trip) {
 
 }  // namespace
 
-Plan Traffic::first_plan(double speed, Nanos round_trip) {
-  const double span = speed * static_cast<double>(tuning::first_fan(round_trip));
-  return {shift_for(span / Slices::kCount, span)};
+Plan Traffic::first_plan(Tempo tempo, Nanos age, uint64_t least_shift) {
+  const double span = tempo.speed * static_cast<double>(age + tuning::first_fan(tempo.round_trip));
+  Plan plan{shift_for(span / Slices::kCount, span)};
+  // These are a guess, so they are made for twice as many inserts to a slice.
+  while (plan.shift > least_shift + 1 && plan.fans < tuning::kMostFirstFans) {
+    plan = {plan.shift - 1, 2 * plan.fans};
+  }
+  return plan;
 }
 
 void Traffic::note(uint32_t used, const Slices& slices, uint32_t stone, Nanos now) {
@@ -45,26 +50,26 @@ bool Traffic::has_ebbed(Nanos now, Nanos round_trip) const {
   return now - busy_at_ > std::max(tuning::kRoundTripsUntilEbb * round_trip, tuning::kLeastEbb);
 }
 
-Nanos Traffic::time_to_spare(Offset end, Nanos round_trip) const {
+Nanos Traffic::time_to_spare(Offset end, Tempo tempo) const {
   // Where inserts are sparse, the next may come many slices beyond the front.
   const double room = static_cast<double>(end - front_) - std::ldexp(Slices::kCount / 4, shift_);
-  return static_cast<Nanos>(std::clamp<double>(room / speed_, -kSecond, kSecond)) -
-         lead(round_trip);
+  return static_cast<Nanos>(std::clamp<double>(room / tempo.speed, -kSecond, kSecond)) -
+         lead(tempo.round_trip);
 }
 
-Plan Traffic::plan(Nanos now, Nanos round_trip) {
+Plan Traffic::plan(Tempo tempo) {
   double width = std::ldexp(1, shift_);
   if (window_.used >= tuning::kFewestInsertsWhileBusy && front_ > window_.front) {
+    // If inserts fall at random, n to a slice, they leave e^-n of the stones unused. A crowd uses
+    // them late, so slices grow only slowly.
+    constexpr double kGreatestShare = 0.98;
     const auto passed = static_cast<double>(front_ - window_.front);
-    speed_ = passed / static_cast<double>(now - window_.began);
-    // If inserts fall at random, n to a slice, they leave e^-n of the stones unused.
-    constexpr double kGreatestShare = 0.97;
     const double share = std::min(kGreatestShare, window_.used * width / passed);
-    width *= tuning::kInsertsInASlice / -std::log(1 - share);
-    window_ = {now, front_};
+    width *= std::min(2.0, tuning::kInsertsInASlice / -std::log(1 - share));
+    window_ = {front_};
   }
-  const double span = speed_ * static_cast<double>(lead(round_trip));
-  width = std::min(width, speed_ * tuning::kLongestFan / Slices::kCount);
+  const double span = tempo.speed * static_cast<double>(lead(tempo.round_trip));
+  width = std::min(width, tempo.speed * tuning::kLongestFan / Slices::kCount);
   width = std::max(width, span / (tuning::kMostFansAtOnce * Slices::kCount));
   const uint64_t shift = shift_for(width, span);
   const double fans = std::ceil(span / std::ldexp(Slices::kCount, shift));

@@ -15,15 +15,21 @@ struct Plan {
   size_t fans = 1;
 };
 
+struct Tempo {
+  double speed = 0;  // How fast keys advance, in offsets a nanosecond.
+  Nanos round_trip = 0;
+};
+
 // The inserts at the end of one price level. Their *front* is the last stone that any has used.
 class Traffic {
  public:
-  // `speed` is a guess at how fast the front will move, in offsets a nanosecond.
-  Traffic(Offset front, double speed, uint64_t shift, Nanos now)
-      : front_(front), speed_(speed), shift_(shift), window_{now, front}, busy_at_(now) {}
+  Traffic(Offset front, uint64_t shift, Nanos now)
+      : front_(front), shift_(shift), window_{front}, busy_at_(now) {}
 
-  // The plan for a first fan, before anything is known of how dense the inserts are.
-  static Plan first_plan(double speed, Nanos round_trip);
+  // The plan for a level's first fans, which begin at the key of an insert that has been racing for
+  // `age`. Nothing is known yet of how dense the level's inserts are. But there are several fans if
+  // the list has needed slices as fine as `least_shift` elsewhere.
+  static Plan first_plan(Tempo tempo, Nanos age, uint64_t least_shift);
 
   // Notes that `used` more stones have been used, the last of them `stone` of a fan with `slices`.
   void note(uint32_t used, const Slices& slices, uint32_t stone, Nanos now);
@@ -32,19 +38,17 @@ class Traffic {
   // Whether the inserts have become too few to need stones.
   bool has_ebbed(Nanos now, Nanos round_trip) const;
   // How long it is until more fans should be laid, if they now end at `end`.
-  Nanos time_to_spare(Offset end, Nanos round_trip) const;
+  Nanos time_to_spare(Offset end, Tempo tempo) const;
   // Plans those fans, by what has been noted since the last plan.
-  Plan plan(Nanos now, Nanos round_trip);
+  Plan plan(Tempo tempo);
 
  private:
   struct Window {
-    Nanos began = 0;
     Offset front = 0;
     uint32_t used = 0;
   };
 
   Offset front_;
-  double speed_;
   uint64_t shift_;  // Of the fan that the front is in.
   Window window_;
   Nanos busy_at_;

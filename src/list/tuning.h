@@ -24,19 +24,25 @@ constexpr size_t kStuckRunsAtOnce = 8;
 constexpr uint32_t kLongestUnlink = 4096;  // Round trips.
 
 // Laying fans. journal/stones.md
-constexpr uint32_t kRivalsWorthAFan = 4;  // Lost CASes and hops of one insert.
+// Lost CASes and hops of one insert. A fan costs the same on any network, and a rival a round trip.
+constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) {
+  return round_trip < kMillisecond ? 4 : 2;
+}
 constexpr Nanos kRoundTripsForAPace = 8;
 constexpr size_t kMostPaces = 16384;
 constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.
 constexpr Nanos kLongestStreak = 4 * kMillisecond;
 // How far on in time the first fan reaches.
-constexpr Nanos first_fan(Nanos round_trip) { return std::max(32 * round_trip, kMillisecond); }
+constexpr Nanos first_fan(Nanos round_trip) { return std::max(24 * round_trip, kMillisecond); }
+constexpr size_t kMostFirstFans = 16;
+constexpr Nanos kHeatRemembered = 2 * kSecond;
+constexpr Nanos kRoundTripsReady = 3;
 constexpr int kTriesToLinkFans = 3;
 constexpr double kInsertsInASlice = 0.4;
 // More fans are laid when the last will be reached this soon, and they last as long again.
 constexpr Nanos kLeadRoundTrips = 24;
 constexpr Nanos kLeastLead = 2 * kMillisecond;
-constexpr size_t kMostFansAtOnce = 16;
+constexpr size_t kMostFansAtOnce = 48;
 constexpr Nanos kLongestFan = kSecond / 2;
 // The inserts have ebbed if there are fewer than this in so long.
 constexpr uint32_t kFewestInsertsWhileBusy = 4;
@@ -48,7 +54,7 @@ constexpr Nanos longest_glance(Nanos round_trip) { return std::max(16 * round_tr
 constexpr Nanos stillness(Nanos round_trip) { return std::max(8 * round_trip, 10 * kMillisecond); }
 constexpr int kMostLooksBeforeLifting = 8;
 constexpr uint32_t kDeepestSliceHinted = 6;  // Entries.
-constexpr uint32_t kHopsInASliceWorthAHint = 4;
+constexpr uint32_t kHopsInASliceWorthAHint = 16;
 
 // Remembering inserts. journal/young-orders.md
 constexpr size_t kMostRecentInserts = 8192;

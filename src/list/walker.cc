@@ -11,7 +11,8 @@ constexpr size_t kMostLeaves = 96;
 constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;
 constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
 constexpr size_t kFewEntriesInFan = Slices::kCount / 12;
-constexpr size_t kSpareFans = 3;
+constexpr size_t kFewEmptyFans = 32;  // As a level that was busy until now has ahead of it.
+constexpr size_t kSpareFans = 2;
 constexpr size_t kSpareHints = 8;
 constexpr int kMostGapRounds = 64;
 constexpr int kGapRoundsBeforeHints = 5;
@@ -271,14 +272,21 @@ void Walker::choose_hints(Copies& copies, const Key& from, size_t limit) {
     if (ahead > kSpareHints && ahead - kSpareHints >= limit) break;
   }
   if (limit < kFewHintsInLeaf) keep_nearest(copies, sources, from, limit + kSpareHints);
-  if (limit < kFewHintsInLeaf && !sources.empty() && !copies.all_hints) {
-    const auto prefix = [&](const Copies::Source& source) {
-      return copies.leaves[source.leaf].hint(source.cell).prefix();
-    };
-    std::erase_if(copies.fan_sources,
-                  [&](const Copies::Source& fan) { return prefix(fan) > prefix(sources.back()); });
+  if (copies.fan_sources.empty()) return;
+  keep_nearest(copies, copies.fan_sources, from,
+               kSpareFans + std::max(limit / kFewEntriesInFan, std::min(limit, kFewEmptyFans)));
+  // Fans beyond the entries that are wanted are of no use.
+  const auto prefix = [&](const Copies::Source& source) {
+    return copies.leaves[source.leaf].hint(source.cell).prefix();
+  };
+  std::vector<KeyPrefix> wanted;
+  for (const Copies::Source& source : sources) {
+    if (prefix(source) >= first) wanted.push_back(prefix(source));
   }
-  keep_nearest(copies, copies.fan_sources, from, kSpareFans + limit / kFewEntriesInFan);
+  const size_t last = limit + kSpareHints / 2;
+  if (wanted.size() <= last) return;
+  std::nth_element(wanted.begin(), wanted.begin() + static_cast<ptrdiff_t>(last), wanted.end());
+  std::erase_if(copies.fan_sources, [&](const auto& fan) { return prefix(fan) > wanted[last]; });
 }
 
 // Keeps of `sources` the last before `from`, and the `most` that follow it.

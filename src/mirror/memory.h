@@ -36,6 +36,7 @@ struct CasResult {
     kWon,
     kLost,            // Not done, and never will be.
     kUnknownButOver,  // The word has changed since, by this CAS or not.
+    kUnknownButSent,  // It can land no more, but may be half done. Settling the word will tell.
     kUnknown,         // It may have been done, or may yet be.
   };
 
@@ -66,6 +67,8 @@ class Memory {
   Operation begin(Urgency urgency = Urgency::kNow) {
     return {*this, scheduler_.active_time() + deadline_, urgency};
   }
+  // When an operation that `begin` made began, in Scheduler::active_time.
+  Nanos began(const Operation& operation) const { return operation.deadline - deadline_; }
   bool late(const Operation& operation) {
     return scheduler_.active_time() > operation.deadline ||
            operation.cost.round_trips > operation.most_round_trips;

@@ -129,7 +129,8 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
     // Looking cannot settle a CAS that may land later. Only the same CAS can, in the current epoch
     // and under the original era (M3).
     if (mirror.status == Completion::kExpired || primary.status == Completion::kExpired) {
-      co_return CasResult{CasResult::kUnknown};
+      const bool can_land = repeated || unanswered;
+      co_return CasResult{can_land ? CasResult::kUnknown : CasResult::kUnknownButSent};
     }
     const Result<void> ready = co_await recover(attempt.operation(), step.error());
     if (!ready) co_return CasResult{CasResult::kUnknown};

@@ -38,7 +38,7 @@ simulator(sim_narrow narrow_engine)
 add_test(NAME safeguards COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/safeguards.py --dry-run)
 
 farlist_test(story_test
-  SOURCES crash_test.cc era_test.cc bootstrap_test.cc index_pages_test.cc
+  SOURCES crash_test.cc era_test.cc bootstrap_test.cc hot_spot_test.cc index_pages_test.cc
           fan_test.cc mirror_test.cc paver_test.cc repair_test.cc
           search_test.cc shortcut_test.cc simulator_test.cc slow_link_test.cc story.cc
           sweep_test.cc upkeep_test.cc

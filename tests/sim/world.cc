@@ -18,10 +18,8 @@ Task<> bootstrap_cluster(Engine& engine, std::optional<bool>& bootstrapped) {
 
 }  // namespace
 
-// Nine pairs of regions, without the largest machine, make eight homes and the margin.
 uint32_t Shape::regions_per_node() const {
-  constexpr size_t kRegions = 18;
-  return divide_up(kRegions, std::max<size_t>(2, machines - 1) * nodes_per_machine);
+  return divide_up(regions, std::max<size_t>(2, machines - 1) * nodes_per_machine);
 }
 
 Geometry Shape::geometry() const {

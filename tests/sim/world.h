@@ -15,6 +15,8 @@ struct Shape {
   uint32_t slots_per_home = 8;
   uint32_t pages_per_home = 1;
   uint32_t fans_per_home = 0;
+  // Without the largest machine. Nine pairs make eight homes and the margin.
+  size_t regions = 18;
 
   uint32_t regions_per_node() const;
   Geometry geometry() const;
