@@ -89,71 +89,81 @@ void Paver::consider(Position& at, Plan plan) {
   const auto [shift, fans] = plan;
   const Slices slices{key_at(at.key.price, offset_of(at.key) >> shift << shift), shift};
   if (!fits_its_level(slices, fans) || !has_room(at, slices.key_of(fans * Slices::kCount))) return;
-  if (!sites_.try_emplace(Level(at.list.id, at.key.price)).second) return;
-  memory_.scheduler().spawn_background(prepare(at.list, slices, fans, at.next()));
+  const auto [site, is_new] = sites_.try_emplace(Level(at.list.id, at.key.price), Site{{at.list}});
+  if (is_new) memory_.scheduler().spawn_background(tend(site->second, slices, fans, at.next()));
 }
 
-// Writes them, and keeps them ready for a while.
-Task<> Paver::prepare(List list, Slices slices, size_t fans, Pointer next) {
-  const Level level(list.id, slices.base.price);
-  Stretch stretch{list};
-  co_await claim(memory_.homes().era(), stretch, slices, fans);
+// The whole life of a site.
+Task<> Paver::tend(Site& site, Slices slices, size_t fans, Pointer next) {
+  Stretch& first = site.first;
+  co_await claim(memory_.homes().era(), first, slices, fans);
   Step<void> written = tl::unexpected(Interruption());
-  if (!stretch.fans.empty()) {
-    const auto body = [&](Attempt attempt) { return write(attempt, stretch, next); };
-    written = co_await memory_.try_once(Urgency::kNow, stretch.era(), body);
+  if (!first.fans.empty()) {
+    const auto body = [&](Attempt attempt) { return write(attempt, first, next); };
+    written = co_await memory_.try_once(Urgency::kNow, first.era(), body);
   }
-  if (written) {
-    ++ready_;
-    sites_[level].ready = stretch;
-    co_await memory_.scheduler().sleep(tuning::kRoundTripsReady * memory_.rtt().round_trip());
-    const auto site = sites_.find(level);
-    const bool unused = site != sites_.end() && site->second.ready &&
-                        site->second.ready->fans[0].block.pointer == stretch.fans[0].block.pointer;
-    if (!unused) co_return;
-    --ready_;
-    site->second.ready.reset();
-    // No insert of this client has won. So the fans join the race themselves.
-    const ReadSet none;
-    co_await pave(stretch, none, stretch.era());
+  if (written) co_await await_link(site);
+  if (!written) discard(first, first.fans.size());
+
+  std::deque<Stretch> ahead;
+  if (site.linking == Linking::kDone) {
+    ahead.push_back(first);
+    co_await keep_ahead(ahead);
   } else {
-    discard(stretch, stretch.fans.size());
-    sites_.erase(level);
+    for (const Laid& fan : first.fans) fans_.put_back(fan.block);
   }
+  sites_.erase(Level(first.list.id, slices.base.price));
+  for (const Stretch& stretch : ahead) {
+    memory_.scheduler().spawn_background(lift_when_still(stretch));
+  }
+}
+
+// Keeps the first fans ready for a while, or until they are linked or of no use.
+Task<> Paver::await_link(Site& site) {
+  Scheduler& scheduler = memory_.scheduler();
+  const Nanos until = scheduler.now() + tuning::first_fan(memory_.rtt().round_trip()) / 2;
+  site.busy = false;
+  ++unlinked_sites_;
+  for (int waits = 1; site.busy || (site.ready() && scheduler.now() < until); ++waits) {
+    co_await scheduler.sleep(memory_.rtt().round_trip());
+    if (site.ready() && waits % tuning::kWaitsBeforeJoiningRace == 0) co_await join_race(site);
+  }
+  --unlinked_sites_;
+}
+
+// Tries once for the level's last link, unless the search for it has to chase a crowd.
+Task<> Paver::join_race(Site& site) {
+  Position at(site.first.list, site.first.last_key(), Position::Goal::kGap);
+  const Era era = site.first.era();
+  const auto body = [&](Attempt attempt) {
+    attempt.operation().most_round_trips = tuning::kLongestSearchForTheEnd;
+    return list_.find(attempt, at);
+  };
+  const Step<bool> found = co_await memory_.try_once(Urgency::kNow, era, body);
+  if (found && site.ready()) co_await link_first(site, at.seen, era);
 }
 
 void Paver::link_if_ready(Attempt attempt, Position& at, const Slot& entry) {
-  const auto site = sites_.find(Level(at.list.id, at.key.price));
-  if (site == sites_.end() || !site->second.ready) return;
-  std::optional<Stretch>& ready = site->second.ready;
-  const Key too_far = ready->fans.back().slices.key_of(Slices::kCount / 2);
-  if (entry.key > too_far || !has_room(at, ready->last_key())) return;
+  const auto found = sites_.find(Level(at.list.id, at.key.price));
+  if (found == sites_.end() || !found->second.ready()) return;
+  Site& site = found->second;
+  if (entry.key >= site.first.last_key() || !has_room(at, site.first.last_key())) return;
   ReadSet neighbours{entry};
   neighbours.back().set_link(entry.link);
   if (at.next()) neighbours.push_back(*at.copy_of(at.next()));
-  const Era era = std::min(attempt.era(), ready->era());
-  --ready_;
-  memory_.scheduler().spawn_background(pave(*std::exchange(ready, {}), neighbours, era));
+  const Era era = std::min(attempt.era(), site.first.era());
+  memory_.scheduler().spawn_background(link_first(site, neighbours, era));
 }
 
-Task<> Paver::pave(Stretch first, ReadSet neighbours, Era era) {
-  const Level level(first.list.id, first.last_key().price);
-  Position at(first.list, first.last_key(), Position::Goal::kGap);
+Task<> Paver::link_first(Site& site, ReadSet neighbours, Era era) {
+  site.busy = true;
+  Position at(site.first.list, site.first.last_key(), Position::Goal::kGap);
   at.seen = neighbours;
-  const auto body = [&](Attempt attempt) { return link(attempt, first, at); };
-  const Step<bool> linked = co_await memory_.try_once(Urgency::kNow, era, body);
-  std::deque<Stretch> ahead;
-  if (linked == true) {
-    ahead.push_back(first);
-    co_await keep_ahead(ahead);
-  } else if (linked) {
-    for (const Laid& fan : first.fans) fans_.put_back(fan.block);
-  } else {
-    discard(first, first.fans.size());
-  }
-  sites_.erase(level);
-  for (const Stretch& stretch : ahead)
-    memory_.scheduler().spawn_background(lift_when_still(stretch));
+  const auto body = [&](Attempt attempt) { return link(attempt, site.first, at); };
+  const Step<Linking> linking = co_await memory_.try_once(Urgency::kNow, era, body);
+  if (!linking) discard(site.first, site.first.fans.size());  // A write may be on its way (M4).
+  site.linking = linking.value_or(Linking::kFutile);
+  site.busy = false;
 }
 
 // The paver's loop. `ahead` holds the fans that the inserts have not passed yet.
@@ -223,7 +233,12 @@ Task<bool> Paver::lay(Attempt attempt, Stretch& stretch, Slices slices, size_t f
   const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
   co_await group.join();
   if (!found || stretch.fans.empty()) co_return false;
-  co_return co_await link(attempt.in_era(std::min(attempt.era(), stretch.era())), stretch, at);
+  const Attempt as_claimed = attempt.in_era(std::min(attempt.era(), stretch.era()));
+  Linking linking = Linking::kLost;
+  for (int tries = 0; tries < tuning::kTriesToLinkFans && linking == Linking::kLost; ++tries) {
+    linking = co_await link(as_claimed, stretch, at);
+  }
+  co_return linking == Linking::kDone;
 }
 
 // Gives the stretch up to `fans` blocks, and their slices.
@@ -261,40 +276,40 @@ Task<> Paver::write(Attempt attempt, Stretch& stretch, Pointer next) {
   stretch.written_next = next;
 }
 
-// Links the stones that lie beyond the last node before the position. Gives whether it did. If not,
-// or if it is interrupted, the fans that are still in the stretch were never linked.
-Task<bool> Paver::link(Attempt attempt, Stretch& stretch, Position& at) {
-  Round round(attempt);
-  for (int tries = 0; tries < tuning::kTriesToLinkFans; ++tries) {
-    co_await list_.find(attempt, at);
-    // S1: every stone that is linked lies strictly between the two neighbours.
-    const bool at_head = at.pred().self == head_of(at.list);
-    const Key after = at_head ? Key::min() : at.pred().key;
-    if (after >= stretch.last_key() || !has_room(at, stretch.last_key())) co_return false;
-    // A stone that far on is another paver's.
-    if (at.pred().self.is_stone() && after > stretch.fans.front().slices.key_of(1)) co_return false;
-    while (stretch.fans.front().slices.count_up_to(after) == Slices::kCount) discard(stretch, 1);
-    if (stretch.written_next != at.next()) co_await write(attempt, stretch, at.next());  // S2
-
-    Laid& front = stretch.fans.front();
-    front.first = front.slices.count_up_to(after);
-    const Link desired =
-        at.pred().link.pointing_to(Pointer::to_stone(front.block.pointer, front.first));
-    const CasResult cas = co_await list_.cas_link(round, at.pred(), desired);
-    if (cas.outcome == CasResult::kWon) {
-      for (const Laid& fan : stretch.fans) {
-        index_.add_fan(attempt.era(), stretch.list, fan.block, fan.slices, fan.first);
-      }
-      memory_.stats().fans_laid += stretch.fans.size();
-      co_return true;
-    }
-    if (cas.outcome != CasResult::kLost) {
-      stretch.fans.clear();  // They may be linked, so they are left to the sweep.
-      co_return false;
-    }
-    at.pred().set_link(Link(cas.found));
+// Tries to link the stones that lie beyond the last node before the position. If it is interrupted,
+// the fans that are still in the stretch were never linked.
+Task<Paver::Linking> Paver::link(Attempt attempt, Stretch& stretch, Position& at) {
+  co_await list_.find(attempt, at);
+  // S1: every stone that is linked lies strictly between the two neighbours.
+  const bool at_head = at.pred().self == head_of(at.list);
+  const Key after = at_head ? Key::min() : at.pred().key;
+  if (after >= stretch.last_key() || !has_room(at, stretch.last_key())) co_return Linking::kFutile;
+  // A stone that far on is another paver's.
+  if (at.pred().self.is_stone() && after > stretch.fans.front().slices.key_of(1)) {
+    co_return Linking::kFutile;
   }
-  co_return false;
+  while (stretch.fans.front().slices.count_up_to(after) == Slices::kCount) discard(stretch, 1);
+  if (stretch.written_next != at.next()) co_await write(attempt, stretch, at.next());  // S2
+
+  Laid& front = stretch.fans.front();
+  front.first = front.slices.count_up_to(after);
+  const Link desired =
+      at.pred().link.pointing_to(Pointer::to_stone(front.block.pointer, front.first));
+  Round round(attempt);
+  const CasResult cas = co_await list_.cas_link(round, at.pred(), desired);
+  if (cas.outcome == CasResult::kLost) {
+    at.pred().set_link(Link(cas.found));
+    co_return Linking::kLost;
+  }
+  if (cas.outcome != CasResult::kWon) {
+    stretch.fans.clear();  // They may be linked, so they are left to the sweep.
+    co_return Linking::kFutile;
+  }
+  for (const Laid& fan : stretch.fans) {
+    index_.add_fan(attempt.era(), stretch.list, fan.block, fan.slices, fan.first);
+  }
+  memory_.stats().fans_laid += stretch.fans.size();
+  co_return Linking::kDone;
 }
 
 // Retires the first fans of a stretch, which were never linked.

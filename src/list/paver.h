@@ -3,7 +3,8 @@
 //
 // 1. A client whose insert keeps losing there writes a private fan.
 // 2. If one of its inserts then wins the level's last link, it links the fan behind that entry. It
-//    cannot lose: it knows its own entry's link, which rivals need a round trip to read.
+//    seldom loses: it knows its own entry's link, which rivals need a round trip to read. Meanwhile
+//    it also races for that link with the fan alone, which does for a small crowd.
 // 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
 //    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
 //
@@ -30,7 +31,7 @@ class Paver {
   void note_loss(Attempt attempt, Position& at);
   // An insert has linked `entry` at its position.
   void note_win(Attempt attempt, Position& at, const Slot& entry) {
-    if (ready_ != 0) [[unlikely]]
+    if (unlinked_sites_ != 0) [[unlikely]]
       link_if_ready(attempt, at, entry);
     if (at.in_fan) {
       note_slice(attempt, at);
@@ -59,9 +60,16 @@ class Paver {
     Era era() const;  // The latest in which it may be written and linked (E3).
     Key last_key() const { return fans.back().slices.key_of(Slices::kLast); }
   };
+  // What became of a try to link a stretch. Unless it is linked, no link leads to what it still
+  // has.
+  enum class Linking : uint8_t { kDone, kLost, kFutile };
   // A level that this client paves, or is preparing to.
   struct Site {
-    std::optional<Stretch> ready;  // Written, and waiting for a win.
+    Stretch first;
+    bool busy = true;  // A task is writing or linking `first`.
+    Linking linking = Linking::kLost;
+
+    bool ready() const { return !busy && linking == Linking::kLost; }
   };
   // What this client's own inserts have shown of one list: how fast their keys advance.
   struct Pace {
@@ -86,16 +94,18 @@ class Paver {
   Pace& measure_pace(Attempt attempt, const Position& at);
   Plan first_plan(Attempt attempt, const Position& at);
   void consider(Position& at, Plan plan);
-  Task<> prepare(List list, Slices slices, size_t fans, Pointer next);
+  Task<> tend(Site& site, Slices slices, size_t fans, Pointer next);
+  Task<> await_link(Site& site);
+  Task<> join_race(Site& site);
   void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
-  Task<> pave(Stretch first, ReadSet neighbours, Era era);
+  Task<> link_first(Site& site, ReadSet neighbours, Era era);
   Task<> keep_ahead(std::deque<Stretch>& ahead);
   Task<bool> extend(std::deque<Stretch>& ahead, Plan plan);
   Task<bool> lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans);
   Task<> claim(Era era, Stretch& stretch, Slices slices, size_t fans);
   Task<> claim_one(Era era, std::vector<Held>& blocks);
   Task<> write(Attempt attempt, Stretch& stretch, Pointer next);
-  Task<bool> link(Attempt attempt, Stretch& stretch, Position& at);
+  Task<Linking> link(Attempt attempt, Stretch& stretch, Position& at);
   void discard(Stretch& stretch, size_t fans);
   Task<Result<void>> look(Attempt attempt, std::span<Laid* const> fans);
   Task<> lift_when_still(Stretch stretch);
@@ -106,7 +116,7 @@ class Paver {
   HarrisList& list_;
   Lifter& lifter_;
   absl::node_hash_map<Level, Site> sites_;
-  size_t ready_ = 0;  // How many of them are waiting for a win.
+  size_t unlinked_sites_ = 0;
   std::array<Streak, 16> streaks_;
   absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.
 };

@@ -36,7 +36,8 @@ constexpr Nanos kLongestStreak = 4 * kMillisecond;
 constexpr Nanos first_fan(Nanos round_trip) { return std::max(24 * round_trip, kMillisecond); }
 constexpr size_t kMostFirstFans = 16;
 constexpr Nanos kHeatRemembered = 2 * kSecond;
-constexpr Nanos kRoundTripsReady = 3;
+constexpr int kWaitsBeforeJoiningRace = 3;       // Round trips.
+constexpr uint32_t kLongestSearchForTheEnd = 4;  // Likewise.
 constexpr int kTriesToLinkFans = 3;
 constexpr double kInsertsInASlice = 0.4;
 // More fans are laid when the last will be reached this soon, and they last as long again.

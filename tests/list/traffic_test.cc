@@ -11,29 +11,40 @@ namespace {
 
 constexpr Nanos kRoundTrip = kMillisecond;
 constexpr double kTimeInNanoseconds = 0x1p64;  // The speed of keys whose times count them.
+constexpr Tempo kTempo{kTimeInNanoseconds, kRoundTrip};
+constexpr uint64_t kNoneKnown = Slices::kGreatestShift;
 // Slices of 65 microseconds, from time zero.
 constexpr Slices kSlices{{7, 0, 0}, 64 + 16};
 
-Traffic fresh_traffic() { return {0, kTimeInNanoseconds, kSlices.shift, 0}; }
+Traffic fresh_traffic() { return {0, kSlices.shift, 0}; }
 
 // Plans after the front has passed 100 slices, of which `used` were.
 Plan plan_after(uint32_t used) {
   Traffic traffic = fresh_traffic();
   const auto now = static_cast<Nanos>(kSlices.key_of(100).time);
   traffic.note(used, kSlices, 100, now);
-  return traffic.plan(now, kRoundTrip / 10);
+  return traffic.plan({kTimeInNanoseconds, kRoundTrip / 10});
 }
 
 TEST(Traffic, FirstFanLastsAboutAsLongAsItShould) {
-  const Plan plan = Traffic::first_plan(kTimeInNanoseconds, kRoundTrip);
+  const Plan plan = Traffic::first_plan(kTempo, 0, kNoneKnown);
   const auto lasts = static_cast<Nanos>(Slices{{7, 0, 0}, plan.shift}.end().time);
   EXPECT_GT(lasts, tuning::first_fan(kRoundTrip) * 2 / 3);
   EXPECT_LT(lasts, tuning::first_fan(kRoundTrip) * 3 / 2);
 }
 
+TEST(Traffic, FirstFansAreFinerInAListThatHasNeededFineSlices) {
+  const Plan plain = Traffic::first_plan(kTempo, 0, kNoneKnown);
+  const Plan fine = Traffic::first_plan(kTempo, 0, plain.shift - 3);
+  EXPECT_EQ(fine.shift, plain.shift - 2);
+  EXPECT_EQ(fine.fans, 4U);
+  EXPECT_EQ(Traffic::first_plan(kTempo, 0, 0).fans, tuning::kMostFirstFans);
+}
+
 TEST(Traffic, SlicesAreOfIdsOnlyWhileTheTimeStandsStill) {
-  EXPECT_EQ(Traffic::first_plan(kTimeInNanoseconds / kRoundTrip, kRoundTrip).shift, 64U);
-  EXPECT_LT(Traffic::first_plan(1e-3, kRoundTrip).shift, 16U);
+  EXPECT_EQ(Traffic::first_plan({kTimeInNanoseconds / kRoundTrip, kRoundTrip}, 0, kNoneKnown).shift,
+            64U);
+  EXPECT_LT(Traffic::first_plan({1e-3, kRoundTrip}, 0, kNoneKnown).shift, 16U);
 }
 
 TEST(Traffic, CrowdedSlicesAreFollowedByNarrowerOnesAndSparseByWider) {
@@ -59,19 +70,20 @@ TEST(Traffic, EbbsUnlessInsertsKeepComing) {
 }
 
 TEST(Traffic, HasTimeToSpareOnlyWhileTheEndIsFar) {
-  EXPECT_GT(fresh_traffic().time_to_spare(offset_of({7, kSecond / 2, 0}), kRoundTrip), 0);
-  EXPECT_LT(fresh_traffic().time_to_spare(offset_of({7, kRoundTrip, 0}), kRoundTrip), 0);
+  EXPECT_GT(fresh_traffic().time_to_spare(offset_of({7, kSecond / 2, 0}), kTempo), 0);
+  EXPECT_LT(fresh_traffic().time_to_spare(offset_of({7, kRoundTrip, 0}), kTempo), 0);
 }
 
 // Users choose the keys, so the speed may be anything.
 TEST(Traffic, PlansStayInBoundsAtAnySpeed) {
   for (int log = -40; log <= 128; ++log) {
     for (const uint64_t shift : {uint64_t{0}, uint64_t{64}, Slices::kGreatestShift}) {
-      Traffic traffic(0, std::ldexp(1, log), shift, 0);
-      const Nanos spare = traffic.time_to_spare(1, kRoundTrip);
+      const Tempo tempo{std::ldexp(1, log), kRoundTrip};
+      Traffic traffic(0, shift, 0);
+      const Nanos spare = traffic.time_to_spare(1, tempo);
       EXPECT_LE(spare, kSecond);
       EXPECT_GE(spare, -2 * kSecond);
-      const Plan plan = traffic.plan(kRoundTrip, kRoundTrip);
+      const Plan plan = traffic.plan(tempo);
       EXPECT_LE(plan.shift, Slices::kGreatestShift);
       EXPECT_GE(plan.fans, 1U);
       EXPECT_LE(plan.fans, tuning::kMostFansAtOnce);
