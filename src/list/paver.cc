@@ -65,7 +65,9 @@ Plan Paver::first_plan(Attempt attempt, const Position& at) {
 void Paver::note_loss(Attempt attempt, Position& at) {
   if (at.in_fan) return;
   const Plan plan = first_plan(attempt, at);
-  const uint32_t rivals = attempt.operation().cost.failed_cas + at.hops;
+  // A hop is a sign of a rival too, but many hops may only mean that hints are missing.
+  const uint32_t losses = attempt.operation().cost.failed_cas;
+  const uint32_t rivals = losses + std::min(at.hops, losses + 1);
   if (rivals >= tuning::rivals_worth_a_fan(memory_.rtt().round_trip()) || plan.fans > 1) {
     consider(at, plan);
   }
