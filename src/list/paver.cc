@@ -142,7 +142,10 @@ Task<> Paver::join_race(Site& site) {
     return list_.find(attempt, at);
   };
   const Step<bool> found = co_await memory_.try_once(Urgency::kNow, era, body);
-  if (found && site.ready()) co_await link_first(site, at.seen, era);
+  if (!found || !site.ready()) co_return;
+  // If no insert has come since the race that led to the fans, that race was mere chance.
+  const bool goes_on = at.pred().key > site.first.fans.front().slices.key_of(Slices::kCount / 8);
+  if (goes_on) co_await link_first(site, at.seen, era);
 }
 
 void Paver::link_if_ready(Attempt attempt, Position& at, const Slot& entry) {

@@ -82,13 +82,14 @@ class Rush : public Story {
     while (open_) {
       if (rest != 0) co_await scheduler.sleep(timeline.dice().between(rest / 2, rest));
       const Nanos began = timeline.now();
-      const Result<Handle> handle = co_await trader.insert(list(), key_now(trader.process().id), 1);
+      const Result<Handle> handle = co_await trader.insert(list(), key_now(++orders_), 1);
       ++(handle ? appended : failed);
       longest_wait = std::max(longest_wait, timeline.now() - began);
     }
   }
 
   Nanos opened_;
+  uint64_t orders_ = 0;
   bool open_ = false;
 };
 
