@@ -128,7 +128,9 @@ Task<> Paver::await_link(Site& site) {
   ++unlinked_sites_;
   for (int waits = 1; site.busy || (site.ready() && scheduler.now() < until); ++waits) {
     co_await scheduler.sleep(memory_.rtt().round_trip());
-    if (site.ready() && waits % tuning::kWaitsBeforeJoiningRace == 0) co_await join_race(site);
+    const bool joins =
+        tuning::is_slow(memory_.rtt().round_trip()) && waits % tuning::kWaitsBeforeJoiningRace == 0;
+    if (site.ready() && joins) co_await join_race(site);
   }
   --unlinked_sites_;
 }

@@ -3,8 +3,8 @@
 //
 // 1. A client whose insert keeps losing there writes a private fan.
 // 2. If one of its inserts then wins the level's last link, it links the fan behind that entry. It
-//    seldom loses: it knows its own entry's link, which rivals need a round trip to read. Meanwhile
-//    it also races for that link with the fan alone, which does for a small crowd.
+//    seldom loses: it knows its own entry's link, which rivals need a round trip to read. On a slow
+//    network it also races for that link with the fan alone, which does for a small crowd.
 // 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
 //    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
 //

@@ -24,10 +24,10 @@ constexpr size_t kStuckRunsAtOnce = 8;
 constexpr uint32_t kLongestUnlink = 4096;  // Round trips.
 
 // Laying fans. journal/stones.md
-// Lost CASes and hops of one insert. A fan costs the same on any network, and a rival a round trip.
-constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) {
-  return round_trip < kMillisecond ? 4 : 2;
-}
+// A fan costs the same on any network, but a rival costs a round trip. So on a slow network fans
+// are laid more readily.
+constexpr bool is_slow(Nanos round_trip) { return round_trip >= kMillisecond; }
+constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) { return is_slow(round_trip) ? 2 : 4; }
 constexpr Nanos kRoundTripsForAPace = 8;
 constexpr size_t kMostPaces = 16384;
 constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.
