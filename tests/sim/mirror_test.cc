@@ -80,7 +80,7 @@ TEST(Mirror, M2_HalfThatWasWonInAnOlderEpochIsDoneAgainAndSoIsOnBothCopies) {
 }
 
 TEST(Mirror, M2_ValueThatWasReadInAnOlderEpochIsNotFinished) {
-  Story story({10, 30});
+  Story story({5, 10, 30});  // A walk finishes no link of the first entry, but reads it again.
   leave_insert_on(Story::kMirror, story, 20);
   const Pointer pred = story.slot_of(10);
   Caller& reader = story.new_puppet();
@@ -99,9 +99,9 @@ TEST(Mirror, M2_ValueThatWasReadInAnOlderEpochIsNotFinished) {
   // As another of its calls might tell it.
   reader.process().engine().memory().homes().learn(pred.home(), story.placement(pred));
   reader.process().resume();
-  EXPECT_EQ(story.finish(walked)->size(), 2U);
+  EXPECT_EQ(story.finish(walked)->size(), 3U);
   story.lose_and_mend(story.placement(pred).mirror);
-  EXPECT_EQ(story.walk(), (Prices{10, 30}));
+  EXPECT_EQ(story.walk(), (Prices{5, 10, 30}));
 }
 
 TEST(Mirror, M3_UnansweredCasIsRepeatedAndKnowsItsOwnValue) {
