@@ -241,6 +241,7 @@ TEST(Paver, M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep) {
   rush.pass_eras(kLag + 1);
   paver->resume();
   rush.world().timeline().run_for(kSecond);
+  rush.settle();  // Retires the blocks that were put back as never linked.
   EXPECT_EQ(audit(rush.world()).damage.value_or(""), "");
   rush.await_tidiness();
   rush.expect_all_orders();
