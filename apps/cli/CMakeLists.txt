@@ -3,6 +3,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 
 add_executable(farlist_program
+  accept_command.cc
   check_command.cc
   command.cc
   down_command.cc

@@ -19,6 +19,7 @@ void add_replay(CLI::App& program);
 void add_restart(CLI::App& program);
 void add_restore(CLI::App& program);
 void add_retire(CLI::App& program);
+void add_accept(CLI::App& program);
 void add_shell(CLI::App& program);
 void add_status(CLI::App& program);
 void add_up(CLI::App& program);

@@ -28,7 +28,8 @@ Answer<void> drain(const Arguments& arguments) {
   const auto is_empty = [&] {
     const Answer<std::vector<Placement>> homes = (*directory)->placements();
     return homes && std::ranges::none_of(*homes, [&](const Placement& home) {
-             return home.primary.node == arguments.node || home.mirror.node == arguments.node;
+             return home.primary.node == arguments.node || home.mirror.node == arguments.node ||
+                    home.standby.node == arguments.node;
            });
   };
   if (!wait_until(arguments.wait_s * kSecond, is_empty, kPause)) {

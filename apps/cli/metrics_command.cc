@@ -35,6 +35,10 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
   Family(metrics, MetricType::Gauge, "homes", "Pairs of regions").add(status.homes);
   Family(metrics, MetricType::Gauge, "homes_without_mirror", "Homes with one copy left")
       .add(status.homes_without_mirror);
+  Family(metrics, MetricType::Gauge, "homes_without_standby", "Homes that cannot fail over at once")
+      .add(status.homes_without_standby);
+  Family(metrics, MetricType::Gauge, "homes_unproven", "Homes whose last copy may be out of date")
+      .add(status.homes_unproven);
   Family(metrics, MetricType::Gauge, "homes_lost", "Homes with no copy left")
       .add(status.homes_lost);
   Family(metrics, MetricType::Counter, "repairs_total", "New epochs of homes: repairs and moves")

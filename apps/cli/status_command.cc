@@ -61,7 +61,9 @@ Json describe(const ClusterStatus& cluster_status) {
   return {
       {"nodes", nodes},
       {"homes", cluster_status.homes},
+      {"homes_without_standby", cluster_status.homes_without_standby},
       {"homes_without_mirror", cluster_status.homes_without_mirror},
+      {"homes_unproven", cluster_status.homes_unproven},
       {"homes_lost", cluster_status.homes_lost},
       {"lists_affected", cluster_status.lists_affected},
       {"list_names_lost", cluster_status.list_names_lost},
@@ -127,8 +129,15 @@ void print_for_people(const ClusterStatus& cluster_status, const Json& status) {
              slots.awaiting_reuse, slots.free);
   fmt::print("Index pages of {} bytes: {} in all; {} in use.\n", Geometry::kPageBytes,
              cluster_status.index_pages.total, cluster_status.index_pages.in_use);
-  fmt::print("Homes: {} in all; {} without a mirror, {} lost.\n", cluster_status.homes,
-             cluster_status.homes_without_mirror, cluster_status.homes_lost);
+  fmt::print("Homes: {} in all; {} without a mirror, {} lost. {} have no standby.\n",
+             cluster_status.homes, cluster_status.homes_without_mirror, cluster_status.homes_lost,
+             cluster_status.homes_without_standby);
+  if (cluster_status.homes_unproven != 0) {
+    fmt::print(
+        "{} homes have one copy, which cannot prove that it is current. If the missing nodes will "
+        "not come back, see `farlist accept --help`.\n",
+        cluster_status.homes_unproven);
+  }
   for (const NodeStatus& node_status : cluster_status.nodes) {
     if (!node_status.refusal) continue;
     const NodeInfo& node = node_status.registration.node;

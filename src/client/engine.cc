@@ -53,10 +53,12 @@ Task<Result<void>> Engine::join() {
   co_return Result<void>();
 }
 
-Task<Result<void>> Engine::bootstrap() {
+Task<Result<void>> Engine::bootstrap(Nanos time_for_standbys) {
+  const Nanos standbys_until = scheduler_.now() + time_for_standbys;
   for (int i = 0; i < kBootstrapTries; ++i) {
     if (i != 0) co_await scheduler_.sleep(kBootstrapPause);
-    if (const bool grown = co_await balancer_.grow(i < kTriesForEveryNode); !grown) continue;
+    const bool grown = co_await balancer_.grow(i < kTriesForEveryNode, standbys_until);
+    if (!grown) continue;
     if (memory_.homes().count() < Name::kParts) co_return tl::unexpected(Error::kFull);
     // No slot counts as free until the minimum era is above zero.
     if (const bool advanced = co_await janitor_.tick(); advanced) co_return Result<void>();

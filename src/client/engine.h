@@ -25,7 +25,8 @@ class Engine {
   // Loads the directory. Call it first. On failure `memory().homes().last_error()` says why.
   Task<Result<void>> join();
   // Makes the homes of a new cluster, on the nodes that have registered. kFull: they are too few.
-  Task<Result<void>> bootstrap();
+  // Those that it makes after `time_for_standbys` get their standbys from the janitors.
+  Task<Result<void>> bootstrap(Nanos time_for_standbys);
   // From now on this client is the first to do the upkeep, for as long as it is polled.
   void become_janitor() { janitor_.volunteer(); }
   void report_to(std::unique_ptr<Meter> meter) { meter_ = std::move(meter); }

@@ -23,7 +23,9 @@ Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& sp
 Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file) {
   const auto engine = connect_engine(cluster, {.secret_file = secret_file}, Purpose::kBootstrap);
   FARLIST_TRY(engine);
-  const Result<void> bootstrapped = (*engine)->run((*engine)->bootstrap());
+  // Blanking a standby sends a whole region, which over a network could hold up the start for long.
+  constexpr Nanos kTimeForStandbys = 5 * kSecond;
+  const Result<void> bootstrapped = (*engine)->run((*engine)->bootstrap(kTimeForStandbys));
   if (!bootstrapped && bootstrapped.error() == Error::kFull) {
     return failure("the nodes that answer have too little memory for a cluster's first homes");
   }

@@ -109,21 +109,53 @@ Task<> Observer::read_fence_keys(std::vector<NodeInfo> nodes) {
   }
 }
 
+// A standby that is filling is no copy yet, and the copy that it replaces is none any more.
 Copies Observer::copies(HomeId home) const {
   const Route route = homes().route(home);
+  if (route.filling()) return {std::nullopt, copy_at(route.at.mirror, route)};
   return {copy_at(route.at.primary, route), copy_at(route.at.mirror, route)};
+}
+
+Protection Observer::protection(HomeId home) const {
+  const Route route = homes().route(home);
+  const Route record = homes().record(home);
+  const Copies found = copies(home);
+  const bool mirrored = found.primary && found.mirror;
+  if (route.filling()) return Protection::kUnmirrored;
+  // A home that was renewed after the directory was read has its standby just made, or none.
+  if (!record.at.standby.exists() || record.at.epoch != route.at.epoch) {
+    return mirrored ? Protection::kMirrored : Protection::kUnmirrored;
+  }
+  const FenceKey key = key_at(record.at.standby);
+  const bool ready = key == record.standby().key && route.stage == Stage::kRecorded;
+  if (key == record.standby().key || key.is_copy_of(home, record.at.epoch)) {
+    if (!mirrored) return Protection::kUnmirrored;
+    return ready ? Protection::kWithStandby : Protection::kMirrored;
+  }
+  // Until it is renewed without the standby that is gone, the loss of either copy would stop it.
+  const bool one_left = !mirrored && (found.primary || found.mirror);
+  return one_left ? Protection::kUnproven : Protection::kUnmirrored;
+}
+
+// Zero if the node does not answer.
+FenceKey Observer::key_at(Site site) const {
+  return site.region < keys_[site.node].size() ? keys_[site.node][site.region] : FenceKey();
 }
 
 // Returns the copy at `site`, if the region's fence key shows that it still holds the home. A copy
 // that the directory names is complete, even before it is opened to clients. But its node may have
 // restarted empty since.
 std::optional<Copy> Observer::copy_at(Site site, const Route& route) const {
-  if (site.region >= keys_[site.node].size()) return std::nullopt;
-  const FenceKey key = keys_[site.node][site.region];
-  if (key.spare() || key.home() != route.home || key.epoch() + 1 < route.at.epoch) {
+  const FenceKey key = key_at(site);
+  if (key.spare() || key.state() == FenceKey::kStandby || key.home() != route.home ||
+      key.epoch() + 1 < route.at.epoch) {
     return std::nullopt;
   }
   return Copy{site, key};
+}
+
+bool Observer::decide_unproven(HomeId home, Repair::Verdict verdict) {
+  return engine_->run(engine_->memory().repair().decide_unproven(home, verdict));
 }
 
 Task<std::optional<SlotSample>> Observer::read(Copy copy, uint32_t first, uint32_t step) {

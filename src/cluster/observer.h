@@ -19,6 +19,14 @@ struct Copies {
   std::optional<Copy> mirror;
 };
 
+// How well a home that is not lost would stand the loss of a machine.
+enum class Protection : uint8_t {
+  kWithStandby,  // It would fail over at once.
+  kMirrored,     // It would be stopped for the time of a copy.
+  kUnmirrored,   // It might be lost, or be left unproven.
+  kUnproven,     // One copy answers, and cannot prove that it is current (mirror/repair.h).
+};
+
 // Some or all of one copy's slots: how many are free or wait for reuse, and those in use.
 struct SlotSample {
   uint32_t free = 0;
@@ -51,6 +59,10 @@ class Observer {
   }
   const Homes& homes() const { return engine_->memory().homes(); }
   Copies copies(HomeId home) const;
+  Protection protection(HomeId home) const;
+
+  // The one thing that changes the cluster: see Repair::decide_unproven, which looks for itself.
+  bool decide_unproven(HomeId home, Repair::Verdict verdict);
 
   // Reads every `step`-th slot from `first` on, in two round trips: the claims, then the slots in
   // use.
@@ -70,6 +82,7 @@ class Observer {
       : engine_(std::move(engine)), directory_(std::move(directory)), on_this_host_(on_this_host) {}
 
   Task<> read_fence_keys(std::vector<NodeInfo> nodes);
+  FenceKey key_at(Site site) const;
   std::optional<Copy> copy_at(Site site, const Route& route) const;
   Task<bool> read_slots(Copy copy, std::span<Slot> slots);
   Task<> visit_all(const Visit& visit, std::vector<HomeId>& homes);

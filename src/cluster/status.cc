@@ -61,9 +61,12 @@ class StatusBuilder {
       status.repairs += homes.route(home).at.epoch - 1;
       if (homes.lost(home)) {
         ++status.homes_lost;
-      } else if (!copies.primary || !copies.mirror) {
-        ++status.homes_without_mirror;
+        continue;
       }
+      const Protection protection = observer_.protection(home);
+      status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
+      status.homes_without_mirror += static_cast<uint32_t>(protection >= Protection::kUnmirrored);
+      status.homes_unproven += static_cast<uint32_t>(protection == Protection::kUnproven);
     }
     for (const Registration& one : observer_.nodes()) {
       const NodeId id = one.node.id;

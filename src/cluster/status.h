@@ -36,7 +36,10 @@ struct NodeStatus {
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   uint32_t homes = 0;
+  // Each of these three includes the next. Lost homes are in none: see Protection in observer.h.
+  uint32_t homes_without_standby = 0;
   uint32_t homes_without_mirror = 0;
+  uint32_t homes_unproven = 0;
   uint32_t homes_lost = 0;
   uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;

@@ -41,6 +41,7 @@ struct Placement {
   Site primary;
   Site mirror;
   uint32_t nonce = 0;  // Identifies the claim on this epoch's new regions.
+  Site standby;        // A blank region that can take either copy's place: see mirror/failover.h.
 
   constexpr bool lost() const { return epoch != 0 && !primary.exists(); }
   constexpr bool operator==(const Placement&) const = default;

@@ -105,8 +105,9 @@ Answer<Registration> decode_registration(const Record& record) {
 }
 
 std::string encode(const Placement& placement) {
-  return fmt::format("{}\t{}\t{}\t{}\t{}", placement.primary.node, placement.primary.region,
-                     placement.mirror.node, placement.mirror.region, placement.nonce);
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t{}\t{}", placement.primary.node, placement.primary.region,
+                     placement.mirror.node, placement.mirror.region, placement.nonce,
+                     placement.standby.node, placement.standby.region);
 }
 
 Answer<HomeId> decode_home(const Record& record) {
@@ -121,7 +122,8 @@ Answer<Placement> decode_placement(const Record& record) {
   Placement placement{.epoch = static_cast<uint32_t>(record.version)};
   if (record.version != 0 &&
       !parse_fields(record.value, placement.primary.node, placement.primary.region,
-                    placement.mirror.node, placement.mirror.region, placement.nonce)) {
+                    placement.mirror.node, placement.mirror.region, placement.nonce,
+                    placement.standby.node, placement.standby.region)) {
     return damaged(record);
   }
   return placement;

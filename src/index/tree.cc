@@ -7,9 +7,16 @@
 
 namespace farlist {
 
+// Whoever finds something else in place of a page cuts that page out of the index, or gives up the
+// whole index. So such a finding is checked: it may have come from memory that its home has left,
+// and that lacks every page made since (H4).
 Task<> Tree::read(Attempt attempt, Page& page) {
   Round round(attempt);
   read_page(round, page);
+  co_await round.run();
+  if (page.is(page.list(), page.level()) || !could_be_page(attempt.memory(), page.self)) co_return;
+  read_page(round, page);
+  round.confirm_hints(page.self.home());
   co_await round.run();
 }
 

@@ -34,6 +34,9 @@ void Batch::note_failure(const Completion& failure) {
   failures_->push_back(failure);
 }
 
+Batcher::Batcher(fabric::Transport& transport, Scheduler& scheduler)
+    : transport_(transport), scheduler_(scheduler) {}
+
 void Batcher::Message::grow_chains() {
   if (many.size() <= chain_count) many.resize(4 * size_t{chain_count});
   if (chains == few.data()) std::ranges::copy(few, many.begin());
@@ -66,6 +69,35 @@ Chain Batcher::open_nowhere(Copy copy, Era era, Batch* batch) {
   return {*this, nowhere_, copy, era, nullptr};
 }
 
+Chain Batcher::open_held(Copy copy, Era era, Urgency urgency, Batch* batch, Results results) {
+  held_.push_back({copy, urgency, new_message()});
+  chain_was_held_.notify_all(scheduler_);
+  return open_in(*held_.back().message, copy, era, batch, results);
+}
+
+std::vector<HeldChain> Batcher::take_held() { return std::exchange(held_, {}); }
+
+void Batcher::release(const HeldChain& chain) {
+  const NodeId node = chain.copy.site.node;
+  if (suspected(node) && !admits(node)) return refuse(chain, Completion::kUnsent, 0);
+  Message& held = *chain.message;
+  Message& message = message_for(node, chain.urgency);
+  if (message.chain_count == message.chain_capacity) message.grow_chains();
+  message.chains[message.chain_count++] = held.chains[0];
+  message.reply_words += held.reply_words;
+  const size_t bytes = held.used - sizeof(fabric::MessageHeader);
+  std::memcpy(extend(message, bytes), held.bytes + sizeof(fabric::MessageHeader), bytes);
+  held.chains[0].batch = nullptr;
+  refuse(chain, Completion::kUnsent, 0);  // Which now tells nobody, and only frees the message.
+}
+
+void Batcher::refuse(const HeldChain& chain, Completion::Status status, uint64_t detail) {
+  Message& held = *chain.message;
+  fail(chain.copy.site.node, held.chains[0], status, detail);
+  if (held.large.capacity != 0) spare_buffers_.push_back(std::exchange(held.large, {}));
+  close(chain.copy.site.node, &held, status, 1);
+}
+
 void Batcher::introduce(const NodeInfo& node) {
   if (node.id >= peers_.size()) peers_.resize(node.id + 1);
   detector_.introduce(node.id);
@@ -82,11 +114,15 @@ bool Batcher::admits(NodeId node) {
 void Batcher::probe(NodeId node) {
   if (node >= peers_.size() || peers_[node].oldest != nullptr) return;
   if (!detector_.take_probe(node, scheduler_.now())) return;
-  open_anyway({{node, 0}, FenceKey()}, 0, Urgency::kNow, nullptr, {});
+  open_in(message_for(node, Urgency::kNow), {{node, 0}, FenceKey()}, 0, nullptr, {});
 }
 
 void Batcher::start_message(NodeId node) {
   send(node);
+  peers_[node].open = new_message();
+}
+
+Batcher::Message* Batcher::new_message() {
   if (spare_.empty()) spare_.push_back(messages_.emplace_back(std::make_unique<Message>()).get());
   Message* message = spare_.back();
   spare_.pop_back();
@@ -98,7 +134,7 @@ void Batcher::start_message(NodeId node) {
   message->capacity = Message::kFewBytes;
   message->used = sizeof(fabric::MessageHeader);
   message->reply_words = 0;
-  peers_[node].open = message;
+  return message;
 }
 
 void Batcher::set_due(NodeId node, Urgency urgency) {
@@ -168,7 +204,7 @@ bool Batcher::receive() {
   date_sent_messages();
   heard_ = false;
   transport_.poll(*this);
-  for (const NodeId node : broken_) suspect(node, "its connection broke");
+  for (const NodeId node : broken_) suspect(node, rtt().patience(), "its connection broke");
   broken_.clear();
   watch_timeouts();
   return heard_;
@@ -298,7 +334,7 @@ void Batcher::watch_timeouts() {
       if (transport_.try_another_path(oldest.node)) {
         on_lost(oldest.node);
       } else {
-        suspect(oldest.node, "it does not answer");
+        suspect(oldest.node, rtt().timeout(), "it does not answer");
       }
     } else if (timely && peer.heard_at == now && !suspected(oldest.node)) {
       detector_.rtt().replied(now - oldest.sent_at);
@@ -307,12 +343,13 @@ void Batcher::watch_timeouts() {
   }
 }
 
-void Batcher::suspect(NodeId node, std::string_view why) {
+// The node counts as having been silent for `silence`.
+void Batcher::suspect(NodeId node, Nanos silence, std::string_view why) {
   Peer& peer = peers_[node];
   on_lost(node);
   if (peer.open != nullptr) close(node, std::exchange(peer.open, nullptr), Completion::kUnsent);
   peer.due = kNever;
-  if (!detector_.suspect(node, scheduler_.now())) return;
+  if (!detector_.suspect(node, scheduler_.now() - silence, scheduler_.now())) return;
   ++scheduler_.stats().suspicions;
   log::warn("Node {} is suspected: {}. The timeout is {}.", node, why,
             log::Duration{rtt().timeout()});

@@ -65,14 +65,14 @@ using LateResult = std::shared_ptr<uint64_t>;
 
 class Batch;
 class Chain;
+struct HeldChain;
 
 class Batcher final : private fabric::Receiver {
  public:
   // A chain reads at most this many words, or writes half as many, or CASes a quarter as many.
   static constexpr uint32_t kMaxReads = 2048;
 
-  Batcher(fabric::Transport& transport, Scheduler& scheduler)
-      : transport_(transport), scheduler_(scheduler) {}
+  Batcher(fabric::Transport& transport, Scheduler& scheduler);
 
   void introduce(const NodeInfo& node);
 
@@ -81,8 +81,19 @@ class Batcher final : private fabric::Receiver {
 
   // Whether `node` has failed to answer, and has not been heard from since.
   bool suspected(NodeId node) const { return detector_.suspects(node); }
+  // Whether, moreover, it has been silent for RttEstimator::patience.
+  bool long_suspected(NodeId node) const {
+    return detector_.silent_for(node, rtt().patience(), scheduler_.now());
+  }
   // Asks a suspected node, at a bounded rate, whether it is back.
   void probe(NodeId node);
+
+  // Chains for a filling copy are not sent, but held for the Filler, which must release or refuse
+  // each one.
+  Signal& chain_was_held() { return chain_was_held_; }
+  std::vector<HeldChain> take_held();
+  void release(const HeldChain& chain);
+  void refuse(const HeldChain& chain, Completion::Status status, uint64_t detail);
 
   // The two halves of a turn of the event loop. Each returns whether it did anything.
   bool receive();
@@ -92,11 +103,13 @@ class Batcher final : private fabric::Receiver {
   Nanos idle_for();
 
   const RttEstimator& rtt() const { return detector_.rtt(); }
+  RttEstimator& rtt() { return detector_.rtt(); }
   Scheduler& scheduler() { return scheduler_; }
 
  private:
   friend class Batch;
   friend class Chain;
+  friend struct HeldChain;
 
   static constexpr Nanos kNever = INT64_MAX;
 
@@ -162,8 +175,12 @@ class Batcher final : private fabric::Receiver {
   };
 
   Chain open(Copy copy, Era era, Urgency urgency, Batch* batch, Results results);
-  Chain open_anyway(Copy copy, Era era, Urgency urgency, Batch* batch, Results results);
+
   Chain open_nowhere(Copy copy, Era era, Batch* batch);
+  Chain open_held(Copy copy, Era era, Urgency urgency, Batch* batch, Results results);
+  Chain open_in(Message& message, Copy copy, Era era, Batch* batch, Results results);
+  Message& message_for(NodeId node, Urgency urgency);
+  Message* new_message();
   std::byte* extend(Message& message, size_t size) {
     if (message.used + size > message.capacity) grow(message, message.used + size);
     return message.bytes + std::exchange(message.used, message.used + size);
@@ -188,7 +205,7 @@ class Batcher final : private fabric::Receiver {
   void close(NodeId node, Message* message, Completion::Status status, size_t from = 0);
   void fail(NodeId node, const Pending& chain, Completion::Status status, uint64_t detail);
   void count_down(Batch& batch);
-  void suspect(NodeId node, std::string_view why);
+  void suspect(NodeId node, Nanos silence, std::string_view why);
   void date_sent_messages();
   void watch_timeouts();
 
@@ -209,6 +226,20 @@ class Batcher final : private fabric::Receiver {
   std::vector<Buffer> spare_buffers_;
   std::vector<Overdue> overdue_;
   Message nowhere_;  // Takes the verbs of chains that will not be sent.
+  std::vector<HeldChain> held_;
+  Signal chain_was_held_;
+};
+
+// A chain that waits in a message of its own.
+struct HeldChain {
+  Copy copy;
+  Urgency urgency;
+  Batcher::Message* message;
+
+  std::span<const std::byte> verbs() const {
+    return std::span(message->bytes, message->used)
+        .subspan(sizeof(fabric::MessageHeader) + sizeof(fabric::ChainHeader));
+  }
 };
 
 // Appends verbs to one chain, which ends when this object does. Only one may be open at a time.
@@ -262,6 +293,18 @@ class Chain {
     put(put(put(at, fabric::Verb(fabric::Verb::kCas, offset)), expected), desired);
     ++encoded_;
     ++words_;
+    return *this;
+  }
+  // One CAS for each of some adjacent words, which are all expected to be the same.
+  Chain& cas_each(uint32_t offset, uint64_t expected, std::span<const uint64_t> desired) {
+    constexpr size_t kBytes = sizeof(fabric::Verb) + 2 * size_t{kWordBytes};
+    std::byte* at = batcher_.extend(message_, desired.size() * kBytes);
+    for (const uint64_t value : desired) {
+      at = put(put(put(at, fabric::Verb(fabric::Verb::kCas, offset)), expected), value);
+      offset += kWordBytes;
+    }
+    encoded_ += desired.size();
+    words_ += desired.size();
     return *this;
   }
 
@@ -377,15 +420,20 @@ inline Chain Batcher::open(Copy copy, Era era, Urgency urgency, Batch* batch, Re
   if (suspected(copy.site.node) && !admits(copy.site.node)) [[unlikely]] {
     return open_nowhere(copy, era, batch);
   }
-  return open_anyway(copy, era, urgency, batch, results);
+  if (copy.filling) [[unlikely]] {
+    return open_held(copy, era, urgency, batch, results);
+  }
+  return open_in(message_for(copy.site.node, urgency), copy, era, batch, results);
 }
 
-inline Chain Batcher::open_anyway(Copy copy, Era era, Urgency urgency, Batch* batch,
-                                  Results results) {
-  Peer& peer = peers_[copy.site.node];
-  if (peer.open == nullptr || is_full(*peer.open)) start_message(copy.site.node);
-  if (peer.due != 0) set_due(copy.site.node, urgency);
-  Message& message = *peer.open;
+inline Batcher::Message& Batcher::message_for(NodeId node, Urgency urgency) {
+  Peer& peer = peers_[node];
+  if (peer.open == nullptr || is_full(*peer.open)) start_message(node);
+  if (peer.due != 0) set_due(node, urgency);
+  return *peer.open;
+}
+
+inline Chain Batcher::open_in(Message& message, Copy copy, Era era, Batch* batch, Results results) {
   if (message.chain_count == message.chain_capacity) message.grow_chains();
   // A field at a time. To copy a struct that was just built, the processor waits for every store
   // before it, and those may be cache misses.

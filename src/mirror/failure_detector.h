@@ -28,7 +28,8 @@ class FailureDetector {
   }
 
   // Returns whether the suspicion is new.
-  bool suspect(NodeId node, Nanos now) {
+  bool suspect(NodeId node, Nanos silent_since, Nanos now) {
+    if (!suspects(node)) nodes_[node].silent_since = silent_since;
     nodes_[node].avoided_until = now + kTimeoutsAvoided * rtt_.timeout();
     return set_trusted(node, false);
   }
@@ -38,6 +39,11 @@ class FailureDetector {
       return false;
     rtt_.suspected_wrongly();
     return set_trusted(node, true);
+  }
+
+  // Whether the node is suspected, and has been silent for at least `duration`.
+  bool silent_for(NodeId node, Nanos duration, Nanos now) const {
+    return suspects(node) && (!knows(node) || now - nodes_[node].silent_since >= duration);
   }
 
   // Whether chains for a suspected node should fail without being sent. That lapses unless probes
@@ -60,6 +66,7 @@ class FailureDetector {
 
   struct Node {
     bool known = false;
+    Nanos silent_since = 0;
     Nanos avoided_until = 0;
     Nanos probed_at = 0;
   };

@@ -18,7 +18,7 @@ namespace farlist {
 
 // Raise it with any change to the words in a region, or to the rules by which clients change them.
 // Every client writes the layout, so a cluster refuses a program that has another version.
-constexpr uint32_t kLayoutVersion = 3;
+constexpr uint32_t kLayoutVersion = 4;
 
 // The clock by which memory is reclaimed: see slots/eras.h.
 using Era = uint64_t;
@@ -31,6 +31,11 @@ constexpr Era kLag = 6;
 constexpr bool leaves_time(Era older, Era now) { return older + kLag / 2 >= now; }
 
 constexpr uint32_t kWordBytes = 8;
+
+// What every word of a standby holds until it is copied (filler.h). Any value would be safe, but a
+// store of this one has to wait until its home is full. So it is one that no pointer or era can be,
+// and that no key is likely to be.
+constexpr uint64_t kBlank = 0xFFFF'FFFF'FFB1'A4C7;
 
 // One word of one home.
 struct Address {
@@ -48,6 +53,7 @@ constexpr uint32_t kEra = 16;  // The current era. Only the first home that is n
 constexpr uint32_t kLastChange = 24;  // About the era of the home's last CAS.
 constexpr uint32_t kIntent = 32;      // Who is repairing this home: see Intent in regions.h.
 constexpr uint32_t kWrapGuard = 40;   // Keeps the versions of links from wrapping: slots/eras.h.
+constexpr uint32_t kStandby = 48;  // Where this epoch's standby is: see StandbyNote in regions.h.
 }  // namespace header
 
 // The equal blocks of one kind in every home. Those from `first` up to `end` can be claimed.

@@ -19,20 +19,27 @@ const NodeInfo* Homes::node(NodeId id) const {
   return found != nodes_.end() && found->id == id ? &*found : nullptr;
 }
 
-bool Homes::learn(HomeId home, const Placement& at) {
-  if (home > count() || at.epoch <= route(home).at.epoch) return false;
-  if (home == count()) homes_.emplace_back();
-  homes_[home].at = at;
-  homes_[home].news = ++news_;
+bool Homes::learn(const Route& route) {
+  if (route.home > count() || route.at.epoch == 0) return false;
+  if (route.serial() <= this->route(route.home).serial()) return false;
+  if (route.home == count()) homes_.emplace_back();
+  homes_[route.home] = {route.at, route.stage, ++news_};
   return true;
 }
 
+void Homes::learn_record(HomeId home, const Placement& at) {
+  learn({home, at});
+  if (home >= count() || at.epoch <= record(home).at.epoch) return;
+  records_.resize(count());
+  records_[home] = at;
+}
+
 // Only a placement that the directory has accepted is ever opened, so the fence key of an open copy
-// can be believed.
+// can be believed. That of a standby which was taken cannot: its partner may never join it.
 bool Homes::learn(const Completion& refusal) {
   if (refusal.status != Completion::kWrongKey) return false;
-  const std::optional<Placement> at = refusal.key().placement(refusal.site);
-  return at && learn(refusal.key().home(), *at);
+  const std::optional<Route> route = Route::of({refusal.site, refusal.key()});
+  return route && !(route->filling() && route->at.primary == refusal.site) && learn(*route);
 }
 
 template <typename T>
@@ -89,7 +96,7 @@ Task<bool> Homes::reload() {
   const auto placements = co_await ask<std::vector<Placement>>(&Directory::placements);
   if (!placements) co_return false;
   if (const bool reloaded = co_await reload_nodes(); !reloaded) co_return false;
-  for (size_t home = 0; home < placements->size(); ++home) learn(home, (*placements)[home]);
+  for (size_t home = 0; home < placements->size(); ++home) learn_record(home, (*placements)[home]);
   reloaded_at_ = scheduler_.now();
   all_records_read_ = news_;
   records_read_.clear();
@@ -99,7 +106,7 @@ Task<bool> Homes::reload() {
 Task<std::optional<Route>> Homes::ask_about(HomeId home, Question<Placement> question) {
   const std::optional<Placement> at = co_await ask<Placement>(std::move(question));
   if (!at) co_return std::nullopt;
-  learn(home, *at);
+  learn_record(home, *at);
   co_return Route{home, *at};
 }
 

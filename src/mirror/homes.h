@@ -20,7 +20,13 @@ class Homes {
 
   size_t count() const { return homes_.size(); }
   Route route(HomeId home) const {
-    return {home, *(home < count() ? &homes_[home].at : &kNowhere)};
+    const Home& known = home < count() ? homes_[home] : kUnknown;
+    return {home, known.at, known.stage};
+  }
+  // The home's placement as this client last read it in the directory. It has the standby, but may
+  // be older than the route.
+  Route record(HomeId home) const {
+    return {home, home < records_.size() ? records_[home] : Placement()};
   }
   bool lost(HomeId home) const { return home < count() && homes_[home].at.lost(); }
   bool all_lost() const;
@@ -58,7 +64,7 @@ class Homes {
   }
 
   // Each returns whether the placement was news.
-  bool learn(HomeId home, const Placement& at);
+  bool learn(const Route& route);
   bool learn(const Completion& refusal);
   // Counts the placements that this client has learned. Whoever notes it before sending can ask
   // afterwards whether a home has moved in the meantime.
@@ -90,24 +96,26 @@ class Homes {
   Batcher& batcher() { return batcher_; }
 
  private:
-  static constexpr Placement kNowhere{};
-
   struct alignas(32) Home {
     Placement at;
-    uint32_t news = 0;
+    Stage stage;
+    uint32_t news;
   };
+  static constexpr Home kUnknown{};
 
   template <typename T>
   using Question = std::function<Directory::Answer<T>(Directory&)>;
   template <typename T>
   Task<std::optional<T>> ask(Question<T> question);
   void learn(const NodeInfo& info);
+  void learn_record(HomeId home, const Placement& at);
   Task<std::optional<Route>> ask_about(HomeId home, Question<Placement> question);
 
   Batcher& batcher_;
   Scheduler& scheduler_;
   DirectoryRunner& directory_;
   std::vector<Home> homes_;
+  std::vector<Placement> records_;
   std::vector<NodeInfo> nodes_;  // By rising id.
   uint32_t news_ = 0;
   uint32_t all_records_read_ = 0;  // The `news_` of that time, and likewise for single records.

@@ -98,10 +98,10 @@ Task<Era> Memory::raise_min_eras(std::span<MinEras> homes, Era era) {
     const Route route = homes_.route(home);
     MinEras& state = homes[home];
     if (route.at.lost()) continue;
-    if (std::exchange(state.epoch, route.at.epoch) != route.at.epoch) {
+    if (std::exchange(state.serial, route.serial()) != route.serial()) {
       state.known = {};
       // The home's note of its last change is kept on the mirror, and a failover may have lost it.
-      if (route.at.epoch > 1) state.last_change = homes_.era();
+      if (route.at.epoch > 1 || route.filling()) state.last_change = homes_.era();
     }
     for (size_t copy = 0; copy < state.known.size(); ++copy) {
       if (state.known[copy] < era) requests.push_back({route, copy});
@@ -109,6 +109,7 @@ Task<Era> Memory::raise_min_eras(std::span<MinEras> homes, Era era) {
   }
 
   Operation operation = begin();
+
   Round round(Attempt(operation, kTimeless));
   for (Request& request : requests) {
     Chain chain = request.copy == 0 ? round.on_primary(request.route, request.found.data())

@@ -46,7 +46,7 @@ struct CasResult {
 
 // The minimum eras of a home's two copies, as far as a janitor knows them.
 struct MinEras {
-  uint32_t epoch = 0;
+  uint32_t serial = 0;  // Of the route that they belong to.
   std::array<Era, 2> known{};
   Era last_change = 0;  // About when a word of the home last changed.
 };
@@ -60,7 +60,9 @@ class Memory {
         deadline_(deadline),
         homes_(batcher, directory),
         regions_(batcher, homes_, geometry),
-        repair_(batcher, homes_, regions_) {}
+        filler_(batcher, geometry),
+        failover_(batcher, homes_, regions_, filler_),
+        repair_(batcher, homes_, regions_, filler_, failover_) {}
 
   // Operations: see attempt.h. A `body` takes an Attempt and returns a Task.
 
@@ -118,14 +120,16 @@ class Memory {
   template <typename AddVerbs>
   void post_hints(Era era, Urgency urgency, HomeId home, const AddVerbs& add_verbs) {
     const Route route = homes_.route(home);
-    add_verbs(batcher_.post(Round::hint_copy(route), era, urgency));
-    if (route.mirrored()) add_verbs(batcher_.post(route.primary(), era, Urgency::kLater));
+    add_verbs(batcher_.post(Round::hint_copy(route).as_it_is(), era, urgency));
+    if (route.mirrored())
+      add_verbs(batcher_.post(route.primary().as_it_is(), era, Urgency::kLater));
   }
 
   Scheduler& scheduler() { return scheduler_; }
   Batcher& batcher() { return batcher_; }
   Homes& homes() { return homes_; }
   Regions& regions() { return regions_; }
+  Failover& failover() { return failover_; }
   Repair& repair() { return repair_; }
   const Geometry& geometry() const { return geometry_; }
   const RttEstimator& rtt() const { return batcher_.rtt(); }
@@ -147,6 +151,8 @@ class Memory {
   Nanos deadline_;
   Homes homes_;
   Regions regions_;
+  Filler filler_;
+  Failover failover_;
   Repair repair_;
 };
 

@@ -50,17 +50,21 @@ Task<std::vector<Inventory>> Regions::inventory(std::vector<NodeInfo> nodes) {
 }
 
 // A region is garbage once the directory has reached the epoch in its fence key without naming it.
-// One that is reserved for an epoch still to come is left alone: its repairer may be only slow.
+// One that is reserved for an epoch still to come is left alone: its repairer may be only slow. The
+// directory's word counts, and not the route's, so the copy that a failover has dropped is kept
+// until the standby is full (B9).
 Task<> Regions::collect(Inventory& node) {
   for (size_t region = 0; region < node.keys.size(); ++region) {
     const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
     if (copy.key.spare()) continue;
-    if (copy.key.epoch() > homes_.route(copy.key.home()).at.epoch) {
-      co_await homes_.look_up(copy.key.home());
+    const HomeId home = copy.key.home();
+    if (std::max(copy.key.epoch(), homes_.route(home).at.epoch) > homes_.record(home).at.epoch) {
+      co_await homes_.look_up(home);
     }
-    const Placement known = homes_.route(copy.key.home()).at;
+    const Placement known = homes_.record(home).at;
     const bool named = copy.site == known.primary || copy.site == known.mirror;
     if (copy.key.epoch() > known.epoch || (named && copy.key.epoch() + 1 >= known.epoch)) continue;
+    if (copy.site == known.standby && copy.key.epoch() == known.epoch) continue;
     if (const bool rekeyed = co_await rekey(copy, FenceKey::free()); rekeyed)
       node.keys[region] = FenceKey::free();
   }
@@ -106,16 +110,58 @@ Task<Spares> Regions::find_spares(NodeId partner) {
   co_return spares;
 }
 
-Task<bool> Regions::rekey(Copy copy, FenceKey next) {
+Task<Examination> Regions::examine(Route route, Look look) {
+  Examination found{route,
+                    {route.primary().as_it_is()},
+                    {route.mirror().as_it_is()},
+                    {look == Look::kAtAll ? route.standby() : Copy()},
+                    batcher_.scheduler().now()};
+  const std::array findings{&found.primary, &found.mirror, &found.standby};
   Batch batch(batcher_);
-  batch.add(copy, kTimeless).cas(header::kFenceKey, copy.key.word(), next.word());
-  if (const bool served = co_await batch.run(); served) co_return true;
+  static_assert(offsetof(Finding, standby) == offsetof(Finding, intent) + kWordBytes);
+  for (Finding* finding : findings) {
+    finding->asked = homes_.incarnation(finding->copy.site.node);
+    batch.add(finding->copy, kTimeless, &finding->intent)
+        .read(header::kIntent)
+        .read(header::kStandby);
+  }
+  co_await batch.run();
+
+  const FenceKey fresh = FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
+  for (size_t i = 0; i < findings.size(); ++i) {
+    Finding& finding = *findings[i];
+    FenceKey& key = finding.copy.key;
+    homes_.learn(batch[i]);
+    if (!batch[i].served()) key = batch[i].answered() ? batch[i].key() : FenceKey();
+    if (!batch[i].answered()) continue;
+    if (key.is_copy_of(route.home, route.at.epoch)) {
+      finding.state = Finding::kHolds;
+    } else if (&finding == &found.standby) {
+      finding.state = key == route.standby().key ? Finding::kStandby : Finding::kForeign;
+    } else {
+      // A node that has restarted is neither of these, and so never passes for a copy (R2, R3).
+      const bool unopened = key == fresh || key.is_copy_of(route.home, route.at.epoch - 1);
+      finding.state = unopened ? Finding::kUnopened : Finding::kForeign;
+    }
+  }
+  co_return found;
+}
+
+Task<bool> Regions::rekey(Copy copy, FenceKey next) {
+  uint64_t found = 0;
+  Batch batch(batcher_);
+  batch.add(copy.as_it_is(), kTimeless, &found)
+      .cas(header::kFenceKey, copy.key.word(), next.word());
+  if (const bool served = co_await batch.run(); served) {
+    co_return found == copy.key.word() || found == next.word();
+  }
+  homes_.learn(batch[0]);
   const bool done_already = batch[0].status == Completion::kWrongKey && batch[0].key() == next;
   co_return done_already;
 }
 
 // Each round trip writes what the one before it read.
-Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
+Task<bool> Regions::copy(Copy target, Copy source) {
   const uint32_t end = geometry_.region_bytes() / kWordBytes;
   std::vector<uint64_t> words(std::min(end, kRoundWords));
   const auto each_chunk = [&](uint32_t from, uint32_t to, auto&& act) {
@@ -129,32 +175,57 @@ Task<bool> Regions::fill(Copy target, std::optional<Copy> source) {
       batch.add(target, kTimeless).write(offset, chunk);
     });
     written = std::exchange(read, std::min(end, read + kRoundWords));
-    if (source) {
-      each_chunk(written, read, [&](uint32_t offset, std::span<uint64_t> chunk) {
-        batch.add(*source, kTimeless, chunk.data()).read(offset, chunk.size());
-      });
-      // A sign of life for those who would take over.
-      const uint64_t intent = Intent(source->key.epoch(), batcher_.scheduler().random()).word();
-      batch.add(*source, kTimeless).write(header::kIntent, intent);
+    each_chunk(written, read, [&](uint32_t offset, std::span<uint64_t> chunk) {
+      batch.add(source, kTimeless, chunk.data()).read(offset, chunk.size());
+    });
+    // A sign of life for those who would take over.
+    const uint64_t intent = Intent(source.key.epoch(), batcher_.scheduler().random()).word();
+    batch.add(source, kTimeless).write(header::kIntent, intent);
+    if (const bool served = co_await batch.run(); !served) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Regions::clear(Copy target, uint64_t word) {
+  const uint32_t end = geometry_.region_bytes() / kWordBytes;
+  const std::vector<uint64_t> words(std::min(end, kChunkWords), word);
+  for (uint32_t at = 1; at < end;) {
+    Batch batch(batcher_);
+    for (const uint32_t stop = std::min(end, at + kRoundWords); at < stop; at += kChunkWords) {
+      batch.add(target, kTimeless)
+          .write(at * kWordBytes, std::span(words).first(std::min(kChunkWords, end - at)));
     }
     if (const bool served = co_await batch.run(); !served) co_return false;
   }
   co_return true;
 }
 
-// A copy is either the fresh region, reserved under the recorded nonce (R3), or was sealed in the
-// epoch before. A node that has restarted is neither, and so never passes for a copy.
+Task<bool> Regions::prepare_standby(Copy spare, Route route) {
+  const Copy reserved{spare.site, FenceKey::reserved(route.home, route.at.epoch, route.at.nonce)};
+  if (const bool rekeyed = co_await rekey(spare, reserved.key); !rekeyed) co_return false;
+  if (const bool blank = co_await clear(reserved, kBlank); !blank) co_return false;
+  co_return co_await rekey(reserved, route.standby().key);
+}
+
 Task<> Regions::open(Route route) {
-  const FenceKey fresh = FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
-  const FenceKey survivor = FenceKey::sealed(route.home, route.at.epoch - 1);
+  const Examination found = co_await examine(route);
+  co_await open(found);
+}
+
+// The chain that opens a copy also tells it where the standby is.
+Task<bool> Regions::open(const Examination& found) {
+  const Route& route = found.route;
   Batch batch(batcher_);
-  for (const Copy& copy : std::array{route.primary(), route.mirror()}) {
-    for (const FenceKey before : std::array{fresh, survivor}) {
-      batch.add({copy.site, before}, kTimeless)
-          .cas(header::kFenceKey, before.word(), copy.key.word());
-    }
+  for (const auto& [finding, opened] : std::array{std::pair(&found.primary, route.primary().key),
+                                                  std::pair(&found.mirror, route.mirror().key)}) {
+    if (finding->state != Finding::kUnopened) continue;
+    batch.add(finding->copy, kTimeless)
+        .write(header::kStandby, StandbyNote(route.at).word())
+        .cas(header::kFenceKey, finding->copy.key.word(), opened.word());
   }
+  if (batch.size() == 0) co_return false;
   co_await batch.run();
+  co_return true;
 }
 
 }  // namespace farlist

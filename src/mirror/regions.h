@@ -10,10 +10,19 @@ namespace farlist {
 
 // The fence keys of one node's regions, at about one time.
 struct Inventory {
+  // Stands for a region that the inventory's user has put to use since, for a copy.
+  static constexpr FenceKey kTaken = FenceKey::reserved(0, 0, 0);
+
   NodeInfo node;
   std::vector<FenceKey> keys;
 
-  size_t spare() const { return std::ranges::count_if(keys, &FenceKey::spare); }
+  size_t spare() const {
+    return std::ranges::count_if(keys, [](FenceKey key) { return key.spare(); });
+  }
+  size_t standbys() const {
+    return std::ranges::count_if(keys,
+                                 [](FenceKey key) { return key.state() == FenceKey::kStandby; });
+  }
   // Requires a spare region.
   Copy draw_spare(Random& random) const;
 };
@@ -41,6 +50,78 @@ class Intent {
   uint64_t word_;
 };
 
+// A word in each copy's header, which says where the epoch's standby is. With it, a failover needs
+// no directory.
+//
+//   High to low: | unused 15 | exists 1 | node 12 | region 12 | nonce 24 |
+class StandbyNote {
+ public:
+  constexpr StandbyNote() = default;
+  explicit constexpr StandbyNote(const Placement& at)
+      : word_(Exists::put(static_cast<uint64_t>(at.standby.exists())) | Node::put(at.standby.node) |
+              Region::put(at.standby.region) | Nonce::put(at.nonce)) {}
+
+  // Completes a route that was learned from a fence key.
+  constexpr Route applied_to(Route route) const {
+    route.at.nonce = Nonce::of(word_);
+    if (Exists::of(word_) == 0) return route;
+    route.at.standby = {static_cast<NodeId>(Node::of(word_)),
+                        static_cast<RegionId>(Region::of(word_))};
+    return route;
+  }
+  constexpr uint64_t word() const { return word_; }
+
+ private:
+  using Exists = Field<48, 1>;
+  using Node = Field<36, 12>;
+  using Region = Field<24, 12>;
+  using Nonce = Field<0, 24>;
+
+  uint64_t word_ = 0;
+};
+
+// What one region of a home turned out to be.
+struct Finding {
+  enum State : uint8_t {
+    kSilent,    // It did not answer, or there is no such region.
+    kUnopened,  // It holds the home, and awaits the fence key of this epoch.
+    kHolds,     // It is a copy in this epoch: open in any stage, or sealed.
+    kStandby,
+    kForeign,  // It no longer has anything to do with the home.
+  };
+
+  Copy copy;  // With the fence key that it has now, or zero if it is silent.
+  State state = kSilent;
+  fabric::Incarnation asked = 0;  // The process of its node that was asked.
+  // From its header, if it had the fence key of the route.
+  uint64_t intent = 0;
+  StandbyNote standby;
+
+  bool holds() const { return state == kHolds; }
+  bool sealed() const { return holds() && copy.key.state() == FenceKey::kSealed; }
+  // Whether it is half of a filling pair, or was until it was sealed.
+  bool failed_over() const { return holds() && copy.key.stage() == Stage::kFilling; }
+};
+
+struct Examination {
+  Route route;
+  Finding primary;
+  Finding mirror;
+  Finding standby;
+  Nanos at = 0;
+
+  bool sound() const {
+    return primary.copy.key == route.primary().key && mirror.copy.key == route.mirror().key;
+  }
+  // A copy that has joined the standby is newer than the other. Otherwise either would do, and the
+  // mirror is preferred, since it holds the winner of every change.
+  bool mirror_survives() const {
+    return mirror.holds() && (mirror.failed_over() || !primary.failed_over());
+  }
+  const Finding& survivor() const { return mirror_survives() ? mirror : primary; }
+  const Finding& other() const { return mirror_survives() ? primary : mirror; }
+};
+
 class Regions {
  public:
   Regions(Batcher& batcher, Homes& homes, const Geometry& geometry)
@@ -53,13 +134,23 @@ class Regions {
   // Finds spare regions on any machine but that of `partner`, and prefers nodes that have many.
   Task<Spares> find_spares(NodeId partner);
 
+  // Looks at the two copies of a route, and perhaps its standby, in one round trip.
+  enum class Look : uint8_t { kAtCopies, kAtAll };
+  Task<Examination> examine(Route route, Look look = Look::kAtCopies);
+
   // Changes the fence key from exactly that of `copy` (R2). True if it is `next` afterwards.
   Task<bool> rekey(Copy copy, FenceKey next);
-  // Copies all but the fence key, or without a source writes zeros. `source` must be sealed.
-  Task<bool> fill(Copy target, std::optional<Copy> source);
+  // Copies all but the fence key. `source` must be sealed.
+  Task<bool> copy(Copy target, Copy source);
+  // Sets every word but the fence key.
+  Task<bool> clear(Copy target, uint64_t word);
+  // Turns a spare region into the standby of `route`, which the directory has yet to accept.
+  Task<bool> prepare_standby(Copy spare, Route route);
   // Gives both copies the fence keys of the route's epoch. Anyone may, any number of times (R4),
-  // but only with a route that came from the directory.
+  // but only with a route that the directory has accepted, and with its standby and nonce.
   Task<> open(Route route);
+  // The same for a route that has just been examined. Gives whether any copy was still unopened.
+  Task<bool> open(const Examination& found);
 
  private:
   std::vector<NodeInfo> candidates(NodeId partner);

@@ -9,13 +9,14 @@ namespace {
 // A client takes on few homes at a time, so that a dead node's homes spread over all who noticed.
 constexpr size_t kMostAtOnce = 2;
 constexpr Nanos kShortestWatch = 200 * kMicrosecond;
+// A client that watches many homes looks at each less often, so as not to swamp the nodes.
+constexpr Nanos kWatchForAHome = 20 * kMicrosecond;
 constexpr Nanos kRetryPause = 10 * kMillisecond;
 constexpr Nanos kLongestBackoff = 1400 * kMillisecond;  // Longer than anyone watches an intent.
-constexpr Nanos kReloadPause = 250 * kMillisecond;
 
 // Says what has become of a home, `took` after this client began to work on it.
 void log_change(const Route& before, const Route& after, Nanos took) {
-  const auto& [home, at] = after;
+  const auto& [home, at, stage] = after;
   const log::Duration duration{took};
   if (at.lost()) {
     log::error("Home {} is lost: its copies on nodes {} and {} are both gone.", home,
@@ -27,6 +28,16 @@ void log_change(const Route& before, const Route& after, Nanos took) {
     log::info("Home {} went from nodes {} and {} to nodes {} and {} (epoch {}, {}).", home,
               before.at.primary, before.at.mirror, at.primary, at.mirror, at.epoch, duration);
   }
+}
+
+// Whether some pair of the regions is open in one stage, so that there is nothing to repair.
+bool serves(const Examination& found) {
+  const auto are_open = [](const Route& route, const Finding& primary, const Finding& mirror) {
+    return primary.copy.key == route.primary().key && mirror.copy.key == route.mirror().key;
+  };
+  const Finding& kept = found.survivor();
+  return found.sound() || are_open(found.route.staying(), found.primary, found.mirror) ||
+         are_open(found.route.failed_over(kept.copy.site), found.standby, kept);
 }
 
 }  // namespace
@@ -48,7 +59,7 @@ Task<> Repair::run(HomeId home) {
   if (!solved) {
     // Perhaps a node has joined or moved. Either way, failing again at once helps nobody (R5).
     if (scheduler_.now() >= next_reload_) {
-      next_reload_ = scheduler_.now() + kReloadPause;
+      next_reload_ = scheduler_.now() + tuning::kReloadPause;
       co_await homes_.reload_nodes();
     }
     co_await scheduler_.sleep(kRetryPause + scheduler_.random().below(kRetryPause));
@@ -56,33 +67,57 @@ Task<> Repair::run(HomeId home) {
   running_.erase(home);
 }
 
-// Watches the home until it serves again (false), or until this client should repair it (true).
-// That is when nobody has announced a repair by an Intent, or when the intent has stood still for
-// too long.
+// Watches the home until it serves again (false), or until this client should take the slow path
+// (true). That is when nobody has announced a repair by an Intent, or when the intent has stood
+// still for too long.
 Task<bool> Repair::await_turn(Route route) {
   uint64_t watched = 0;
   Nanos watched_since = 0;
-  for (;;) {
-    const Examination found = co_await examine(route);
-    if (found.sound() || homes_.route(route.home).at.epoch != route.at.epoch) co_return false;
+  for (const Nanos began = scheduler_.now();;) {
+    const Examination found = co_await regions_.examine(route);
+    if (const bool mended = co_await failover_.mend(found); mended) co_return false;
 
     const Finding& survivor = found.survivor();
-    if (std::exchange(watched, survivor.intent) != survivor.intent) {
-      watched_since = scheduler_.now();
-    }
-    const bool in_hand = Intent(watched).epoch() == route.at.epoch &&
-                         scheduler_.now() - watched_since < 2 * batcher_.rtt().timeout() + backoff_;
-    if (!in_hand && repairing_ < kMostAtOnce) {
+    uint64_t intent = survivor.intent;
+    const bool was_read =
+        survivor.copy.key == route.primary().key || survivor.copy.key == route.mirror().key;
+    if (survivor.holds() && !was_read) intent = co_await read_intent(survivor.copy);
+    if (std::exchange(watched, intent) != intent) watched_since = scheduler_.now();
+    const bool in_hand =
+        Intent(watched).epoch() == route.at.epoch &&
+        scheduler_.now() - watched_since < 2 * batcher_.rtt().patience() + backoff_;
+    if (!in_hand && repairing_ < kMostAtOnce && !is_too_soon(found, began)) {
       ++repairing_;
       const bool mistaken = co_await asked_an_old_process(found);
       if (!mistaken && !survivor.holds()) co_return true;
       if (!mistaken) {
-        if (const bool taken = co_await take_intent(route, survivor); taken) co_return true;
+        const bool taken = co_await take_intent(route, survivor.copy, intent);
+        if (taken) co_return true;
       }
       --repairing_;
     }
-    co_await scheduler_.sleep(std::max(kShortestWatch, 2 * batcher_.rtt().round_trip()));
+    const Nanos least =
+        std::max(kShortestWatch, kWatchForAHome * static_cast<Nanos>(running_.size()));
+    co_await scheduler_.sleep(std::max(least, 2 * batcher_.rtt().round_trip()));
   }
+}
+
+// The slow path stops the home and waits for the directory, so it takes a longer silence than a
+// failover (R5). One lost message, which makes nobody suspected, is no reason for it either.
+bool Repair::is_too_soon(const Examination& found, Nanos began) const {
+  if (scheduler_.now() - began >= batcher_.rtt().patience()) return false;
+  return std::ranges::none_of(std::array{&found.primary, &found.mirror}, [&](const Finding* one) {
+    if (one->state != Finding::kSilent) return one->sealed() || one->state == Finding::kForeign;
+    return batcher_.long_suspected(one->copy.site.node);
+  });
+}
+
+Task<uint64_t> Repair::read_intent(Copy copy) {
+  uint64_t intent = 0;
+  Batch batch(batcher_);
+  batch.add(copy, kTimeless, &intent).read(header::kIntent);
+  co_await batch.run();
+  co_return intent;
 }
 
 // Whether a copy seemed silent only because this client called an earlier incarnation of its node.
@@ -97,7 +132,7 @@ Task<bool> Repair::asked_an_old_process(const Examination& found) {
   co_return false;
 }
 
-Task<bool> Repair::take_intent(Route route, Finding survivor) {
+Task<bool> Repair::take_intent(Route route, Copy survivor, uint64_t intent) {
   // A client that cannot reach the directory must not take the intent, as that would hold up the
   // clients that can.
   if (directory_failed_) {
@@ -105,49 +140,15 @@ Task<bool> Repair::take_intent(Route route, Finding survivor) {
     directory_failed_ = !known;
   }
   if (directory_failed_) {
-    co_await scheduler_.sleep(kReloadPause);
+    co_await scheduler_.sleep(tuning::kReloadPause);
     co_return false;
   }
   uint64_t before = 0;
   Batch batch(batcher_);
-  batch.add(survivor.copy, kTimeless, &before)
-      .cas(header::kIntent, survivor.intent, Intent(route.at.epoch, scheduler_.random()).word());
+  batch.add(survivor, kTimeless, &before)
+      .cas(header::kIntent, intent, Intent(route.at.epoch, scheduler_.random()).word());
   if (const bool served = co_await batch.run(); !served) co_return false;
-  co_return before == survivor.intent;
-}
-
-Task<Repair::Examination> Repair::examine(Route route) {
-  const FenceKey sealed = FenceKey::sealed(route.home, route.at.epoch);
-  Examination found{route, {route.primary()}, {route.mirror()}, scheduler_.now()};
-  const std::array findings{&found.primary, &found.mirror};
-  Batch batch(batcher_);
-  for (Finding* finding : findings) {
-    finding->asked = homes_.incarnation(finding->copy.site.node);
-    batch.add(finding->copy, kTimeless, &finding->intent).read(header::kIntent);
-    batch.add({finding->copy.site, sealed}, kTimeless, &finding->intent).read(header::kIntent);
-  }
-  co_await batch.run();
-
-  for (size_t i = 0; i < findings.size(); ++i) {
-    Finding& finding = *findings[i];
-    const Completion as_sealed = batch[2 * i + 1];
-    homes_.learn(as_sealed);
-    if (as_sealed.served()) {
-      finding.state = Finding::kSealed;
-      finding.copy.key = sealed;
-    } else if (batch[2 * i].served()) {
-      finding.state = Finding::kOpen;
-    } else if (as_sealed.status == Completion::kWrongKey) {
-      // The region may hold a copy that has yet to be opened, which is no sign that the home is
-      // lost.
-      const FenceKey key = as_sealed.key();
-      const bool unopened = key == finding.copy.key ||
-                            key == FenceKey::sealed(route.home, route.at.epoch - 1) ||
-                            key == FenceKey::reserved(route.home, route.at.epoch, route.at.nonce);
-      if (!unopened) finding.state = Finding::kForeign;
-    }
-  }
-  co_return found;
+  co_return before == intent;
 }
 
 // Gives whether the home serves again. The directory is asked first: a client that cannot reach it
@@ -161,85 +162,141 @@ Task<bool> Repair::repair(Route suspected) {
               homes_.last_error());
     co_return false;
   }
-  co_await regions_.open(*route);
-  if (route->at.epoch != suspected.at.epoch || route->at.lost()) co_return true;
+  if (route->at.lost()) co_return true;
 
-  for (const Site site : std::array{route->at.primary, route->at.mirror}) {
+  for (const Site site : std::array{route->at.primary, route->at.mirror, route->at.standby}) {
     if (site.exists() && homes_.node(site.node) == nullptr) {
       co_return co_await homes_.reload_nodes();
     }
   }
-  const Examination found = co_await examine(*route);
-  if (found.sound()) {
-    batcher_.post(route->primary(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
-    batcher_.post(route->mirror(), kTimeless, Urgency::kNow).write(header::kIntent, 0);
+  const Examination found = co_await regions_.examine(*route, Regions::Look::kAtAll);
+  const bool opened = co_await regions_.open(found);
+  if (opened || homes_.route(route->home).serial() != suspected.serial()) co_return true;
+  const Finding& survivor = found.survivor();
+  if (serves(found)) {
+    for (const Finding* finding : std::array{&found.primary, &found.mirror}) {
+      batcher_.post(finding->copy, kTimeless, Urgency::kNow).write(header::kIntent, 0);
+    }
     co_return true;
   }
-  if (!found.survivor().holds()) co_return co_await declare_lost(found);
-  if (found.other().holds()) co_return co_await renew(found);
+  if (!survivor.holds()) co_return co_await declare_lost(found);
 
-  const Copy survivor = found.survivor().copy;
-  Spares spares = co_await regions_.find_spares(survivor.site.node);
+  // Which region is the newest, and what must be sealed so that no pair can serve (B7).
+  if (survivor.failed_over()) {
+    if (found.standby.holds() && !found.standby.sealed()) co_return co_await finish_filling(found);
+    if (!found.standby.sealed()) co_return co_await replace(found, survivor, found.standby);
+    // Somebody has begun a merge, so the standby may have words that the survivor has not.
+    if (found.other().holds()) co_return co_await merge(found, found.other().copy);
+    co_return co_await replace(found, survivor, found.other());
+  }
+  if (found.other().holds()) co_return co_await keep_both(found);
+  if (found.standby.failed_over() && found.standby.copy.key.partner() != survivor.copy.site) {
+    co_return co_await merge(found, survivor.copy);
+  }
+  if (const bool ruled_out = co_await rule_out_standby(found); !ruled_out) co_return false;
+  co_return co_await replace(found, survivor, found.other());
+}
+
+// The *null repair*. Both copies answer, but one was sealed for a repair that is no longer needed,
+// so the same pair goes on in the next epoch.
+Task<bool> Repair::keep_both(const Examination& found) {
+  if (const bool sealed = co_await seal(found.primary.copy); !sealed) co_return false;
+  if (const bool sealed = co_await seal(found.mirror.copy); !sealed) co_return false;
+  const auto& [home, at, stage] = found.route;
+  const Route next{home, {at.epoch + 1, at.primary, at.mirror}};
+  co_return co_await commit(found, next);
+}
+
+// The null repair of a filling pair, whose mirror was sealed.
+Task<bool> Repair::finish_filling(const Examination& found) {
+  const Copy kept = found.survivor().copy;
+  if (const bool full = co_await filler_.fill(found.standby.copy, kept); !full) co_return false;
+  const auto& [home, at, stage] = found.route;
+  const Route next{home, {at.epoch + 1, at.standby, kept.site}};
+  co_return co_await commit(found, next);
+}
+
+// Gives whether the copy that does not answer has not joined the standby, and never will. Requires
+// that the standby was not seen to be taken for that copy.
+Task<bool> Repair::rule_out_standby(const Examination& found) {
+  if (!found.route.at.standby.exists() || found.standby.holds()) co_return true;
+  if (found.standby.state == Finding::kStandby) co_return co_await seal(found.standby.copy);
+  if (const bool unproven = co_await is_unproven(found); unproven) {  // B10
+    static log::RateLimit limit;
+    log::error(limit,
+               "Home {} is unproven: its copy on node {} and its standby on node {} are both gone, "
+               "so its copy on node {} may be out of date. See `farlist accept`.",
+               found.route.home, found.other().copy.site, found.standby.copy.site,
+               found.survivor().copy.site);
+  }
+  co_return false;
+}
+
+// The standby was taken for the partner of `older`, so those two may have served. The standby has
+// every line that they changed, and `older` has all the others. Once both are sealed, each is given
+// what it lacks. Rivals write the same words, so this needs no spare region.
+Task<bool> Repair::merge(const Examination& found, Copy older) {
+  Copy standby = found.standby.copy;
+  for (Copy* copy : std::array{&standby, &older}) {
+    if (const bool sealed = co_await seal(*copy); !sealed) co_return false;
+    copy->key = copy->key.as_sealed();
+  }
+  if (const bool full = co_await filler_.fill(standby, older); !full) co_return false;
+  if (const bool copied = co_await regions_.copy(older, standby); !copied) co_return false;
+  const Route next{found.route.home, {found.route.at.epoch + 1, older.site, standby.site}};
+  co_return co_await commit(found, next);
+}
+
+Task<bool> Repair::replace(const Examination& found, Finding survivor, Finding dropped) {
+  Spares spares = co_await regions_.find_spares(survivor.copy.site.node);
   if (!spares.regions.empty()) {
-    co_return co_await remirror(found, survivor, std::move(spares.regions));
+    co_return co_await remirror(found, survivor.copy, std::move(spares.regions));
   }
   // A region that a crashed repairer reserved comes free only when its home's epoch passes.
   for (const HomeId home : spares.reserved_for) start(home);
   // A home that has one copy already needs a new epoch only to undo the seal or the reservation of
   // a repair that failed.
-  const bool tried = found.survivor().state == Finding::kSealed ||
-                     std::ranges::count(spares.reserved_for, route->home) != 0;
-  if (!route->mirrored() && !tried) co_return false;
-  co_return co_await go_alone(found);
-}
-
-// The *null repair*. Both copies answer, but one was sealed for a repair that is no longer needed,
-// so the same pair goes on in the next epoch.
-Task<bool> Repair::renew(const Examination& found) {
-  if (const bool sealed = co_await seal(found.route, found.primary.copy); !sealed) co_return false;
-  if (const bool sealed = co_await seal(found.route, found.mirror.copy); !sealed) co_return false;
-  Route next = found.route;
-  ++next.at.epoch;
-  co_return co_await commit(found, next);
+  const bool tried =
+      survivor.sealed() || std::ranges::count(spares.reserved_for, found.route.home) != 0;
+  if (!found.route.mirrored() && !tried) co_return false;
+  co_return co_await go_alone(found, survivor.copy, dropped);
 }
 
 // A crash anywhere in here leaves a sealed copy, which makes the next client finish the job, and
 // perhaps a reserved region, which is collected once the epoch has passed.
 Task<bool> Repair::remirror(const Examination& found, Copy survivor, std::vector<Copy> spares) {
   const Route route = found.route;
-  if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;
-  survivor.key = FenceKey::sealed(route.home, route.at.epoch);
+  if (const bool sealed = co_await seal(survivor); !sealed) co_return false;
+  survivor.key = survivor.key.as_sealed();
 
-  Route next = route;
-  ++next.at.epoch;
   for (const Copy& spare : spares) {
+    // The survivor becomes the mirror, as in a failover (V5).
+    Route next{route.home, {route.at.epoch + 1, spare.site, survivor.site}};
     // Each try has its own nonce. Otherwise an unanswered reservation could land after its node has
     // restarted, and make an empty region pass for the one that was filled (R3).
     next.at.nonce = scheduler_.random().below(FenceKey::kNonces);
     const FenceKey reservation = FenceKey::reserved(next.home, next.at.epoch, next.at.nonce);
     if (const bool rekeyed = co_await regions_.rekey(spare, reservation); !rekeyed) continue;
     const Copy fresh{spare.site, reservation};
-    if (const bool filled = co_await regions_.fill(fresh, survivor); !filled) break;
-    (survivor.site == route.at.primary ? next.at.mirror : next.at.primary) = spare.site;
-    // The copies are alike now, so either can be the primary. Taking turns keeps a node that was
-    // once alone from having all the primaries.
-    if (!route.mirrored() && route.home % 2 == 0) std::swap(next.at.primary, next.at.mirror);
+    if (const bool copied = co_await regions_.copy(fresh, survivor); !copied) break;
+    // A home with one copy took no CAS, so either can be the mirror. Taking turns keeps a node that
+    // was once alone from having all the mirrors.
+    if (!route.mirrored() && route.home % 2 == 1) std::swap(next.at.primary, next.at.mirror);
     co_return co_await commit(found, next);
   }
   co_return false;
 }
 
 // With nowhere to put a mirror, the survivor serves reads in an epoch that takes no writes.
-Task<bool> Repair::go_alone(const Examination& found) {
-  const bool gone = co_await is_gone(found.other());
-  const NodeId other = found.other().copy.site.node;
+Task<bool> Repair::go_alone(const Examination& found, Copy survivor, Finding dropped) {
+  const bool gone = co_await is_gone(dropped);
+  const NodeId other = dropped.copy.site.node;
   if (!gone && !RollCall::is_absent(*homes_.node(other))) {  // I4
     scheduler_.spawn(call_roll(other));
     co_return false;
   }
-  if (const bool sealed = co_await seal(found.route, found.survivor().copy); !sealed)
-    co_return false;
-  const Route next{found.route.home, {found.route.at.epoch + 1, found.survivor().copy.site}};
+  if (const bool sealed = co_await seal(survivor); !sealed) co_return false;
+  const Route next{found.route.home, {found.route.at.epoch + 1, survivor.site}};
   co_return co_await commit(found, next);
 }
 
@@ -259,6 +316,31 @@ Task<bool> Repair::declare_lost(const Examination& found) {
   co_return co_await commit(found, next);
 }
 
+// Whether one copy is left, which has not joined the standby, and the other copy and the standby
+// are gone. While either of those may only be silent, it could be serving with the other.
+Task<bool> Repair::is_unproven(const Examination& found) {
+  if (!found.route.at.standby.exists() || !found.survivor().holds()) co_return false;
+  if (found.survivor().failed_over() || found.other().holds() || found.standby.holds()) {
+    co_return false;
+  }
+  if (const bool gone = co_await is_gone(found.standby); !gone) co_return false;
+  co_return co_await is_gone(found.other());
+}
+
+// The last copy goes on alone, and the next repair gives it a mirror.
+Task<bool> Repair::decide_unproven(HomeId home, Verdict verdict) {
+  const std::optional<Route> route = co_await homes_.look_up(home);
+  if (!route || route->at.lost()) co_return false;
+  if (const bool reloaded = co_await homes_.reload_nodes(); !reloaded) co_return false;
+  co_await regions_.open(*route);
+  const Examination found = co_await regions_.examine(*route, Regions::Look::kAtAll);
+  if (const bool unproven = co_await is_unproven(found); !unproven) co_return false;
+  if (const bool sealed = co_await seal(found.survivor().copy); !sealed) co_return false;
+  Route next{home, {route->at.epoch + 1}};
+  if (verdict == Verdict::kKeepLastCopy) next.at.primary = found.survivor().copy.site;
+  co_return co_await commit(found, next);
+}
+
 // Requires that the placement was read before, so that the node's record is at least as new.
 Task<bool> Repair::is_gone(const Finding& finding) {
   if (!finding.copy.site.exists()) co_return true;
@@ -269,9 +351,7 @@ Task<bool> Repair::is_gone(const Finding& finding) {
   co_return node.ended || (finding.state == Finding::kForeign && finding.asked == node.incarnation);
 }
 
-Task<bool> Repair::seal(Route route, Copy copy) {
-  return regions_.rekey(copy, FenceKey::sealed(route.home, route.at.epoch));
-}
+Task<bool> Repair::seal(Copy copy) { return regions_.rekey(copy, copy.key.as_sealed()); }
 
 Task<bool> Repair::commit(const Examination& found, Route next) {
   FARLIST_CHECK(!next.mirrored() || homes_.node(next.at.primary.node)->machine !=
@@ -296,7 +376,7 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
 
   // A broken home is left alone: each try to move it would renew the intent, and so keep its real
   // repairers waiting.
-  const Examination found = co_await examine(*route);
+  const Examination found = co_await regions_.examine(*route);
   if (!found.sound()) co_return false;
 
   Batch batch(batcher_);
@@ -305,6 +385,11 @@ Task<bool> Repair::move(HomeId home, Site from, Copy to) {
   batch.add(route->mirror(), kTimeless).write(header::kIntent, intent);
   if (const bool served = co_await batch.run(); !served) co_return false;
   log::info("Moving a copy of home {} from node {} to node {}.", home, from, to.site);
+  // With both copies sealed, neither can join a standby (B7).
+  if (route->at.standby.exists()) {
+    const Copy leaves = from == route->at.primary ? route->primary() : route->mirror();
+    if (const bool sealed = co_await seal(leaves); !sealed) co_return false;
+  }
   std::vector<Copy> spares(1, to);
   co_return co_await remirror(found, survivor, std::move(spares));
 }

@@ -78,10 +78,13 @@ class [[nodiscard]] Round {
   void offer(std::span<const CasRequest> requests);
 
   // *Hints* are words on which no answer depends, such as the index. They are read from one copy,
-  // unchecked, and the other copy follows lazily, so that most of them outlive a failover.
+  // unchecked, and the other copy follows lazily, so that most of them outlive a failover. They do
+  // not wait for a filling home's lines to be copied, since that one copy is full.
   Chain read_hints(HomeId home, Results results) {
-    return batch_.add(hint_copy(route(home)), era(), results);
+    return batch_.add(hint_copy(route(home)).as_it_is(), era(), results);
   }
+  // Interrupts the attempt if this round's hints of `home` come from a copy that was replaced (R1).
+  void confirm_hints(HomeId home) { on_primary(route(home)); }
   // `add_verbs` is called with a Chain for each copy.
   template <typename AddVerbs>
   void change_hints(HomeId home, Results results, const AddVerbs& add_verbs);
@@ -169,8 +172,9 @@ void Round::read_blocks(std::span<Block> blocks) {
 template <typename AddVerbs>
 void Round::change_hints(HomeId home, Results results, const AddVerbs& add_verbs) {
   const Route route = this->route(home);
-  add_verbs(batch_.add(hint_copy(route), era(), results));
-  if (route.mirrored()) add_verbs(homes_.batcher().post(route.primary(), era(), Urgency::kLater));
+  add_verbs(batch_.add(hint_copy(route).as_it_is(), era(), results));
+  if (route.mirrored())
+    add_verbs(homes_.batcher().post(route.primary().as_it_is(), era(), Urgency::kLater));
 }
 
 }  // namespace farlist

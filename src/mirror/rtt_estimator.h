@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -16,12 +17,21 @@ class RttEstimator {
   // How long a node may be silent before it is suspected. It is a multiple of the slowest recent
   // reply, so that an overloaded machine gets more time instead of a repair. It is also at least a
   // multiple of the round trip, to allow for stalls that are too rare to be among the recent
-  // replies.
+  // replies. Only a busy client has enough of those to justify the shortest timeout.
   Nanos timeout() const {
-    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), kLeastTimeout, kMostTimeout);
+    const Nanos least = busy_ && may_be_hasty_ ? kLeastTimeout : kLeastPatience;
+    return std::clamp(std::max(4 * slowest_, 40 * round_trip_), least, kMostTimeout);
   }
 
+  // How long it must be silent before a step that stops a home. A failover does not, and so may be
+  // hastier.
+  Nanos patience() const { return std::max(timeout(), kLeastPatience); }
+
+  // For a client that touches every home, and for which nobody waits.
+  void never_be_hasty() { may_be_hasty_ = false; }
+
   void replied(Nanos took) {
+    ++replies_;
     // A moving average. The sample is capped, so that one stall cannot move it far.
     round_trip_ += (std::min(took, 4 * round_trip_) - round_trip_) / 16;
     round_trip_ = std::max(round_trip_, kMicrosecond);
@@ -36,15 +46,21 @@ class RttEstimator {
     if (now < next_aging_) return;
     next_aging_ = now + 50 * kMillisecond;
     slowest_ -= slowest_ / 15;
+    busy_ = std::exchange(replies_, 0) >= kRepliesWhenBusy;
   }
 
  private:
-  static constexpr Nanos kLeastTimeout = 15 * kMillisecond;
+  static constexpr Nanos kLeastTimeout = 5 * kMillisecond;
+  static constexpr uint64_t kRepliesWhenBusy = 500;  // Between two agings.
+  static constexpr Nanos kLeastPatience = 15 * kMillisecond;
   static constexpr Nanos kMostTimeout = 600 * kMillisecond;
 
   Nanos round_trip_ = 20 * kMicrosecond;
   Nanos slowest_ = 30 * kMillisecond;  // Until connections are made and measured.
   Nanos next_aging_ = 0;
+  uint64_t replies_ = 0;
+  bool busy_ = false;
+  bool may_be_hasty_ = true;
 };
 
 }  // namespace farlist

@@ -22,4 +22,12 @@ constexpr Nanos kSlowRoundTrip = kMillisecond;
 // The least time between two looks, by a waiting call, at whether a home's repair has ended.
 constexpr Nanos kShortestRepairWait = 100 * kMicrosecond;
 
+// The least time between two tries of the directory by a client that it does not answer.
+constexpr Nanos kReloadPause = 250 * kMillisecond;
+
+// How much of a filling home a janitor copies in one round trip, and how many lines a client
+// remembers to have been copied. journal/standby.md
+constexpr uint32_t kWordsFilledAtOnce = 4096;
+constexpr size_t kMostLinesRemembered = size_t{1} << 15;
+
 }  // namespace farlist::tuning

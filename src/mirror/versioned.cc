@@ -12,12 +12,14 @@ struct MirrorReply {
   LateResult found;
   bool won_primary;
 
-  // Whether that sending won, and no failover has undone it by the placement `now`. A repair
-  // replaces at most one copy, so a new primary beside the same mirror was filled from that mirror.
-  bool proves_win(uint64_t expected, const Placement& now) const {
-    const bool mirror_survived = now.epoch == at.epoch + 1 && now.mirror == at.mirror &&  //
-                                 now.primary != at.primary;
-    return *found == expected && (won_primary || now.epoch == at.epoch || mirror_survived);
+  // Whether that sending won, and no failover has undone it by the route `now`. A failover or a
+  // repair makes the copy that it keeps the mirror, so a mirror that is still in its place after
+  // one of them has kept its memory. After two, the place may have been filled anew.
+  bool proves_win(uint64_t expected, const Route& now) const {
+    const bool one_step =
+        now.at.epoch == at.epoch || (now.at.epoch == at.epoch + 1 && !now.filling());
+    const bool mirror_survived = one_step && now.at.mirror == at.mirror;
+    return *found == expected && (won_primary || mirror_survived);
   }
 };
 
@@ -105,7 +107,7 @@ Task<CasResult> Memory::resolve(Round& round, VersionedCas request, Sending& sen
       const uint64_t found = sending.on_mirror;
       if (repeated && found == request.desired) {
         const auto proves_win = [&](const MirrorReply& earlier) {
-          return earlier.proves_win(expected, sending.route.at);
+          return earlier.proves_win(expected, sending.route);
         };
         const bool own = !request.anonymous || std::ranges::any_of(replies, proves_win);  // V5
         co_return CasResult{own ? CasResult::kWon : CasResult::kUnknown};

@@ -17,6 +17,15 @@ struct WrapGuard {
   }
 };
 
+Task<> ask_after_homes(Attempt attempt, size_t first, size_t end) {
+  Round round(attempt);
+  for (size_t number = first; number < end; ++number) {
+    const auto home = static_cast<HomeId>(number);
+    if (!attempt.memory().homes().lost(home)) round.read({home, header::kMinEra}, 1, nullptr);
+  }
+  co_await round.run();
+}
+
 }  // namespace
 
 Task<EraWord> Eras::read(Attempt attempt) {
@@ -33,7 +42,16 @@ Task<bool> Eras::advance(EraWord seen, bool stand_in) {
     const bool reloaded = co_await homes_.reload();
     if (!reloaded) co_return false;
   }
-  const EraWord next = seen.next(std::max(seen.homes(), homes_.count()), stand_in);
+  // A new home is counted only once it has served. Otherwise one that never opens would keep the
+  // safe era from rising. But a word that takes over from a lost one counts all, as that one may
+  // have.
+  size_t counted = seen.word == 0 ? homes_.count() : seen.homes();
+  if (const size_t known = homes_.count(); known > counted) {
+    const auto ask = [=](Attempt attempt) { return ask_after_homes(attempt, counted, known); };
+    const Step<void> served = co_await memory_.try_once(Urgency::kNow, kTimeless, ask);
+    if (served) counted = known;
+  }
+  const EraWord next = seen.next(counted, stand_in);
   Operation operation = memory_.begin();
   CasRequest request{{seen.home, header::kEra}, seen.word, next.word};
   std::ignore = co_await memory_.cas_all(Attempt(operation, kTimeless), std::span(&request, 1));

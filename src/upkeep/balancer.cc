@@ -9,25 +9,26 @@ namespace {
 // A node is given copies only once it has answered so many inventories in a row, so that one that
 // keeps failing gets none.
 constexpr int kAnswersToTrust = 3;
-// A move stops its home for the time of a copy, so moves are spaced out.
+// A node that has been silent for so long is no longer expected back.
+constexpr Nanos kLongestAbsence = 60 * kSecond;
+// A move costs every client that uses the home a few retries, so moves are spaced out.
 constexpr int kMovesAtOnce = 8;
 constexpr Nanos kPauseBetweenMoves = 10 * kMillisecond;
 
-// Stands in an inventory for a region that this run of the balancer has put to use.
-constexpr FenceKey kTaken = FenceKey::reserved(0, 0, 0);
 constexpr double kFull = 1;
 constexpr double kDraining = 2;  // Fuller than full.
 
-// The share of its regions that a node would use with `extra` more.
+// The share of its regions that a node would use for copies with `extra` more. Standbys do not
+// count, since they serve nobody.
 double load(const Inventory& node, int extra = 0) {
   const auto regions = static_cast<double>(node.keys.size());
-  return (regions - static_cast<double>(node.spare()) + extra) / regions;
+  return (regions - static_cast<double>(node.spare() + node.standbys()) + extra) / regions;
 }
 
 // Far less than any one region adds to a load.
 double tie_breaker(Random& random) { return 1e-9 * static_cast<double>(random.below(1000)); }
 
-// How many homes would still have two copies after the loss of any machine.
+// How many homes would have a standby each, and still two copies after the loss of any machine.
 size_t room_on(const std::vector<NodeInfo>& nodes) {
   std::map<std::string, size_t> machines;
   size_t regions = 0;
@@ -41,11 +42,13 @@ size_t room_on(const std::vector<NodeInfo>& nodes) {
   if (sizes.size() < 2) return 0;
   std::ranges::sort(sizes, std::greater{});
   // Two machines have no third to rebuild on, so they need keep no room for it.
+  size_t triples = regions;
   if (sizes.size() > 2) {
+    triples = regions / 3;
     regions -= sizes.front();
     sizes.erase(sizes.begin());
   }
-  const size_t pairs = std::min(regions / 2, regions - sizes.front());
+  const size_t pairs = std::min({triples, regions / 2, regions - sizes.front()});
   return std::min(kMaxHomes, pairs - pairs / 8);  // The margin is for racing repairers.
 }
 
@@ -57,31 +60,40 @@ void record(std::vector<Inventory>& nodes, Site site, FenceKey key) {
 }  // namespace
 
 Task<bool> Balancer::run_once() {
+  last_renewals_ = 0;
   if (const bool reloaded = co_await homes_.reload_nodes(); !reloaded) co_return false;
   // If a client made a home and never heard that the directory had accepted it, only the directory
   // may know of that home.
   if (homes_.count() < kMaxHomes) co_await homes_.look_up(homes_.count());
+  co_await standbys_.read_new_records();
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   co_await free_uncommitted();
   std::vector<int> answered(fabric::kMaxNodes);
   for (const Inventory& node : nodes_) {
     answered[node.node.id] = answered_.empty() ? 1 : answered_[node.node.id] + 1;
   }
+  for (const NodeInfo& node : homes_.nodes()) {
+    Nanos& when = answered_at_[node.id];
+    if (when == 0 || answered[node.id] != 0) when = memory_.scheduler().now();
+  }
   answered_ = std::move(answered);
 
   for (Inventory& node : nodes_) co_await memory_.regions().collect(node);
+  const auto may_take = [this](const Inventory& node) { return can_take_a_copy(node); };
+  last_renewals_ = co_await standbys_.provide(nodes_, may_take, lone_machine());
+  if (last_renewals_ != 0) co_return true;
   if (const bool moved = co_await rebalance(); moved) co_return true;
   // The first homes are left to the bootstrap, which waits until all the first nodes are there.
   if (homes_.count() != 0) co_await make_homes();
   co_return false;
 }
 
-Task<bool> Balancer::grow(bool needs_every_node) {
+Task<bool> Balancer::grow(bool needs_every_node, Nanos standbys_until) {
   const bool loaded = co_await homes_.reload();
   if (!loaded) co_return false;
   nodes_ = co_await memory_.regions().inventory(homes_.nodes());
   if (needs_every_node && nodes_.size() < homes_.nodes().size()) co_return false;
-  co_return co_await make_homes();
+  co_return co_await make_homes(standbys_until);
 }
 
 // Frees regions that were reserved for a new home which was never entered in the directory. It does
@@ -108,22 +120,29 @@ Task<> Balancer::free_uncommitted() {
 }
 
 // A machine that is away counts too. Otherwise the other two of three would be filled as if they
-// were all, and once it was back, it might be too small to stand in for either.
+// were all, and once it was back, it might be too small to stand in for either. One that stays away
+// does not.
 size_t Balancer::room_for_homes() const {
   std::vector<NodeInfo> answering(nodes_.size());
   std::ranges::transform(nodes_, answering.begin(), &Inventory::node);
-  return std::min(room_on(answering), room_on(homes_.nodes()));
+  std::vector<NodeInfo> expected = homes_.nodes();
+  std::erase_if(expected, [&](const NodeInfo& node) {
+    const Nanos when = answered_at_[node.id];
+    return when != 0 && memory_.scheduler().now() - when > kLongestAbsence;
+  });
+  return std::min(room_on(answering), room_on(expected));
 }
 
 // The two emptiest nodes on different machines, with ties broken by chance so that every node has
 // many partners to be rebuilt from.
-std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries) {
+std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries,
+                                                  bool with_standby) {
   const auto emptiest = [&](const Inventory* partner) {
     Inventory* best = nullptr;
     double least = kFull;
     for (Inventory& node : nodes_) {
       const double used = load(node) + tie_breaker(memory_.random());
-      if (used >= least || node.node.draining) continue;
+      if (used >= least || node.node.draining || node.spare() == 0) continue;
       if (partner != nullptr && partner->node.machine == node.node.machine) continue;
       best = &node;
       least = used;
@@ -135,8 +154,12 @@ std::optional<Balancer::Plan> Balancer::plan_home(std::vector<size_t>& primaries
   if (second == nullptr) return std::nullopt;
   if (primaries[first->node.id] > primaries[second->node.id]) std::swap(first, second);
   ++primaries[first->node.id];
-  const Plan plan{first->draw_spare(memory_.random()), second->draw_spare(memory_.random())};
-  for (const Copy& copy : {plan.primary, plan.mirror}) record(nodes_, copy.site, kTaken);
+  Plan plan{first->draw_spare(memory_.random()), second->draw_spare(memory_.random()), {}};
+  for (const Copy& copy : {plan.primary, plan.mirror}) record(nodes_, copy.site, Inventory::kTaken);
+  if (with_standby) {
+    const Placement at{1, plan.primary.site, plan.mirror.site};
+    plan.standby = standbys_.choose(nodes_, at, [](const Inventory& /*node*/) { return true; });
+  }
   return plan;
 }
 
@@ -147,13 +170,13 @@ Task<bool> Balancer::prepare(Route route, Plan plan) {
       co_return false;
     if (spare.key.state() == FenceKey::kPristine) continue;
     const Copy used{spare.site, reservation};
-    if (const bool filled = co_await memory_.regions().fill(used, std::nullopt); !filled)
-      co_return false;
+    if (const bool filled = co_await memory_.regions().clear(used, 0); !filled) co_return false;
   }
-  co_return true;
+  if (!plan.standby) co_return true;
+  co_return co_await memory_.regions().prepare_standby(*plan.standby, route);
 }
 
-Task<bool> Balancer::make_homes() {
+Task<bool> Balancer::make_homes(Nanos standbys_until) {
   std::vector<size_t> primaries(fabric::kMaxNodes + 1);
   size_t lost = 0;
   for (size_t home = 0; home < homes_.count(); ++home) {
@@ -164,11 +187,13 @@ Task<bool> Balancer::make_homes() {
   }
   const size_t wanted = std::min(kMaxHomes, room_for_homes() + lost);
   while (homes_.count() < wanted) {
-    const std::optional<Plan> plan = plan_home(primaries);
+    const std::optional<Plan> plan =
+        plan_home(primaries, memory_.scheduler().now() < standbys_until);
     if (!plan) break;
     const auto nonce = static_cast<uint32_t>(memory_.random().below(FenceKey::kNonces));
-    const Route route{static_cast<HomeId>(homes_.count()),
-                      {1, plan->primary.site, plan->mirror.site, nonce}};
+    const Route route{
+        static_cast<HomeId>(homes_.count()),
+        {1, plan->primary.site, plan->mirror.site, nonce, plan->standby.value_or(Copy()).site}};
     if (const bool prepared = co_await prepare(route, *plan); !prepared) co_return false;
     const std::optional<Route> accepted = co_await homes_.advance(route);
     if (!accepted) co_return false;
@@ -178,24 +203,35 @@ Task<bool> Balancer::make_homes() {
   co_return true;
 }
 
-// A move to `to` of some copy on `from`, whose home's other copy is not on the machine of `to`.
-std::optional<Balancer::Move> Balancer::choose_copy(const Inventory& from, const Inventory& to) {
+// A move to `to` of some copy on `from`, whose home's other copy is not on the machine of `to`. A
+// home whose standby is on `to` comes first, as that saves making one. A move within a machine has
+// to seal the home, since no standby may share a machine with a copy (B3).
+std::optional<Balancer::Move> Balancer::choose_copy(const Inventory& from, const Inventory& to,
+                                                    bool may_seal) {
+  if (!may_seal && from.node.machine == to.node.machine) return std::nullopt;
+  std::optional<Move> move;
+  const bool has_spare = to.spare() != 0;
   const size_t start = memory_.random().below(from.keys.size());
   for (size_t i = 0; i < from.keys.size(); ++i) {
     const Site site{from.node.id, static_cast<RegionId>((start + i) % from.keys.size())};
-    const Route route = homes_.route(from.keys[site.region].home());
-    if (!homes_.writable(route.home)) continue;
+    const Route route = homes_.record(from.keys[site.region].home());
+    if (!homes_.writable(route.home) || homes_.route(route.home).serial() != route.serial())
+      continue;
     if (site != route.at.primary && site != route.at.mirror) continue;
     const Site stays = site == route.at.primary ? route.at.mirror : route.at.primary;
     const NodeInfo* partner = homes_.node(stays.node);
     if (partner == nullptr || partner->machine == to.node.machine) continue;
-    return Move{route.home, site, to.draw_spare(memory_.random())};
+    const Copy standby = route.standby();
+    if (standby.site.node == to.node.id && to.keys[standby.site.region] == standby.key) {
+      return Move{route.home, site, standby};
+    }
+    if (!move && has_spare) move = Move{route.home, site, to.draw_spare(memory_.random())};
   }
-  return std::nullopt;
+  return move;
 }
 
 bool Balancer::can_take_a_copy(const Inventory& node) const {
-  return !node.node.draining && node.spare() != 0 && answered_[node.node.id] >= kAnswersToTrust;
+  return !node.node.draining && answered_[node.node.id] >= kAnswersToTrust;
 }
 
 // If some home has only one copy that answers, the machine of that copy.
@@ -221,8 +257,8 @@ std::optional<Balancer::Move> Balancer::make_room_beside(const std::string& mach
   }
   for (const Inventory& to : nodes_) {
     for (const Inventory& from : nodes_) {
-      if (!can_take_a_copy(to) || !elsewhere(from)) continue;
-      if (const std::optional<Move> move = choose_copy(from, to)) return move;
+      if (!can_take_a_copy(to) || to.spare() == 0 || !elsewhere(from)) continue;
+      if (const std::optional<Move> move = choose_copy(from, to, true)) return move;
     }
   }
   return std::nullopt;
@@ -231,10 +267,13 @@ std::optional<Balancer::Move> Balancer::make_room_beside(const std::string& mach
 // Making room for a repair comes before balancing, which could use that room up.
 std::optional<Balancer::Move> Balancer::choose_move() {
   const std::optional<std::string> lone = lone_machine();
-  return lone ? make_room_beside(*lone) : even_out();
+  if (lone) return make_room_beside(*lone);
+  if (standbys_.many_are_filling()) return std::nullopt;
+  const std::optional<Move> move = even_out(/*may_seal=*/false);
+  return move ? move : even_out(/*may_seal=*/true);
 }
 
-std::optional<Balancer::Move> Balancer::even_out() {
+std::optional<Balancer::Move> Balancer::even_out(bool may_seal) {
   struct Rank {
     double load;
     const Inventory* node;
@@ -249,10 +288,27 @@ std::optional<Balancer::Move> Balancer::even_out() {
     for (const Rank& to : ranks) {
       if (to.node->node.draining || load(*to.node, 1) > after) break;
       if (!can_take_a_copy(*to.node)) continue;
-      if (const std::optional<Move> move = choose_copy(*from->node, *to.node)) return move;
+      if (const std::optional<Move> move = choose_copy(*from->node, *to.node, may_seal))
+        return move;
     }
   }
   return std::nullopt;
+}
+
+Task<bool> Balancer::carry_out(Move move) {
+  if (homes_.node(move.from.node)->machine == homes_.node(move.to.site.node)->machine) {
+    co_return co_await memory_.repair().move(move.home, move.from, move.to);
+  }
+  std::optional<Route> route = homes_.record(move.home);
+  if (move.to.key.spare()) route = co_await memory_.failover().replace_standby(*route, move.to);
+  if (!route) co_return false;
+  const Site stays = move.from == route->at.primary ? route->at.mirror : route->at.primary;
+  const Standbys::NodeFilter may_take = [this](const Inventory& node) {
+    return can_take_a_copy(node);
+  };
+  const std::optional<Copy> spare =
+      standbys_.choose(nodes_, {0, route->at.standby, stays}, may_take);
+  co_return co_await memory_.failover().move_to_standby(*route, move.from, spare);
 }
 
 // Returns whether it moved anything.
@@ -261,10 +317,10 @@ Task<bool> Balancer::rebalance() {
   for (; moves < kMovesAtOnce; ++moves) {
     const std::optional<Move> move = choose_move();
     if (!move) break;
-    if (const bool moved = co_await memory_.repair().move(move->home, move->from, move->to); !moved)
-      break;
-    record(nodes_, move->to.site, kTaken);
-    record(nodes_, move->from, FenceKey::free());  // As it will be once collected.
+    record(nodes_, move->to.site, Inventory::kTaken);
+    if (const bool moved = co_await carry_out(*move); !moved) break;
+    // It counts as no copy any more, and is no spare before it has been collected.
+    record(nodes_, move->from, FenceKey::standby(0, 0, 0));
     co_await memory_.scheduler().sleep(kPauseBetweenMoves);
   }
   co_return moves != 0;

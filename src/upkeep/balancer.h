@@ -4,52 +4,61 @@
 
 #include <vector>
 
-#include "mirror/memory.h"
+#include "upkeep/standbys.h"
 
 namespace farlist {
 
 class Balancer {
  public:
-  explicit Balancer(Memory& memory) : memory_(memory), homes_(memory.homes()) {}
+  explicit Balancer(Memory& memory) : memory_(memory), homes_(memory.homes()), standbys_(memory) {}
 
-  // Frees the regions that no home uses any more, makes homes while there is room, and moves copies
-  // off nodes that are draining or have more than their share. Returns whether more remains to do.
+  // Frees the regions that no home uses any more, gives homes standbys, moves copies off nodes that
+  // are draining or have more than their share, and makes homes while there is room. Returns
+  // whether more remains to do.
   Task<bool> run_once();
+  // How many homes its last run gave another standby.
+  size_t last_renewals() const { return last_renewals_; }
   // Makes homes for as long as they would all still have two copies after any machine's loss.
-  // With `needs_every_node`, it makes none unless they all answer.
-  Task<bool> grow(bool needs_every_node);
+  // With `needs_every_node`, it makes none unless they all answer. Those that it makes before the
+  // time `standbys_until` have a standby from the start.
+  Task<bool> grow(bool needs_every_node, Nanos standbys_until = 0);
 
  private:
   struct Plan {
     Copy primary;
     Copy mirror;
+    std::optional<Copy> standby;
   };
   struct Move {
     HomeId home;
     Site from;
-    Copy to;
+    Copy to;  // A spare region, or the home's standby.
   };
 
-  std::optional<Plan> plan_home(std::vector<size_t>& primaries);
+  std::optional<Plan> plan_home(std::vector<size_t>& primaries, bool with_standby);
   Task<bool> prepare(Route route, Plan plan);
   Task<> free_uncommitted();
-  Task<bool> make_homes();
+  Task<bool> make_homes(Nanos standbys_until = 0);
+  Task<bool> carry_out(Move move);
   Task<bool> rebalance();
   std::optional<Move> choose_move();
   std::optional<Move> make_room_beside(const std::string& machine);
-  std::optional<Move> even_out();
+  std::optional<Move> even_out(bool may_seal);
   std::optional<std::string> lone_machine() const;
   bool can_take_a_copy(const Inventory& node) const;
-  std::optional<Move> choose_copy(const Inventory& from, const Inventory& to);
+  std::optional<Move> choose_copy(const Inventory& from, const Inventory& to, bool may_seal);
   size_t room_for_homes() const;
 
   Memory& memory_;
   Homes& homes_;
+  Standbys standbys_;
+  size_t last_renewals_ = 0;
   std::vector<Inventory> nodes_;  // Those that answered.
   // The fence keys of regions that were reserved for homes that did not exist, in the last run.
   std::vector<FenceKey> uncommitted_;
   std::vector<FenceKey> revoked_;  // Those of which a region has been taken back.
   std::vector<int> answered_;      // By node: how many inventories in a row.
+  std::vector<Nanos> answered_at_ = std::vector<Nanos>(fabric::kMaxNodes);  // And when last.
 };
 
 }  // namespace farlist

@@ -19,6 +19,12 @@ constexpr Nanos kSweepDuration = 700 * kMillisecond;
 constexpr Nanos kLongestSweep = 4 * kSecond;
 constexpr Nanos kSweepRoundTrips = 200;
 constexpr Nanos kBalancingPeriod = 400 * kMillisecond;
+constexpr Nanos kLongestStandstill = kSecond;
+constexpr size_t kHomesFilledAtOnce = 8;
+// The sweep gives way while at least so many homes wait to be filled or to get a standby.
+constexpr size_t kManyHomes = 32;
+constexpr Nanos kGivingWay = 300 * kMillisecond;
+constexpr int kSignsOfWork = 4;  // Filling regions on one node. A move makes one at most.
 
 }  // namespace
 
@@ -82,6 +88,7 @@ Task<> Janitor::consider() {
   }
   const bool overdue = scheduler_.now() - memory_.homes().era_since() >= takeover_delay();
   if (overdue || (janitor_ && seen->by_stand_in())) co_await advance(*seen);
+  if (janitor_ && !on_duty() && !std::exchange(filling_, true)) scheduler_.spawn(help_filling());
 }
 
 Task<bool> Janitor::tick() {
@@ -107,6 +114,7 @@ void Janitor::take_duty() {
   on_duty_until_ = scheduler_.now() + 2 * std::max(kIdlePeriod, period());
   if (!std::exchange(sweeping_, true)) scheduler_.spawn(keep_sweeping());
   if (!std::exchange(balancing_, true)) scheduler_.spawn(keep_balancing());
+  if (!std::exchange(filling_, true)) scheduler_.spawn(keep_filling());
 }
 
 Task<> Janitor::keep_sweeping() {
@@ -122,11 +130,61 @@ Task<> Janitor::keep_sweeping() {
   sweeping_ = false;
 }
 
+// Filling takes a janitor's whole processor, so those who are off duty help. They look at one node
+// for a sign of work, and only then at all.
+Task<> Janitor::help_filling() {
+  Homes& homes = memory_.homes();
+  std::vector<NodeInfo> nodes(1, homes.nodes()[memory_.random().below(homes.nodes().size())]);
+  const std::vector<Inventory> sample = co_await memory_.regions().inventory(std::move(nodes));
+  const auto fills = [](FenceKey key) { return key.stage() == Stage::kFilling; };
+  if (sample.empty() || std::ranges::count_if(sample[0].keys, fills) < kSignsOfWork) {
+    filling_ = false;
+    co_return;
+  }
+  co_await memory_.regions().inventory(homes.nodes());
+  co_await keep_filling();
+}
+
+// Each advance of the era asks after every home, and so finds those that have failed over.
+Task<> Janitor::keep_filling() {
+  const Homes& homes = memory_.homes();
+  std::vector<HomeId> due;
+  for (size_t home = 0; home < homes.count(); ++home) {
+    if (homes.route(home).filling()) due.push_back(home);
+  }
+  Group group(scheduler_);
+  for (size_t i = 0; i < kHomesFilledAtOnce; ++i) group.spawn(fill_some(due));
+  co_await group.join();
+  filling_ = false;
+}
+
+Task<> Janitor::fill_some(std::vector<HomeId>& due) {
+  while (!due.empty()) {
+    if (due.size() >= kManyHomes) sweep_.give_way_until(scheduler_.now() + kGivingWay);
+    // In random order, so that two janitors seldom fill the same home.
+    std::swap(due.back(), due[memory_.random().below(due.size())]);
+    const HomeId home = due.back();
+    due.pop_back();
+    co_await memory_.failover().complete(home);
+  }
+}
+
+// Usually each advance of the era finds the homes that need repair. If the era's own home is out of
+// service, the others must not wait for it.
+void Janitor::look_at_every_home() {
+  for (size_t home = 0; home < memory_.homes().count(); ++home) {
+    if (!memory_.homes().lost(home)) memory_.repair().start(home);
+  }
+}
+
 Task<> Janitor::keep_balancing() {
   do {
     co_await scheduler_.sleep(kBalancingPeriod);
+    if (scheduler_.now() - memory_.homes().era_since() > kLongestStandstill) look_at_every_home();
     for (bool more = true; more;) {
       more = co_await balancer_.run_once();
+      if (balancer_.last_renewals() >= kManyHomes)
+        sweep_.give_way_until(scheduler_.now() + kGivingWay);
       more &= scheduler_.now() < on_duty_until_;
     }
   } while (scheduler_.now() < on_duty_until_);

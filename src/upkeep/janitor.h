@@ -1,7 +1,7 @@
-// The *upkeep* of a cluster: advancing the era, sweeping, and balancing the homes. Every client
-// runs this loop, and the one that advanced the era last is *on duty* and does the work. There is
-// no election. A client takes over when the era has stood still for too long, janitors do so sooner
-// than other clients, and two on duty at once do no harm.
+// The *upkeep* of a cluster: advancing the era, sweeping, and filling and balancing the homes.
+// Every client runs this loop, and the one that advanced the era last is *on duty* and does the
+// work. There is no election. A client takes over when the era has stood still for too long,
+// janitors do so sooner than other clients, and two on duty at once do no harm.
 #pragma once
 
 #include "upkeep/balancer.h"
@@ -22,7 +22,10 @@ class Janitor {
   // Never ends.
   Task<> run();
   // Makes this client a janitor.
-  void volunteer() { janitor_ = true; }
+  void volunteer() {
+    janitor_ = true;
+    memory_.batcher().rtt().never_be_hasty();
+  }
   // Advances the era now, however young it is.
   Task<bool> tick();
 
@@ -35,7 +38,11 @@ class Janitor {
   Task<> consider();
   Task<bool> advance(EraWord seen);
   Task<> keep_sweeping();
+  void look_at_every_home();
   Task<> keep_balancing();
+  Task<> help_filling();
+  Task<> keep_filling();
+  Task<> fill_some(std::vector<HomeId>& due);
 
   Memory& memory_;
   Scheduler& scheduler_;
@@ -49,6 +56,7 @@ class Janitor {
   Nanos on_duty_until_ = 0;
   bool sweeping_ = false;
   bool balancing_ = false;
+  bool filling_ = false;
 };
 
 }  // namespace farlist

@@ -24,7 +24,9 @@ Task<> Sweep::pass(Nanos duration) {
     const HomeState& state = homes_[home];
     const bool has_work =
         eras_.last_change(home) >= state.clean_below || state.live_pages > most_pages_kept();
-    if (has_work && memory_.homes().writable(home)) due.push_back(home);
+    // A visit would copy a filling home line by line.
+    const bool ready = memory_.homes().writable(home) && !memory_.homes().route(home).filling();
+    if (has_work && ready) due.push_back(home);
   }
   if (due.empty()) co_return;
   const size_t workers = std::min(kMostWorkers, 1 + due.size() / kHomesForAWorker);
@@ -39,6 +41,9 @@ Task<> Sweep::work_on(std::vector<HomeId>& due, Nanos pause) {
   while (!due.empty()) {
     const HomeId home = due.back();
     due.pop_back();
+    while (scheduler.now() < gives_way_until_ && !slots_.low_on_slots()) {
+      co_await scheduler.sleep(gives_way_until_ - scheduler.now());
+    }
     const Nanos began = scheduler.now();
     co_await visit(home);
     co_await scheduler.sleep(began + pause - scheduler.now());

@@ -30,6 +30,8 @@ class Sweep {
   // Visits every home that has changed since it was last found clean, or has pages to give
   // back, spread over about `duration`.
   Task<> pass(Nanos duration);
+  // Leaves the client's time to more urgent work for a while, unless memory is short.
+  void give_way_until(Nanos time) { gives_way_until_ = time; }
 
  private:
   struct HomeState {
@@ -67,6 +69,7 @@ class Sweep {
   Lifter& lifter_;
   std::vector<HomeState> homes_;
   size_t live_pages_ = 0;  // The sum of the homes' figures.
+  Nanos gives_way_until_ = 0;
 };
 
 }  // namespace farlist

@@ -18,13 +18,28 @@ TEST(FenceKey, NodeThatHasJustStartedIsSpare) {
 
 TEST(FenceKey, EitherOpenKeyTellsThePlacement) {
   constexpr Placement kLargest{
-      (1 << 23) - 1, {fabric::kMaxNodes - 1, fabric::kMaxRegions - 1}, {0, 0}};
+      (1 << 22) - 1, {fabric::kMaxNodes - 1, fabric::kMaxRegions - 1}, {0, 0}};
   for (const Placement& at : {kAt, kLargest, Placement{2, {5, 6}}}) {
     const FenceKey key = FenceKey::primary(kMaxHomes - 1, at);
     EXPECT_EQ(key.home(), kMaxHomes - 1);
     EXPECT_EQ(key.placement(at.primary), at);
     EXPECT_EQ(FenceKey::mirror(0, at).placement(at.mirror), at);
   }
+}
+
+TEST(FenceKey, OpenKeyTellsTheStageAndASealRemembersAFillingPartner) {
+  const Route record{9, {7, {1, 2}, {3, 4}, 5, {6, 7}}};
+  for (const Route& route : {record, record.staying(), record.failed_over(record.at.primary)}) {
+    for (const Copy& copy : {route.primary(), route.mirror()}) {
+      EXPECT_EQ(Route::of(copy)->serial(), route.serial());
+      EXPECT_EQ(Route::of(copy)->primary().key, route.primary().key);
+      EXPECT_EQ(copy.key.as_sealed() == FenceKey::sealed(9, 7), !route.filling());
+      EXPECT_EQ(copy.key.as_sealed().as_sealed(), copy.key.as_sealed());
+    }
+  }
+  const FenceKey taken = record.failed_over(record.at.mirror).primary().key;
+  EXPECT_EQ(taken.as_sealed().partner(), record.at.mirror);
+  EXPECT_FALSE(record.standby().key.is_copy_of(9, 7));
 }
 
 TEST(FenceKey, OtherKeysTellNone) {

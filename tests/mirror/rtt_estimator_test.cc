@@ -45,6 +45,18 @@ TEST_F(RttEstimatorTest, FalseSuspicionDoublesTheTimeout) {
   EXPECT_EQ(rtt_.timeout(), 2 * before);
 }
 
+TEST_F(RttEstimatorTest, OnlyManyQuickRepliesShortenTheTimeoutBelowThePatience) {
+  hear(10 * kMicrosecond);
+  EXPECT_EQ(rtt_.timeout(), rtt_.patience());
+  for (const Nanos until = now_ + kSecond; now_ < until; now_ += 10 * kMicrosecond) {
+    rtt_.replied(10 * kMicrosecond);
+    rtt_.age(now_);
+  }
+  EXPECT_LT(rtt_.timeout(), rtt_.patience());
+  rtt_.never_be_hasty();
+  EXPECT_EQ(rtt_.timeout(), rtt_.patience());
+}
+
 TEST_F(RttEstimatorTest, NoMeasurementMakesTheTimeoutUseless) {
   hear(0);
   EXPECT_GT(rtt_.round_trip(), 0);

@@ -338,6 +338,8 @@ class Faults:
 
         self.loss_ns = time.monotonic_ns()
         wait_until(lose_two, "`status` owns up to a loss")
+        # The homes that lost one copy and their standby wait for an operator.
+        self.cluster.farlist("accept", "--loss")
 
     # The directory.
 

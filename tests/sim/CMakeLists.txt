@@ -41,5 +41,5 @@ farlist_test(story_test
   SOURCES crash_test.cc era_test.cc bootstrap_test.cc hot_spot_test.cc index_pages_test.cc
           fan_test.cc mirror_test.cc paver_test.cc repair_test.cc
           search_test.cc shortcut_test.cc simulator_test.cc slow_link_test.cc story.cc
-          sweep_test.cc upkeep_test.cc
+          standby_test.cc sweep_test.cc upkeep_test.cc
   LIBRARIES sim floor_workload)

@@ -23,6 +23,7 @@ struct Access {
   bool writes() const { return verb.kind() == fabric::Verb::kWrite; }
   bool is_cas() const { return verb.kind() == fabric::Verb::kCas; }
   uint32_t offset() const { return verb.offset(); }
+  bool fills() const { return is_cas() && expected == kBlank; }
   bool on_mirror() const { return key.state() == FenceKey::kMirror; }
   bool on_primary() const { return key.state() == FenceKey::kPrimary; }
   bool changes_check() const { return !reads() && offset() <= header::kMinEra; }

@@ -142,6 +142,9 @@ class Auditor {
     const Placement at = world_.route(home).at;
     if (at.lost()) return;
     if (!world_.sound(home)) return note(audit_.litter, "home {} lacks a copy", home);
+    if (!world_.safe(home) || world_.route(home).stage != Stage::kRecorded) {
+      note(audit_.litter, "home {} awaits its renewal", home);
+    }
     audit_.usable_slots += range_.size();
     for (uint32_t index = range_.first; index < range_.end; ++index) {
       const Slot slot = world_.slot(at.primary, Pointer(home, index, 0));
@@ -186,8 +189,8 @@ class Auditor {
   void inspect(const Node& node) {
     for (RegionId region = 0; node.info.draining && region < node.info.regions; ++region) {
       const Site site{node.info.id, region};
-      const Placement at = world_.route(node.key(region).home()).at;
-      if (site == at.primary || site == at.mirror) {
+      const Placement at = world_.record(node.key(region).home()).at;
+      if (site == at.primary || site == at.mirror || site == at.standby) {
         note(audit_.litter, "node {} is not drained", node.info.id);
       }
     }

@@ -12,7 +12,7 @@ FanMonitor::FanMonitor(World& world) : world_(world) {
 void FanMonitor::on_effect(const Effect& effect) {
   const Access& access = effect.access;
   if (!access.in_fan(world_.geometry())) return;
-  if (access.key != world_.route(access.key.home()).mirror().key) return;
+  if (!access.on_mirror() || !world_.is_current(effect)) return;
   if (access.fan_word() == Slot::kClaimWord) return on_claim(effect);
   if (access.fan_word() == Slot::kOwnerWord && Owner(access.desired).linked()) {
     return on_linked_bit(effect);

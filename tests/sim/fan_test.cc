@@ -347,7 +347,7 @@ TEST(Fans, M2_StonesThatWereReadInAnOlderEpochAreNotFinished) {
   const Pointer stone = story.stone(5);
   story.lose_and_mend(story.placement(stone).mirror);
 
-  FanStory::engine(reader).memory().homes().learn(stone.home(), story.placement(stone));
+  FanStory::engine(reader).memory().homes().learn({stone.home(), story.placement(stone)});
   reader.process().resume();
   EXPECT_EQ(story.finish(walked)->size(), 1U);
   EXPECT_EQ(story.on_primary(stone).link, story.on_mirror(stone).link);

@@ -97,7 +97,7 @@ TEST(Mirror, M2_ValueThatWasReadInAnOlderEpochIsNotFinished) {
   story.lose_and_mend(story.placement(pred).mirror);
 
   // As another of its calls might tell it.
-  reader.process().engine().memory().homes().learn(pred.home(), story.placement(pred));
+  reader.process().engine().memory().homes().learn({pred.home(), story.placement(pred)});
   reader.process().resume();
   EXPECT_EQ(story.finish(walked)->size(), 3U);
   story.lose_and_mend(story.placement(pred).mirror);

@@ -1,5 +1,7 @@
 #include "sim/monitor.h"
 
+#include <set>
+
 namespace farlist::sim {
 namespace {
 
@@ -13,15 +15,18 @@ std::string show(Claim claim) {
 }
 
 std::string show(FenceKey key) {
-  constexpr std::array kStates{"pristine", "free", "reserved", "primary", "mirror", "sealed"};
-  return fmt::format("{} h{}e{}", kStates.at(key.state()), key.home(), key.epoch());
+  constexpr std::array kStates{"pristine", "free",   "reserved", "standby",
+                               "primary",  "mirror", "sealed"};
+  constexpr std::array kStages{"", " staying", " filling"};
+  return fmt::format("{} h{}e{}{}", kStates.at(key.state()), key.home(), key.epoch(),
+                     kStages.at(static_cast<size_t>(key.stage())));
 }
 
 // Empty for what would only clutter a trace.
 std::string show_change(const Access& access, const Geometry& geometry) {
   const uint64_t value = access.desired;
   if (access.offset() == header::kFenceKey) return "key " + show(FenceKey(value));
-  if (access.key.state() == FenceKey::kReserved) return {};  // A repair's copying.
+  if (access.key.state() == FenceKey::kReserved || access.fills()) return {};  // Copying.
   if (access.offset() == header::kMinEra && access.on_mirror()) {
     return fmt::format("minimum era {}", value);
   }
@@ -63,7 +68,8 @@ Monitor::Monitor(World& world) : world_(world), tally_(world.tally()) {
 void Monitor::on_effect(const Effect& effect) {
   const Access& access = effect.access;
   if (world_.timeline().traced()) trace(effect);
-  const bool current = access.key == world_.route(access.key.home()).primary().key;
+  if (access.fills()) return;
+  const bool current = access.on_primary() && world_.is_current(effect);
   if (current && access.writes()) check_writer(effect);
   if (!access.is_cas()) return;
   if (access.offset() == header::kFenceKey) return on_key(effect);
@@ -87,7 +93,7 @@ void Monitor::check_writer(const Effect& effect) {
   if (access.offset() % (is_slot ? Geometry::kSlotBytes : Geometry::kPageBytes) != 0) return;
   const std::span<const uint64_t> words = world_.words({effect.node, access.region});
   const Claim claim(words[access.offset() / kWordBytes + Slot::kClaimWord]);
-  if (!Owner(access.desired).written_under(claim)) {
+  if (claim.word() != kBlank && !Owner(access.desired).written_under(claim)) {
     world_.timeline().fail("p{} wrote to a block that has been reused", effect.process);
   }
 }
@@ -115,9 +121,10 @@ void Monitor::on_link(const Effect& effect) {
   const Access& access = effect.access;
   if (Link(access.expected).marked()) world_.timeline().fail("a marked link changed");
   // Readers follow the mirror's link, which may change after the primary's.
-  if (access.key == world_.route(access.key.home()).mirror().key) {
+  if (world_.is_current(effect)) {
     reachable_in_[Link(access.expected).target().block()] = era_;
   }
+  tally_[Rare::kCopyOnAccess] += static_cast<uint64_t>(access.key.stage() == Stage::kFilling);
   const Link link(access.desired);
   tally_[Rare::kVersionWrap] += static_cast<uint64_t>(link.version() == 0);
   tally_[Rare::kBump] += static_cast<uint64_t>(access.desired == next_version(access.expected));
@@ -145,21 +152,31 @@ void Monitor::on_claim(const Access& access) {
 
 void Monitor::on_key(const Effect& effect) {
   const FenceKey key(effect.access.desired);
-  if (key.state() == FenceKey::kSealed) sealers_.emplace(key.word(), effect.process);
+  if (key.state() == FenceKey::kSealed) {
+    sealers_.emplace(FenceKey::sealed(key.home(), key.epoch()).word(), effect.process);
+  }
+  if (key.state() == FenceKey::kMirror && key.stage() == Stage::kFilling) ++tally_[Rare::kFailover];
   if (key.state() == FenceKey::kFree) ++tally_[Rare::kCollection];
 }
 
 void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) {
   const Placement before = world_.route(home).at;
-  world_.timeline().trace("p{} advances h{} to e{}: {} and {}", process, home, next.epoch,
-                          show(next.primary), show(next.mirror));
-  if (next.mirror.exists() &&
-      world_.node(next.primary).machine == world_.node(next.mirror).machine) {
-    return world_.timeline().fail("both copies of home {} are on one machine", home);
+  world_.timeline().trace("p{} advances h{} to e{}: {} and {}, standby {}", process, home,
+                          next.epoch, show(next.primary), show(next.mirror), show(next.standby));
+  std::set<size_t> machines;
+  for (const Site site : {next.primary, next.mirror, next.standby}) {
+    if (!site.exists() || machines.insert(world_.node(site).machine).second) continue;
+    return world_.timeline().fail("two regions of home {} are on one machine", home);
   }
   if (before.lost()) return world_.timeline().fail("home {} came back from being lost", home);
   const auto sealer = sealers_.find(FenceKey::sealed(home, before.epoch).word());
-  if (sealer != sealers_.end() && sealer->second != process) ++tally_[Rare::kTakeover];
+  const bool sealed = sealer != sealers_.end();
+  if (sealed && sealer->second != process) ++tally_[Rare::kTakeover];
+  const Placement record = world_.record(home).at;
+  const Site standby = record.standby;
+  const bool same_pair = next.primary == before.primary && next.mirror == before.mirror;
+  const bool merged = standby.exists() && !same_pair && next.mirror == standby && sealed;
+  tally_[Rare::kMergedStandby] += static_cast<uint64_t>(merged);
 
   if (before.epoch == 0) {
     tally_[Rare::kGrowth] += static_cast<uint64_t>(process != 0);
@@ -167,35 +184,45 @@ void Monitor::on_advance(ProcessId process, HomeId home, const Placement& next) 
     check_loss(home);
   } else if (!next.mirror.exists()) {
     ++tally_[Rare::kAlone];
-    const Site dropped = next.primary == before.primary ? before.mirror : before.primary;
-    if (!holds(dropped, home)) return;
-    gave_up_a_copy_ = true;
-    if (world_.node(dropped).was_frozen) return;
-    world_.timeline().fail("home {} dropped its copy on a healthy node", home);
+    for (const Site dropped : {before.primary, before.mirror}) {
+      if (dropped == next.primary || !holds(dropped, home)) continue;
+      gave_up_a_copy_ = true;
+      // A standby whose merge has begun is of no use without the copy that it replaced.
+      const Site replaced = before.mirror == record.primary ? record.mirror : record.primary;
+      const bool useless = dropped == standby &&
+                           (!holds(replaced, home) || world_.node(replaced).was_frozen) &&
+                           world_.node(dropped).key(dropped.region).state() == FenceKey::kSealed;
+      if (world_.node(dropped).was_frozen || useless) continue;
+      world_.timeline().fail("home {} dropped its copy on a healthy node", home);
+    }
+  } else if (same_pair) {
+    ++tally_[sealed ? Rare::kNullRepair : Rare::kRenewal];
   } else {
-    const bool same_pair = next.primary == before.primary && next.mirror == before.mirror;
-    ++tally_[same_pair ? Rare::kNullRepair : Rare::kRemirror];
+    ++tally_[Rare::kRemirror];
   }
 }
 
+// A standby that is not full is no copy without the one that it replaced.
 void Monitor::check_loss(HomeId home) {
-  const Placement at = world_.route(home).at;
-  if (holds(at.primary, home) || holds(at.mirror, home)) {
+  const Route route = world_.route(home);
+  const Placement record = world_.record(home).at;
+  const bool has_older = holds(record.primary, home) || holds(record.mirror, home);
+  if (holds(route.at.mirror, home) || (holds(route.at.primary, home) && has_older)) {
     world_.timeline().fail("home {} was declared lost though it has a copy", home);
   } else if (world_.deaths() < (gave_up_a_copy_ ? 1 : 2)) {
     world_.timeline().fail("home {} did not survive {} deaths", home, world_.deaths());
   }
 }
 
-// Whether the site that the directory names has the home's memory, opened or not.
+// Whether a site that the directory names has the home's memory, opened or not.
 bool Monitor::holds(Site site, HomeId home) {
   if (!site.exists()) return false;
-  const Placement at = world_.route(home).at;
+  const Placement at = world_.record(home).at;
   const FenceKey key = world_.node(site).key(site.region);
   if (key.state() == FenceKey::kReserved) {
     return key == FenceKey::reserved(home, at.epoch, at.nonce);
   }
-  return !key.spare() && key.home() == home;
+  return key.state() >= FenceKey::kPrimary && key.home() == home;
 }
 
 void Monitor::trace(const Effect& effect) {

@@ -85,6 +85,7 @@ Plan Plan::draw(Dice& dice) {
   plan.drains = plan.shape.machines > 2 ? perhaps(24, 1, 1) : 0;
   plan.scribbles = plan.shape.pages_per_home != 0 ? perhaps(2, 1, 32) : 0;
   plan.reckless = dice.one_in(4);
+  plan.shape.standbys = !dice.one_in(4);
   plan.last_machine = plan.shape.machines == 2 && dice.one_in(2);
   if (dice.one_in(kRushOdds)) make_a_rush(plan, dice);
   return plan;

@@ -35,8 +35,22 @@ Caller& new_hasty_client(Story& story, int64_t clock_percent) {
   return client;
 }
 
+// Undoes what a client on duty has done meanwhile, so that only the slow path is left.
+void drop_standbys(Story& story) {
+  Memory& memory = story.janitor().process().engine().memory();
+  for (HomeId home = 0; home < story.world().homes(); ++home) {
+    const Route record = story.world().record(home);
+    story.run(story.janitor(), memory.failover().replace_standby(record, std::nullopt));
+  }
+  for (Inventory& node :
+       story.run(story.janitor(), memory.regions().inventory(memory.homes().nodes()))) {
+    story.run(story.janitor(), memory.regions().collect(node));
+  }
+}
+
 // A copy of the head freezes. `hasty` notices first, and keeps trying a repair it cannot finish.
 void expect_repair_in_spite_of(Story& story, Caller& hasty) {
+  drop_standbys(story);
   Caller& slow = story.new_client({.latency = 10 * kMillisecond});
   const Site primary = story.placement(head_of(story.list())).primary;
   story.world().set_state(story.machine(primary), Node::kFrozen);

@@ -88,7 +88,7 @@ void Saboteur::later(Nanos delay, std::function<void()> deed) {
 
 void Saboteur::kill_machine() {
   for (HomeId home = 0; home < world_.homes() && world_.deaths() != 0 && !plan_.reckless; ++home) {
-    if (!world_.sound(home)) return later(a_while(), [this] { kill_machine(); });
+    if (!world_.safe(home)) return later(a_while(), [this] { kill_machine(); });
   }
   const size_t machine = dice_.below(world_.machines());
   world_.set_state(machine, Node::kDead);

@@ -35,6 +35,9 @@ class Edit(NamedTuple):
         return edited
 
 
+FAILOVER = "src/mirror/failover.cc"
+FILLER = "src/mirror/filler.cc"
+REPAIR = "src/mirror/repair.cc"
 VERSIONED = "src/mirror/versioned.cc"
 LIFTER = "src/list/lifter.cc"
 PAVER = "src/list/paver.cc"
@@ -62,13 +65,8 @@ SAFEGUARDS = {
     "sweep-waits-for-the-safe-era": [Edit("src/upkeep/sweep.cc", "block.claim.era() >= safe_era ||", "")],
     "sweep-settles": [Edit("src/upkeep/sweep.cc", "co_await list_.find_settled(attempt, at);", "")],
     "seal": [
-        Edit("src/mirror/repair.cc", "if (const bool sealed = co_await seal(route, survivor); !sealed) co_return false;", ""),
-        Edit("src/mirror/repair.cc", "survivor.key = FenceKey::sealed(route.home, route.at.epoch);", ""),
-        Edit(
-            "src/mirror/repair.cc",
-            "!filled) break;",
-            "!filled) break; if (const bool sealed = co_await seal(route, survivor); !sealed) break;",
-        ),
+        Edit(REPAIR, "if (const bool sealed = co_await seal(survivor); !sealed) co_return false; survivor.key = survivor.key.as_sealed();", ""),
+        Edit(REPAIR, "!copied) break;", "!copied) break; if (const bool sealed = co_await seal(survivor); !sealed) break;"),
     ],
     "probe": [Edit("src/mirror/round.cc", "std::exchange(probed_, home) != home", "false")],
     "nonce": [Edit("src/mirror/fence_key.h", "{kReserved, home, epoch, nonce}", "{kReserved, home, epoch, 0 * nonce}")],
@@ -98,7 +96,7 @@ STORIES = {
         Edit("src/slots/link.h", "MarkBits::put(mark)", "MarkBits::put(mark != kUnmarked)")
     ],
     "Mirror.V5_CancelLearnsOfItsWinFromAReplyThatComesLate": [Edit(VERSIONED, "if (anonymous)", "if (false)")],
-    "Mirror.V5_CancelForgetsAWinThatDiedWithTheMirror": [Edit(VERSIONED, "now.epoch == at.epoch || mirror_survived", "true")],
+    "Mirror.V5_CancelForgetsAWinThatDiedWithTheMirror": [Edit(VERSIONED, "won_primary || mirror_survived", "true")],
     "Mirror.V6_HintedSlotIsNotDecidedByTheLinkOfAnotherUse": [Edit("src/index/index.cc", "slot.witnessed() &&", "")],
     "Mirror.V7_LastCopyTakesNoCas": [Edit(VERSIONED, "else if (sending.left)", "else")],
     "Eras.E4_SweepFreesNoSlotThatAFailoverCouldStillLink": [
@@ -116,7 +114,7 @@ STORIES = {
         Edit("src/mirror/repair.cc", "directory_failed_ = !route;", "")
     ],
     "Repair.R5_LoneSurvivorThatWasSealedInVainServesReadsAgain": [
-        Edit("src/mirror/repair.cc", "found.survivor().state == Finding::kSealed ||", "")
+        Edit("src/mirror/repair.cc", "survivor.sealed() ||", "")
     ],
     "Repair.R6_ClientCutOffFromOneOfTwoMachinesCostsNoMirror": [
         Edit("src/mirror/repair.cc", "!gone && !RollCall::is_absent(*homes_.node(other))", "gone && !gone")
@@ -128,6 +126,63 @@ STORIES = {
     "Repair.R5_WaitingForASilentNodeIsNotTakenForASlowNetwork": [
         Edit("src/mirror/batcher.cc", "timely = false;", "")
     ],
+    "Standby.B1_OnlyOneOfTwoRivalSuspicionsIsActedOn": [Edit(FAILOVER, "if (taken)", "if (taken || true)")],
+    "Standby.B2_FailoverOfAClientThatPausedIsCompleted": [
+        Edit("src/mirror/regions.cc", "co_return done_already;", "co_return done_already && false;")
+    ],
+    "Standby.B2_HalfDoneStayIsCompleted": [Edit(FAILOVER, "other.copy.key != as_recorded.key", "as_recorded.site.exists()")],
+    "Standby.B2_HalfDoneOpeningIsCompleted": [
+        Edit(FAILOVER, "other.copy.key.is_copy_of(route.home, route.at.epoch - 1)", "false")
+    ],
+    "Standby.B3_RestartedStandbyIsNotTaken": [
+        Edit(
+            FAILOVER,
+            "if (taken)",
+            "const Copy empty{route.at.standby}; const bool also = co_await regions_.rekey(empty, next.primary().key); if (taken || also)",
+        )
+    ],
+    "Standby.B3_StandbyIsOnAThirdMachine": [
+        Edit("src/upkeep/standbys.cc", "machine == primary->machine || machine == mirror->machine", "machine.empty()")
+    ],
+    "Standby.B4_WhatAReaderSawOutlivesTheCopyThatWasKept": [
+        Edit(FILLER, "if (line != lines.back())", "if (verb.operand_bytes() != 0)"),
+        Edit("src/mirror/round.h", "add_reads(on_primary(route, {blocks.data(), kWitnesses})", "add_reads(batch_.add(route.filling() ? route.mirror() : route.primary(), era(), {blocks.data(), kWitnesses})"),
+    ],
+    "Standby.B5_LateCopyByAClientUndoesNothing": [
+        Edit(FILLER, "chain.cas(lines[i] * sizeof(Line) + word * kWordBytes, kBlank,", "chain.write(lines[i] * sizeof(Line) + word * kWordBytes,")
+    ],
+    "Standby.B5_LateCopyByAJanitorUndoesNothing": [Edit(FILLER, ".cas_each(from * kWordBytes, kBlank,", ".write(from * kWordBytes,")],
+    "Standby.B5_ValueThatLooksBlankIsNotOverwritten": [Edit(FILLER, "if (touched.stores_blank)", "if (false)")],
+    "Standby.B6_FillingHomeKeepsItsMinimumEra": [Edit(FILLER, "kBlank, wanted[i][word]", "kBlank, lines[i] == 0 ? 0 : wanted[i][word]")],
+    "Standby.B7_SlowPathShutsOutALateFailover": [Edit(REPAIR, "co_return co_await seal(found.standby.copy);", "co_return true;")],
+    "Standby.B7_SealedMoveShutsOutALateFailover": [Edit(REPAIR, "if (route->at.standby.exists())", "if (false)")],
+    "Standby.B7_CopyThatJoinedTheStandbyIsTheNewer": [
+        Edit("src/mirror/regions.h", "&& (mirror.failed_over() || !primary.failed_over())", "")
+    ],
+    "Standby.B7_FalseSuspicionAndThenACrashLoseNothing": [
+        Edit(REPAIR, "found.standby.failed_over() && found.standby.copy.key.partner() != survivor.copy.site", "false")
+    ],
+    "Standby.B8_FailoverThatOvertakesARenewalIsNotUndone": [Edit(FAILOVER, "stayed != 2", "false")],
+    "Standby.B9_HomeIsNotRenewedBeforeItIsFull": [Edit(FAILOVER, "if (!full)", "if (!full && false)")],
+    "Standby.B9_DroppedCopyIsKeptUntilTheStandbyIsFull": [
+        Edit("src/mirror/regions.cc", "known = homes_.record(home).at;", "known = homes_.route(home).at;")
+    ],
+    "Standby.B10_StaleCopyDoesNotServeThoughTheOthersComeBackEmpty": [
+        Edit(REPAIR, "|| found.standby.holds()) co_return true;", "|| found.standby.holds() || found.standby.state == Finding::kForeign) co_return true;")
+    ],
+    "Standby.B10_OperatorCannotAcceptACopyWhileTheOthersMayServe": [
+        Edit(REPAIR, "if (const bool unproven = co_await is_unproven(found); !unproven) co_return false;", "")
+    ],
+    "Standby.B10_StandbyThatIsGoneIsGivenUpPromptly": [
+        Edit("src/upkeep/standbys.cc", "memory_.batcher().long_suspected(standby.site.node)", "false")
+    ],
+    "Standby.HomesAreRepairedWhileTheErasHomeIsUnproven": [Edit("src/upkeep/janitor.cc", "> kLongestStandstill", "> 1000 * kLongestStandstill")],
+    "StandbyHints.H4_PageThatADroppedCopyLacksCostsNoIndex": [Edit("src/index/tree.cc", "round.confirm_hints(page.self.home());", "")],
+    "Upkeep.HomeThatNeverOpensDoesNotHoldUpTheSweep": [Edit("src/slots/eras.cc", "if (served)", "if (served || true)")],
+    "Upkeep.EraWordThatTakesOverCountsEvenHomesThatDoNotAnswer": [
+        Edit("src/slots/eras.cc", "seen.word == 0 ? homes_.count() : seen.homes()", "seen.homes()")
+    ],
+    "Upkeep.MachineThatStaysAwayDoesNotLimitGrowth": [Edit("src/upkeep/balancer.cc", "when != 0 &&", "false &&")],
     "Search.MassCancelRetiresOnlyTheRunsThatItHasUnlinked": [
         Edit("src/list/unlinker.cc", "follows ? runs.back() : runs.emplace_back()", "runs.empty() ? runs.emplace_back() : runs.back()")
     ],
@@ -180,10 +235,10 @@ STORIES = {
         Edit("src/upkeep/balancer.cc", "co_await free_uncommitted();", "")
     ],
     "Upkeep.RoomIsMadeEvenIfThatFillsANodeUnevenly": [
-        Edit("src/upkeep/balancer.cc", "make_room_beside(*lone)", "even_out()")
+        Edit("src/upkeep/balancer.cc", "make_room_beside(*lone)", "even_out(true)")
     ],
     "Upkeep.TwoMachinesAreNotFilledWhileASmallerThirdIsAway": [
-        Edit("src/upkeep/balancer.cc", "room_on(homes_.nodes())", "kMaxHomes")
+        Edit("src/upkeep/balancer.cc", "room_on(expected)", "kMaxHomes")
     ],
     "Upkeep.SlowMakerKeepsBothRegionsWhileNobodyNeedsOne": [
         Edit("src/upkeep/balancer.cc", "!lone_machine() &&", "false &&")

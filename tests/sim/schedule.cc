@@ -64,14 +64,37 @@ class Schedule {
     }
     market_.close();
     saboteur_.relent();
+    if (world_.deaths() > 1) hire_an_operator();
     return !timeline_.stopped();
+  }
+
+  // Only after two deaths can a home be unproven. This operator knows which copies are current.
+  void hire_an_operator() {
+    Process& process = world_.add_process({.latency = plan_.latency});
+    process.spawn(decide_all(process));
+  }
+
+  Task<> decide_all(Process& process) {
+    Memory& memory = process.engine().memory();
+    for (;;) {
+      co_await memory.scheduler().sleep(kAuditPeriod);
+      for (HomeId home = 0; home < world_.homes(); ++home) {
+        if (world_.sound(home) || !world_.record(home).at.standby.exists()) continue;
+        if (home >= memory.homes().count()) co_await memory.homes().reload();
+        const bool stale = world_.route(home).filling();
+        const Repair::Verdict verdict =
+            stale ? Repair::Verdict::kLost : Repair::Verdict::kKeepLastCopy;
+        const bool ended = co_await memory.repair().decide_unproven(home, verdict);
+        world_.tally()[Rare::kUnproven] += static_cast<uint64_t>(ended);
+      }
+    }
   }
 
   // Whatever the trouble left half done stays so, since nothing can be written.
   bool read_the_last_machine() {
     if (!plan_.last_machine || world_.machines() != 2) return true;
     for (HomeId home = 0; home < world_.homes(); ++home) {
-      if (!world_.sound(home)) return true;
+      if (!world_.safe(home)) return true;
     }
     ++world_.tally()[Rare::kLastMachine];
     world_.set_state(0, Node::kDead);

@@ -204,7 +204,7 @@ void Story::lose_and_mend(Site site) {
   for (HomeId home = 0; home < world_.homes(); ++home) {
     mender.engine().memory().repair().start(home);
     world_.timeline().wake(mender, 0);
-    run_until([&] { return world_.sound(home); });
+    run_until([&] { return world_.safe(home); });
   }
   mender.crash();
 }

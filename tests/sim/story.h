@@ -103,7 +103,7 @@ class Story {
   // Where the first entries are.
   Pointer slot_of(int64_t price) const { return slots_.at(price); }
   Root root();
-  Placement placement(Pointer slot) const { return world_.route(slot.home()).at; }
+  Placement placement(Pointer slot) { return world_.route(slot.home()).at; }
   Slot on_primary(Pointer slot) { return world_.slot(placement(slot).primary, slot); }
   // Changes a word on both copies, to save a test the long way there.
   void forge(Address address, uint64_t word);

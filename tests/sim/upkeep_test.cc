@@ -120,6 +120,18 @@ TEST(Upkeep, TwoMachinesAreNotFilledWhileASmallerThirdIsAway) {
   EXPECT_EQ(world.homes(), homes);
 }
 
+TEST(Upkeep, MachineThatStaysAwayDoesNotLimitGrowth) {
+  Story story({10});
+  World& world = story.world();
+  const size_t homes = world.homes();
+  world.set_state(2, Node::kFrozen);
+  world.add_node(0);
+  world.add_node(1);
+  new_janitor(story);
+  world.timeline().run_for(50 * kSecond);
+  story.run_until([&] { return world.homes() > homes; });
+}
+
 TEST(Upkeep, RegionsReservedForHomesThatWereNeverMadeComeBack) {
   Story story({10});
   uint32_t nonce = 0;
@@ -149,6 +161,44 @@ TEST(Upkeep, SlowMakersHomeIsNotBornLost) {
   world.add_node(world.machines());
   story.await_tidiness();
   EXPECT_FALSE(world.anything_lost());
+}
+
+TEST(Upkeep, HomeThatNeverOpensDoesNotHoldUpTheSweep) {
+  Story story({10});
+  World& world = story.world();
+  Node& away = world.add_node(world.machines());
+  // A janitor has taken the primary's region back, and the mirror's machine stays away.
+  const Placement at{1, spare_on(world.network().nodes()[0]), spare_on(away)};
+  world.words(at.mirror)[0] = FenceKey::reserved(world.homes(), at.epoch, at.nonce).word();
+  world.set_state(away.machine, Node::kFrozen);
+  register_next_home(story, at);
+
+  Caller& trader = story.new_puppet();
+  story.crash_before(trader, story.link_on_mirror());
+  story.start(trader, trader.insert(story.list(), sim::at(20), 20));
+  story.await_cues();
+  Process& janitor = new_janitor(story);
+  story.run_until([&] { return janitor.stats().slots_swept != 0; });
+}
+
+TEST(Upkeep, EraWordThatTakesOverCountsEvenHomesThatDoNotAnswer) {
+  Story story({10}, {.machines = 5, .pages_per_home = 0});
+  World& world = story.world();
+  const Placement first = world.route(0).at;
+  story.kill(first.primary);
+  story.kill(first.mirror);
+  Caller& client = story.new_puppet();
+  // Repairs the homes up to the first that is not lost, and no others.
+  HomeId heir = 0;
+  for (Repair& repair = client.process().engine().memory().repair(); !world.sound(heir);) {
+    repair.start(heir);
+    world.timeline().wake(client.process(), 0);
+    story.run_until([&] { return !repair.is_running(heir); });
+    if (world.route(heir).at.lost()) ++heir;
+  }
+  ASSERT_TRUE(story.run(client, client.process().engine().janitor().tick()));
+  const uint64_t word = world.words(world.route(heir).at.primary)[header::kEra / kWordBytes];
+  EXPECT_EQ((EraWord{heir, word}.homes()), world.homes());
 }
 
 TEST(Upkeep, HomeThatOnlyTheDirectoryKnowsIsFound) {

@@ -10,16 +10,17 @@ namespace {
 
 constexpr size_t divide_up(size_t a, size_t b) { return (a + b - 1) / b; }
 
-Task<> bootstrap_cluster(Engine& engine, std::optional<bool>& bootstrapped) {
+Task<> bootstrap_cluster(Engine& engine, bool standbys, std::optional<bool>& bootstrapped) {
   Result<void> outcome = co_await engine.join();
-  if (outcome) outcome = co_await engine.bootstrap();
+  if (outcome) outcome = co_await engine.bootstrap(standbys ? kSecond : 0);
   bootstrapped = outcome.has_value();
 }
 
 }  // namespace
 
+// With three machines or more there is a standby for each pair.
 uint32_t Shape::regions_per_node() const {
-  return divide_up(regions, std::max<size_t>(2, machines - 1) * nodes_per_machine);
+  return divide_up(regions / 2 * std::min<size_t>(3, machines), machines * nodes_per_machine);
 }
 
 Geometry Shape::geometry() const {
@@ -30,7 +31,16 @@ Geometry Shape::geometry() const {
 }
 
 World::World(uint64_t seed, const Shape& shape, bool traced)
-    : shape_(shape), geometry_(shape.geometry()), timeline_(seed, traced) {}
+    : shape_(shape), geometry_(shape.geometry()), timeline_(seed, traced) {
+  network_.watchers.emplace_back([this](const Effect& effect) {
+    const Access& access = effect.access;
+    const FenceKey key(access.desired);
+    if (!access.is_cas() || access.offset() != header::kFenceKey) return;
+    if (key.state() != FenceKey::kMirror || key.stage() != Stage::kFilling) return;
+    if (key.epoch() < record(key.home()).at.epoch) return;
+    joined_[key.home()] = *Route::of({{effect.node, access.region}, key});
+  });
+}
 
 bool World::found() {
   for (size_t i = 0; i < shape_.machines * shape_.nodes_per_machine; ++i) {
@@ -38,7 +48,7 @@ bool World::found() {
   }
   std::optional<bool> bootstrapped;
   Process& founder = add_process({.latency = kMicrosecond});
-  founder.spawn(bootstrap_cluster(founder.engine(), bootstrapped));
+  founder.spawn(bootstrap_cluster(founder.engine(), shape_.standbys, bootstrapped));
   timeline_.run_until([&] { return bootstrapped.has_value(); }, kSecond);
   founder.crash();
   if (bootstrapped != true) timeline_.fail("the cluster could not be bootstrapped");
@@ -95,12 +105,39 @@ Page World::page(Site site, Pointer pointer) {
   return page;
 }
 
+Route World::route(HomeId home) {
+  const Route record = this->record(home);
+  const auto joined = joined_.find(home);
+  if (joined != joined_.end() && joined->second.at.epoch == record.at.epoch) return joined->second;
+  const Copy staying = record.staying().primary();
+  const bool stays =
+      record.mirrored() && node(staying.site).key(staying.site.region) == staying.key;
+  return stays ? record.staying() : record;
+}
+
+bool World::is_current(const Effect& effect) {
+  const FenceKey key = effect.access.key;
+  const Placement now = route(key.home()).at;
+  const std::optional<Placement> at = key.placement({effect.node, effect.access.region});
+  return at && at->primary == now.primary && at->mirror == now.mirror && at->epoch + 1 >= now.epoch;
+}
+
+bool World::has_standby(HomeId home) {
+  const Copy standby = record(home).standby();
+  return standby.site.exists() && node(standby.site).state == Node::kUp &&
+         node(standby.site).key(standby.site.region) == standby.key;
+}
+
+bool World::safe(HomeId home) {
+  return sound(home) && (!record(home).at.standby.exists() || has_standby(home));
+}
+
 bool World::sound(HomeId home) {
   const auto open = [&](const Copy& copy) {
     return copy.site.exists() && node(copy.site).state == Node::kUp &&
            node(copy.site).key(copy.site.region) == copy.key;
   };
-  return open(route(home).primary()) && open(route(home).mirror());
+  return !route(home).filling() && open(route(home).primary()) && open(route(home).mirror());
 }
 
 bool World::anything_lost() const {

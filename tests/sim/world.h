@@ -2,6 +2,8 @@
 // what the clients were told, and a view of memory that none of them has.
 #pragma once
 
+#include <map>
+
 #include "sim/history.h"
 #include "sim/process.h"
 #include "sim/tally.h"
@@ -15,8 +17,9 @@ struct Shape {
   uint32_t slots_per_home = 8;
   uint32_t pages_per_home = 1;
   uint32_t fans_per_home = 0;
-  // Without the largest machine. Nine pairs make eight homes and the margin.
+  // For copies. Nine pairs make eight homes and the margin.
   size_t regions = 18;
+  bool standbys = false;  // Whether the first homes have them at once, or wait for a janitor.
 
   uint32_t regions_per_node() const;
   Geometry geometry() const;
@@ -38,15 +41,23 @@ class World {
   void set_state(size_t machine, Node::State state);
   size_t deaths() const { return deaths_; }
 
-  Route route(HomeId home) const { return {home, registry_.placement(home)}; }
+  // What the directory says, and the pair that serves, or last did.
+  Route record(HomeId home) const { return {home, registry_.placement(home)}; }
+  Route route(HomeId home);
   size_t homes() const { return registry_.placements().size(); }
   Node& node(Site site) { return network_.nodes()[site.node]; }
   std::span<uint64_t> words(Site site) { return node(site).memory.region(site.region); }
   // A stone is given as a Slot too, with its fan's shift for a value.
   Slot slot(Site site, Pointer pointer);
   Page page(Site site, Pointer pointer);
-  // Whether both copies are open, on nodes that run.
+  // Whether both copies are open and full, on nodes that run.
   bool sound(HomeId home);
+  // Whether an effect is on the pair that serves. A renewal does not stop that pair, so for a while
+  // it may have the fence keys of the epoch before.
+  bool is_current(const Effect& effect);
+  bool has_standby(HomeId home);
+  // Whether it would survive the loss of any machine.
+  bool safe(HomeId home);
   bool anything_lost() const;
 
   Timeline& timeline() { return timeline_; }
@@ -70,6 +81,7 @@ class World {
   Tally tally_;
   size_t machines_ = 0;
   size_t deaths_ = 0;
+  std::map<HomeId, Route> joined_;  // The latest failover of each home.
   std::deque<Process> processes_;
 };
 

@@ -108,6 +108,9 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
     send(signal.SIGKILL, doomed)
     for node in doomed:
         cluster.restart(node["id"])
+    # The homes that lost one copy and their standby wait for an operator.
+    cluster.await_status(lambda s: s["homes_lost"] and 0 < s["homes_unproven"] == s["homes_without_mirror"])
+    cluster.run("accept", "--last-copy")
     status = cluster.await_mirrors()
     assert status["homes_lost"] > 0
 

@@ -134,5 +134,6 @@ def test_silence_makes_no_home_lost_until_an_operator_retires_the_nodes(up, fate
     for node in doomed:
         cluster.run("retire", "--node", node["id"])
     cluster.await_status(lambda status: status["homes_lost"])
+    cluster.run("accept", "--last-copy")  # For the homes that lost one copy and their standby.
     errors = [line for line in cluster.script(walks) if line.startswith("error")]
     assert errors and all(line.startswith("error lost") for line in errors)

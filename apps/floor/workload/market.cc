@@ -89,15 +89,15 @@ double expected_rate(const Workload& workload) {
   return std::min(flat_out, gateways.rate * (1 + bursts));
 }
 
-// Aims for little spare memory, because the time to repair a machine grows with its memory.
+// Aims for little spare memory, so that many clusters fit on one machine.
 uint32_t enough_memory_mib(const Market& market) {
   constexpr double kSecondsAwaitingReuse = 1;
   constexpr double kOccupancy = 0.6;
   constexpr double kSlotsPerList = 4;
   constexpr double kSlotsInStock = 128;
   constexpr double kSlotsPerPage = 32;
-  // Two copies of each slot, a third of each home for hints, and a margin for repairs.
-  constexpr double kSlotsPerSurvivingMib = 4700;
+  // A third of each region is for hints, and an eighth of all regions is a margin for repairs.
+  constexpr double kSlotsPerMib = 9400;
   constexpr uint32_t kMinMib = 4;
 
   const Workload& workload = market.workload();
@@ -113,8 +113,10 @@ uint32_t enough_memory_mib(const Market& market) {
   const double slots = std::max(at_rest + in_passing, market.books() * kSlotsPerPage);
   const uint32_t nodes = workload.cluster.nodes;
   const uint32_t largest_machine = (nodes + workload.machines() - 1) / workload.machines();
-  const double surviving_mib = slots / kOccupancy / kSlotsPerSurvivingMib;
-  const auto mib = static_cast<uint32_t>(std::ceil(surviving_mib / (nodes - largest_machine)));
+  // Two copies fit without the largest machine, and with it a standby too.
+  const double nodes_per_copy = std::min((nodes - largest_machine) / 2.0, nodes / 3.0);
+  const auto mib =
+      static_cast<uint32_t>(std::ceil(slots / kOccupancy / kSlotsPerMib / nodes_per_copy));
   return std::max(mib, kMinMib);
 }
 

@@ -1,0 +1,55 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/observer.h"
+
+namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  bool last_copy = false;
+  bool loss = false;
+  std::string secret_file;
+};
+
+Answer<void> accept(const Arguments& arguments) {
+  if (arguments.last_copy == arguments.loss) return failure("give one of --last-copy and --loss");
+  Answer<Observer> observer = Observer::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(observer);
+  FARLIST_TRY(observer->refresh());
+  const auto verdict = arguments.loss ? Repair::Verdict::kLost : Repair::Verdict::kKeepLastCopy;
+  size_t ended = 0;
+  size_t left = 0;
+  for (size_t home = 0; home < observer->homes().count(); ++home) {
+    if (observer->homes().lost(home) || observer->protection(home) != Protection::kUnproven)
+      continue;
+    ++(observer->decide_unproven(home, verdict) ? ended : left);
+  }
+  fmt::print("{} homes {}.\n", ended,
+             arguments.loss ? "are now lost" : "go on from their last copy");
+  if (left == 0) return {};
+  return failure(
+      "{} homes are still unproven. A node that is only silent may hold a newer copy: bring each "
+      "missing node back, or `farlist retire` it, and try again",
+      left);
+}
+
+}  // namespace
+
+void add_accept(CLI::App& program) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      add_command(program,
+                  {"accept", "Decide about homes whose last copy cannot prove that it is current",
+                   "--cluster etcd://10.0.0.1:2379/floor --last-copy"},
+                  [arguments] { return to_exit(accept(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  command.add_flag("--last-copy", arguments->last_copy,
+                   "Serve from it. If the home had just failed over, acknowledged updates are "
+                   "undone and its lists may be damaged, so run `farlist check` afterwards");
+  command.add_flag("--loss", arguments->loss, "Declare those homes lost");
+  add_secret_option(command, arguments->secret_file);
+}
+
+}  // namespace farlist::cli

@@ -1,0 +1,395 @@
+// The rules of failover through a standby, B1 to B10.
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kThreeMachines{.pages_per_home = 0, .standbys = true};
+
+// A list, and the home of its first entry, whose link is what the stories change.
+class Standby : public testing::Test {
+ protected:
+  Memory& memory(Caller& client) { return client.process().engine().memory(); }
+
+  std::span<uint64_t> words(Site site) { return world_.words(site); }
+  bool is_filling() { return world_.route(home_).filling(); }
+
+  Caller& puppet_cut_from(Site site) {
+    Caller& puppet = story_.new_puppet();
+    puppet.process().mute = world_.nodes_of(story_.machine(site));
+    return puppet;
+  }
+  // As a wrong suspicion does, and for this home alone.
+  void fail_over_to(Copy kept) {
+    Caller& puppet = story_.new_puppet();
+    ASSERT_TRUE(story_.run(puppet, memory(puppet).failover().fail_over(record_, kept)));
+  }
+  void repair(Caller& client) {
+    memory(client).repair().start(home_);
+    world_.timeline().wake(client.process(), 0);
+    story_.run_until([&] { return !memory(client).repair().is_running(home_); });
+  }
+  // No other home has failed over, so their last copies are current.
+  void decide_all(Caller& client, Repair::Verdict for_this_home) {
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      const Repair::Verdict verdict =
+          home == home_ ? for_this_home : Repair::Verdict::kKeepLastCopy;
+      const bool decided =
+          story_.run(client, memory(client).repair().decide_unproven(home, verdict));
+      EXPECT_TRUE(decided || home != home_);
+    }
+  }
+  void restart(Site site) {
+    story_.kill(site);
+    world_.set_state(story_.machine(site), Node::kUp);
+  }
+  Copy spare_on(Site site) {
+    RegionId region = 0;
+    while (!world_.node(site).key(region).spare()) ++region;
+    return {{site.node, region}, world_.node(site).key(region)};
+  }
+  Task<std::optional<Route>> renewal(Caller& janitor) {
+    return memory(janitor).failover().replace_standby(record_, spare_on(at_.standby));
+  }
+  // The CAS that gives one particular copy a fence key of this stage.
+  static Cue rekeying(FenceKey::State role, Stage stage) {
+    return [=](const Access& access) {
+      return Story::rekeying_to(role)(access) && FenceKey(access.desired).stage() == stage;
+    };
+  }
+  Cue copying_of(Pointer slot) const {
+    return [slot](const Access& access) {
+      return access.key.home() == slot.home() && access.on_primary() && !access.reads() &&
+             access.offset() == link_of(slot).offset;
+    };
+  }
+
+  Story story_{{10, 30}, kThreeMachines};
+  World& world_ = story_.world();
+  Pointer slot_ = story_.slot_of(10);
+  HomeId home_ = slot_.home();
+  Route record_ = world_.record(home_);
+  Placement at_ = record_.at;
+};
+
+TEST_F(Standby, ServesAtOnceWithoutTheDirectoryOrAJanitor) {
+  Caller& client = story_.new_puppet();
+  world_.registry().down = true;
+  story_.kill(at_.mirror);
+  const Nanos began = world_.timeline().now();
+  EXPECT_EQ(story_.insert(client, 20), "ok");
+  EXPECT_LT(world_.timeline().now() - began, 5 * kMillisecond);
+  EXPECT_TRUE(is_filling());
+  EXPECT_EQ(story_.walk(client), (Prices{10, 20, 30}));
+
+  world_.registry().down = false;
+  story_.await_tidiness();
+  story_.kill(at_.primary);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B1_OnlyOneOfTwoRivalSuspicionsIsActedOn) {
+  Caller& rival = story_.new_puppet();
+  fail_over_to(record_.primary());
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  story_.run(rival, memory(rival).failover().fail_over(record_, record_.mirror()));
+  story_.kill(at_.standby);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B2_FailoverOfAClientThatPausedIsCompleted) {
+  Caller& sleeper = story_.new_puppet();
+  Caller& client = story_.new_puppet();
+  world_.registry().down = true;
+  story_.kill(at_.primary);
+  story_.pause_before(sleeper, rekeying(FenceKey::kMirror, Stage::kFilling));
+  story_.start(sleeper, memory(sleeper).failover().fail_over(record_, record_.mirror()));
+  story_.await_cues();
+  EXPECT_EQ(story_.insert(client, 20), "ok");
+}
+
+TEST_F(Standby, B2_HalfDoneStayIsCompleted) {
+  Caller& client = story_.new_puppet();
+  Caller& janitor = story_.new_puppet();
+  story_.befall(janitor, rekeying(FenceKey::kMirror, Stage::kStaying), Fate::kLost);
+  story_.start(janitor, renewal(janitor));
+  story_.await_cues();
+  janitor.process().pause();
+  world_.registry().down = true;
+  EXPECT_EQ(story_.insert(client, 20), "ok");
+}
+
+TEST_F(Standby, B2_HalfDoneOpeningIsCompleted) {
+  Caller& client = story_.new_puppet();
+  Caller& janitor = story_.new_puppet();
+  story_.befall(janitor, rekeying(FenceKey::kMirror, Stage::kRecorded), Fate::kLost);
+  story_.start(janitor, renewal(janitor));
+  story_.await_cues();
+  janitor.process().pause();
+  world_.registry().down = true;
+  EXPECT_EQ(story_.insert(client, 20), "ok");
+
+  // The copy that the client opened was told of the new standby too.
+  story_.kill(at_.primary);
+  EXPECT_EQ(story_.cancel(client, 10), "ok");
+}
+
+TEST_F(Standby, B3_RestartedStandbyIsNotTaken) {
+  restart(at_.standby);
+  Caller& client = story_.new_puppet();
+  story_.run(client, memory(client).failover().fail_over(record_, record_.mirror()));
+  EXPECT_TRUE(world_.sound(home_));
+}
+
+TEST_F(Standby, B3_StandbyIsOnAThirdMachine) {
+  world_.add_node(story_.machine(at_.mirror));  // The emptiest node by far.
+  restart(at_.standby);
+  story_.new_client().process().engine().become_janitor();
+  world_.timeline().run_for(10 * kSecond);
+  for (HomeId home = 0; home < world_.homes(); ++home) EXPECT_TRUE(world_.has_standby(home));
+}
+
+TEST_F(Standby, B4_WhatAReaderSawOutlivesTheCopyThatWasKept) {
+  Caller& crasher = story_.new_puppet();
+  story_.leave_half_done(Story::kMirror, crasher, crasher.insert(story_.list(), at(20), 20));
+  fail_over_to(record_.mirror());
+  EXPECT_EQ(story_.walk(story_.new_puppet()), (Prices{10, 20, 30}));
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B5_LateCopyByAClientUndoesNothing) {
+  fail_over_to(record_.mirror());
+  Caller& copier = story_.new_puppet();
+  story_.pause_before(copier, copying_of(slot_));
+  story_.start(copier, copier.walk(story_.list()));
+  story_.await_cues();
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  copier.process().resume();
+  world_.timeline().run_for(2 * Story::kLatency);
+  copier.process().crash();
+  story_.await_cues();
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B5_LateCopyByAJanitorUndoesNothing) {
+  fail_over_to(record_.mirror());
+  Caller& janitor = story_.new_puppet();
+  memory(janitor).homes().learn(world_.route(home_));
+  story_.befall(janitor, copying_of(slot_), Fate::kHeld);
+  story_.start(janitor, memory(janitor).failover().complete(home_));
+  story_.await_cues();
+  janitor.process().pause();
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  world_.network().release();
+  story_.await_cues();
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B5_ValueThatLooksBlankIsNotOverwritten) {
+  fail_over_to(record_.mirror());
+  Caller& janitor = story_.new_puppet();
+  memory(janitor).homes().learn(world_.route(home_));
+  story_.befall(janitor, copying_of(slot_), Fate::kHeld);
+  story_.start(janitor, memory(janitor).failover().complete(home_));
+  story_.await_cues();
+  janitor.process().pause();
+
+  // It goes to another home, or waits until a janitor has filled this one.
+  Caller& client = story_.new_client();
+
+  EXPECT_EQ(answer(story_.run(client, client.insert(story_.list(), at(20), kBlank))), "ok");
+  world_.network().release();
+  story_.await_tidiness();
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.run(client, client.find(story_.list(), at(20))), kBlank);
+}
+
+TEST_F(Standby, B6_FillingHomeKeepsItsMinimumEra) {
+  fail_over_to(record_.mirror());
+  EXPECT_EQ(story_.walk(story_.new_puppet()), (Prices{10, 30}));
+  constexpr size_t kMinEra = header::kMinEra / kWordBytes;
+  EXPECT_EQ(words(at_.standby)[kMinEra], words(at_.mirror)[kMinEra]);
+}
+
+TEST_F(Standby, B7_SlowPathShutsOutALateFailover) {
+  Caller& stale = puppet_cut_from(at_.mirror);
+  stale.process().cut_from_directory = true;
+  words(at_.mirror)[0] = record_.mirror().key.as_sealed().word();
+  world_.add_node(story_.machine(at_.standby));
+  Caller& repairer = puppet_cut_from(at_.primary);
+  story_.run(repairer, memory(repairer).homes().reload());
+  repair(repairer);
+  ASSERT_GT(world_.record(home_).at.epoch, at_.epoch);
+  EXPECT_NE(story_.cancel(stale, 10), "ok");
+  EXPECT_EQ(story_.walk(), (Prices{10, 30}));
+}
+
+TEST_F(Standby, B7_SealedMoveShutsOutALateFailover) {
+  Caller& stale = puppet_cut_from(at_.mirror);
+  stale.process().cut_from_directory = true;
+  Caller& janitor = story_.new_puppet();
+  ASSERT_TRUE(story_.run(janitor,
+                         memory(janitor).repair().move(home_, at_.primary, spare_on(at_.primary))));
+  EXPECT_NE(story_.cancel(stale, 10), "ok");
+  EXPECT_EQ(story_.walk(), (Prices{10, 30}));
+}
+
+TEST_F(Standby, B7_CopyThatJoinedTheStandbyIsTheNewer) {
+  fail_over_to(record_.primary());
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  story_.kill(at_.standby);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B7_FalseSuspicionAndThenACrashLoseNothing) {
+  fail_over_to(record_.primary());
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  story_.kill(at_.primary);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+  EXPECT_EQ(world_.tally()[Rare::kMergedStandby], 1U);
+}
+
+TEST_F(Standby, B8_FailoverThatOvertakesARenewalIsNotUndone) {
+  Caller& janitor = story_.new_puppet();
+  story_.pause_before(janitor, Story::rekeying_to(FenceKey::kStandby));
+  const auto renewed = story_.start(janitor, renewal(janitor));
+  story_.await_cues();
+  fail_over_to(record_.mirror());
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  janitor.process().resume();
+  EXPECT_FALSE(story_.finish(renewed));
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20, 30}));
+}
+
+TEST_F(Standby, B9_HomeIsNotRenewedBeforeItIsFull) {
+  fail_over_to(record_.mirror());
+  Caller& janitor = story_.new_puppet();
+  memory(janitor).homes().learn(world_.route(home_));
+  story_.befall(janitor, copying_of(slot_), Fate::kLost);
+  EXPECT_FALSE(story_.run(janitor, memory(janitor).failover().complete(home_)));
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 30}));
+}
+
+TEST_F(Standby, B9_DroppedCopyIsKeptUntilTheStandbyIsFull) {
+  fail_over_to(record_.mirror());
+  Caller& janitor = story_.new_puppet();
+  Regions& regions = memory(janitor).regions();
+  for (Inventory& node : story_.run(janitor, regions.inventory(memory(janitor).homes().nodes()))) {
+    story_.run(janitor, regions.collect(node));
+  }
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 30}));
+}
+
+TEST_F(Standby, B10_StaleCopyDoesNotServeThoughTheOthersComeBackEmpty) {
+  fail_over_to(record_.mirror());
+  EXPECT_EQ(story_.insert(story_.new_puppet(), 20), "ok");
+  restart(at_.mirror);
+  restart(at_.standby);
+  Caller& client = story_.new_client();
+  EXPECT_EQ(answer(story_.run(client, client.walk(story_.list()))), "unavailable");
+  decide_all(client, Repair::Verdict::kLost);
+  EXPECT_EQ(answer(story_.run(client, client.walk(story_.list()))), "lost");
+}
+
+TEST_F(Standby, B10_OperatorCanAcceptTheLastCopy) {
+  story_.kill(at_.mirror);
+  story_.kill(at_.standby);
+  Caller& client = story_.new_client();
+  EXPECT_EQ(answer(story_.run(client, client.walk(story_.list()))), "unavailable");
+  decide_all(client, Repair::Verdict::kKeepLastCopy);
+  EXPECT_EQ(story_.walk(client), (Prices{10, 30}));
+}
+
+TEST_F(Standby, B10_OperatorCannotAcceptACopyWhileTheOthersMayServe) {
+  fail_over_to(record_.mirror());
+  Caller& operator_client = story_.new_puppet();
+  operator_client.process().mute = ~world_.nodes_of(story_.machine(at_.primary));
+  Repair& repair = memory(operator_client).repair();
+  EXPECT_FALSE(
+      story_.run(operator_client, repair.decide_unproven(home_, Repair::Verdict::kKeepLastCopy)));
+}
+
+TEST_F(Standby, B10_StandbyThatIsGoneIsGivenUpPromptly) {
+  story_.new_client().process().engine().become_janitor();
+  story_.kill(at_.standby);
+  world_.timeline().run_for(3 * kSecond);
+  story_.kill(at_.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 30}));
+}
+
+TEST_F(Standby, HomesAreRepairedWhileTheErasHomeIsUnproven) {
+  const Placement first = world_.record(0).at;
+  story_.kill(first.mirror);
+  story_.kill(first.standby);
+  story_.new_client().process().engine().become_janitor();
+  story_.run_until([&] { return world_.anything_lost(); });
+}
+
+// The janitor is stopped at each of its messages in turn, while it drains a node.
+TEST(StandbyMoves, PausedJanitorHoldsUpNobodyAtAnyStep) {
+  Story story({10, 30}, {.machines = 4, .pages_per_home = 0, .standbys = true});
+  World& world = story.world();
+  const Placement at = story.placement(story.slot_of(10));
+  world.add_node(world.machines());
+  Caller& client = story.new_puppet();
+  Caller& janitor = story.new_client();
+  janitor.process().engine().become_janitor();
+  world.node(at.mirror).info.draining = true;
+  ++world.node(at.mirror).info.revision;
+
+  const Cue next_step = [](const Access& access) {
+    return access.fills() || (access.is_cas() && access.offset() == header::kFenceKey);
+  };
+  const auto drained = [&] {
+    const Placement now = world.record(story.slot_of(10).home()).at;
+    return now.primary.node != at.mirror.node && now.mirror.node != at.mirror.node;
+  };
+  while (!drained()) {
+    story.pause_before(janitor, next_step);
+    story.await_cues();
+    const Nanos began = world.timeline().now();
+    EXPECT_EQ(story.walk(client), (Prices{10, 30}));
+    EXPECT_LT(world.timeline().now() - began, 3 * kMillisecond);
+    janitor.process().resume();
+  }
+  EXPECT_EQ(world.tally()[Rare::kRemirror], 0U);
+}
+
+// The dropped mirror still answers, and has none of the pages that were made after the failover.
+TEST(StandbyHints, H4_PageThatADroppedCopyLacksCostsNoIndex) {
+  Story story({}, {.slots_per_home = 400, .pages_per_home = 16, .standbys = true});
+  World& world = story.world();
+  Caller& stale = story.new_puppet();
+  Caller& trader = story.new_puppet();
+  for (HomeId home = 0; home < world.homes(); ++home) {
+    const Route record = world.record(home);
+    Failover& failover = trader.process().engine().memory().failover();
+    ASSERT_TRUE(story.run(trader, failover.fail_over(record, record.primary())));
+  }
+  const HomeId head = head_of(story.list()).home();
+  stale.process().engine().memory().homes().learn(world.route(head));
+  // With the head's home out of pages, the index goes to others.
+  const BlockRange& pages = world.geometry().pages();
+  for (uint32_t index = pages.first; index < pages.end; ++index) {
+    const Address claim = Pointer(head, index, 0).address(pages).word(Slot::kClaimWord);
+    world.words(world.route(head).at.mirror)[claim.offset / kWordBytes] =
+        Claim().retired_in(Era{1} << 40).word();
+  }
+  for (int64_t price = 1; price <= 200; ++price) EXPECT_EQ(story.insert(trader, price), "ok");
+  story.run(trader, trader.process().client().settle());
+  const Root before = story.root();
+  ASSERT_TRUE(before.page());
+
+  EXPECT_EQ(story.run(stale, stale.find(story.list(), at(100))), 100U);
+  EXPECT_EQ(story.root().word(), before.word());
+}
+
+}  // namespace
+}  // namespace farlist::sim
