@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |
+| [standby](standby.md) | Serving at once after a failure, and copying later |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |
 | [hints](hints.md) | The index: four round trips wherever the key falls |

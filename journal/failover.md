@@ -1,5 +1,7 @@
 # Failover without a stampede
 
+This is now the slow path. [standby.md](standby.md) has what came after it.
+
 **Problem.** When a machine dies, a quarter of all homes in `faults.toml` lose a copy, and within a
 millisecond every operation in flight is waiting for one of them. They must all be back within 100 ms.
 A thousand clients notice at once, and must not all run to etcd.
@@ -80,3 +82,4 @@ however uneven that leaves the nodes. It evens nothing out while any home is alo
 One gap is known. A janitor that is short of a spare takes back one of the two regions that were
 claimed for a home not yet made. If its maker was only slow, and the other region's machine stays away,
 that home never opens. It holds nothing, but the sweep waits for its floor until the machine returns.
+Both that and the limit on growth have been [closed since](standby.md#dead-ends).

@@ -1,0 +1,105 @@
+# Serving at once after a failure
+
+**Problem.** In [the first design](failover.md) everybody waited while a dead machine's memory was copied. That was 13 to
+39 ms on nodes of 90 MiB, and 0.3 to 1.2 s on nodes of 2 GiB. It took 1 to 3 s if the machine also ran an etcd member. A
+janitor that paused in the midst of a move held up that home for two timeouts.
+
+We began with a model that had been searched exhaustively, and never timed. It gives each home a blank standby on a third
+machine, which pairs up with the surviving copy by two CASes of fence keys and is filled later. We kept its steps and its
+rules about fence keys, which are B1 to B3 and B7 to B10 in [the rules](../docs/rules.md). We changed how filling works.
+
+## Filling
+
+| option | what it needs | |
+| --- | --- | --- |
+| Three full copies | Half as many messages again for every write, and a new proof of the fast CAS. A moved or dropped copy still has to be filled somehow. | Not built |
+| The model's: a reader who finds a blank copies that slot | Every reader of a link or claim checks for blanks. CASes go mirror first, since a copier could carry a loser's value over. No entry is written in a filling home, so allocation has to know. | Not built |
+| Interrupt the attempt at a missing line, copy, and begin again | Little code, but a search begins again at every step, and an insert gives up its slot each time. | Not built |
+| **Hold each chain in the batcher until its lines are on both copies** | One or two more round trips for a line's first use by each client. | Kept |
+
+The last one rests on one observation. If no chain touches a line on *either* copy before the standby has it, then the
+survivor's line cannot change until it has been copied. A filling home is then indistinguishable from one that was copied whole
+at the instant of the failover, and that case was proved already. The fast CAS, claims and writes all work unchanged, and three of
+the model's rules fall away. The `Filler` finds the lines by decoding the chain's verbs, so it needs to know nothing of
+slots. Dummy nodes were built at the same time by somebody else, and worked in filling homes without a change to either side.
+
+Two details made it fit:
+
+- **The survivor becomes the mirror,** where the model made it the primary. Hints and whole entries are read from the mirror, so
+  the index needs no copying on access at all.
+- **Blank is not all ones.** A write of the blank value could be undone by a late copier, so such a write waits until the home is
+  full. Keys of all ones are common in tests and as sentinels, so blank is an arbitrary word that no pointer can be. Zero would
+  have made fresh memory a standby for free, but nearly every entry contains a zero.
+
+The model repairs a filling home that loses its survivor by merging the standby with the dropped copy, and copying the result to a
+spare region. The simulator stuck there three times in 105,000 schedules: repairers whose messages were lost had reserved every spare, and a
+reservation comes free only when the epoch passes. Now the merged standby is written back over the dropped copy. Rivals write the
+same words, and no spare is needed.
+
+## What we measured, step by step
+
+One run of `big.toml` each: eight nodes of 2 GiB, 10 million orders, a million updates a second. The busiest machine is killed, comes
+back, freezes for 50 ms, and four seconds later freezes for 2 s. Figures are the longest waits, in ms.
+
+| | killed | frozen 50 ms | frozen 2 s | what was wrong |
+| --- | --- | --- | --- | --- |
+| first version | 7.2 | 123 | 2,005, with errors | The janitor filled 300 homes a second, and the next fault met homes without a standby. |
+| the same again | 7.9 | 143 | 1,066 | |
+| the sweep gives way, and idle janitors help | 7.3 | 623 | 825 | Single calls took 22,000 round trips. |
+| the same again | 5.8 | 326 | 201 | |
+| rule H4, and a move brings its next standby along | 5.5 | 10.9 | 11.2 | |
+
+**Filling was slow because of the sweep.** An idle cluster filled a home of 1 MiB in 1.2 ms, and a busy one in 3 to 4. We first
+suspected the encoding, since a copy by CAS sends 20 bytes a word, and planned runs of CASes for the fabric. But the janitor had one
+processor, and the sweep of a busy cluster was using it. With the sweep waiting and the second janitor helping, 1,200 homes are
+full after about 1.5 s. We did not change the fabric. Over TCP, runs would probably still pay.
+
+**Long calls came from lost indexes.** We guessed at a livelock in the new code, and then at hints that the fill had dropped. A trace
+showed searches that followed links from the head of a list of half a million entries. Hints are read from one copy, unchecked. A mirror
+that was dropped while it was frozen answers again when it wakes, and lacks every page that was made since. A client with the old route read such a page,
+found garbage, and gave up the list's whole index. Now a page that seems to be missing is read again with a probe of the other copy (H4).
+
+The first design has the same hole, and a dropped mirror answers there too until it is collected. That is a likely cause of the one run
+of `big.toml` that ended with 481,000 errors, but its logs were not kept.
+
+**A move left its home without a standby** for some 100 ms, so a freeze during rebalancing sent a few homes down the slow path, for
+19 to 20 ms. A move now prepares the next standby first. That also saves a renewal.
+
+## Timeouts
+
+A freeze cannot cost less than the timeout, which was at least 15 ms. We lowered that to 5 ms for everybody, and a system test on a loaded
+host then saw a healthy cluster with a filling home. A client with a few replies a second knows little about the slowest one.
+Now only a client with 10,000 replies a second or more may go below 15 ms. Janitors never do, since they touch every home. The slow path keeps 15 ms.
+
+One lost message makes nobody suspected, and used to lead straight to the slow path, which begins at the directory. With an etcd member frozen, two
+of ten runs then had a wait of 1.1 s. We did not catch that path in the act, but since the slow path waits there too, it has not recurred.
+
+## What the simulator found
+
+| what happened | how often | fix |
+| --- | --- | --- |
+| **Both copies joined the standby,** and an acknowledged cancel was undone. Two chains had passed the access check together, and the client took "served" to mean that its CAS had won. Real nodes keep rule F1, and so cannot do that. | 1 in 100,000 | Look at the CAS's result anyway. |
+| **A linked slot was swept.** To close the dead end below, the era word counted only homes that had answered. The word that takes over from a lost one began with none, so every era passed for safe. | 2 in 180,000 | That word counts all homes. |
+| No spare region for a merge, as above. | 3 in 105,000 | Merge in place. |
+| A fan seemed to be retired too early. The monitor had missed its claim, which was made after the directory had renewed the home and before the copies had new keys. | 4 in 200,000 | The monitor now watches that interval too. |
+
+A system test found one more. While the era's home was out of service, nothing looked at idle homes, so none was repaired or declared lost.
+
+## What it costs
+
+- **Memory.** Homes get 29% of it on any cluster of three machines or more. Eight machines had 38%.
+- **Some double faults.** If one copy and the standby are lost together, the other copy cannot prove that those two never served. Such homes used
+  to recover, and now wait for `farlist accept`. When two machines die, they are twice as many as the homes that are lost. A *witness*
+  would end this on four machines or more: one word on a fourth machine, which a failover must change too. We have not built it.
+- **A move or a wrong suspicion** shows in `status` as a home without a mirror, for as long as it fills.
+- **Starting.** Blanking takes 1.1 ms a MiB over shared memory. `init` spends at most 5 s on it.
+- **Roles.** The new copy is always the primary, which has less to do. A node that has come back therefore gets less than its share of the load.
+- A move between two nodes of one machine still seals its home, since no standby may share a machine with a copy.
+
+## Dead ends
+
+- *A dead machine limited growth until it was drained.* A node that has been silent for a minute no longer counts. The price is the case for which the
+  rule was made: a small third machine that comes back after that may find the other two too full to stand in for.
+- *A home that never opens held up the sweep.* The era word now counts a new home only once it has served. Until then nothing in it can be claimed,
+  so nobody has to wait for its minimum era.
+- *A home goes on alone, and its survivor's machine freezes before the directory has the news.* This remains. It takes two machines at once, and ends when that one wakes.
