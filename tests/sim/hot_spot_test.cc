@@ -39,7 +39,8 @@ class HotSpot : public testing::TestWithParam<Case> {
                 .slots_per_home = 12000,
                 .pages_per_home = 400,
                 .fans_per_home = case_.fans_per_home,
-                .regions = 56}};
+                .regions = 56,
+                .standbys = true}};
   Timeline& timeline_ = story_.world().timeline();
   Dice& dice_ = timeline_.dice();
   Nanos began_ = timeline_.now();
