@@ -33,8 +33,9 @@ def test_the_cluster_shows_a_dead_node_and_its_repairs(up, apart, transport):
     cluster = up(apart=apart, transport=transport)
     cluster.perform(["create a", *inserts("a", range(100))])
     server, url = serve(cluster)
-    before = scrape(url)
-    assert before["farlist_up"] == 1 and before["farlist_homes_without_mirror"] == 0
+    # The janitors may still be moving copies to the nodes, and a move fills its home.
+    before = eventually(lambda: scrape(url), lambda seen: seen["farlist_homes_without_mirror"] == 0)
+    assert before["farlist_up"] == 1
     assert before['farlist_slots{state="free"}'] > before['farlist_slots{state="live"}'] > 0
     assert before["farlist_index_pages"] > before["farlist_index_pages_in_use"] > 0
 
