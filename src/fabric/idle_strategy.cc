@@ -86,7 +86,7 @@ Nanos IdleStrategy::safe_sleep(Nanos now, Nanos idle) const {
 }
 
 // On a crowded core a long turn shows that the thread is behind, so it may keep the core, and its
-// warm caches, up to kLongestKeeping. No measurement has shown that this helps.
+// warm caches, up to kLongestKeeping. journal/cache-misses.md has it with and without.
 bool IdleStrategy::owes_yield(Nanos now) const {
   const Nanos turn = now - turn_began_;
   return crowded() ? turn < kShortTurn || turn > kLongestKeeping : turn > kLongestTurn;

@@ -38,7 +38,7 @@ class Transport {
 
   // Copies one message, which runs at most once and may be lost. Those that a node answers, it
   // answers in the order sent. It leaves at the next `flush`. A busy transport may hold it back
-  // for a fraction of a millisecond longer, and then sends it in a later `flush`, `poll` or `wait`.
+  // for up to a millisecond longer, and then sends it in a later `flush`, `poll` or `wait`.
   virtual void send(NodeId node, std::span<const std::byte> message) = 0;
   virtual void flush() = 0;
 

@@ -273,6 +273,14 @@ Batcher::Message* Batcher::take_oldest(Peer& peer) {
 }
 
 void Batcher::deliver(NodeId node, Message* message, std::span<const uint64_t> answers) {
+  // Each chain's batch and results lie in another task's frame, so their cache misses are
+  // overlapped.
+  for (const Pending& chain : message->pending()) {
+    if (chain.batch != nullptr) prefetch(chain.batch, sizeof(Batch));
+    if (chain.results.target == nullptr) continue;
+    prefetch(chain.results.target,
+             std::min<size_t>(chain.words * kWordBytes, tuning::kResultBytesPrefetched));
+  }
   size_t done = 0;
   for (; done < message->chain_count && !answers.empty(); ++done) {
     const Pending& chain = message->chains[done];

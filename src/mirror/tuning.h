@@ -19,6 +19,9 @@ constexpr size_t kFullBytesWhenFast = 2000;
 constexpr size_t kFullBytesWhenSlow = 8000;
 constexpr Nanos kSlowRoundTrip = kMillisecond;
 
+// How much of the target of a chain's results is prefetched. journal/cache-misses.md
+constexpr size_t kResultBytesPrefetched = 192;
+
 // The least time between two looks, by a waiting call, at whether a home's repair has ended.
 constexpr Nanos kShortestRepairWait = 100 * kMicrosecond;
 

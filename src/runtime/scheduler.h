@@ -37,6 +37,7 @@ class Scheduler {
     return dropped;
   }
 
+  // `waiter` must be a Task.
   void wake(std::coroutine_handle<> waiter) { ready_.push_back(waiter); }
 
   struct [[nodiscard]] Sleep : std::suspend_always {
@@ -57,7 +58,8 @@ class Scheduler {
 
   // A *turn* is one poll of the client. The clock is read once, as the turn begins.
   void begin_turn();
-  bool run_ready();
+  // `cold` says that the tasks have waited so long that their frames have probably left the cache.
+  bool run_ready(bool cold = false);
   void end_turn() { in_turn_ = false; }
   // How long until some task is due.
   Nanos idle_for();

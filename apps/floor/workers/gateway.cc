@@ -18,8 +18,8 @@ constexpr Nanos kMaxTimeSlice = 100 * kMicrosecond;
 // A gateway that is this far behind its schedule takes its core to be overloaded.
 constexpr Nanos kBehind = 20 * kMillisecond;
 
-// Huge pages cost each process some megabytes, which is too much when there are hundreds.
-constexpr uint32_t kMaxWithHugePages = 64;
+// Huge pages cost each process some megabytes, which is too much when there are thousands.
+constexpr uint32_t kMaxWithHugePages = 512;
 
 using Status = PendingUpdate::Status;
 

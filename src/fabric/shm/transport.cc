@@ -26,7 +26,6 @@ constexpr Nanos kNever = std::numeric_limits<Nanos>::max();
 constexpr Nanos kReplyPollTime = kMillisecond;  // Covers the waking of a node that slept.
 constexpr Nanos kLatenessPerNap = 8;
 constexpr Nanos kLongestNap = 5 * kMillisecond;
-constexpr Nanos kCrowdedTurn = 300 * kMicrosecond;
 constexpr size_t kPrefetchBytes = 32 * kLineBytes;
 
 // The block must hold the message, and later the reply.
@@ -129,7 +128,8 @@ class ShmTransport final : public Transport {
   }
 
   void poll(Receiver& receiver) override {
-    if (waiting_.empty() || too_soon(now())) return;
+    if (waiting_.empty()) return;
+    now();
     for (const NodeId node : waiting_) look(pairs_[node]);  // Starts all the cache misses at once.
     std::erase_if(waiting_, [&](NodeId node) {
       QueuePair& pair = pairs_[node];
@@ -185,15 +185,8 @@ class ShmTransport final : public Transport {
     Nanos least_late = kNever;  // Of the nodes that owe a reply, or a free entry.
   };
 
-  // Whether to skip a poll. On a crowded machine no reply comes within a short turn, and looking
-  // only slows the nodes.
-  bool too_soon(Nanos now) const {
-    return now < posted_at_ + kCrowdedTurn && crowded() && idle_strategy_.owes_yield(now);
-  }
-
   void spin_or_yield() {
     now_ = idle_strategy_.spin_or_yield(now_, !waiting_.empty());
-    posted_at_ = 0;
     if (!crowded() || idle_strategy_.keeps_core(now_)) return;
     prefetch_table(pairs_, waiting_.size());
     for (const NodeId node : waiting_) {
@@ -266,7 +259,6 @@ class ShmTransport final : public Transport {
     (pair.posted++ == 0 ? pair.oldest : posted_[pair.newest].newer) = ref.id;
     pair.newest = ref.id;
     if (pair.entries++ == 0) pair.oldest_entry = ref.id;
-    if (posted_at_ == 0) posted_at_ = now_;
     return true;
   }
 
@@ -403,7 +395,6 @@ class ShmTransport final : public Transport {
   const Nanos clock_offset_ = clock_offset();
   bool worked_ = false;  // Since the last `wait`.
   Nanos now_ = 0;        // As last read, so never ahead.
-  Nanos posted_at_ = 0;  // The first post of this turn on a crowded core.
 };
 
 }  // namespace

@@ -20,7 +20,7 @@ class Wave {
   static constexpr size_t kLeastBytes = 2048;
   static constexpr size_t kLeastNodes = 3;
   // The most that a slow node, or a slow network, can delay a message to another node.
-  static constexpr Nanos kLongestHold = 200 * kMicrosecond;
+  static constexpr Nanos kLongestHold = kMillisecond;
 
   // Starts the next wave, and stops waiting for the last.
   void begin(Nanos now) {
