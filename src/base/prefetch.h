@@ -10,10 +10,17 @@ namespace farlist {
 
 constexpr size_t kLineBytes = 64;
 
+// Use these and not the builtin. To g++ a prefetch has no effect, so it drops every call of a
+// function that does nothing else. The empty `asm` counts as an effect.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 inline void prefetch(const void* start, size_t bytes) {
   const auto* const first = static_cast<const char*>(start);
   bytes += reinterpret_cast<uintptr_t>(start) % kLineBytes;
-  for (size_t at = 0; at < bytes; at += kLineBytes) __builtin_prefetch(first + at, 0, 2);
+  for (size_t at = 0; at < bytes; at += kLineBytes) prefetch_line(first + at);
 }
 
 // Prefetches cache lines that this core is about to write. Each arrives with ownership, so taking
@@ -25,6 +32,7 @@ inline void prefetch_to_write(const void* start, size_t bytes = 1) {
     asm("prefetchw %0" : : "m"(*line));  // The builtin needs -mprfchw.
 #else
     __builtin_prefetch(line, 1);
+    asm volatile("");
 #endif
   }
 }

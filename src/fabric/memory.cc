@@ -47,7 +47,7 @@ std::optional<ChainSize> check_verbs(const std::byte*& next, const std::byte* en
       return std::nullopt;
     }
     for (size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kLineBytes) {
-      __builtin_prefetch(region + verb.offset() + at);
+      prefetch_line(region + verb.offset() + at);
     }
     next += verb.operand_bytes();
     size.words += verb.words();
@@ -83,7 +83,7 @@ std::optional<CheckedMessage> NodeMemory::check(std::span<const std::byte> messa
     if (static_cast<size_t>(end - next) < sizeof(ChainHeader)) return std::nullopt;
     const auto chain = take<ChainHeader>(next);
     const std::byte* region = start_of(chain.region < regions_ ? chain.region : 0);
-    __builtin_prefetch(region + kFenceKeyOffset);
+    prefetch_line(region + kFenceKeyOffset);
     const std::optional<ChainSize> size =
         check_verbs(next, end, chain.verbs, region, region_bytes_);
     if (!size) return std::nullopt;

@@ -52,7 +52,7 @@ class TreeCache {
   // Starts to fetch what `guess` will read first.
   void prefetch(List list) const {
     for (const size_t probe : {0, 1})
-      __builtin_prefetch(&tops_[(home_row(list) + probe) & (tops_.size() - 1)]);
+      prefetch_line(&tops_[(home_row(list) + probe) & (tops_.size() - 1)]);
   }
 
  private:

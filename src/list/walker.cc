@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "index/page_access.h"
 
 namespace farlist {
@@ -331,7 +332,7 @@ const Slot* Walker::Copies::entry_at(Pointer& at) {
 const Slot* Walker::Copies::after(const Slot& slot, Pointer& at) {
   constexpr size_t kSlotsAhead = 64;  // A leaf's entries are together, in no order.
   const size_t index = &slot - slots.data();
-  if (index + kSlotsAhead < slots.size()) __builtin_prefetch(&slots[index + kSlotsAhead]);
+  if (index + kSlotsAhead < slots.size()) prefetch_line(&slots[index + kSlotsAhead]);
   const bool known = index < targets.size() && targets[index] != kUnknown;
   return known ? &slots[targets[index]] : entry_at(at);
 }

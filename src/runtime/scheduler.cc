@@ -23,11 +23,11 @@ void prefetch_frames(std::span<const std::coroutine_handle<>> tasks) {
       std::coroutine_handle<detail::PromiseBase>;  // Every Task's promise begins with one.
   std::array<void*, kTasksPrefetched> frames{};
   size_t count = 0;
-  for (const auto task : tasks) __builtin_prefetch(frames[count++] = task.address());
+  for (const auto task : tasks) prefetch_line(frames[count++] = task.address());
   while (count != 0) {
     for (void* const frame : std::span(frames).first(std::exchange(count, 0))) {
       const detail::PromiseBase& promise = Frame::from_address(frame).promise();
-      if (promise.waiter_is_task) __builtin_prefetch(frames[count++] = promise.waiter.address());
+      if (promise.waiter_is_task) prefetch_line(frames[count++] = promise.waiter.address());
       prefetch(frame, std::min<size_t>(promise.frame_bytes, kFrameBytesPrefetched));
     }
   }

@@ -9,6 +9,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/prefetch.h"
 #include "floor/check/history.h"
 #include "floor/workers/shared_memory.h"
 
@@ -47,10 +48,10 @@ class OpenOrders {
   }
   std::span<const RecordId> resting(BookId book) const { return books_[book].resting; }
 
-  void prefetch(BookId book) const { __builtin_prefetch(&books_[book]); }
+  void prefetch(BookId book) const { prefetch_line(&books_[book]); }
   void prefetch(BookId book, RecordId id) const {
     prefetch(book);
-    __builtin_prefetch(&records_[id]);
+    prefetch_line(&records_[id]);
   }
 
   // Each `begin_` call is followed by `set_resting`, `set_replaced` or `release`, unless the update

@@ -151,7 +151,7 @@ class ShmServer final : public Server {
       if (clear_doorbells && bits != 0) bits = inbox_.doorbells[doorbell].exchange(0);
       for (bits |= std::exchange(may_have_more_[doorbell], 0); bits != 0; bits &= bits - 1) {
         clients_.push_back(doorbell * NodeInbox::kAreasPerDoorbell + std::countr_zero(bits));
-        __builtin_prefetch(&area(clients_.back()).ring(node_));
+        prefetch_line(&area(clients_.back()).ring(node_));
       }
     }
   }
