@@ -4,13 +4,11 @@
 #include <array>
 #include <coroutine>
 #include <cstddef>
-#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
 #include <new>
 #include <optional>
-#include <type_traits>
 #include <utility>
 
 namespace farlist {
@@ -37,11 +35,7 @@ class FramePool {
     }
   }
 
-  void* take(size_t bytes) {
-    newest_bytes_ = bytes;
-    return newest_ = find(bytes);
-  }
-  size_t newest_bytes() const { return newest_bytes_; }
+  void* take(size_t bytes) { return newest_ = find(bytes); }
 
   // g++ 12 lays out wrongly the frame of a coroutine that has no variable and awaits in a
   // condition (its bug 106188). Such a task would silently never run.
@@ -84,7 +78,6 @@ class FramePool {
 
   std::array<Spare*, kSizeClasses> free_lists_{};
   void* newest_ = nullptr;
-  size_t newest_bytes_ = 0;
 };
 
 struct PromiseBase {
@@ -104,15 +97,10 @@ struct PromiseBase {
   [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
 
   std::coroutine_handle<> waiter = std::noop_coroutine();
-  // For the scheduler, which prefetches a task's frame and those of its callers.
-  uint32_t frame_bytes = 0;
-  bool waiter_is_task = false;
 };
 
 template <typename T>
 struct Promise : PromiseBase {
-  static_assert(alignof(T) <= __STDCPP_DEFAULT_NEW_ALIGNMENT__, "a frame is aligned no further");
-
   Task<T> get_return_object() { return Task<T>(*this); }
   void return_value(T value) { result.emplace(std::move(value)); }
   T take() { return std::move(*result); }
@@ -138,9 +126,7 @@ class [[nodiscard]] Task {
 
   explicit Task(promise_type& promise)
       : frame_(std::coroutine_handle<promise_type>::from_promise(promise)) {
-    const detail::FramePool& pool = detail::FramePool::of_this_thread();
-    pool.check_layout(frame_);
-    promise.frame_bytes = static_cast<uint32_t>(pool.newest_bytes());
+    detail::FramePool::of_this_thread().check_layout(frame_);
   }
   Task(Task&& other) noexcept : frame_(std::exchange(other.frame_, {})) {}
   Task& operator=(Task&& other) noexcept {
@@ -156,10 +142,9 @@ class [[nodiscard]] Task {
   bool done() const { return frame_.done(); }
   T take() { return frame_.promise().take(); }
   // For an awaiter that starts the task itself: resuming the result starts it, and its end resumes
-  // `waiter`, which must be a Task too.
+  // `waiter`.
   std::coroutine_handle<> followed_by(std::coroutine_handle<> waiter) {
     await_suspend(waiter);
-    frame_.promise().waiter_is_task = true;
     return frame_;
   }
 
@@ -168,11 +153,7 @@ class [[nodiscard]] Task {
     start();
     return done();
   }
-  template <typename WaitersPromise>
-  void await_suspend(std::coroutine_handle<WaitersPromise> waiter) {
-    frame_.promise().waiter = waiter;
-    frame_.promise().waiter_is_task = std::is_base_of_v<detail::PromiseBase, WaitersPromise>;
-  }
+  void await_suspend(std::coroutine_handle<> waiter) { frame_.promise().waiter = waiter; }
   T await_resume() { return take(); }
 
  private:

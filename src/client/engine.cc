@@ -9,8 +9,6 @@ constexpr size_t kLeastSlotBatch = 4;
 constexpr size_t kLeastPageBatch = 2;
 // The directory's thread cannot wake the transport's wait.
 constexpr Nanos kDirectoryPollPeriod = 200 * kMicrosecond;
-// In a longer round trip a busy core fills its cache with other calls, or with other processes.
-constexpr Nanos kColdRoundTrip = 200 * kMicrosecond;
 constexpr int kBootstrapTries = 10;
 // A node may miss its first message, as when its relays are still connecting. So the early tries
 // need every node to answer. Otherwise a sound cluster could get too few homes, or be refused as
@@ -81,7 +79,7 @@ bool Engine::poll() {
   scheduler_.begin_turn();
   bool busy = batcher_.receive();
   if (memory_.homes().visits_open() != 0) directory_->poll();
-  busy |= scheduler_.run_ready(batcher_.rtt().round_trip() > kColdRoundTrip);
+  busy |= scheduler_.run_ready();
   busy |= batcher_.send_due();
   scheduler_.end_turn();
   if (meter_ && busy) meter_->note(scheduler_.stats());

@@ -37,7 +37,6 @@ class Scheduler {
     return dropped;
   }
 
-  // `waiter` must be a Task.
   void wake(std::coroutine_handle<> waiter) { ready_.push_back(waiter); }
 
   struct [[nodiscard]] Sleep : std::suspend_always {
@@ -58,8 +57,7 @@ class Scheduler {
 
   // A *turn* is one poll of the client. The clock is read once, as the turn begins.
   void begin_turn();
-  // `cold` says that the tasks have waited so long that their frames have probably left the cache.
-  bool run_ready(bool cold = false);
+  bool run_ready();
   void end_turn() { in_turn_ = false; }
   // How long until some task is due.
   Nanos idle_for();
