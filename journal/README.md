@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [tls](tls.md) | Who is at the other end: identities, encryption, floods and versions |
 | [waiting](waiting.md) | Spinning, yielding and sleeping |
 | [crowded-cores](crowded-cores.md) | 1,200 processes on one machine, and why that target is missed |
+| [cache-misses](cache-misses.md) | Where the time goes below the list, and which waiting rules are needed |
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
 | [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [simulator](simulator.md) | How it works, and every bug that it found |

@@ -60,7 +60,8 @@ flight. The best run gave 0.82. We had guessed that system calls stood in the wa
 
 **What did not pay, or was left.**
 
-- A hold of 1 ms: 0.35 and 0.22, against 0.21 and 0.27 (16 gateways, 64 in flight). We kept the smaller bound.
+- A hold of 1 ms: 0.35 and 0.22, against 0.21 and 0.27 (16 gateways, 64 in flight). We kept the smaller bound,
+  until [an idle machine showed otherwise](cache-misses.md).
 - Reno in place of BBR on loopback: 0.30 against 0.49, and 0.26 against 0.12 with two gateways, which is noise.
 - Fewer copies, longer turns at a node and keeping OpenSSL's buffers were not measured. By the profile above, all
   that they touch is under a fifth of a gateway's time.
