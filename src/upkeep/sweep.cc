@@ -210,7 +210,10 @@ Task<Result<void>> Sweep::check_slot(Attempt attempt, Held block) {
   if (written && is_head) linked = co_await attempt.run(is_named(attempt, slot));
   if (written && !is_head) linked = co_await attempt.run(is_in_list(attempt, slot));
   if (!linked && linked.error().fatal == Error::kNoSuchList) linked = false;
-  if (!linked && linked.error().home_count != 0) co_return Result<void>();
+  // A home that does not exist was named by a bad hint, which the next attempt will not follow.
+  const bool out_of_reach = !linked && linked.error().home_count != 0 &&
+                            linked.error().homes[0] < memory_.homes().count();
+  if (out_of_reach) co_return Result<void>();
   if (!linked) co_await attempt.interrupt(linked.error());
 
   if (!*linked) {

@@ -221,6 +221,9 @@ STORIES = {
     "Sweep.ChecksASlotThatTakesSeveralErasToReach": [
         Edit("src/upkeep/sweep.cc", "linked.error().home_count != 0", "true")
     ],
+    "Sweep.ChecksASlotBesideAHintIntoAHomeThatDoesNotExist": [
+        Edit("src/upkeep/sweep.cc", "linked.error().homes[0] < memory_.homes().count()", "true")
+    ],
     "Sweep.UnlinksAMarkedEntryJustBeforeALostOne": [Edit("src/upkeep/sweep.cc", "at.victim = entry.held();", "")],
     "Upkeep.KeeperWithoutADirectoryLeavesTheEraToOneWhoCanRepair": [
         Edit("src/upkeep/janitor.cc", "memory_.repair().needs_directory()", "false")

@@ -113,6 +113,25 @@ TEST(Sweep, ChecksASlotThatTakesSeveralErasToReach) {
   story.run_until([&] { return story.on_primary(last).owner.linked(); });
 }
 
+// A client follows such a hint only if it has not read the directory lately, as at every visit.
+TEST(Sweep, ChecksASlotBesideAHintIntoAHomeThatDoesNotExist) {
+  Prices prices(24);
+  std::iota(prices.begin(), prices.end(), 1);
+  Story story(prices, {.slots_per_home = 24, .pages_per_home = 2});
+  const Pointer victim = story.slot_of(20);
+  const Link link = story.on_primary(victim).link;
+  story.forge(link_of(victim), link.pointing_to(link.target(), Link::kAnonymous).word());
+  Engine& janitor = story.janitor().process().engine();
+  story.forge({victim.home(), header::kLastChange}, janitor.memory().homes().era());
+  const Key key{19, 5, 0};
+  const Hint bad{prefix_of(key) | Pointer(9999, 2, 1).bits()};
+  janitor.tree().put({story.list(), 0, true, key, Cell::of(bad)});
+  story.run(story.janitor(), janitor.settle());
+  story.world().timeline().run_for(2 * kSecond);
+  story.sweep();
+  EXPECT_FALSE(story.on_primary(victim).claim.held());
+}
+
 TEST(Sweep, UnlinksAMarkedEntryJustBeforeALostOne) {
   Story story({10, 20}, {.slots_per_home = 1, .pages_per_home = 0});
   Caller& canceller = story.new_puppet();
