@@ -58,7 +58,7 @@ Task<Change> HarrisList::insert(Attempt attempt, Position& at, NewEntry& entry) 
     if (cas.outcome != CasResult::kLost) co_return Change::kUnknownButOver;
     at.pred().set_link(Link(cas.found));  // Go on from the winner, not from the head.
     ++attempt.operation().cost.failed_cas;
-    if (at.on_loss) at.on_loss(attempt, at);
+    at.note_loss(attempt);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "index/index.h"
+#include "list/tuning.h"
 #include "slots/slot_access.h"
 
 namespace farlist {
@@ -68,6 +69,11 @@ class Position : public Query {
     passed_victim_ = true;
     return false;
   }
+  // An insert has lost its CAS. The hop to the winner is no sign that hints would serve it better.
+  void note_loss(Attempt attempt) {
+    hops_until_seek = std::max(hops_until_seek, hops + tuning::kHopsBeforeSeeking);
+    if (on_loss) on_loss(attempt, *this);
+  }
   void set_pred(const Slot& copy) { pred_ = &copy - seen.data(); }
   // Ends the search, and returns whether `copy` is the entry with the key.
   bool stop_at(Pointer next, const Slot* copy) {
@@ -81,7 +87,7 @@ class Position : public Query {
   const Goal goal;
   bool just_begun = false;       // The index has been asked, and no start has been chosen since.
   uint32_t hops = 0;             // Links followed without a hint.
-  uint32_t hops_until_seek = 4;  // When the index is asked again.
+  uint32_t hops_until_seek = tuning::kHopsBeforeSeeking;  // When the index is asked again.
   // For an unlink: the marked entry that is to go. If the search comes to it, the search ends
   // there, with `past_victim` for `next`.
   Held victim;

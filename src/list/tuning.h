@@ -10,6 +10,7 @@ namespace farlist::tuning {
 
 // Searching. journal/hints.md
 constexpr size_t kLargestReadSet = 512;   // Copies. It is searched at every hop.
+constexpr uint32_t kHopsBeforeSeeking = 4;
 constexpr uint32_t kMostHopsInARow = 12;  // Asking the index again costs as much as two.
 constexpr uint32_t kHopsFromAFreshHint = 2;
 constexpr size_t kHopsWorthAnIndex = 6;  // A shorter list is searched as fast without one.
