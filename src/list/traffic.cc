@@ -95,7 +95,8 @@ Plan Traffic::plan(Tempo tempo) {
     window_ = {front_};
   }
   const double span = tempo.speed * static_cast<double>(lead(tempo.round_trip));
-  width = std::min(width, tempo.speed * tuning::kLongestFan / Slices::kCount);
+  width = std::min(width, tempo.speed * static_cast<double>(tuning::longest_fan(tempo.round_trip)) /
+                              Slices::kCount);
   const size_t most_fans = idle_ ? tuning::kMostIdleFans : tuning::kMostFansAtOnce;
   return plan_of(std::max(width, span / static_cast<double>(most_fans * Slices::kCount)), span);
 }

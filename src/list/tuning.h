@@ -28,7 +28,7 @@ constexpr uint32_t kLongestUnlink = 4096;  // Round trips.
 // A fan costs the same on any network, but a rival costs a round trip. So on a slow network fans
 // are laid more readily.
 constexpr bool is_slow(Nanos round_trip) { return round_trip >= kMillisecond; }
-constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) { return is_slow(round_trip) ? 2 : 4; }
+constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) { return is_slow(round_trip) ? 3 : 4; }
 constexpr Nanos kRoundTripsForAPace = 8;
 constexpr size_t kMostPaces = 16384;
 constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.
@@ -40,17 +40,17 @@ constexpr Nanos kHeatRemembered = 2 * kSecond;
 constexpr int kWaitsBeforeJoiningRace = 3;       // Round trips.
 constexpr uint32_t kLongestSearchForTheEnd = 4;  // Likewise.
 constexpr int kTriesToLinkFans = 3;
-constexpr double kInsertsInASlice = 0.4;
+constexpr double kInsertsInASlice = 0.6;
 // More fans are laid when the last will be reached this soon, and they last as long again.
 constexpr Nanos kLeadRoundTrips = 24;
 constexpr Nanos kLeastLead = 2 * kMillisecond;
 constexpr size_t kMostFansAtOnce = 48;
 constexpr size_t kMostIdleFans = 4;  // At a price that has no inserts yet.
-constexpr Nanos kLongestFan = kSecond / 2;
+constexpr Nanos longest_fan(Nanos round_trip) { return std::max(160 * round_trip, kSecond / 2); }
 // The inserts have ebbed if there are fewer than this in so long.
-constexpr uint32_t kFewestInsertsWhileBusy = 4;
+constexpr uint32_t kFewestInsertsWhileBusy = 8;
 constexpr Nanos kRoundTripsUntilEbb = 64;
-constexpr Nanos kLeastEbb = 2 * kMillisecond;
+constexpr Nanos kLeastEbb = 4 * kMillisecond;
 constexpr Nanos longest_glance(Nanos round_trip) { return std::max(16 * round_trip, kMillisecond); }
 
 // Lifting fans.

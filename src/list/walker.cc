@@ -343,7 +343,7 @@ Task<std::optional<bool>> Walker::follow(Attempt attempt, Copies& copies, Pointe
                                          bool may_give_up, std::vector<Entry>& out) {
   size_t delivered = 0;
   size_t to_catch_up = kFewHintsInLeaf;
-  for (int gap_rounds = 0;;) {
+  for (int gap_rounds = 0, rounds_since_hints = 0;;) {
     const Slot* last = nullptr;
     const Slot* passed = nullptr;
     for (const Slot* slot = copies.entry_at(at); slot != nullptr; slot = copies.after(*slot, at)) {
@@ -363,7 +363,10 @@ Task<std::optional<bool>> Walker::follow(Attempt attempt, Copies& copies, Pointe
     if (delivered != 0 && (past_hints || gap_rounds > kMostGapRounds)) co_return false;
     if (delivered == 0 && may_give_up && gap_rounds > kGapRoundsBeforeGivingUp)
       co_return std::nullopt;
-    if (gap_rounds % kGapRoundsBeforeHints == 0 && !copies.leaves.empty()) {
+    // The entries of a slice have no hints, and it soon stops growing.
+    const int patience = kGapRoundsBeforeHints * (copies.in_fan(copies.reached) ? 4 : 1);
+    if (++rounds_since_hints >= patience && !copies.leaves.empty()) {
+      rounds_since_hints = 0;
       // Inserts can extend a price level faster than a walk follows links. So it asks the index
       // again, each time for more.
       to_catch_up = std::min(
