@@ -107,36 +107,14 @@ Task<> Paver::tend(Site& site, Slices slices, size_t fans, Pointer next) {
   if (written) co_await await_link(site);
   if (!written) discard(first, first.fans.size());
 
+  std::deque<Stretch> ahead;
   if (site.linking == Linking::kDone) {
-    co_await pave(site, first);
+    ahead.push_back(first);
+    co_await keep_ahead(ahead);
   } else {
     for (const Laid& fan : first.fans) fans_.put_back(fan.block);
   }
   sites_.erase(Level(first.list.id, slices.base.price));
-}
-
-void Paver::expect_inserts(Level level, Offset front, Plan plan) {
-  const auto [site, is_new] = sites_.try_emplace(level, Site{{List{level.first}}});
-  site->second.expected_front = front;
-  site->second.expected_at = memory_.scheduler().now();
-  if (is_new) memory_.scheduler().spawn_background(tend_empty(site->second, level.second, plan));
-}
-
-// The life of a site that has no race yet.
-Task<> Paver::tend_empty(Site& site, int64_t price, Plan plan) {
-  const List list = site.first.list;
-  const std::optional<Stretch> first =
-      co_await extend(list, key_at(price, site.expected_front), plan);
-  if (first) co_await pave(site, *first);
-  // Somebody else paves it. Keeping the site for a while spares the tries in between.
-  if (!first)
-    co_await memory_.scheduler().sleep(tuning::kLeadRoundTrips / 3 * memory_.rtt().round_trip());
-  sites_.erase(Level(list.id, price));
-}
-
-Task<> Paver::pave(Site& site, Stretch first) {
-  std::deque<Stretch> ahead{first};
-  co_await keep_ahead(site, ahead);
   for (const Stretch& stretch : ahead) {
     memory_.scheduler().spawn_background(lift_when_still(stretch));
   }
@@ -196,10 +174,8 @@ Task<> Paver::link_first(Site& site, ReadSet neighbours, Era era) {
 }
 
 // The paver's loop. `ahead` holds the fans that the inserts have not passed yet.
-Task<> Paver::keep_ahead(const Site& site, std::deque<Stretch>& ahead) {
+Task<> Paver::keep_ahead(std::deque<Stretch>& ahead) {
   Scheduler& scheduler = memory_.scheduler();
-  const List list = ahead.front().list;
-  const int64_t price = ahead.front().last_key().price;
   const Laid& first = ahead.front().fans.front();
   Traffic traffic(offset_of(first.slices.key_of(first.first)), first.slices.shift, scheduler.now());
   Nanos round_trip = memory_.rtt().round_trip();
@@ -228,41 +204,32 @@ Task<> Paver::keep_ahead(const Site& site, std::deque<Stretch>& ahead) {
       traffic.note(fans[i]->used - used_before[i], fans[i]->slices, fans[i]->last_used,
                    scheduler.now());
     }
-    const Pace pace = paces_[list.id];
-    const Tempo tempo{pace.speed, round_trip};
-    const Offset end = offset_of(ahead.back().last_key());
-    if (scheduler.now() - site.expected_at < tuning::kLeadRoundTrips * round_trip) {
-      traffic.expect(std::min(end, site.expected_front), scheduler.now());
-    }
-    if (tempo.speed == 0 || traffic.has_ebbed(scheduler.now(), round_trip)) co_return;
+    if (traffic.has_ebbed(scheduler.now(), round_trip)) co_return;
     while (offset_of(ahead.front().last_key()) < traffic.front()) {
       scheduler.spawn_background(lift_when_still(ahead.front()));
       ahead.pop_front();
     }
-    const std::optional<Plan> thin = traffic.plan_for_better_price(tempo, scheduler.now());
-    if (thin && price <= pace.busiest_price && price != INT64_MIN) {
-      expect_inserts(Level(list.id, price - 1), traffic.front(), *thin);
-    }
 
-    spare = traffic.time_to_spare(end, tempo);
+    const Tempo tempo{paces_[ahead.front().list.id].speed, round_trip};
+    if (tempo.speed == 0) co_return;
+    spare = traffic.time_to_spare(offset_of(ahead.back().last_key()), tempo);
     if (spare > 0) continue;
-    const std::optional<Stretch> more =
-        co_await extend(list, ahead.back().fans.back().slices.end(), traffic.plan(tempo));
-    if (!more) co_return;
-    ahead.push_back(*more);
+    const bool extended = co_await extend(ahead, traffic.plan(tempo));
+    if (!extended) co_return;
   }
 }
 
-// Lays fans from about `from` on, where no insert races for the link yet.
-Task<std::optional<Paver::Stretch>> Paver::extend(List list, Key from, Plan plan) {
-  const Slices slices{key_at(from.price, offset_of(from) >> plan.shift << plan.shift), plan.shift};
-  if (!fits_its_level(slices, plan.fans)) co_return std::nullopt;
-  Stretch stretch{list};
+// Lays more fans behind the last. Gives whether it did.
+Task<bool> Paver::extend(std::deque<Stretch>& ahead, Plan plan) {
+  const Key end = ahead.back().fans.back().slices.end();
+  const Slices slices{key_at(end.price, offset_of(end) >> plan.shift << plan.shift), plan.shift};
+  if (!fits_its_level(slices, plan.fans)) co_return false;
+  Stretch stretch{ahead.back().list};
   const auto body = [&](Attempt attempt) { return lay(attempt, stretch, slices, plan.fans); };
   const Step<bool> laid = co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), body);
-  if (laid == true) co_return stretch;
-  discard(stretch, stretch.fans.size());
-  co_return std::nullopt;
+  if (laid != true) discard(stretch, stretch.fans.size());
+  if (laid == true) ahead.push_back(stretch);
+  co_return laid == true;
 }
 
 Task<bool> Paver::lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans) {

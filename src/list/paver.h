@@ -7,8 +7,6 @@
 //    network it also races for that link with the fan alone, which does for a small crowd.
 // 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
 //    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
-// 4. On a slow network, the paver of a very busy best price also paves the price before it, thinly.
-//    When the best price moves there, its inserts find stones at once.
 //
 // Nobody relies on the paver. If it pauses, the inserts run off its last fan and race again, which
 // makes another client the paver. If it crashes, the sweep lifts its fans.
@@ -70,9 +68,6 @@ class Paver {
     Stretch first;
     bool busy = true;  // A task is writing or linking `first`.
     Linking linking = Linking::kLost;
-    // If this client expects the inserts of the next level to move here: where they were, and when.
-    Offset expected_front = 0;
-    Nanos expected_at = 0;
 
     bool ready() const { return !busy && linking == Linking::kLost; }
   };
@@ -104,11 +99,8 @@ class Paver {
   Task<> join_race(Site& site);
   void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
   Task<> link_first(Site& site, ReadSet neighbours, Era era);
-  void expect_inserts(Level level, Offset front, Plan plan);
-  Task<> tend_empty(Site& site, int64_t price, Plan plan);
-  Task<> pave(Site& site, Stretch first);
-  Task<> keep_ahead(const Site& site, std::deque<Stretch>& ahead);
-  Task<std::optional<Stretch>> extend(List list, Key from, Plan plan);
+  Task<> keep_ahead(std::deque<Stretch>& ahead);
+  Task<bool> extend(std::deque<Stretch>& ahead, Plan plan);
   Task<bool> lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans);
   Task<> claim(Era era, Stretch& stretch, Slices slices, size_t fans);
   Task<> claim_one(Era era, std::vector<Held>& blocks);

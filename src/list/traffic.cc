@@ -18,13 +18,6 @@ uint64_t shift_for(double width, double span) {
   return std::max(least, static_cast<uint64_t>(std::min<double>(shift, Slices::kGreatestShift)));
 }
 
-// Fans with slices of about `width` that reach over `span`.
-Plan plan_of(double width, double span) {
-  const uint64_t shift = shift_for(width, span);
-  const double fans = std::ceil(span / std::ldexp(Slices::kCount, shift));
-  return {shift, static_cast<size_t>(std::clamp<double>(fans, 1, tuning::kMostFansAtOnce))};
-}
-
 Nanos lead(Nanos round_trip) {
   return std::max(tuning::kLeadRoundTrips * round_trip, tuning::kLeastLead);
 }
@@ -42,8 +35,6 @@ Plan Traffic::first_plan(Tempo tempo, Nanos age, uint64_t least_shift) {
 }
 
 void Traffic::note(uint32_t used, const Slices& slices, uint32_t stone, Nanos now) {
-  idle_ = false;
-  used_at_ = now;
   window_.used += used;
   used_since_busy_ += used;
   if (used_since_busy_ >= tuning::kFewestInsertsWhileBusy) {
@@ -53,23 +44,6 @@ void Traffic::note(uint32_t used, const Slices& slices, uint32_t stone, Nanos no
   if (offset_of(slices.key_of(stone)) <= front_) return;
   front_ = offset_of(slices.key_of(stone));
   shift_ = slices.shift;
-}
-
-void Traffic::expect(Offset front, Nanos now) {
-  busy_at_ = now;
-  if (used_at_ == now || front <= front_) return;
-  idle_ = true;
-  front_ = front;
-  window_ = {front};
-}
-
-std::optional<Plan> Traffic::plan_for_better_price(Tempo tempo, Nanos now) const {
-  const double span = tempo.speed * static_cast<double>(lead(tempo.round_trip));
-  const bool very_busy = used_at_ == now && span > std::ldexp(Slices::kCount, shift_);
-  if (!very_busy || !tuning::is_slow(tempo.round_trip)) return std::nullopt;
-  const double width =
-      std::max(std::ldexp(2, shift_), span / (tuning::kMostIdleFans * Slices::kCount));
-  return plan_of(width, 2 * span);
 }
 
 bool Traffic::has_ebbed(Nanos now, Nanos round_trip) const {
@@ -95,10 +69,12 @@ Plan Traffic::plan(Tempo tempo) {
     window_ = {front_};
   }
   const double span = tempo.speed * static_cast<double>(lead(tempo.round_trip));
-  width = std::min(width, tempo.speed * static_cast<double>(tuning::longest_fan(tempo.round_trip)) /
-                              Slices::kCount);
-  const size_t most_fans = idle_ ? tuning::kMostIdleFans : tuning::kMostFansAtOnce;
-  return plan_of(std::max(width, span / static_cast<double>(most_fans * Slices::kCount)), span);
+  const double longest = tempo.speed * static_cast<double>(tuning::longest_fan(tempo.round_trip));
+  width = std::min(width, longest / Slices::kCount);
+  width = std::max(width, span / (tuning::kMostFansAtOnce * Slices::kCount));
+  const uint64_t shift = shift_for(width, span);
+  const double fans = std::ceil(span / std::ldexp(Slices::kCount, shift));
+  return {shift, static_cast<size_t>(std::clamp<double>(fans, 1, tuning::kMostFansAtOnce))};
 }
 
 }  // namespace farlist

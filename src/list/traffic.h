@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
 #include "slots/fan.h"
@@ -35,9 +34,6 @@ class Traffic {
   // Notes that `used` more stones have been used, the last of them `stone` of a fan with `slices`.
   void note(uint32_t used, const Slices& slices, uint32_t stone, Nanos now);
 
-  // Notes that inserts may soon come here, whose front at another price is at `front`.
-  void expect(Offset front, Nanos now);
-
   Offset front() const { return front_; }
   // Whether the inserts have become too few to need stones.
   bool has_ebbed(Nanos now, Nanos round_trip) const;
@@ -45,8 +41,6 @@ class Traffic {
   Nanos time_to_spare(Offset end, Tempo tempo) const;
   // Plans those fans, by what has been noted since the last plan.
   Plan plan(Tempo tempo);
-  // The first fans for the next better price, if it would have a large crowd without them.
-  std::optional<Plan> plan_for_better_price(Tempo tempo, Nanos now) const;
 
  private:
   struct Window {
@@ -58,8 +52,6 @@ class Traffic {
   uint64_t shift_;  // Of the fan that the front is in.
   Window window_;
   Nanos busy_at_;
-  Nanos used_at_ = 0;
-  bool idle_ = false;  // Inserts are expected, and have not come.
   uint32_t used_since_busy_ = 0;
 };
 

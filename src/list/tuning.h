@@ -9,7 +9,7 @@
 namespace farlist::tuning {
 
 // Searching. journal/hints.md
-constexpr size_t kLargestReadSet = 512;  // Copies. It is searched at every hop.
+constexpr size_t kLargestReadSet = 512;   // Copies. It is searched at every hop.
 constexpr uint32_t kHopsBeforeSeeking = 4;
 constexpr uint32_t kMostHopsInARow = 12;  // Asking the index again costs as much as two.
 constexpr uint32_t kHopsFromAFreshHint = 2;
@@ -45,7 +45,6 @@ constexpr double kInsertsInASlice = 0.6;
 constexpr Nanos kLeadRoundTrips = 24;
 constexpr Nanos kLeastLead = 2 * kMillisecond;
 constexpr size_t kMostFansAtOnce = 48;
-constexpr size_t kMostIdleFans = 4;  // At a price that has no inserts yet.
 constexpr Nanos longest_fan(Nanos round_trip) { return std::max(160 * round_trip, kSecond / 2); }
 // The inserts have ebbed if there are fewer than this in so long.
 constexpr uint32_t kFewestInsertsWhileBusy = 8;
