@@ -17,7 +17,8 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [index-pages](index-pages.md) | Keeping pages of the index free for as long as slots are |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
 | [unlinking](unlinking.md) | Mass cancels and busy lists on a slow link |
-| [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes |
+| [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes, both since removed |
+| [stones](stones.md) | The same, solved by dummy nodes; the head of a list; clients that starve |
 | [names](names.md) | The catalogue of lists |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |

@@ -1,5 +1,7 @@
 # The hot spot
 
+*This is the first design. [stones.md](stones.md) has what replaced it, and lanes are gone.*
+
 Orders join the end of the best price, so on a busy list they all want the same link. A link takes one
 change every two round trips. At 2 µs that matters only in a storm. At 2 ms, the busiest list of
 harlow.toml at 320,000 updates a second gets five orders at its best price in each round trip, and
@@ -7,7 +9,7 @@ those orders are the p99 of the whole floor.
 
 **What we chose.** One chain stays the default. After a lost CAS an insert goes on from the winner, which
 it reads in the round trip that helps it, and hints at a busy end are published at once. There is no
-backoff. [Lanes](../include/farlist/lanes.h) are an option, and the only candidate that shortened the
+backoff. Lanes are an option, and the only candidate that shortened the
 wait on a slow link.
 
 ## Getting one chain to work

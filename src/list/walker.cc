@@ -361,8 +361,9 @@ Task<std::optional<bool>> Walker::follow(Attempt attempt, Copies& copies, Pointe
     ++gap_rounds;
     const bool past_hints = copies.reached >= copies.hinted_until;
     if (delivered != 0 && (past_hints || gap_rounds > kMostGapRounds)) co_return false;
-    if (delivered == 0 && may_give_up && gap_rounds > kGapRoundsBeforeGivingUp)
-      co_return std::nullopt;
+    const bool needs_more_hints =
+        gap_rounds > kGapRoundsBeforeGivingUp || (at.is_stone() && !copies.all_hints);
+    if (delivered == 0 && may_give_up && needs_more_hints) co_return std::nullopt;
     // The entries of a slice have no hints, and it soon stops growing.
     const int patience = kGapRoundsBeforeHints * (copies.in_fan(copies.reached) ? 4 : 1);
     if (++rounds_since_hints >= patience && !copies.leaves.empty()) {
