@@ -49,6 +49,8 @@ back, freezes for 50 ms, and four seconds later freezes for 2 s. Figures are the
 | the same again | 5.8 | 326 | 201 | |
 | rule H4, and a move brings its next standby along | 5.5 | 10.9 | 11.2 | |
 
+[docs/performance.md](../docs/performance.md#failover-through-a-standby) has the final runs, which are a little worse than this last row.
+
 **Filling was slow because of the sweep.** An idle cluster filled a home of 1 MiB in 1.2 ms, and a busy one in 3 to 4. We first
 suspected the encoding, since a copy by CAS sends 20 bytes a word, and planned runs of CASes for the fabric. But the janitor had one
 processor, and the sweep of a busy cluster was using it. With the sweep waiting and the second janitor helping, 1,200 homes are
@@ -60,7 +62,7 @@ that was dropped while it was frozen answers again when it wakes, and lacks ever
 found garbage, and gave up the list's whole index. Now a page that seems to be missing is read again with a probe of the other copy (H4).
 
 The first design has the same hole, and a dropped mirror answers there too until it is collected. That is a likely cause of the one run
-of `big.toml` that ended with 481,000 errors, but its logs were not kept.
+of `big.toml` that ended with 481,000 errors, but its logs were not kept, and three more runs of that design did not collapse.
 
 **A move left its home without a standby** for some 100 ms, so a freeze during rebalancing sent a few homes down the slow path, for
 19 to 20 ms. A move now prepares the next standby first. That also saves a renewal.
@@ -72,7 +74,8 @@ host then saw a healthy cluster with a filling home. A client with a few replies
 Now only a client with 10,000 replies a second or more may go below 15 ms. Janitors never do, since they touch every home. The slow path keeps 15 ms.
 
 One lost message makes nobody suspected, and used to lead straight to the slow path, which begins at the directory. With an etcd member frozen, two
-of ten runs then had a wait of 1.1 s. We did not catch that path in the act, but since the slow path waits there too, it has not recurred.
+of twelve runs had a wait of 1.1 s, and the others at most 97 ms. We did not catch that path in the act. The slow path now waits in that case too,
+and the eight runs since took 53 to 96 ms, which is too few to prove the cause.
 
 ## What the simulator found
 
@@ -92,6 +95,8 @@ A system test found one more. While the era's home was out of service, nothing l
   to recover, and now wait for `farlist accept`. When two machines die, they are twice as many as the homes that are lost. A *witness*
   would end this on four machines or more: one word on a fourth machine, which a failover must change too. We have not built it.
 - **A move or a wrong suspicion** shows in `status` as a home without a mirror, for as long as it fills.
+- **Renewals interrupt the calls that are under way.** On a simulated hot spot with round trips of 10 ms, an insert's p99 rose from 6 round trips to
+  between 6 and 67 while the janitor gave all homes their first standbys.
 - **Starting.** Blanking takes 1.1 ms a MiB over shared memory. `init` spends at most 5 s on it.
 - **Roles.** The new copy is always the primary, which has less to do. A node that has come back therefore gets less than its share of the load.
 - A move between two nodes of one machine still seals its home, since no standby may share a machine with a copy.
