@@ -67,7 +67,10 @@ Task<Result<void>> Engine::bootstrap(Nanos time_for_standbys) {
 }
 
 Task<> Engine::settle() {
-  while (scheduler_.background_tasks() != 0) co_await scheduler_.sleep(memory_.rtt().round_trip());
+  while (scheduler_.background_tasks() != 0) {
+    paver_.resign();
+    co_await scheduler_.sleep(memory_.rtt().round_trip());
+  }
   co_await slots_.flush_retired();
   fans_.drop_stock();
   co_await fans_.flush_retired();

@@ -110,7 +110,7 @@ Task<> Paver::tend(Site& site, Slices slices, size_t fans, Pointer next) {
   std::deque<Stretch> ahead;
   if (site.linking == Linking::kDone) {
     ahead.push_back(first);
-    co_await keep_ahead(ahead);
+    co_await keep_ahead(site, ahead);
   } else {
     for (const Laid& fan : first.fans) fans_.put_back(fan.block);
   }
@@ -174,12 +174,12 @@ Task<> Paver::link_first(Site& site, ReadSet neighbours, Era era) {
 }
 
 // The paver's loop. `ahead` holds the fans that the inserts have not passed yet.
-Task<> Paver::keep_ahead(std::deque<Stretch>& ahead) {
+Task<> Paver::keep_ahead(const Site& site, std::deque<Stretch>& ahead) {
   Scheduler& scheduler = memory_.scheduler();
   const Laid& first = ahead.front().fans.front();
   Traffic traffic(offset_of(first.slices.key_of(first.first)), first.slices.shift, scheduler.now());
   Nanos round_trip = memory_.rtt().round_trip();
-  for (Nanos spare = 0;;) {
+  for (Nanos spare = 0; !site.resigned;) {
     co_await scheduler.sleep(
         std::clamp(spare / 2, 2 * round_trip, tuning::longest_glance(round_trip)));
 

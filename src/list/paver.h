@@ -40,6 +40,12 @@ class Paver {
     }
   }
 
+  // Makes this client give up the levels that it paves, which it would otherwise do for as long as
+  // anybody's inserts come. Their fans are lifted in the background.
+  void resign() {
+    for (auto& [level, site] : sites_) site.resigned = true;
+  }
+
  private:
   using Level = std::pair<uint32_t, int64_t>;  // A list and a price.
 
@@ -67,6 +73,7 @@ class Paver {
   struct Site {
     Stretch first;
     bool busy = true;  // A task is writing or linking `first`.
+    bool resigned = false;
     Linking linking = Linking::kLost;
 
     bool ready() const { return !busy && linking == Linking::kLost; }
@@ -99,7 +106,7 @@ class Paver {
   Task<> join_race(Site& site);
   void link_if_ready(Attempt attempt, Position& at, const Slot& entry);
   Task<> link_first(Site& site, ReadSet neighbours, Era era);
-  Task<> keep_ahead(std::deque<Stretch>& ahead);
+  Task<> keep_ahead(const Site& site, std::deque<Stretch>& ahead);
   Task<bool> extend(std::deque<Stretch>& ahead, Plan plan);
   Task<bool> lay(Attempt attempt, Stretch& stretch, Slices slices, size_t fans);
   Task<> claim(Era era, Stretch& stretch, Slices slices, size_t fans);

@@ -85,8 +85,8 @@ class Position : public Query {
   }
 
   const Goal goal;
-  bool just_begun = false;       // The index has been asked, and no start has been chosen since.
-  uint32_t hops = 0;             // Links followed without a hint.
+  bool just_begun = false;  // The index has been asked, and no start has been chosen since.
+  uint32_t hops = 0;        // Links followed without a hint.
   uint32_t hops_until_seek = tuning::kHopsBeforeSeeking;  // When the index is asked again.
   // For an unlink: the marked entry that is to go. If the search comes to it, the search ends
   // there, with `past_victim` for `next`.

@@ -9,7 +9,7 @@
 namespace farlist::tuning {
 
 // Searching. journal/hints.md
-constexpr size_t kLargestReadSet = 512;   // Copies. It is searched at every hop.
+constexpr size_t kLargestReadSet = 512;  // Copies. It is searched at every hop.
 constexpr uint32_t kHopsBeforeSeeking = 4;
 constexpr uint32_t kMostHopsInARow = 12;  // Asking the index again costs as much as two.
 constexpr uint32_t kHopsFromAFreshHint = 2;

@@ -71,6 +71,7 @@ class Rush : public Story {
   void expect_all_orders() { EXPECT_GE(walk(new_puppet()).size(), appended + 2); }
 
   std::vector<Caller*> traders;
+  Caller* leaving = nullptr;  // A trader that appends no more.
   size_t appended = 0;
   size_t failed = 0;
   Nanos longest_wait = 0;
@@ -79,7 +80,7 @@ class Rush : public Story {
   Task<> append(Caller& trader, Nanos rest) {
     Timeline& timeline = world().timeline();
     Scheduler& scheduler = trader.process().engine().scheduler();
-    while (open_) {
+    while (open_ && &trader != leaving) {
       if (rest != 0) co_await scheduler.sleep(timeline.dice().between(rest / 2, rest));
       const Nanos began = timeline.now();
       const Result<Handle> handle = co_await trader.insert(list(), key_now(++orders_), 1);
@@ -187,6 +188,28 @@ TEST(Paver, PausedOneBlocksNobodyAndDoesNoHarmWhenItWakes) {
   rush.trade_for_fans(2);
   rush.await_tidiness();
   rush.expect_all_orders();
+}
+
+Task<bool> settle_of(Caller& client) {
+  co_await client.process().engine().settle();
+  co_return true;
+}
+
+TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
+  Rush rush;
+  Story::Outcome<bool> settled;
+  uint64_t laid = 0;
+  rush.trade_until([&] {
+    if (settled || rush.fans_laid() < 2) return settled && settled->has_value();
+    rush.leaving = *std::ranges::max_element(
+        rush.traders, {}, [](const Caller* trader) { return stats(*trader).fans_laid; });
+    laid = stats(*rush.leaving).fans_laid;
+    settled = rush.start(*rush.leaving, settle_of(*rush.leaving));
+    return false;
+  });
+  const Stats& end = stats(*rush.leaving);
+  EXPECT_LE(end.fans_laid, laid + 4);  // It may have been about to link some.
+  EXPECT_EQ(end.fans_lifted, end.fans_laid);
 }
 
 TEST(Paver, S1_LinksNoStoneBeforeTheEntryThatItFollows) { Rush().trade_for_fans(8); }

@@ -296,6 +296,7 @@ STORIES = {
         )
     ],
     "Fans.ShortBatchGoesOnFromTheLastThoughHintsAreMissing": [Edit("src/list/walker.cc", "first == 0 ? attempt.operation().progress : 0", "0")],
+    "Paver.LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing": [Edit("src/client/engine.cc", "paver_.resign();", "")],
     "Paver.S1_LinksNoStoneBeforeTheEntryThatItFollows": [Edit(PAVER, "front.first = front.slices.count_up_to(after);", "")],
     "Paver.S1_LinksNoStoneBeyondAnEntryFromTheFuture": [
         Edit(PAVER, "after >= stretch.last_key() || !has_room(at, stretch.last_key())", "!has_room(at, stretch.fans.front().slices.base)"),
