@@ -63,11 +63,11 @@ Plan Paver::first_plan(Attempt attempt, const Position& at) {
 
 // At the front of a list that is known to be very busy, one loss is sign enough of a crowd.
 void Paver::note_loss(Attempt attempt, Position& at) {
+  if (at.in_fan) return;
   const uint32_t losses = attempt.operation().cost.failed_cas;
   if (losses >= tuning::kLossesInAnInnerGap && tuning::is_slow(memory_.rtt().round_trip())) {
     consider_inner_gap(at);
   }
-  if (at.in_fan) return;
   const Plan plan = first_plan(attempt, at);
   // A hop is a sign of a rival too, but many hops may only mean that hints are missing.
   const uint32_t rivals = losses + std::min(at.hops, losses + 1);
@@ -103,12 +103,7 @@ void Paver::consider_inner_gap(Position& at) {
   const Slot* const next = at.copy_of(at.next());
   const Key& pred = at.pred().key;
   if (next == nullptr || next->key.price != at.key.price || pred.price != at.key.price) return;
-  Key end = next->key;
-  // The orders of one tick of a coarse clock differ only in their ids.
-  if (pred.time == at.key.time && end.time != at.key.time) {
-    end = {at.key.price, at.key.time, at.key.id + std::min(at.key.id, ~at.key.id)};
-  }
-  if (const std::optional<Slices> slices = Slices::spanning(pred, end)) {
+  if (const std::optional<Slices> slices = Slices::spanning(pred, next->key)) {
     open_site({{at.list.id, at.key.price}, at.next().bits()}, *slices, 1, at.next());
   }
 }

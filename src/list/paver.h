@@ -8,7 +8,7 @@
 // 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
 //    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
 //
-// A crowd that had gathered before, or that fills one slice, goes on racing in a gap within the
+// A crowd that had gathered before that goes on racing in a gap within the
 // level. On a slow network it gets a single fan by the first two steps, which is lifted when it has
 // passed.
 //
