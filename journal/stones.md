@@ -43,7 +43,7 @@ race than a real network is. These are an insert's round trips, as mean / p99. A
 | its busiest: 300 | not run | 8 to 12 / 32 to 108, and up to 3 inserts in 1,000 fail |
 
 The runs without fans had a janitor on a fast link, and so shorter eras, which counts against them somewhat. A coarse clock puts all
-of a tick's orders into one slice. Fans within a slice would help it, and are not built.
+of a tick's orders into one slice. A fan within the slice comes too late to help.
 
 [performance.md](../docs/performance.md) has `storm.toml` and `slow.toml` on a quiet machine.
 
@@ -63,11 +63,14 @@ round trip it took 20. The simulated benchmark was written then, and should have
 | A loss does not count towards asking the index again | A third of a long insert's round trips went to the index. | within the spread of seeds; kept, as it is simpler to explain |
 | The paver of a busy best price also paves the price before it | Each new best price is a crowd, for about 13 round trips. | tenth: p99 29-46 to 26-34; busiest: none; `first`: 2.2 to 9.5 round trips. Committed and taken out. |
 | 0.6 orders to a slice and not 0.4, a higher bar to begin and to go on | At 12 ms a fan served 8 orders, cost about 23 KB, and a third of all claims found the shelf empty. | 0.022 to 0.013 fans an update; p99 24 to 25 |
+| An insert that has lost three times in a gap within a level prepares a fan for that gap | The crowd below a first fan, and the coarse clock | busiest: 0 to 10 failures in a run, against 9 to 113, for seven times the fans; coarse clock: none. Committed and taken out. |
+| The same, but not within a slice | | 2 to 37 failures, which is within the spread of seeds. Committed and taken out. |
 
-Two faults beside the fans showed in these runs.
+Three faults beside the fans showed in these runs, or on reading the code again.
 
 - An unlink counted as stuck after 24 round trips' *time*. In a client with 1,024 calls open that was every unlink, and cancels were
   then held back. It now counts round trips. The cancels' p99 went from 63 to 33 ms.
+- A paver went on for as long as anybody traded at its price, so its `settle()` never ended. It now gives the level up.
 - An insert whose CAS only one copy refused for its age ended `unknown`. It is now settled by a search.
 
 ## The head, and clients that starve
@@ -91,7 +94,7 @@ that can still be outrun by a very busy level.
 
 ## On separate machines
 
-32 machines of 4 cores, each with its share of `harlow.toml`, and 512 updates in flight. One run each, before the last three rows of
+32 machines of 4 cores, each with its share of `harlow.toml`, and 512 updates in flight. One run each, before the last five rows of
 the table above. The idle round trip was 4.5 to 5.6 ms that day, and the loaded one about 12, three times what
 [scaling.md](../docs/scaling.md) was measured with.
 
@@ -106,7 +109,8 @@ No run gave a wrong answer. In the first with one list, 61 slots had not come ba
 one list is still worse than lanes were.** One machine with 12 ms injected, 64 gateways and 96 checkers shows the same.
 
 - **The crowd at a new best price.** Orders that raced before the fan came, and lie below it, go on racing for up to 150 round trips.
-  Those are the errors. Fans inside a gap would part them, and a block that is claimed in advance would save three round trips.
+  Those are the errors. A fan for their gap comes four round trips late, by which time the gap has changed. The study's way, in which a
+  loser carries a fan and clips it at both ends before each try, is the next thing to build. Blocks that are claimed in advance would save three round trips.
 - **The shelf.** A block is held for some seconds at this round trip, since eras are 16 round trips long. We think that small nodes ran out.
 - **Walks** deliver about 140 entries in a round trip, and need 200. A batch spends four round trips on the deepest slice, whose entries have no
   hints, and several on stale branches.

@@ -64,12 +64,9 @@ Plan Paver::first_plan(Attempt attempt, const Position& at) {
 // At the front of a list that is known to be very busy, one loss is sign enough of a crowd.
 void Paver::note_loss(Attempt attempt, Position& at) {
   if (at.in_fan) return;
-  const uint32_t losses = attempt.operation().cost.failed_cas;
-  if (losses >= tuning::kLossesInAnInnerGap && tuning::is_slow(memory_.rtt().round_trip())) {
-    consider_inner_gap(at);
-  }
   const Plan plan = first_plan(attempt, at);
   // A hop is a sign of a rival too, but many hops may only mean that hints are missing.
+  const uint32_t losses = attempt.operation().cost.failed_cas;
   const uint32_t rivals = losses + std::min(at.hops, losses + 1);
   if (rivals >= tuning::rivals_worth_a_fan(memory_.rtt().round_trip()) || plan.fans > 1) {
     consider(at, plan);
@@ -89,31 +86,13 @@ void Paver::note_append(Attempt attempt, Position& at) {
 
 // Prepares a level's first fans, if the position has room for them.
 void Paver::consider(Position& at, Plan plan) {
-  if (plan.fans == 0) return;
+  fans_.drop_stale_stock();
+  if (plan.fans == 0 || is_catalogue(at.list) || fans_.range().size() == 0) return;
   const auto [shift, fans] = plan;
   const Slices slices{key_at(at.key.price, offset_of(at.key) >> shift << shift), shift};
   if (!fits_its_level(slices, fans) || !has_room(at, slices.key_of(fans * Slices::kCount))) return;
-  open_site({{at.list.id, at.key.price}, 0}, slices, fans, at.next());
-}
-
-// Prepares a fan that ends with the position's gap, and begins no later than it. Winners shorten
-// the gap from below, which the fan survives, or from above, which leaves it with few rivals to
-// part.
-void Paver::consider_inner_gap(Position& at) {
-  const Slot* const next = at.copy_of(at.next());
-  const Key& pred = at.pred().key;
-  if (next == nullptr || next->key.price != at.key.price || pred.price != at.key.price) return;
-  if (const std::optional<Slices> slices = Slices::spanning(pred, next->key)) {
-    open_site({{at.list.id, at.key.price}, at.next().bits()}, *slices, 1, at.next());
-  }
-}
-
-void Paver::open_site(Place place, Slices slices, size_t fans, Pointer next) {
-  const List list{place.first.first};
-  if (is_catalogue(list) || fans_.range().size() == 0) return;
-  fans_.drop_stale_stock();
-  const auto [site, is_new] = sites_.try_emplace(place, Site{place, {list}});
-  if (is_new) memory_.scheduler().spawn_background(tend(site->second, slices, fans, next));
+  const auto [site, is_new] = sites_.try_emplace(Level(at.list.id, at.key.price), Site{{at.list}});
+  if (is_new) memory_.scheduler().spawn_background(tend(site->second, slices, fans, at.next()));
 }
 
 // The whole life of a site.
@@ -131,11 +110,11 @@ Task<> Paver::tend(Site& site, Slices slices, size_t fans, Pointer next) {
   std::deque<Stretch> ahead;
   if (site.linking == Linking::kDone) {
     ahead.push_back(first);
-    if (!site.is_inner()) co_await keep_ahead(site, ahead);
+    co_await keep_ahead(site, ahead);
   } else {
     for (const Laid& fan : first.fans) fans_.put_back(fan.block);
   }
-  sites_.erase(Place(site.place));
+  sites_.erase(Level(first.list.id, slices.base.price));
   for (const Stretch& stretch : ahead) {
     memory_.scheduler().spawn_background(lift_when_still(stretch));
   }
@@ -151,7 +130,7 @@ Task<> Paver::await_link(Site& site) {
     co_await scheduler.sleep(memory_.rtt().round_trip());
     const bool joins =
         tuning::is_slow(memory_.rtt().round_trip()) && waits % tuning::kWaitsBeforeJoiningRace == 0;
-    if (site.ready() && joins && !site.is_inner()) co_await join_race(site);
+    if (site.ready() && joins) co_await join_race(site);
   }
   --unlinked_sites_;
 }
@@ -172,9 +151,7 @@ Task<> Paver::join_race(Site& site) {
 }
 
 void Paver::link_if_ready(Attempt attempt, Position& at, const Slot& entry) {
-  const Level level(at.list.id, at.key.price);
-  auto found = sites_.find(Place(level, at.next().bits()));
-  if (found == sites_.end()) found = sites_.find(Place(level, 0));
+  const auto found = sites_.find(Level(at.list.id, at.key.price));
   if (found == sites_.end() || !found->second.ready()) return;
   Site& site = found->second;
   if (entry.key >= site.first.last_key() || !has_room(at, site.first.last_key())) return;

@@ -8,10 +8,6 @@
 // 3. That client is now the level's *paver*. It watches how its stones are used, lays more ahead of
 //    the inserts, and has those behind them lifted (lifter.h). It stops when the inserts ebb.
 //
-// A crowd that had gathered before that goes on racing in a gap within the
-// level. On a slow network it gets a single fan by the first two steps, which is lifted when it has
-// passed.
-//
 // Nobody relies on the paver. If it pauses, the inserts run off its last fan and race again, which
 // makes another client the paver. If it crashes, the sweep lifts its fans.
 #pragma once
@@ -53,9 +49,6 @@ class Paver {
  private:
   using Level = std::pair<uint32_t, int64_t>;  // A list and a price.
 
-  // A level, and the entry that follows a crowded gap within it, or null for the level's end.
-  using Place = std::pair<Level, uint64_t>;
-
   struct Laid {
     Held block;
     Slices slices;
@@ -76,15 +69,13 @@ class Paver {
   // What became of a try to link a stretch. Unless it is linked, no link leads to what it still
   // has.
   enum class Linking : uint8_t { kDone, kLost, kFutile };
-  // A place that this client paves, or is preparing to.
+  // A level that this client paves, or is preparing to.
   struct Site {
-    Place place;
     Stretch first;
     bool busy = true;  // A task is writing or linking `first`.
     bool resigned = false;
     Linking linking = Linking::kLost;
 
-    bool is_inner() const { return place.second != 0; }
     bool ready() const { return !busy && linking == Linking::kLost; }
   };
   // What this client's own inserts have shown of one list: how fast their keys advance.
@@ -110,8 +101,6 @@ class Paver {
   Pace& measure_pace(Attempt attempt, const Position& at);
   Plan first_plan(Attempt attempt, const Position& at);
   void consider(Position& at, Plan plan);
-  void consider_inner_gap(Position& at);
-  void open_site(Place place, Slices slices, size_t fans, Pointer next);
   Task<> tend(Site& site, Slices slices, size_t fans, Pointer next);
   Task<> await_link(Site& site);
   Task<> join_race(Site& site);
@@ -133,7 +122,7 @@ class Paver {
   Index& index_;
   HarrisList& list_;
   Lifter& lifter_;
-  absl::node_hash_map<Place, Site> sites_;
+  absl::node_hash_map<Level, Site> sites_;
   size_t unlinked_sites_ = 0;
   std::array<Streak, 16> streaks_;
   absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.

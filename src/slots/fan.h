@@ -15,7 +15,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "mirror/memory.h"
 #include "slots/slot.h"
@@ -43,16 +42,6 @@ struct Slices {
 
   Key base;
   uint64_t shift = 0;
-
-  // The finest slices that cover all from `from` to `to`, two keys of one price, and have no stone
-  // at or beyond `to`. Nothing if there are none.
-  static constexpr std::optional<Slices> spanning(const Key& from, const Key& to) {
-    if (from >= to) return std::nullopt;
-    uint64_t shift = 0;
-    while ((offset_of(to) - offset_of(from)) >> shift >= kCount) ++shift;
-    if (shift > kGreatestShift || offset_of(to) >> shift < kCount) return std::nullopt;
-    return Slices{key_at(to.price, ((offset_of(to) >> shift) - kCount) << shift), shift};
-  }
 
   constexpr Key key_of(uint32_t stone) const {
     return key_at(base.price, offset_of(base) + (Offset{stone} << shift));
