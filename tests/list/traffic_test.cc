@@ -49,7 +49,7 @@ TEST(Traffic, SlicesAreOfIdsOnlyWhileTheTimeStandsStill) {
 
 TEST(Traffic, CrowdedSlicesAreFollowedByNarrowerOnesAndSparseByWider) {
   EXPECT_LT(plan_after(95).shift, kSlices.shift);
-  EXPECT_GT(plan_after(5).shift, kSlices.shift);
+  EXPECT_GT(plan_after(10).shift, kSlices.shift);
 }
 
 TEST(Traffic, FrontNeverGoesBack) {
