@@ -70,13 +70,24 @@ Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
 Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
   const Result<List> before = co_await open(attempt, name);
   if (before) co_return tl::unexpected(Error::kExists);
-  const Result<Held> block = co_await slots_.take(attempt.operation());
+  const Result<Held> block = co_await take_head(attempt);
   if (!block) co_return tl::unexpected(block.error());
   const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3
   const Step<Result<List>> list = co_await attempt.run(create_in(as_claimed, name, *block));
   if (!list || (!*list && list->error() != Error::kUnknown)) slots_.retire(*block);
   if (!list) co_await attempt.interrupt(list.error());
   co_return *list;
+}
+
+// A small list lives in the home of its head. The stock's slots are all in a few homes, so heads
+// take the homes in turn, and come from the stock only if their home is nearly full.
+Task<Result<Held>> Catalogue::take_head(Attempt attempt) {
+  const size_t homes = memory_.homes().count();
+  last_home_ = last_home_ ? (*last_home_ + 1) % homes : memory_.random().below(homes);
+  const std::optional<Held> block =
+      co_await slots_.take_in(attempt, *last_home_, Allocator::Need::kOptional);
+  if (block) co_return *block;
+  co_return co_await slots_.take(attempt.operation());
 }
 
 // The catalogue entry is to the head what a link is to an entry, so the same rules apply to it.

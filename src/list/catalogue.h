@@ -42,12 +42,14 @@ class Catalogue {
   Task<Result<std::vector<std::string>>> names();
 
  private:
+  Task<Result<Held>> take_head(Attempt attempt);
   Task<Result<List>> create_in(Attempt attempt, Name name, Held block);
 
   Memory& memory_;
   Allocator& slots_;
   Calls& calls_;
   Walker& walker_;
+  std::optional<HomeId> last_home_;  // Of the last list that this client made.
 };
 
 }  // namespace farlist

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "sim/world.h"
+#include "sim/story.h"
 
 namespace farlist::sim {
 namespace {
@@ -14,6 +14,16 @@ TEST(Bootstrap, OutlastsNodesThatMissTheirFirstMessage) {
     return addressed.insert(node).second ? Fate::kLost : Fate::kDelivered;
   };
   EXPECT_TRUE(world.found());
+}
+
+TEST(Catalogue, ListsThatAreMadeOneAfterAnotherLiveInDifferentHomes) {
+  Story story({}, {.slots_per_home = 256});
+  Caller& client = story.new_client();
+  std::set<HomeId> homes;
+  for (size_t i = 0; i < story.world().homes(); ++i) {
+    homes.insert(head_of(story.run(client, client.create(fmt::format("l{}", i))).value()).home());
+  }
+  EXPECT_EQ(homes.size(), story.world().homes());
 }
 
 }  // namespace
