@@ -66,6 +66,7 @@ class StatusBuilder {
       const Protection protection = observer_.protection(home);
       status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
       status.homes_without_mirror += static_cast<uint32_t>(protection >= Protection::kUnmirrored);
+      status.homes_filling += static_cast<uint32_t>(homes.route(home).filling());
       status.homes_unproven += static_cast<uint32_t>(protection == Protection::kUnproven);
     }
     for (const Registration& one : observer_.nodes()) {

@@ -37,6 +37,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   uint32_t homes = 0;
   // Each of these three includes the next. Lost homes are in none: see Protection in observer.h.
+  uint32_t homes_filling = 0;  // Of those without a mirror: they serve, and are getting one.
   uint32_t homes_without_standby = 0;
   uint32_t homes_without_mirror = 0;
   uint32_t homes_unproven = 0;

@@ -115,8 +115,11 @@ def test_a_process_that_is_cut_off_from_one_machine_costs_no_mirror(
         status = cluster.status()
         # A node also shows as down if it is merely late in answering `status` itself.
         if all(node["state"] == "up" for node in status["nodes"]):
-            assert status["homes_without_mirror"] == 0
+            # With a third machine, a wrong suspicion fails a home over, and `status` counts it while
+            # it fills. It keeps the dropped copy until then. No home may be left with just one.
+            assert status["homes_without_mirror"] == (status["homes_filling"] if machines > 2 else 0)
         time.sleep(0.1)
+    eventually(lambda: cluster.status()["homes_without_mirror"] == 0)
     eventually(lambda: packets_counted(nft, "arriving"))
     trader.await_progress()
     printed = trader.finish() + [line for prices in RESTING.values() for line in walk_lines(prices)]
