@@ -65,6 +65,7 @@ round trip it took 20. The simulated benchmark was written then, and should have
 | 0.6 orders to a slice and not 0.4, a higher bar to begin and to go on | At 12 ms a fan served 8 orders, cost about 23 KB, and a third of all claims found the shelf empty. | 0.022 to 0.013 fans an update; p99 24 to 25 |
 | An insert that has lost three times in a gap within a level prepares a fan for that gap | The crowd below a first fan, and the coarse clock | busiest: 0 to 10 failures in a run, against 9 to 113, for seven times the fans; coarse clock: none. Committed and taken out. |
 | The same, but not within a slice | | 2 to 37 failures, which is within the spread of seeds. Committed and taken out. |
+| Fans reach at least 10 ms ahead and not 2, and the first 4 ms and not 1 | In `storm.toml` on a quiet machine, two runs of three had a p99 of 35 round trips. The paver shares its core with 24 gateways, and the inserts overtook it. | 5.9 to 8.5 / 28 to 41 became 4.2 to 4.5 / 10 to 11, in three alternating pairs |
 
 Three faults beside the fans showed in these runs, or on reading the code again.
 
@@ -89,12 +90,12 @@ empty. If cancels outrun a walk's links, it now begins again with 16 times the h
 
 A client that polls every 100 µs, beside 125,000 appends a second, now finds and inserts behind that level in 0.3 ms, and walks
 across it in 0.06 s. The last stone of the last fan is a link that holds still. For that, one client that appends fast lays fans
-even without a rival. **The bound is not absolute:** fans are laid at least 2 ms ahead, so a client that polls much more rarely than
+even without a rival. **The bound is not absolute:** fans are laid about 10 ms ahead, so a client that polls much more rarely than
 that can still be outrun by a very busy level.
 
 ## On separate machines
 
-32 machines of 4 cores, each with its share of `harlow.toml`, and 512 updates in flight. One run each, before the last five rows of
+32 machines of 4 cores, each with its share of `harlow.toml`, and 512 updates in flight. One run each, before the last six rows of
 the table above. The idle round trip was 4.5 to 5.6 ms that day, and the loaded one about 12, three times what
 [scaling.md](../docs/scaling.md) was measured with.
 

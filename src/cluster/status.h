@@ -37,12 +37,12 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   uint32_t homes = 0;
   // Each of these three includes the next. Lost homes are in none: see Protection in observer.h.
-  uint32_t homes_filling = 0;  // Of those without a mirror: they serve, and are getting one.
   uint32_t homes_without_standby = 0;
   uint32_t homes_without_mirror = 0;
   uint32_t homes_unproven = 0;
   uint32_t homes_lost = 0;
-  uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
+  uint32_t homes_filling = 0;  // Of those without a mirror: they serve, and are getting one.
+  uint64_t repairs = 0;        // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
   PageCounts index_pages;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.

@@ -1,8 +1,7 @@
 // The hint of a fan (slots/fan.h). One stands for all the entries among its stones, and tells a
 // search which stone to read without a look at the fan.
 //
-//   High to low: | prefix of its first linked stone 81 | that stone 7 | the fan 33 | slice width 7
-//   |
+//   High to low: | prefix of its first linked stone 81 | that stone 7 | fan 33 | slice width 7 |
 //
 // The width is a power of two, in units of prefixes. Those are spaced evenly only while times keep
 // their number of bits, so the search may read the wrong stone, and then has to follow links.

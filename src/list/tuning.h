@@ -34,7 +34,7 @@ constexpr size_t kMostPaces = 16384;
 constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.
 constexpr Nanos kLongestStreak = 4 * kMillisecond;
 // How far on in time the first fan reaches.
-constexpr Nanos first_fan(Nanos round_trip) { return std::max(24 * round_trip, kMillisecond); }
+constexpr Nanos first_fan(Nanos round_trip) { return std::max(24 * round_trip, 4 * kMillisecond); }
 constexpr size_t kMostFirstFans = 16;
 constexpr Nanos kHeatRemembered = 2 * kSecond;
 constexpr int kWaitsBeforeJoiningRace = 3;       // Round trips.
@@ -43,7 +43,7 @@ constexpr int kTriesToLinkFans = 3;
 constexpr double kInsertsInASlice = 0.6;
 // More fans are laid when the last will be reached this soon, and they last as long again.
 constexpr Nanos kLeadRoundTrips = 24;
-constexpr Nanos kLeastLead = 2 * kMillisecond;
+constexpr Nanos kLeastLead = 10 * kMillisecond;  // The paver may have to wait for a core.
 constexpr size_t kMostFansAtOnce = 48;
 constexpr Nanos longest_fan(Nanos round_trip) { return std::max(160 * round_trip, kSecond / 2); }
 // The inserts have ebbed if there are fewer than this in so long.

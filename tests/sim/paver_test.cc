@@ -199,16 +199,20 @@ TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
   Rush rush;
   Story::Outcome<bool> settled;
   uint64_t laid = 0;
+  Nanos grace_until = 0;  // It may have been about to link some fans.
   rush.trade_until([&] {
-    if (settled || rush.fans_laid() < 2) return settled && settled->has_value();
-    rush.leaving = *std::ranges::max_element(
-        rush.traders, {}, [](const Caller* trader) { return stats(*trader).fans_laid; });
-    laid = stats(*rush.leaving).fans_laid;
-    settled = rush.start(*rush.leaving, settle_of(*rush.leaving));
-    return false;
+    const Nanos now = rush.world().timeline().now();
+    if (!settled && rush.fans_laid() >= 2) {
+      rush.leaving = *std::ranges::max_element(
+          rush.traders, {}, [](const Caller* trader) { return stats(*trader).fans_laid; });
+      settled = rush.start(*rush.leaving, settle_of(*rush.leaving));
+      grace_until = now + 3 * kMillisecond;
+    }
+    if (now < grace_until) laid = stats(*rush.leaving).fans_laid;
+    return settled && settled->has_value();
   });
   const Stats& end = stats(*rush.leaving);
-  EXPECT_LE(end.fans_laid, laid + 4);  // It may have been about to link some.
+  EXPECT_EQ(end.fans_laid, laid);
   EXPECT_EQ(end.fans_lifted, end.fans_laid);
 }
 
