@@ -119,7 +119,6 @@ def test_a_process_that_is_cut_off_from_one_machine_costs_no_mirror(
             # it fills. It keeps the dropped copy until then. No home may be left with just one.
             assert status["homes_without_mirror"] == (status["homes_filling"] if machines > 2 else 0)
         time.sleep(0.1)
-    eventually(lambda: cluster.status()["homes_without_mirror"] == 0)
     eventually(lambda: packets_counted(nft, "arriving"))
     trader.await_progress()
     printed = trader.finish() + [line for prices in RESTING.values() for line in walk_lines(prices)]
@@ -136,3 +135,4 @@ def test_a_process_that_is_cut_off_from_one_machine_costs_no_mirror(
         assert cluster.script(["walk unlucky"]) == printed
     else:
         assert janitor.poll() is None
+    eventually(lambda: cluster.status()["homes_without_mirror"] == 0)
