@@ -72,6 +72,8 @@ Three faults beside the fans showed in these runs, or on reading the code again.
 - An unlink counted as stuck after 24 round trips' *time*. In a client with 1,024 calls open that was every unlink, and cancels were
   then held back. It now counts round trips. The cancels' p99 went from 63 to 33 ms.
 - A paver went on for as long as anybody traded at its price, so its `settle()` never ended. It now gives the level up.
+  The outside check then found `settle()` stalled for 30 s in one run of 39. A pause had inflated the measured round trip to seconds, and the paver had
+  set a deadline by it. It now takes no round trip for longer than 50 ms. That has no regression test yet.
 - An insert whose CAS only one copy refused for its age ended `unknown`. It is now settled by a search.
 
 ## The head, and clients that starve

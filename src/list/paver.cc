@@ -20,6 +20,12 @@ bool has_room(Position& at, const Key& key) {
 
 }  // namespace
 
+// A client that was paused with many messages open measures seconds for a while. Sleeps and
+// deadlines that followed from that would outlast the mistake by far.
+Nanos Paver::typical_round_trip() const {
+  return std::min(memory_.rtt().round_trip(), tuning::kLongestRoundTrip);
+}
+
 Era Paver::Stretch::era() const {
   const auto era_of = [](const Laid& fan) { return fan.block.claim.era(); };
   return era_of(std::ranges::min(fans, {}, era_of));
@@ -32,7 +38,7 @@ Paver::Pace& Paver::measure_pace(Attempt attempt, const Position& at) {
   Pace& pace = paces_.try_emplace(at.list.id, Pace{offset, began}).first->second;
   if (began - pace.least_shift_at > tuning::kHeatRemembered) pace.least_shift = Pace().least_shift;
   const Nanos elapsed = began - pace.at;
-  if (elapsed < tuning::kRoundTripsForAPace * memory_.rtt().round_trip()) return pace;
+  if (elapsed < tuning::kRoundTripsForAPace * typical_round_trip()) return pace;
   const bool advanced = offset > pace.offset;
   if (advanced)
     pace.speed = static_cast<double>(offset - pace.offset) / static_cast<double>(elapsed);
@@ -57,7 +63,7 @@ Plan Paver::first_plan(Attempt attempt, const Position& at) {
   if (pace.speed == 0) return {.fans = 0};
   const Nanos age = memory_.scheduler().active_time() - memory_.began(attempt.operation());
   return Traffic::first_plan(
-      {pace.speed, memory_.rtt().round_trip()}, age,
+      {pace.speed, typical_round_trip()}, age,
       at.key.price <= pace.busiest_price ? pace.least_shift : Pace().least_shift);
 }
 
@@ -68,7 +74,7 @@ void Paver::note_loss(Attempt attempt, Position& at) {
   // A hop is a sign of a rival too, but many hops may only mean that hints are missing.
   const uint32_t losses = attempt.operation().cost.failed_cas;
   const uint32_t rivals = losses + std::min(at.hops, losses + 1);
-  if (rivals >= tuning::rivals_worth_a_fan(memory_.rtt().round_trip()) || plan.fans > 1) {
+  if (rivals >= tuning::rivals_worth_a_fan(typical_round_trip()) || plan.fans > 1) {
     consider(at, plan);
   }
 }
@@ -123,13 +129,14 @@ Task<> Paver::tend(Site& site, Slices slices, size_t fans, Pointer next) {
 // Keeps the first fans ready for a while, or until they are linked or of no use.
 Task<> Paver::await_link(Site& site) {
   Scheduler& scheduler = memory_.scheduler();
-  const Nanos until = scheduler.now() + tuning::first_fan(memory_.rtt().round_trip()) / 2;
+  const Nanos until = scheduler.now() + tuning::first_fan(typical_round_trip()) / 2;
   site.busy = false;
   ++unlinked_sites_;
-  for (int waits = 1; site.busy || (site.ready() && scheduler.now() < until); ++waits) {
-    co_await scheduler.sleep(memory_.rtt().round_trip());
+  for (int waits = 1; site.busy || (site.ready() && !site.resigned && scheduler.now() < until);
+       ++waits) {
+    co_await scheduler.sleep(typical_round_trip());
     const bool joins =
-        tuning::is_slow(memory_.rtt().round_trip()) && waits % tuning::kWaitsBeforeJoiningRace == 0;
+        tuning::is_slow(typical_round_trip()) && waits % tuning::kWaitsBeforeJoiningRace == 0;
     if (site.ready() && joins) co_await join_race(site);
   }
   --unlinked_sites_;
@@ -178,7 +185,7 @@ Task<> Paver::keep_ahead(const Site& site, std::deque<Stretch>& ahead) {
   Scheduler& scheduler = memory_.scheduler();
   const Laid& first = ahead.front().fans.front();
   Traffic traffic(offset_of(first.slices.key_of(first.first)), first.slices.shift, scheduler.now());
-  Nanos round_trip = memory_.rtt().round_trip();
+  Nanos round_trip = typical_round_trip();
   for (Nanos spare = 0; !site.resigned;) {
     co_await scheduler.sleep(
         std::clamp(spare / 2, 2 * round_trip, tuning::longest_glance(round_trip)));
@@ -198,7 +205,7 @@ Task<> Paver::keep_ahead(const Site& site, std::deque<Stretch>& ahead) {
     if (!seen) co_return;
     // What counts is how long this task waits, which in a busy client is more than a message takes.
     round_trip += (std::min(scheduler.now() - asked_at, 4 * round_trip) - round_trip) / 2;
-    round_trip = std::max(round_trip, memory_.rtt().round_trip());
+    round_trip = std::clamp(round_trip, typical_round_trip(), tuning::kLongestRoundTrip);
     for (size_t i = 0; i < fans.size(); ++i) {
       if (fans[i]->used <= used_before[i]) continue;
       traffic.note(fans[i]->used - used_before[i], fans[i]->slices, fans[i]->last_used,
@@ -363,7 +370,7 @@ Task<> Paver::lift_when_still(Stretch stretch) {
   };
   for (int i = 0; i < tuning::kMostLooksBeforeLifting; ++i) {
     const uint64_t before = changes();
-    co_await memory_.scheduler().sleep(tuning::stillness(memory_.rtt().round_trip()));
+    co_await memory_.scheduler().sleep(tuning::stillness(typical_round_trip()));
     const auto body = [&](Attempt attempt) { return look(attempt, fans); };
     const Result<void> seen = co_await memory_.retry(memory_.begin(), body);
     if (!seen || changes() <= before + before / 16) break;

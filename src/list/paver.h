@@ -96,6 +96,7 @@ class Paver {
     Nanos began = 0;
   };
 
+  Nanos typical_round_trip() const;
   void note_append(Attempt attempt, Position& at);
   void note_slice(Attempt attempt, const Position& at);
   Pace& measure_pace(Attempt attempt, const Position& at);

@@ -29,6 +29,7 @@ constexpr uint32_t kLongestUnlink = 4096;  // Round trips.
 // are laid more readily.
 constexpr bool is_slow(Nanos round_trip) { return round_trip >= kMillisecond; }
 constexpr uint32_t rivals_worth_a_fan(Nanos round_trip) { return is_slow(round_trip) ? 3 : 4; }
+constexpr Nanos kLongestRoundTrip = 50 * kMillisecond;
 constexpr Nanos kRoundTripsForAPace = 8;
 constexpr size_t kMostPaces = 16384;
 constexpr uint32_t kAppendsWorthAFan = 16;  // By one client, within the longest streak.

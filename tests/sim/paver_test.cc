@@ -83,7 +83,8 @@ class Rush : public Story {
     while (open_ && &trader != leaving) {
       if (rest != 0) co_await scheduler.sleep(timeline.dice().between(rest / 2, rest));
       const Nanos began = timeline.now();
-      const Result<Handle> handle = co_await trader.insert(list(), key_now(++orders_), 1);
+      const Key key = key_now(++orders_);
+      const Result<Handle> handle = co_await trader.insert(list(), key, 1);
       ++(handle ? appended : failed);
       longest_wait = std::max(longest_wait, timeline.now() - began);
     }
