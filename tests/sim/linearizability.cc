@@ -12,7 +12,15 @@
 namespace farlist::sim {
 namespace {
 
-using Seats = uint64_t;  // A bit for each open call.
+// A bit for each open call. The call of a client that has crashed may stay open for good.
+using Seats = __uint128_t;
+
+// 128 if there is none.
+int first_of(Seats seats) {
+  const auto low = static_cast<uint64_t>(seats);
+  return low != 0 ? std::countr_zero(low)
+                  : 64 + std::countr_zero(static_cast<uint64_t>(seats >> 64));
+}
 
 struct Possibility {
   uint64_t value;
@@ -29,7 +37,7 @@ class Checker {
  public:
   // Returns the call's seat.
   Seats begin(const Step& step) {
-    const int seat = std::countr_one(taken_);
+    const int seat = first_of(~taken_);
     FARLIST_CHECK(seat < kSeats);
     taken_ |= Seats{1} << seat;
     if (!step.certain) doubtful_ |= Seats{1} << seat;
@@ -42,7 +50,7 @@ class Checker {
   // False if no possibility is left.
   bool end(Seats seat) {
     explore(seat);
-    const Seats vacated = seat | calls_[std::countr_zero(seat)].settled;
+    const Seats vacated = seat | calls_[first_of(seat)].settled;
     std::erase_if(possible_, [&](const Possibility& p) { return (p.done & seat) == 0; });
     for (Possibility& p : possible_) p.done &= ~vacated;
     std::ranges::sort(possible_);
@@ -51,13 +59,13 @@ class Checker {
     doubtful_ &= ~vacated;
     landed_ &= ~vacated;
     for (Seats rest = taken_; rest != 0; rest &= rest - 1) {
-      calls_[std::countr_zero(rest)].settled &= ~vacated;
+      calls_[first_of(rest)].settled &= ~vacated;
     }
     return !possible_.empty();
   }
 
  private:
-  static constexpr int kSeats = 64;
+  static constexpr int kSeats = 128;
   struct Call {
     const Step* step;
     Seats settled;  // The calls in doubt that cannot take effect after this one.
@@ -66,7 +74,7 @@ class Checker {
   // A call that changes nothing loses nothing by taking effect as soon as it can.
   Possibility with_lookers(Possibility p) const {
     for (Seats rest = taken_ & ~p.done; rest != 0; rest &= rest - 1) {
-      const Call& call = calls_[std::countr_zero(rest)];
+      const Call& call = calls_[first_of(rest)];
       const bool harmless = !call.step->after && (call.settled & ~p.done) == 0;
       if (harmless && fits(*call.step, p.value)) p.done |= rest & -rest;
     }
@@ -87,7 +95,7 @@ class Checker {
       const Possibility from = possible_[i];
       if ((from.done & goal) != 0) continue;
       for (Seats rest = taken_ & ~from.done; rest != 0; rest &= rest - 1) {
-        const Call& call = calls_[std::countr_zero(rest)];
+        const Call& call = calls_[first_of(rest)];
         if (!fits(*call.step, from.value)) continue;
         const Possibility next = with_lookers(
             {call.step->after.value_or(from.value), from.done | (rest & -rest) | call.settled});
