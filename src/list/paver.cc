@@ -368,7 +368,8 @@ Task<> Paver::lift_when_still(Stretch stretch) {
     for (const Laid& fan : stretch.fans) sum += fan.changes;
     return sum;
   };
-  for (int i = 0; i < tuning::kMostLooksBeforeLifting; ++i) {
+  const uint64_t resignations = resignations_;
+  for (int i = 0; i < tuning::kMostLooksBeforeLifting && resignations_ == resignations; ++i) {
     const uint64_t before = changes();
     co_await memory_.scheduler().sleep(tuning::stillness(typical_round_trip()));
     const auto body = [&](Attempt attempt) { return look(attempt, fans); };

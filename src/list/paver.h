@@ -41,9 +41,11 @@ class Paver {
   }
 
   // Makes this client give up the levels that it paves, which it would otherwise do for as long as
-  // anybody's inserts come. Their fans are lifted in the background.
+  // anybody's inserts come. Their fans are lifted in the background, without waiting for them to be
+  // still.
   void resign() {
     for (auto& [level, site] : sites_) site.resigned = true;
+    ++resignations_;
   }
 
  private:
@@ -125,6 +127,7 @@ class Paver {
   Lifter& lifter_;
   absl::node_hash_map<Level, Site> sites_;
   size_t unlinked_sites_ = 0;
+  uint64_t resignations_ = 0;
   std::array<Streak, 16> streaks_;
   absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.
 };
