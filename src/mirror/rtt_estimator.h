@@ -34,7 +34,8 @@ class RttEstimator {
     ++replies_;
     // A moving average. The sample is capped, so that one stall cannot move it far.
     round_trip_ += (std::min(took, 4 * round_trip_) - round_trip_) / 16;
-    round_trip_ = std::max(round_trip_, kMicrosecond);
+    // But a stall with many messages open can, and every period would then be far too long.
+    round_trip_ = std::clamp(round_trip_, kMicrosecond, kMostTimeout / 4);
     slowest_ = std::max(slowest_, std::min(took, kMostTimeout / 4));
   }
 
