@@ -1,4 +1,4 @@
-# Which coroutines g++ 12 miscompiles, and what debug information costs
+# What g++ 12 miscompiles, and what debug information costs
 
 ## Coroutines
 
@@ -26,6 +26,28 @@ clang-query and not a search of the text. Its test holds a reproduction for each
 that it accepts under both compilers. The rules forbid a few forms that happen to work, to stay short. They
 come from experiment and not from reading g++, so there may be more faults. That is one reason why CI
 also runs the simulator under clang.
+
+## Vectors of adjacent words
+
+**The problem.** Once chains were inlined ([update-cost](update-cost.md)), gateways crashed in the `Memory::finish` that takes
+arrays. It makes a lambda that captures two references. g++ 12.2 stores both with one vector, and at `-O3` it loaded that
+vector from the stack before it had put the two words there:
+
+```
+movq   0x20(%rsp),%xmm0         loads both words,
+pinsrq $0x1,0x28(%rsp),%xmm0
+mov    %rax,0x20(%rsp)          and only now stores the first
+```
+
+**To see it,** check out cc17874, take `-fno-tree-slp-vectorize` out of `CMakeLists.txt`, and run `farlist_sim --replay 494`. It
+crashes, and passes if `versioned.cc` alone gets the option back. We have not reduced it to a small program, and do not know
+whether it needs a coroutine, or which later g++ is free of it.
+
+**Options.** Rewriting that function would hide one case of a fault that any inlining can bring back. So every g++ is given the
+option, which turns off only the vectors made from straight-line code (*SLP*). Loops, such as the scan of a leaf, are still
+vectorised. Users compile our templates into coroutines of their own, so the CMake package hands the option on to them, and
+`tests/system/test_install.py` checks that. A pragma in the headers would have needed no build system, but g++ does not inline
+between functions whose optimisation options differ.
 
 ## Debug information
 

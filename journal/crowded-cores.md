@@ -94,6 +94,26 @@ The p99 is what the floor is judged by, and neither version comes near the rate,
 that is behind was meant to get the best of both, by going on while its replies are ready. It has not: we never
 found what else the long turns did better.
 
+## Fifth: a lock in the kernel
+
+Overloaded floors had waits of 4 to 11 s, although a call gives up after two. A trace in each gateway showed that it had not run at all
+for that long: 563 times in one run of six seconds a gateway was away for over 0.7 s. We blamed the kernel's scheduler, and a small program of 25
+yielding processes refuted that. Each absence had a few *voluntary* switches, and `/proc/PID/stack` showed where: in `fallocate`. A client
+that runs out of resident blocks backs a spare one with memory, and that call locks the file that all clients share. The lock
+is handed to a waiter that then needs a turn of its core, 75 ms later, so hundreds queued behind each other. `MADV_POPULATE_WRITE` takes no such lock.
+
+| single runs, 16 cores of gateways | with the lock | without |
+| --- | --- | --- |
+| 1M offered: p99 | 2.0 to 3.3 s | 0.17 to 0.39 s |
+| 2M offered: the longest absence | 5.5 to 6.3 s | 0.3 to 1.5 s |
+
+This may be why a gateway that was behind seemed to gain by moving to another core. Without the lock, staying was better in both
+pairs (1.11M against 0.87M, and a p99 of 0.20 against 0.39 s), since overload sends all gateways wandering, and left 19 on one core and 42 on another.
+So gateways no longer move.
+
+What remains of the long absences follows a page fault. A virtual machine can take 20 ms to supply a huge page, and the scheduler
+then makes the gateway wait until each of its 24 neighbours has had as much. So a gateway touches the memory for its backlog before it trades.
+
 ## What is left
 
 No item is over a tenth of a gateway's time, and it meets about 75 misses an update. Halving that would take

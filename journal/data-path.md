@@ -6,7 +6,7 @@ steps: compact operations, runs of reads with waves over TCP, a CAS in one round
 
 **Where this stands.** All four are built. They save the round trips that they were meant to save, but little processor
 time. The rates are far from their targets, and two of them are worse than before.
-[performance.md](../docs/performance.md) has the figures. This file records what is known about the reasons.
+[second-design-figures.md](second-design-figures.md) has the figures. This file records what is known about the reasons.
 
 ## Compact operations: coroutines were kept
 

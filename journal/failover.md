@@ -30,7 +30,7 @@ spreads a dead node's homes over all who noticed.
 
 The longest wait in the first run of `faults.toml` was 49 ms, at the full million updates a second, so
 we did not build the alternative of opening the home at once and copying in the background. The wait
-grows with the memory of the dead machine; see `docs/performance.md` for the current figures.
+grows with the memory of the dead machine; see [second-design-figures.md](second-design-figures.md) for later figures.
 
 ## Suspicion
 

@@ -102,8 +102,36 @@ To try the recording too, three faults were put into a scratch copy of the clien
 | an entry dropped from one large batch in 300 | 12 skipped |
 | later, in the gateway: the replaces of one order in 50 acknowledged and not made | 258 lost |
 
+## An entry that is hinted and never linked
+
+A review planted a further fault: an insert that writes its entry, leaves out the CAS, and then goes on as if it had won. A wrong unlink leaves the same
+state. Most runs passed. The entry has its hint and its linked bit, so `find`, `replace` and `cancel` all answer correctly, and only a walk can miss it. But
+most orders live for 20 ms, in which no checker comes by, and the ledger leaves out an order that its own gateway cancels. So the checks were right
+about the history that they were given. What was lacking was a look.
+
+| option | why not, or why |
+| --- | --- |
+| Compare every walk with the gateways' records, and not only those of the sample | The walks are too rare, whichever lists they are of. |
+| Count links and unlinks, and compare the sums | Any client may unlink any entry, and one that is killed takes its counts with it. |
+| Let the gateway walk to its order before it cancels | It would nearly double the round trips of what is being measured. |
+| Let another process walk to new orders | Chosen. It costs a gateway two stores for each insert, which tell that process where to look. |
+
+A *spot check* is a walk of one entry from the order's key, which begins at an entry before it. If it misses an order whose gateway has not begun to cancel it
+by the end of the walk, only a fill can be the excuse. The ledger knows every fill, so this needs no clock and no history, and covers all lists.
+
+Under demo.toml, with one insert in 60,000 planted, on an overloaded machine, counting the runs that had a planted entry:
+
+| | runs | exit 1 | exit 0 | exit 2, as the final reading aborted |
+| --- | --- | --- | --- | --- |
+| b2a9522 | 8 | 0 | 7 | 1 |
+| with spot checks | 9 | 8 | 1 | 0 |
+
+Those runs made 58,000 to 83,000 spot checks for about 88,000 inserts. The first version always ran at the idle priority, and on that machine made as few as 1,100.
+Now it does so only if the floor has more inserts than `checkers.spot_checks`, where it takes a sample anyway and the cores may be needed.
+
 ## What it cannot see
 
+- An entry that is never linked, if it is cancelled before its spot check, or is not among those that get one.
 - A skip or a late sighting in a list outside the sample, if the list ends right.
 - Anything but order, garbage and the ledger after 40 million operations, when the history is cut. The
   report says so. Only one list at millions of updates a second gets there.

@@ -120,7 +120,7 @@ cannot do with less than two round trips, since it must learn the winner's key b
 - **A wrong guess:** that n rivals finish in about log n rounds. A hundred lose 10 times each, not 7.
 
 Afterwards, on 32 separate machines at 326,000 updates a second, 32 lanes gave a p99 of 73 and 84 ms, or 18
-and 20 round trips, against 212 ms for one chain, with no errors (`docs/scaling.md`). The errors above may
+and 20 round trips, against 212 ms for one chain, with no errors ([lanes-at-scale.md](lanes-at-scale.md)). The errors above may
 have been the cancels that `mirrored-cas.md` tells of, which were mended in between.
 
 Later still, more lanes proved better than we had guessed, and `floor` now sizes them by a rule. That, and where

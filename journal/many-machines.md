@@ -1,7 +1,7 @@
 # Many machines: what saturates, and the relay
 
 All figures are from virtual machines of 4 cores on a tunnelled network, one run each unless it says
-otherwise. [docs/scaling.md](../docs/scaling.md) has the set-up, the curves and the cost model. Each
+otherwise. [lanes-at-scale.md](lanes-at-scale.md) has the set-up, the curves and the cost model. Each
 machine ran one node, 2 gateways and 3 checkers, at 10,000 updates a second.
 
 ## The problem

@@ -50,7 +50,7 @@ them. Next to the end of a busy price level it never does. With a round trip of 
 `absent` could retry until its deadline. But M6 is only about a change that was half done *before* the call, and such a
 change holds its link still. So one look is enough, and with 6 gateways flat out the longest cancel
 went from 393 round trips to 22. We thought that this also explained the cancels of 3,000 round trips
-with 16 gateways flat out. It did not; see `docs/performance.md`.
+with 16 gateways flat out. It did not; see [second-design-figures.md](second-design-figures.md).
 
 ## The second design: both copies at once
 

@@ -19,3 +19,9 @@ A list costs two slots. It gets its first index page after about four inserts, s
 
 Nothing here was measured against its alternatives. Lists cannot be removed: nobody has asked for
 that, and it lets a head be trusted without a generation.
+
+## Where a process's first list goes
+
+A process puts the heads of its lists into the homes in turn, and began at a random one. Lists that were each made by another
+process, as a script of shells makes them, could therefore all miss one node. A fault script that needs a list on every node showed
+that. The first home now follows from the name, so that `book1`, `book2` and so on take the nodes in turn. Other names fall as they did.

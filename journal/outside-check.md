@@ -25,6 +25,11 @@ to 2 s, and one fault stops half the traders for 0.2 to 1.5 s: the handles show 
 next entry after 279 ms at the soonest. In one run of 17 s, 95,079 first cancels came within 150 ms of
 their insert, of which 22% found the key gone, and 2,744 came after the slot had been used again.
 
+**Spot checks.** An entry that is hinted and never linked [answers every call but a walk correctly](history-check.md#an-entry-that-is-hinted-and-never-linked),
+and here it is soon cancelled. So after each insert and replace its trader walks to that key at once, beside its other calls. With such entries planted
+in a scratch build, b2a9522's check passed 2 of 7 short runs that had one. With spot checks it passed none of 6. Those are few runs, and in most
+of them the damage also spread, since later inserts link their entries behind the planted one. An entry that is cancelled within that one walk's time can still escape.
+
 **Names are one more list.** Twice a second all traders race to create the same two lists, while they
 also call `open` and `names`. Besides each name's history, the judge demands that names and lists pair
 off.
@@ -153,3 +158,19 @@ Two of the new tests were wrong at first. One cut off a janitor that had started
 nothing, so the cut dropped no packet; that janitor now starts alone. The other demanded updates with two
 of four machines away, where the two survivors had room for 16 of 21 homes; it now demands every entry
 while they are away, and updates once they are back.
+
+## After the carried fans (5 January 2027)
+
+Somebody who had written none of the code ran the check with fresh seeds. Its traders fight over fixed keys and never append, so they lay few
+fans. The checker therefore also wrote a trader that appends at a moving price, and a judge for it, which convicted doctored records. Those two
+are not in the repository yet. The runs had Unix nanoseconds, extreme prices, links of up to 10 ms, 336 homes, partitions, and `retire`, `accept`
+and `dump --partial` under load.
+
+| commit | runs | faults | calls | entries walked |
+| --- | --- | --- | --- | --- |
+| 296e7b6 | 16 | 279 | 70 million | 391 million |
+| 3f8b66b | 11 | 180 | 46 million | 243 million |
+| 0071210, by a second person | 4 | 92 | 25 million | |
+
+No answer was wrong, and no entry was lost. **But memory leaked.** With a link of 10 ms, after appending traders had exited without `settle`,
+up to four fans and two marked slots were still not back after 136 s of rest. [That is mended](deadlines.md#searches-that-began-again-for-ever). One loss of all machines but one took 18 s, and not the usual 4 to 7.

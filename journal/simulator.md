@@ -18,7 +18,8 @@ A schedule has eight or more homes of a few slots each, and goes through four ph
    messages. Messages are lost, stalled, or land seconds after their sender gave up. Nodes turn to
    other clients between any two verbs. Machines die, return empty, freeze, are cut off one way or
    both, join and drain. The directory stalls and errs, also after or long before an `advance` takes
-   effect. Clocks run at 25% to 400%. Some janitors advance eras as fast as they can. Index pages are
+   effect. Clocks run at 25% to 400%. Turns are cold, which reorders a client's tasks.
+   Some janitors advance eras as fast as they can. Index pages are
    overwritten with garbage, zeros, stale copies and forged hints. Each schedule draws only some of
    these, since a third fault often masks a bug that needs two.
 2. **Progress.** The network heals. The paused stay paused, and a machine may stay dead. One client
@@ -139,9 +140,44 @@ Running it all the while paid once more. A change for slow networks spread a pas
 200 round trips, and within minutes four ordinary schedules showed leaks. In each a pause had inflated
 the round trip just as a pass began, and that pass was to last from 61 to 358 s. It is now bounded.
 
+## What it missed about failover
+
+Hostile reading of 3f60caa found these after 10,800,000 schedules had passed. None was too rare. Each lay outside the world
+that we had built, so no number of schedules could have reached it.
+
+| what happened | why no schedule had it | now |
+| --- | --- | --- |
+| A client opened the memory of a superseded node as a home's new copy, and entries were lost. | A node had one process at a time, and a restart wiped the one memory. We had modelled a death, though an operator can only ever replace what *looks* dead. | The old process lives on, and serves those who have not heard of the new one. Rule R8. |
+| In epoch 2^22, both copies of a home were freed. | Every schedule began in epoch 1 and ended within a hundred. The narrow build narrowed only the tags that we had thought of as wrapping. | A third of all schedules begin just before a wrap. Rule R7, and the table of counters in the rules. |
+| Inserts at one ordinary bid failed while a home was filling. | Keys were small or extreme, and values counted up. One story stored a blank value, and we took its waiting for success. | One schedule in six has prices, times, ids and values that look blank. |
+| `status` allowed the next machine to go too early. | The next death waited for `World::safe`, which knows more than `status` does. And any loss after two deaths was excused, however far apart they were. | Deaths wait for the code that `status` runs, and no longer. A loss is excused only if a machine died while that showed a home without a mirror. |
+| A janitor without etcd kept the upkeep, and two gateways moved a home for ever. | Every cut was healed before progress and tidiness were demanded. | A third of the partitions last to the end, and one healthy janitor must be enough. |
+| Nothing, but it could have. | Fans, standbys and partitions met in one schedule out of a hundred. | A third of the rushes have all three. |
+
+The new troubles then found more:
+
+| what happened | how often | fix |
+| --- | --- | --- |
+| A janitor that was cut off from one machine stayed on duty. Homes there kept their minimum eras and got no mirrors, while a healthy janitor looked on. Once a healthy client's inserts starved. | 1 in 450 | It makes way after 5 s in vain. |
+| Two janitors were on duty, one of them cut off. One gave each home a standby, and the other took it away, three times a second. | 1 in 20,000 | Giving up a standby backs off too (R9). |
+| Seven clients that were cut off from the only node with room took a repair over in turn, and the one that could finish it never got its turn. Their backoff had ended whenever somebody else mended any home. | 1 in 80,000 | The backoff belongs to one home and epoch, and has jitter. Only the client's own success with another home ends it. Without that, a system test found homes still waiting after their machine was back. |
+| **A home that had been declared lost served again.** One copy was in a superseded process, and an old client joined it to the standby. It was the era's home, so that client retired a slot of a sound home in an era long past. | 1 in 150,000 | Seal the standby first (B7). |
+| A janitor that knew of neither of two supersessions recorded a standby in one old process, beside a copy in the other. `status` had shown the home as protected, and it was left unproven. | 1 in 40,000 | Read the node's record again (B11). Reading showed the same gap in the slow path, and that a sealed home was shown as protected. |
+| A home never got its standby. A janitor had reserved a region for a home that it never made, and that node was then drained. The reservation passed for a copy that waits for a place, so every node kept its last spare region from standbys for good. | seed 8844122000033789 at d91967b | Only copies make a drain wait. |
+| A janitor that was cut off never made way. Its advances waited so long for silent nodes that its duty lapsed between them, so each seemed to be its first. Its clock was fast, so the healthy janitor never found the era overdue, and three homes were never filled. | 1 in 160,000 | Duty begins anew only if somebody else has advanced the era meanwhile. |
+| A janitor that was cut off, and whose clock ran four times too fast, tried a repair again before anybody else had watched its intent for long enough. A home stayed sealed. | once | A longer backoff would only have moved the limit. At first a client took every intent with the same word, so that its tries looked like none. That left the next bug, whose fix replaced it. |
+| Two such clients took the repair of a sealed home from each other, every 0.7 s. A healthy client waited for the intent to stand still for over a second, and its walks ended in `unavailable` for good. The walker was not to blame. | seed 1956948357000040654 at d91967b | Go by a count, and not by clocks. The intent says how many turns its taker has had, and a client that has had fewer goes on counting its wait (R4). The count stops at 1,023. Between clients that have all failed so often, the backoff alone decides again. |
+| Two janitors with fast clocks were cut off from one machine, and passed the duty between them for a minute. The faster took it from the other before that one had spent 5 s in vain. When the faster made way, the other found the era overdue before the healthy janitor did. A home got no standby. | seed 3261201191000014671 at 237b7af, narrow | A janitor adds up its spells of vain duty. |
+| A janitor that took over because the era's home had failed made way at its first advance. It had gone on duty before it could advance, so all its time off duty counted as vain. | by reading | The count begins when it takes the duty from another. |
+| A client without the directory stayed on duty, since its clock ran twice as fast as the healthy client's. It could neither raise the minimum eras on two restarted nodes nor give a home with one copy its mirror, so the free slots ran out. A client that is short of slots takes the duty at once, but a search that meets a home with one copy does not count as a shortage. No write went to that home, so nobody repaired it, and inserts ended in `unavailable`. | seed 1155782509000197235 at 3f8b66b, narrow | A search of all memory starts the repair of one such home. |
+
+One failure in 100,000 we did not mend. A home had one copy and no room for another, every janitor was cut off from that copy for good,
+and their clocks ran so fast that an ordinary client never kept the duty for long enough to make room. Promise 4 assumes room, so
+such a schedule now gets its healthy janitor before progress is demanded.
+
 ## The checks can fail
 
-`safeguards.py` takes out one safeguard at a time in a scratch copy, and runs the narrow build from
+`safeguards.py` takes out one safeguard at a time in a scratch program, and runs the narrow build from
 seed 0.
 
 | taken out | first seed to fail | how it showed |
@@ -165,6 +201,12 @@ seed 0.
 
 The seeds shift with every change to the core. Safeguards that a million schedules might not miss are
 taken out in the same way, and there the story that was written for each must fail.
+
+With about a hundred safeguards this took 22 of CI's 35 minutes. It built a second tree, and then went through the safeguards one by one, so most of the time
+one core was compiling one file at `-O3`, or the file of the safeguard before it once more. Now it takes the objects of the release build,
+compiles at `-O1` only those that an edit reaches, leaves out the other suites' stories, and sends all compiling and running through one queue.
+Thirty safeguards, one of them in a header that nearly everything includes, took 53 s on 8 cores of a busy machine. `-O0` was not tried, since without
+tail calls a coroutine could overflow the stack, and that would pass for the wanted failure. With an edit that changes nothing, all stories pass when built in this way.
 
 Two were missed at first, in 20,000 schedules. A stale stamp does harm only if a reader sleeps for
 exactly one era, so the monitor now compares each stamp with the era of the unlink. A repeated nonce
@@ -199,8 +241,9 @@ At 54d82df, 700,000 narrow schedules from a fresh seed passed. Some of what they
 - Waits, in the random schedules, which also never queue enough unlinks to make a mass cancel brake. The stories
   of `slow_link_test.cc` cover both, without faults ([unlinking.md](unlinking.md)).
 - Homes of real size, but for one story, and an index of the shipped pages beyond its first splits.
-- With two machines, a client that is cut off from one for a second leaves homes with the other copy
-  alone. If that machine dies before they are mirrored again, they are `lost`. That is two faults, and
-  the simulator allows it.
+- A home that the directory accepts after both its regions are gone is born lost. It never held an entry, and that is excused.
+- A schedule that begins at the end of the first home's eras, and loses all other homes, has nowhere to keep the era. Its answers
+  are checked, but no progress is demanded.
+- In a superseded process, only the changes of links are followed, and no rule is asserted.
 - A page that is held and flagged counts as in use. The pages of an index that was given up come
   back only as the sweep audits them, one for each visit to a busy home.

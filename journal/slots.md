@@ -16,7 +16,7 @@ a slot, of the 185 verbs of an update. A batch doubles until it lasts 64 round t
 of need, so `lone.toml` shows 4.02 round trips an insert.
 
 `full` is said at once only when a complete scan found every slot live. If some await reuse, the
-insert waits, and its client shortens the era from 50 ms to 5 ms itself. The scan reads eight homes
+insert [waits](#a-shortage-must-cost-nothing), and its client shortens the era from 50 ms to 5 ms itself. The scan reads eight homes
 at a time. On eight full nodes of 32 MiB, over shared memory on a busy machine, that brought the median
 `full` from 23.0–24.5 ms to 13.5–15.7 ms in three alternating runs of 20. What is left is the reading of
 three words of each slot, which no answer that is sure can do without.
@@ -68,3 +68,48 @@ claims go with the read of the neighbours. The first visit to a home has no cand
 A home counts as crowded when under a quarter of the claims that a client has seen there were free. The client then takes
 its next 256 slots from the emptier of two random homes. A leaf that splits may move too, which is what spreads a deep
 list. The stock of the first design remains for when memory is nearly full, since only a complete scan can say `full`.
+
+## A shortage must cost nothing
+
+**The problem.** Overload lengthens the round trip, and the eras with it, until nearly all slots of a small cluster await reuse. Every
+client then searched all memory again and again, went on duty, and swept flat out. That lengthened the round trip further. In
+`Harlow/Overload`, with 400 gateways and 4,000 slots a home, the rate fell from 44,000 updates/s to 2,200 *after* the overload had ended,
+at 43 KB an update, and 406 cancels failed.
+
+**What we chose.** The search and the sweep were the cure for two other things, full memory and leaked slots, and a sample already tells
+those from this one.
+
+- A client whose samples show retired slots but no free ones *awaits reuse* until the eras have freed what it saw. Meanwhile it takes six
+  short samples every eight round trips. It searches all memory only if it has seen nothing that will come free, or if the era stands
+  still. It sweeps flat out only if that search finds nothing of the kind either.
+- It hastens the era as before, but that no longer puts it on duty. Every 32nd era is not hastened, so that somebody still gets the duty
+  where there is no janitor. There the eras pause for half a second each time.
+- Only eight of its inserts wait for a slot. The others wait [to be admitted](admission.md), so cancels go past them.
+- An insert that gets no slot in time is `unavailable`. It used to be `full`, whose advice is to add a node.
+
+These are simulated updates/s, from one run each:
+
+| gateways, slots a home | before: best | overloaded | now: best | overloaded | p99 when calm, and 2 s after the overload |
+| --- | --- | --- | --- | --- | --- |
+| 400, 4,000 | 43,600 | 36,300, and then the collapse | 43,600 | 35,200 | 36 ms, 192 ms |
+| 400, 3,200 | | | 47,600 | 32,100 | 38 ms, 614 ms |
+| 400, 2,500 | | | 40,800 | 27,100 | 45 ms, 331 ms |
+| 400, 1,500 | | | 22,600 | 22,400 | 63 ms, 65 ms |
+| 16, 2,500 | | | 39,300 | 35,500 | 58 ms, 57 ms |
+| 16, 1,500 | 20,100 | 12,700, and 23,700 wrong errors | 31,900 | 25,200 | 155 ms, 620 ms |
+
+No cancel and no walk failed. The *wrong errors* are those other than `unavailable`. Four rows miss the aim of recovering within 2 s:
+they are still working off their backlog, at the rate of reuse. The first is the disabled case of `Harlow/Overload`. Only that row and
+the fourth were measured with the final code. The others still took shorter samples of fans too, which was not meant.
+
+The real program ran with 100 gateways and 16 nodes of 4 MiB, on eight cores that it shared with other work, so only large differences
+mean anything. Offered 2M updates/s, it did 0.007M before. Offered 1M in three alternating runs, it did 0.10, 0.15 and 0.08M before, and
+0.12, 0.16 and 0.24M now. In a quieter minute it did 0.56M, which was no less than with 64 MiB.
+
+**What else we tried.**
+
+| option | result |
+| --- | --- |
+| Only wait, and never hasten | The simplest, and as good in the simulator with 4,000 slots. But a fast network's eras last 50 ms and not 5, and the real program did 0.11M updates/s where hastening gave 0.34M. |
+| Let 32 inserts wait for a slot, and not 8 | No faster, slower to recover, and four cancels failed. |
+| Let the call window grow while inserts are held back | Round trips are short then, so it grew to 2,048. When the slots came free the whole backlog began at once, and the round trip went from 7 to 120 ms. The window now stays near what is used. |

@@ -6,7 +6,8 @@ sized in advance and were not one list. A slow client could also starve behind a
 
 **What we chose.** Dummy nodes, as a study proposed: *stones*, in blocks called *fans*.
 [architecture.md](../docs/architecture.md#the-hot-spot) describes them. They solve the storm, and a steady load on a slow
-link. They do not yet solve the crowd at a *new* best price on a slow link, and that decides the tail on many machines.
+link. They did not solve the crowd at a *new* best price on a slow link, which decides the tail on many machines. For that,
+[losers now carry fans](carried-fans.md). This page describes the fans as they were before.
 
 ## Where we left the study's design
 
@@ -45,7 +46,7 @@ race than a real network is. These are an insert's round trips, as mean / p99. A
 The runs without fans had a janitor on a fast link, and so shorter eras, which counts against them somewhat. A coarse clock puts all
 of a tick's orders into one slice. A fan within the slice comes too late to help.
 
-[performance.md](../docs/performance.md) has `storm.toml` and `slow.toml` on a quiet machine.
+[second-design-figures.md](second-design-figures.md) has `storm.toml` and `slow.toml` on a quiet machine.
 
 ## What was tried on the way
 
@@ -99,7 +100,7 @@ that can still be outrun by a very busy level.
 
 32 machines of 4 cores, each with its share of `harlow.toml`, and 512 updates in flight. One run each, before the last six rows of
 the table above. The idle round trip was 4.5 to 5.6 ms that day, and the loaded one about 12, three times what
-[scaling.md](../docs/scaling.md) was measured with.
+[lanes-at-scale.md](lanes-at-scale.md) was measured with.
 
 | | updates/s | errors | median, ms | p99, ms | p99 of an insert's round trips | entries/s, of 1.6M |
 | --- | --- | --- | --- | --- | --- | --- |

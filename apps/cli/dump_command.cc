@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <memory>
 
 #include "base/files.h"
@@ -11,9 +12,78 @@ struct Arguments {
   std::string file;
   std::string cluster;
   Options options;
+  bool partial = false;
+  std::string fill_from;
 };
 
-Answer<void> write_dump(const Arguments& arguments) {
+Answer<void> save(const Dump& dump, const std::string& file) {
+  FARLIST_TRY(write_private_file(file, encode_dump(dump), Durability::kSynced));
+  fmt::print("Dumped {} entries of {} lists to {}.\n", dump.entries(), dump.lists.size(), file);
+  return {};
+}
+
+// The file that is about to be replaced may be the last record of the lists that are left out now.
+// Whatever cannot be shown to be worthless gets another name.
+Answer<void> keep_earlier_dump(const std::string& file, const PartialDump& partial) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(file, ignored)) return {};
+  const Answer<std::string> bytes = read_file(file);
+  FARLIST_TRY(bytes);
+  const Answer<Dump> earlier = decode_dump(*bytes);
+  if (earlier ? partial.only_in(*earlier).empty() : bytes->empty()) return {};
+  std::string kept = file + ".earlier";
+  for (int n = 2; exists(std::filesystem::symlink_status(kept, ignored)); ++n) {
+    kept = fmt::format("{}.earlier{}", file, n);
+  }
+  FARLIST_TRY(write_private_file(kept, *bytes, Durability::kSynced));
+  fmt::print("What {} held is kept as {}, since this dump lacks some lists.\n", file, kept);
+  return {};
+}
+
+void report_gaps(const PartialDump& partial) {
+  std::vector<std::string> lost;
+  std::vector<std::string> out_of_reach;
+  for (const auto& [name, error] : partial.unreadable) {
+    (error == Error::kLost ? lost : out_of_reach).push_back(name);
+  }
+  if (!lost.empty()) fmt::print("Lists that need a lost home: {}\n", fmt::join(lost, " "));
+  if (!out_of_reach.empty()) {
+    fmt::print("Lists that are out of reach: {}\n", fmt::join(out_of_reach, " "));
+  }
+  if (partial.names_unreadable) {
+    fmt::print("Some names could not be read, so more lists may be missing.\n");
+  }
+  if (!out_of_reach.empty() || partial.names_unreadable.value_or(Error::kLost) != Error::kLost) {
+    fmt::print("What is out of reach may come back, so keep this cluster. See `farlist status`.\n");
+  }
+}
+
+Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient& client) {
+  const Answer<Dump> earlier =
+      arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from);
+  FARLIST_TRY(earlier);
+  Answer<PartialDump> partial =
+      take_partial_dump(client, arguments.cluster, arguments.options.secret_file);
+  FARLIST_TRY(partial);
+  if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
+
+  std::vector<std::string> old_names;
+  std::vector<DumpedList>& lists = partial->whole.lists;
+  for (DumpedList& list : partial->only_in(*earlier)) {
+    old_names.push_back(list.name);
+    lists.push_back(std::move(list));
+  }
+  std::ranges::sort(lists, {}, &DumpedList::name);
+  FARLIST_TRY(save(partial->whole, arguments.file));
+  report_gaps(*partial);
+  if (!old_names.empty()) {
+    fmt::print("Lists that are saved as they were in {}: {}\n", arguments.fill_from,
+               fmt::join(old_names, " "));
+  }
+  return partial->complete() ? Exit::kOk : Exit::kFoundFault;
+}
+
+Answer<Exit> write_dump(const Arguments& arguments) {
   std::error_code ignored;
   if (const auto there = std::filesystem::symlink_status(arguments.file, ignored);
       exists(there) && !is_regular_file(there)) {
@@ -21,12 +91,13 @@ Answer<void> write_dump(const Arguments& arguments) {
   }
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
+  if (arguments.partial) return write_partial_dump(arguments, *client);
   const Answer<Dump> dump = take_dump(*client);
-  FARLIST_TRY(dump);
-  FARLIST_TRY(write_private_file(arguments.file, encode_dump(*dump), Durability::kSynced));
-  fmt::print("Dumped {} entries of {} lists to {}.\n", dump->entries(), dump->lists.size(),
-             arguments.file);
-  return {};
+  if (!dump) {
+    return failure("{}. Nothing was written; --partial saves the lists that are whole",
+                   dump.error());
+  }
+  return to_exit(save(*dump, arguments.file));
 }
 
 }  // namespace
@@ -39,10 +110,20 @@ void add_dump(CLI::App& program) {
        "orders.dump --cluster /tmp/book\n\n"
        "The file is replaced whole or not at all, and is on disk when the command ends. Under\n"
        "load a dump is no snapshot: it has every entry that was present from its start to its\n"
-       "end, and may have any that came or went meanwhile. Stop the gateways for an exact one."},
-      [arguments] { return to_exit(write_dump(*arguments)); });
+       "end, and may have any that came or went meanwhile. Stop the gateways for an exact one.\n\n"
+       "Nothing mends a lost home. Stop the gateways, `dump --partial --fill-from` the last whole\n"
+       "dump, and `restore` the result into a new cluster. Keep the old one until that has "
+       "worked."},
+      [arguments] { return write_dump(*arguments); });
   command.add_option("FILE", arguments->file, "Where to save them")->required();
   add_cluster_option(command, arguments->cluster);
+  CLI::Option* partial = command.add_flag(
+      "--partial", arguments->partial,
+      "If lists are lost or out of reach, save those that are whole and name the others (exit 1)");
+  command
+      .add_option("--fill-from", arguments->fill_from,
+                  "An earlier dump, from which to take the lists that cannot be read")
+      ->needs(partial);
   add_secret_option(command, arguments->options.secret_file);
 }
 

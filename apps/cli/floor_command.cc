@@ -53,11 +53,17 @@ Answer<Exit> run(Arguments arguments) {
     results->check(0);
     return arguments.outputs.publish(*results);
   }
+  // The other parts may never deliver their files, so this one tells what it knows by itself.
+  const std::vector<std::string> violations = results->check_result.examples;
+  for (const std::string& violation : violations) fmt::print("WRONG ANSWER: {}\n", violation);
+  for (const floor::Testimony& testimony : results->check_result.last_words) {
+    fmt::print("The last words of {}:\n{}", testimony.process, testimony.words);
+  }
   const Answer<std::string> bytes = floor::encode_part(std::move(*results));
   FARLIST_TRY(bytes);
   FARLIST_TRY(write_output(arguments.part_file, *bytes));
   fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);
-  return Exit::kOk;
+  return violations.empty() ? Exit::kOk : Exit::kFoundFault;
 }
 
 }  // namespace

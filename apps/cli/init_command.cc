@@ -5,6 +5,7 @@
 #include "base/wait_until.h"
 #include "cli/commands.h"
 #include "cluster/bootstrap.h"
+#include "cluster/observer.h"
 #include "directory/location.h"
 
 namespace farlist::cli {
@@ -12,7 +13,8 @@ namespace {
 
 struct Arguments {
   std::string cluster;
-  ClusterSpec spec{.transport = TransportKind::kTcp, .memory_mib = kDefaultMemoryMib, .latency = 0};
+  ClusterSpec spec{.transport = TransportKind::kTcp, .latency = 0};
+  std::optional<uint32_t> memory_mib;
   std::optional<uint32_t> relay_columns;
   uint32_t wait_s = 300;
   std::string secret_file;
@@ -52,17 +54,58 @@ uint32_t default_relay_columns(uint32_t nodes) {
   return std::max(kLeast, static_cast<uint32_t>(std::ceil(std::sqrt(nodes))));
 }
 
+// An earlier attempt has fixed the settings for good. An option that is left out takes their value.
+Answer<void> agree_on_settings(ClusterDirectory& directory, const Arguments& arguments) {
+  const ClusterSettings wanted = settings_for(arguments.spec, "");
+  const Answer<ClusterSettings> standing = propose_settings(directory, wanted);
+  FARLIST_TRY(standing);
+  if (standing->cluster_id == wanted.cluster_id) return {};
+  const std::string earlier = fmt::format(
+      "homes of {} KiB, and {} columns of relays that are used {}", standing->region_bytes >> 10,
+      standing->relay_columns, standing->relay_always ? "always" : "on demand");
+  std::vector<std::string_view> at_odds;
+  if (arguments.memory_mib && wanted.region_bytes != standing->region_bytes) {
+    at_odds.emplace_back("--memory-mib");
+  }
+  if (arguments.relay_columns && wanted.relay_columns != standing->relay_columns) {
+    at_odds.emplace_back("--relay-columns");
+  }
+  if (wanted.relay_always && !standing->relay_always) at_odds.emplace_back("--relay-always");
+  if (!at_odds.empty()) {
+    return failure(
+        "an earlier `init` has fixed {}. Leave out {} to keep that, or found the cluster under "
+        "another name",
+        earlier, fmt::join(at_odds, " and "));
+  }
+  fmt::print(stderr, "Keeping what an earlier `init` has fixed: {}.\n", earlier);
+  return {};
+}
+
+// The first homes are made without a node that stays silent.
+Answer<void> report_silent_nodes(const Arguments& arguments) {
+  Answer<Observer> observer = Observer::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(observer);
+  FARLIST_TRY(observer->refresh());
+  for (const auto& [node, process] : observer->nodes()) {
+    if (observer->answers(node.id)) continue;
+    fmt::print(stderr, "Node {} at {} has joined, but does not answer.\n", node.id, node.endpoint);
+  }
+  return {};
+}
+
 Answer<void> init(Arguments arguments) {
+  arguments.spec.memory_mib = arguments.memory_mib.value_or(kDefaultMemoryMib);
   arguments.spec.relay_columns =
       arguments.relay_columns.value_or(default_relay_columns(arguments.spec.nodes));
   FARLIST_TRY(validate(arguments.spec));
   const auto directory = open_directory(arguments.cluster);
   FARLIST_TRY(directory);
   await_directory(**directory, arguments);
-  FARLIST_TRY(propose_settings(**directory, arguments.spec, ""));
+  FARLIST_TRY(agree_on_settings(**directory, arguments));
   fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
   FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file));
+  FARLIST_TRY(report_silent_nodes(arguments));
   fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");
   return {};
 }
@@ -80,9 +123,9 @@ void add_init(CLI::App& program) {
   add_number(command, "--nodes", arguments->spec.nodes, "How many to wait for", 1,
              fabric::kMaxNodes)
       ->required();
-  add_number(command, "--memory-mib", arguments->spec.memory_mib,
+  add_number(command, "--memory-mib", arguments->memory_mib,
              "Of a typical node; it decides the size of a home", kMinMemoryMib, kMaxMemoryMib)
-      ->capture_default_str();
+      ->default_str(std::to_string(kDefaultMemoryMib));
   add_number(command, "--relay-columns", arguments->relay_columns,
              "Of the grid in which nodes relay, to save packets; 0 for no relaying", 0,
              fabric::kMaxNodes);

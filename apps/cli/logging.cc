@@ -10,6 +10,8 @@
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 
+#include "base/log.h"
+
 namespace farlist::cli {
 namespace {
 
@@ -45,6 +47,7 @@ Answer<void> log_to_stderr(const std::string& role, std::optional<LogLevel> usua
   const Answer<std::optional<LogLevel>> least =
       chosen != nullptr && *chosen != 0 ? parse_level(chosen) : usual;
   FARLIST_TRY(least);
+  if (chosen == nullptr || *chosen == 0) log::show_cautions();
   if (!*least) return {};
   const auto logger = std::make_shared<spdlog::logger>(role, std::make_shared<StderrSink>());
   logger->set_pattern("%Y-%m-%dT%T.%fZ %l %n[%P]: %v", spdlog::pattern_time_type::utc);

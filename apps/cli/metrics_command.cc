@@ -39,6 +39,8 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
       .add(status.homes_without_standby);
   Family(metrics, MetricType::Gauge, "homes_unproven", "Homes whose last copy may be out of date")
       .add(status.homes_unproven);
+  Family(metrics, MetricType::Gauge, "homes_out_of_reach", "Homes of which no copy answers")
+      .add(status.homes_out_of_reach);
   Family(metrics, MetricType::Gauge, "homes_lost", "Homes with no copy left")
       .add(status.homes_lost);
   Family(metrics, MetricType::Counter, "repairs_total", "New epochs of homes: repairs and moves")

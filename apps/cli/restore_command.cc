@@ -1,6 +1,5 @@
 #include <memory>
 
-#include "base/files.h"
 #include "cli/commands.h"
 #include "cluster/status.h"
 #include "dump/dump.h"
@@ -18,14 +17,6 @@ struct Arguments {
   bool merge = false;
 };
 
-Answer<Dump> load(const std::string& file) {
-  const Answer<std::string> bytes = read_file(file);
-  FARLIST_TRY(bytes);
-  Answer<Dump> dump = decode_dump(*bytes);
-  if (!dump) return failure("cannot use {}: {}; nothing changed", file, dump.error());
-  return dump;
-}
-
 Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
   Answer<StatusReader> status_reader =
       StatusReader::connect(arguments.cluster, arguments.options.secret_file);
@@ -40,7 +31,7 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
 }
 
 Answer<Exit> restore_dump(const Arguments& arguments) {
-  const Answer<Dump> dump = load(arguments.file);
+  const Answer<Dump> dump = load_dump(arguments.file);
   FARLIST_TRY(dump);
   // Merging into existing lists needs an amount of memory that is not known in advance.
   if (!arguments.merge) FARLIST_TRY(require_room(arguments, *dump));
@@ -50,11 +41,19 @@ Answer<Exit> restore_dump(const Arguments& arguments) {
       restore(*client, *dump, arguments.merge ? RestoreMode::kMerge : RestoreMode::kIntoEmptyLists);
   FARLIST_TRY(restored);
 
-  fmt::print("Restored {} entries to {} lists.\n", restored->inserted, dump->lists.size());
+  fmt::print("Restored {} entries to {} lists.\n", restored->inserted,
+             dump->lists.size() - restored->lost.size());
   if (restored->present != 0) fmt::print("{} were there already.\n", restored->present);
-  if (restored->conflicting == 0) return Exit::kOk;
-  fmt::print("{} were there with another value, which they keep.\n", restored->conflicting);
-  return Exit::kFoundFault;
+  if (restored->conflicting != 0) {
+    fmt::print("{} were there with another value, which they keep.\n", restored->conflicting);
+  }
+  if (!restored->lost.empty()) {
+    fmt::print(
+        "Not restored, since they need a lost home: {}\n"
+        "Only a new cluster can hold them again. `farlist dump --help` shows the way.\n",
+        fmt::join(restored->lost, " "));
+  }
+  return restored->conflicting == 0 && restored->lost.empty() ? Exit::kOk : Exit::kFoundFault;
 }
 
 }  // namespace

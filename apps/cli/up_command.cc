@@ -51,7 +51,9 @@ void add_up(CLI::App& program) {
       command, "--memory-mib", spec.memory_mib,
       fmt::format("Of each node; by default {}, or less if there are many", kDefaultMemoryMib),
       kMinMemoryMib, kMaxMemoryMib);
-  command.add_option("--latency-us", arguments->latency_us, "Injected into each reply on shm")
+  command
+      .add_option("--latency-us", arguments->latency_us,
+                  "Injected into each reply; on tcp, the first 2 are taken to be the kernel's own")
       ->capture_default_str();
   add_number(command, "--relay-columns", spec.relay_columns,
              "On tcp, relay as many busy machines would, in a grid this wide", 0,

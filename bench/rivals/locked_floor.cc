@@ -72,13 +72,13 @@ class LockedCalls : public floor::UpdateCalls {
     LockWord word;       // As last seen or set.
     uint32_t turns = 0;  // Operations since this gateway took it. Zero: it is not ours.
     bool busy = false;   // One of our operations holds it, or is trying to.
-    std::deque<std::coroutine_handle<>> queue;
+    std::deque<TaskFrame> queue;
   };
 
   struct Turn : std::suspend_always {
     Lock& lock;
     bool await_ready() const { return !std::exchange(lock.busy, true); }
-    void await_suspend(std::coroutine_handle<> waiter) const { lock.queue.push_back(waiter); }
+    void await_suspend(TaskFrame waiter) const { lock.queue.push_back(waiter); }
   };
 
   template <typename T>

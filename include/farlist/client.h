@@ -30,7 +30,7 @@ class Client {
                                                    const Options& options = {});
 
   Client(Client&&) noexcept;
-  // Settles first.
+  // Settles first, and ends within two deadlines.
   ~Client();
 
   Result<List> create(std::string_view name);
@@ -108,6 +108,7 @@ class Client::Walk {
   List list_;
   std::optional<Key> from_;  // Where the next batch begins, if there is one.
   size_t left_;
+  size_t delivered_ = 0;  // By all batches so far.
   std::vector<Entry> batch_;
   size_t taken_ = 0;
   std::optional<Error> error_;  // Follows the batch.

@@ -109,6 +109,9 @@ struct Stats {
   uint64_t page_merges = 0;
   uint64_t fans_laid = 0;  // Blocks of dummy nodes, which keep racing inserts apart.
   uint64_t fans_lifted = 0;
+  uint64_t calls_queued = 0;   // Calls that could not begin at once, since the client was busy.
+  uint64_t queued_ns = 0;      // How long they waited for that, all together.
+  uint64_t calls_refused = 0;  // Those of them that failed without having begun.
 };
 
 struct Options {

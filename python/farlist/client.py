@@ -18,9 +18,10 @@ _ENTRY = struct.Struct("=qQQQ")
 _SIGNED = range(-(2**63), 2**63)
 _UNSIGNED = range(2**64)
 _DEADLINES_MS = range(1, 2**32)
-# Batches double, so that a walk which stops near the best price reads little that it does not use.
+# Batches begin small, so that a walk which stops near the best price reads little that it does not
+# use. They grow until the library finds them long enough for the network.
 _FIRST_BATCH = 64
-_LARGEST_BATCH = 8192
+_BATCH_GROWTH = 4
 
 
 class Key(NamedTuple):
@@ -138,7 +139,7 @@ class List:
         self, start: tuple[int, int, int] = _LEAST_KEY, limit: int | None = None
     ) -> npt.NDArray[np.void]:
         """A walk as a structured array of `ENTRY_DTYPE`: price, time, id and value."""
-        packed = bytearray().join(self._batches(start, limit, _LARGEST_BATCH))
+        packed = bytearray().join(self._batches(start, limit, _UNSIGNED[-1]))
         return np.frombuffer(packed, ENTRY_DTYPE)
 
     def _batches(self, start: tuple[int, int, int], limit: int | None, size: int) -> Iterator[bytes]:
@@ -150,7 +151,7 @@ class List:
             if error is not None:
                 raise error
             left -= len(batch) // _ENTRY.size
-            size = min(2 * size, _LARGEST_BATCH)
+            size = min(_BATCH_GROWTH * size, left)
 
 
 class Client:

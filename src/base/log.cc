@@ -3,18 +3,23 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <csignal>
+#include <cstdio>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include <fmt/format.h>
 
+#include "base/thread.h"
+
 namespace farlist {
 namespace {
 
 constexpr size_t kMaxWaitingLines = 1024;
+
+std::atomic<bool> cautions_are_shown = false;
 
 // Carries lines from the threads that log them to the one thread that calls the sink. The mutex is
 // never held during a call of the sink, which is why a slow sink delays nobody.
@@ -48,8 +53,14 @@ class LogQueue {
     } else {
       ++dropped_;
     }
-    if (!has_thread_) has_thread_ = start_thread();
+    if (!has_thread_) has_thread_ = start_delivering();
     changed_.notify_all();
+  }
+
+  // Whether this is the first time that `text` is noted.
+  bool note_caution(const std::string& text) {
+    const std::lock_guard lock(mutex_);
+    return cautions_.insert(text).second;
   }
 
   void flush(std::chrono::milliseconds limit) {
@@ -58,19 +69,11 @@ class LogQueue {
   }
 
  private:
-  // The thread blocks every signal. So it takes none that the program waits for, and writing to a
-  // closed pipe fails instead of ending the process.
-  static bool start_thread() {
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    pthread_t thread{};
-    const auto body = [](void*) -> void* { instance().deliver_for_ever(); };
-    const bool started = pthread_create(&thread, nullptr, body, nullptr) == 0;
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
-    if (started) pthread_detach(thread);
-    return started;
+  // The thread takes no signals, so writing to a closed pipe fails instead of ending the process.
+  static bool start_delivering() {
+    Answer<std::thread> thread = start_thread([] { instance().deliver_for_ever(); });
+    if (thread) thread->detach();
+    return thread.has_value();
   }
 
   [[noreturn]] void deliver_for_ever() {
@@ -103,6 +106,7 @@ class LogQueue {
   std::condition_variable changed_;
   LogSink sink_;  // Does not change while `delivering_`.
   std::vector<LogLine> waiting_;
+  std::set<std::string> cautions_;
   uint64_t dropped_ = 0;
   bool has_thread_ = false;
   bool delivering_ = false;
@@ -128,6 +132,15 @@ void detail::write(LogLevel level, RateLimit* limit, fmt::string_view format,
   if (left_out != 0) text += fmt::format(" ({} more like it not shown.)", left_out);
   LogQueue::instance().push({level, std::chrono::system_clock::now(), std::move(text)});
 }
+
+void caution(const std::string& text) {
+  const bool logged = enabled(LogLevel::kWarning);
+  if (!(logged || cautions_are_shown) || !LogQueue::instance().note_caution(text)) return;
+  if (logged) return warn("{}", text);
+  std::fprintf(stderr, "farlist: warning: %s\n", text.c_str());
+}
+
+void show_cautions() { cautions_are_shown = true; }
 
 bool RateLimit::admit(Nanos now, uint64_t& left_out) {
   Nanos quiet_until = quiet_until_;

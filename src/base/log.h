@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <string>
 
 #include <fmt/core.h>
 
@@ -77,6 +78,11 @@ struct Writer {
 inline constexpr Writer<LogLevel::kInfo> info;
 inline constexpr Writer<LogLevel::kWarning> warn;
 inline constexpr Writer<LogLevel::kError> error;
+
+// A warning that the process is set up in a way that works, but is unsafe. It is given once.
+void caution(const std::string& text);
+// From now on a caution that would reach no sink goes to stderr. For commands that keep no log.
+void show_cautions();
 
 }  // namespace farlist::log
 

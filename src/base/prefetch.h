@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 namespace farlist {
 
@@ -35,14 +34,6 @@ inline void prefetch_to_write(const void* start, size_t bytes = 1) {
     asm volatile("");
 #endif
   }
-}
-
-// Prefetches a whole table, if that costs less than one cache miss for each of `lookups`.
-template <typename Row>
-void prefetch_table(const std::vector<Row>& rows, size_t lookups) {
-  constexpr size_t kLinesForAMiss = 15;
-  const size_t bytes = rows.size() * sizeof(Row);
-  if (bytes <= lookups * kLinesForAMiss * kLineBytes) prefetch(rows.data(), bytes);
 }
 
 }  // namespace farlist

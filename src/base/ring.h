@@ -18,7 +18,8 @@ class Ring {
   T& back() { return (*this)[size_ - 1]; }
 
   void push(const T& item) {
-    if (size_ == mask_ + 1) grow();
+    if (size_ == mask_ + 1) [[unlikely]]
+      grow();
     (*this)[size_++] = item;
   }
 
@@ -29,7 +30,7 @@ class Ring {
   }
 
  private:
-  void grow() {
+  [[gnu::noinline]] void grow() {
     std::rotate(items_.begin(), items_.begin() + head_, items_.end());
     items_.resize(std::max<size_t>(4, 2 * items_.size()));
     head_ = 0;

@@ -32,6 +32,9 @@ inline constexpr std::array kStatFields = {
     StatField{"page_merges", &Stats::page_merges},
     StatField{"fans_laid", &Stats::fans_laid},
     StatField{"fans_lifted", &Stats::fans_lifted},
+    StatField{"calls_queued", &Stats::calls_queued},
+    StatField{"queued_ns", &Stats::queued_ns},
+    StatField{"calls_refused", &Stats::calls_refused},
 };
 static_assert(kStatFields.size() * sizeof(uint64_t) == sizeof(Stats), "a field has no name here");
 

@@ -45,12 +45,6 @@ std::optional<Found> find_in(const Found& folder, const path& name) {
 
 bool is_caller_or_root(uid_t user) { return user == geteuid() || user == 0; }
 
-// In a user namespace the host's root has another id, which the owner of / reveals.
-bool is_caller_or_system(uid_t user) {
-  struct stat top {};
-  return is_caller_or_root(user) || (stat("/", &top) == 0 && user == top.st_uid);
-}
-
 // Whether the file's group is its owner's alone. Systems that give each user such a group, named
 // after the user, often set a umask of 002, which lets the group write every new folder.
 bool has_private_group(const struct stat& status) {
@@ -210,6 +204,12 @@ Answer<Destination> find_destination(path way) {
 }
 
 }  // namespace
+
+// In a user namespace the host's root has another id, which the owner of / reveals.
+bool is_caller_or_system(uid_t user) {
+  struct stat top {};
+  return is_caller_or_root(user) || (stat("/", &top) == 0 && user == top.st_uid);
+}
 
 Answer<path> trusted_folder(const path& path, IfMissing if_missing) {
   std::error_code error;

@@ -6,6 +6,8 @@
 // caller or to root.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 
@@ -28,6 +30,9 @@ Answer<std::filesystem::path> trusted_folder(const std::filesystem::path& path,
 // those of open(2); a file that O_CREAT creates is for its owner alone.
 Answer<Descriptor> open_own_file(const std::filesystem::path& path, int flags);
 Answer<std::string> read_own_file(const std::filesystem::path& path);
+
+// Whether what `user` owns may be relied on: the caller's own, or the system's.
+bool is_caller_or_system(uid_t user);
 
 // Opens a folder for use with openat(2). Unlike a trusted folder it may be anybody's.
 Answer<Descriptor> open_folder(const std::filesystem::path& path);

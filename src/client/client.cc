@@ -7,9 +7,10 @@
 namespace farlist {
 namespace {
 
-// Batches double, so that a walk which stops near the best price reads little that it does not use.
+// Batches begin small, so that a walk which stops near the best price reads little that it does not
+// use. They grow until the walker finds them long enough for the network.
 constexpr size_t kFirstBatch = 64;
-constexpr size_t kLargestBatch = 4096;
+constexpr size_t kBatchGrowth = 4;
 
 static_assert(std::ranges::input_range<Client::Walk>);
 
@@ -74,11 +75,12 @@ void Client::Walk::advance() {
 }
 
 void Client::Walk::fetch() {
-  const size_t limit = std::min(left_, std::clamp(2 * batch_.size(), kFirstBatch, kLargestBatch));
+  const size_t limit = std::min(left_, std::max(kFirstBatch, kBatchGrowth * delivered_));
   batch_.clear();
   taken_ = 0;
   const Result<std::optional<Key>> next = client_->scan(list_, *from_, limit, batch_);
   left_ -= batch_.size();
+  delivered_ += batch_.size();
   from_ = next.value_or(std::nullopt);
   if (!next) error_ = next.error();
 }

@@ -62,7 +62,7 @@ class ExportingMeter : public Meter {
     });
   }
 
-  void count(CallKind kind, Nanos wait, std::optional<Error> error) override {
+  void count(CallKind kind, Nanos wait, const Cost& /*cost*/, std::optional<Error> error) override {
     waits_.at(static_cast<size_t>(kind)).add(wait);
     if (error) errors_.at(static_cast<size_t>(*error)).add(1);
   }

@@ -14,7 +14,8 @@ class Meter {
  public:
   virtual ~Meter() = default;
 
-  virtual void count(CallKind kind, Nanos wait, std::optional<Error> error) = 0;
+  // A call has ended. `cost` is its own record, which lies in its coroutine's frame.
+  virtual void count(CallKind kind, Nanos wait, const Cost& cost, std::optional<Error> error) = 0;
   virtual void note(const Stats& stats) = 0;
 };
 

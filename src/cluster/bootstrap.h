@@ -8,12 +8,16 @@
 
 namespace farlist {
 
-// The first step. It keeps any settings from an earlier attempt, and fails if both steps are done.
-Answer<void> propose_settings(ClusterDirectory& directory, const ClusterSpec& spec,
-                              const std::string& shm_name);
+// The settings of a new cluster, with an id that is drawn at random.
+ClusterSettings settings_for(const ClusterSpec& spec, const std::string& shm_name);
 
-// The second step. Makes the first homes on the nodes that have joined, and lets clients in. May be
-// repeated.
+// The first step. Gives the settings that stand. Those of an earlier attempt are kept, since nodes
+// may be using them. Fails if both steps are done.
+Answer<ClusterSettings> propose_settings(ClusterDirectory& directory,
+                                         const ClusterSettings& wanted);
+
+// The second step. Makes the first homes on the nodes that have joined, and lets clients in. Fails
+// if a node has another secret. May be repeated.
 Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file);
 
 enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };

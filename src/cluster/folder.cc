@@ -21,6 +21,7 @@ constexpr std::string_view kShmNameFile = "shm-name";
 constexpr std::string_view kProcesses = "processes";
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kLogs = "logs";
+constexpr std::string_view kLockFile = ".farlist-lock";
 // In the order in which they are removed.
 constexpr std::array kClusterFiles = {Location::kStoreAddressFile, Location::kSecretFile, kEtcdData,
                                       kProcesses, kShmNameFile};
@@ -101,15 +102,23 @@ std::filesystem::path Folder::process_file(Role role, size_t index) const {
   return path_ / kProcesses / name_of(role, index);
 }
 
+// The lock is on a private file, since whoever can read the folder could lock the folder itself.
 Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) const {
-  const int folder = ::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (folder < 0) return system_failure("cannot open the folder {}", path_.string());
-  const absl::Cleanup closer = [folder] {
-    flock(folder, LOCK_UN);  // A child that has not got as far as exec shares the lock.
-    close(folder);
-  };
-  if (flock(folder, LOCK_EX) != 0) return system_failure("cannot lock {}", path_.string());
-  return work();
+  const std::filesystem::path path = path_ / kLockFile;
+  for (;;) {
+    const Answer<Descriptor> file = open_own_file(path, O_RDWR | O_CREAT);
+    FARLIST_TRY(file);
+    struct stat status {};
+    if (flock(file->get(), LOCK_EX) != 0 || fstat(file->get(), &status) != 0) {
+      return system_failure("cannot lock {}", path.string());
+    }
+    if (status.st_nlink == 0) continue;  // Its last holder has removed it.
+    const absl::Cleanup release = [&] {
+      unlink(path.c_str());
+      flock(file->get(), LOCK_UN);  // A child that has not got as far as exec shares the lock.
+    };
+    return work();
+  }
 }
 
 bool Folder::holds_cluster() const { return is_taken(path_ / kShmNameFile); }

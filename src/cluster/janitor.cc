@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/log.h"
+#include "base/thread.h"
 #include "client/connect.h"
 #include "cluster/control_block.h"
 #include "cluster/folder.h"
@@ -42,8 +43,8 @@ void record_ends(const Folder& folder, ClusterDirectory& directory,
 // `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
 // that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
 // for an operator. The directory may block, so it is left to another thread.
-Task<> supervise(Memory& memory, Folder folder, std::unique_ptr<ClusterDirectory> directory) {
-  for (std::future<void> recording;;) {
+Task<> supervise(Memory& memory, Folder folder, std::shared_ptr<ClusterDirectory> directory) {
+  for (std::future<Answer<void>> recording;;) {
     co_await memory.scheduler().sleep(kSupervisionPeriod);
     if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
     std::vector<NodeId> silent;
@@ -51,8 +52,10 @@ Task<> supervise(Memory& memory, Folder folder, std::unique_ptr<ClusterDirectory
       if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node.id);
     }
     if (silent.empty()) continue;
-    recording = std::async(std::launch::async, record_ends, folder, std::ref(*directory),
-                           std::move(silent));
+    recording = answer_soon([folder, directory, silent] {
+      record_ends(folder, *directory, silent);
+      return Answer<void>();
+    });
   }
 }
 

@@ -65,8 +65,10 @@ Answer<void> clear_dead_cluster(const Folder& folder) {
   const Answer<std::vector<Member>> members = folder.all_members();
   FARLIST_TRY(members);
   if (!std::ranges::all_of(*members, &Member::ended)) {
-    return failure("a cluster is running in {0}; `farlist down --cluster {0}` stops it",
-                   folder.path().string());
+    return failure(
+        "a cluster is running in {0}; `farlist down --cluster {0}` stops it, and discards its "
+        "lists unless `farlist dump` has saved them",
+        folder.path().string());
   }
   return tear_down(folder);
 }
@@ -83,7 +85,8 @@ Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
   FARLIST_TRY(write_private_file(folder.path() / Location::kStoreAddressFile, *address));
   const auto directory = open_directory(folder.path());
   FARLIST_TRY(directory);
-  return propose_settings(**directory, spec, shm_name);
+  FARLIST_TRY(propose_settings(**directory, settings_for(spec, shm_name)));
+  return {};
 }
 
 Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {

@@ -67,6 +67,7 @@ class StatusBuilder {
       status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
       status.homes_without_mirror += static_cast<uint32_t>(protection >= Protection::kUnmirrored);
       status.homes_filling += static_cast<uint32_t>(homes.route(home).filling());
+      status.homes_out_of_reach += static_cast<uint32_t>(!copies.primary && !copies.mirror);
       status.homes_unproven += static_cast<uint32_t>(protection == Protection::kUnproven);
     }
     for (const Registration& one : observer_.nodes()) {

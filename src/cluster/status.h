@@ -41,8 +41,9 @@ struct ClusterStatus {
   uint32_t homes_without_mirror = 0;
   uint32_t homes_unproven = 0;
   uint32_t homes_lost = 0;
-  uint32_t homes_filling = 0;  // Of those without a mirror: they serve, and are getting one.
-  uint64_t repairs = 0;        // Epochs that homes have had since their first, so moves count too.
+  uint32_t homes_filling = 0;       // Of those without a mirror: they serve, and are getting one.
+  uint32_t homes_out_of_reach = 0;  // Of those without a mirror: no copy answers this reader.
+  uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
   PageCounts index_pages;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.

@@ -10,6 +10,14 @@
 #include "directory/etcd_store.h"
 
 namespace farlist {
+namespace {
+
+// A scheme and a port both need a colon, which few folders have in their names.
+bool resembles_url(const std::string& cluster) {
+  return cluster.find(':') != std::string::npos || cluster.starts_with("etcd//");
+}
+
+}  // namespace
 
 Answer<Location> Location::resolve(const std::string& cluster) {
   Location location;
@@ -19,6 +27,10 @@ Answer<Location> Location::resolve(const std::string& cluster) {
   }
   const std::filesystem::path file = std::filesystem::path(cluster) / kStoreAddressFile;
   if (std::error_code error; !exists(file, error) && !error) {
+    if (resembles_url(cluster)) {
+      return failure("{} is neither a cluster's folder nor etcd://HOST:PORT[,HOST:PORT...]/NAME",
+                     cluster);
+    }
     return failure("there is no cluster in {0}; `farlist up --cluster {0} --nodes 3` starts one",
                    cluster);
   }

@@ -1,12 +1,14 @@
 #include "directory/runners.h"
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
 #include <thread>
 #include <utility>
+
+#include "base/thread.h"
 
 namespace farlist {
 namespace {
@@ -33,23 +35,79 @@ class InlineRunner final : public DirectoryRunner {
   std::vector<Done> finished_;
 };
 
-// The mutex is between two threads of one process, and is never held during a job.
+// What a client shares with its directory's thread. The mutex is never held during a job.
+class JobQueue {
+ public:
+  explicit JobQueue(std::unique_ptr<Directory> directory) : directory_(std::move(directory)) {}
+
+  void push(Job job) {
+    const std::scoped_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    changed_.notify_all();
+  }
+
+  void run(const Job& job) {
+    job(*directory_);
+    finished_.fetch_add(1, std::memory_order_release);
+  }
+  uint64_t finished() const { return finished_.load(std::memory_order_acquire); }
+
+  void work_until_closed() {
+    while (const Job job = next_job()) run(job);
+  }
+
+  // Drops the jobs that have not begun. Gives whether the one that has, if any, ended in time.
+  bool close(std::chrono::milliseconds patience) {
+    std::unique_lock lock(mutex_);
+    closed_ = true;
+    changed_.notify_all();
+    return changed_.wait_for(lock, patience, [this] { return !busy_; });
+  }
+
+ private:
+  Job next_job() {
+    std::unique_lock lock(mutex_);
+    busy_ = false;
+    changed_.notify_all();
+    changed_.wait(lock, [this] { return closed_ || !jobs_.empty(); });
+    if (closed_) return nullptr;
+    busy_ = true;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  std::unique_ptr<Directory> directory_;
+  std::atomic<uint64_t> finished_ = 0;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Job> jobs_;
+  bool busy_ = false;
+  bool closed_ = false;
+};
+
 class ThreadedRunner final : public DirectoryRunner {
  public:
   explicit ThreadedRunner(std::unique_ptr<Directory> directory)
-      : directory_(std::move(directory)) {}
+      : queue_(std::make_shared<JobQueue>(std::move(directory))) {}
 
-  void submit(Job job, Done done) override {
-    if (!worker_.joinable()) start_worker();
-    awaited_.push_back(std::move(done));
-    const std::scoped_lock lock(mutex_);
-    jobs_.push_back(std::move(job));
-    wakeup_.notify_one();
+  // A job takes many seconds if etcd is silent, and a client's destructor must not wait for that
+  // (D3). The thread is then left to end by itself.
+  ~ThreadedRunner() override {
+    constexpr std::chrono::milliseconds kPatience{100};
+    if (!worker_.joinable()) return;
+    queue_->close(kPatience) ? worker_.join() : worker_.detach();
   }
 
-  // Called on every turn of a client's loop, so it costs one load when there is nothing to do.
+  void submit(Job job, Done done) override {
+    awaited_.push_back(std::move(done));
+    if (!worker_.joinable() && !start_worker()) return queue_->run(job);
+    queue_->push(std::move(job));
+  }
+
+  // Called on every turn of a client's loop, so it costs little when there is nothing to do.
   void poll() override {
-    while (reported_ != finished_.load(std::memory_order_acquire)) {
+    while (reported_ != queue_->finished()) {
       ++reported_;
       const Done done = std::move(awaited_.front());
       awaited_.pop_front();
@@ -58,40 +116,16 @@ class ThreadedRunner final : public DirectoryRunner {
   }
 
  private:
-  // The thread inherits a mask that leaves every signal to the application's own threads.
-  void start_worker() {
-    sigset_t all;
-    sigset_t before;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &before);
-    worker_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  bool start_worker() {
+    Answer<std::thread> worker = start_thread([queue = queue_] { queue->work_until_closed(); });
+    if (worker) worker_ = std::move(*worker);
+    return worker.has_value();
   }
 
-  void work(const std::stop_token& stop) {
-    while (const Job job = next_job(stop)) {
-      job(*directory_);
-      finished_.fetch_add(1, std::memory_order_release);
-    }
-  }
-
-  Job next_job(const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    wakeup_.wait(lock, stop, [this] { return !jobs_.empty(); });
-    if (stop.stop_requested()) return nullptr;
-    Job job = std::move(jobs_.front());
-    jobs_.pop_front();
-    return job;
-  }
-
-  std::unique_ptr<Directory> directory_;
-  std::deque<Done> awaited_;  // This and the next belong to the client's thread.
+  std::shared_ptr<JobQueue> queue_;
+  std::deque<Done> awaited_;
   uint64_t reported_ = 0;
-  std::atomic<uint64_t> finished_ = 0;
-  std::mutex mutex_;
-  std::condition_variable_any wakeup_;
-  std::deque<Job> jobs_;
-  std::jthread worker_;  // Last, so that it ends before what it uses.
+  std::thread worker_;
 };
 
 }  // namespace

@@ -1,6 +1,9 @@
 // A cluster's lists as plain values, so that resting orders outlive a planned shutdown.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +25,9 @@ struct Dump {
     return count;
   }
 
+  // Null if there is no such list.
+  const DumpedList* find(const std::string& name) const;
+
   std::vector<DumpedList> lists;  // Strictly ascending by name.
 };
 
@@ -30,9 +36,28 @@ struct Dump {
 // can read all.
 Answer<Dump> take_dump(AsyncClient& client);
 
+// What can be saved of a cluster in which some homes are lost or out of reach.
+struct PartialDump {
+  bool complete() const { return unreadable.empty() && !names_unreadable; }
+  // The lists of an earlier dump that could not be read now.
+  std::vector<DumpedList> only_in(const Dump& earlier) const;
+
+  Dump whole;                               // The lists that were read to their ends.
+  std::map<std::string, Error> unreadable;  // The others.
+  // Why part of the catalogue could not be read. A list whose head is out of reach too is then in
+  // neither of the above.
+  std::optional<Error> names_unreadable;
+};
+
+// Like `take_dump`, but goes on past what it cannot read. `client` is a client of `cluster`.
+Answer<PartialDump> take_partial_dump(AsyncClient& client, const std::string& cluster,
+                                      const std::string& secret_file);
+
 std::string encode_dump(const Dump& dump);
 // Refuses anything but a whole, undamaged file.
 Answer<Dump> decode_dump(std::string_view bytes);
+// Reads and decodes a file. The error names it.
+Answer<Dump> load_dump(const std::string& file);
 
 enum class RestoreMode : uint8_t {
   // Refuses, before any change, if one of the dump's lists has entries. Otherwise an old dump given
@@ -44,8 +69,9 @@ enum class RestoreMode : uint8_t {
 
 struct Restored {
   size_t inserted = 0;
-  size_t present = 0;      // Were there already, with the dump's value.
-  size_t conflicting = 0;  // Were there with another value, which they keep.
+  size_t present = 0;          // Were there already, with the dump's value.
+  size_t conflicting = 0;      // Were there with another value, which they keep.
+  std::set<std::string> lost;  // The lists that need a lost home, and so are not whole.
 };
 
 // Not atomic: clients see the entries arrive, and after a failure kMerge inserts the rest.

@@ -15,6 +15,7 @@
 
 #include "base/check.h"
 #include "base/decimal.h"
+#include "base/files.h"
 #include "dump/dump.h"
 #include "list/catalogue.h"
 
@@ -109,6 +110,14 @@ Answer<Dump> decode_dump(std::string_view bytes) {
     return failure("it is damaged or cut short, for its checksum does not match");
   }
   return decode_lists(body.substr(header_bytes));
+}
+
+Answer<Dump> load_dump(const std::string& file) {
+  const Answer<std::string> bytes = read_file(file);
+  FARLIST_TRY(bytes);
+  Answer<Dump> dump = decode_dump(*bytes);
+  if (!dump) return failure("cannot use {}: {}; nothing changed", file, dump.error());
+  return dump;
 }
 
 }  // namespace farlist

@@ -22,8 +22,10 @@ class Restorer {
                                                      [&](size_t i) { return check_empty(i); });
     if (empty) return {};
     if (empty.error() != Error::kExists) return failure("{}", explain(empty.error()));
-    return failure("the list {} has entries already; nothing changed, and --merge would add to it",
-                   nonempty_list_);
+    return failure(
+        "the list {} has entries already; nothing changed. --merge would add to it, even the "
+        "entries that were cancelled since the dump",
+        nonempty_list_);
   }
 
   Answer<Restored> write() {
@@ -31,9 +33,8 @@ class Restorer {
                                                  [&](size_t i) { return open_list(i); });
     if (written) {
       const std::vector<Item> items = shuffled_items();
-      written = for_each_concurrently(client_, items.size(), kInFlight, [&](size_t i) {
-        return insert(items[i].list, *items[i].entry);
-      });
+      written = for_each_concurrently(client_, items.size(), kInFlight,
+                                      [&](size_t i) { return write_item(items[i]); });
     }
     client_.run(client_.settle());
     if (written) return restored_;
@@ -43,24 +44,34 @@ class Restorer {
 
  private:
   struct Item {
-    List list;
+    size_t list;  // Its place in the dump.
     const Entry* entry;
   };
+
+  // Trying again never helps a list that needs a lost home, so it must not hold up the others.
+  Result<void> pass_over_lost(size_t index, Error error) {
+    if (error != Error::kLost) return tl::unexpected(error);
+    restored_.lost.insert(dump_.lists[index].name);
+    return {};
+  }
+  bool is_lost(size_t index) const { return restored_.lost.contains(dump_.lists[index].name); }
 
   Task<Result<void>> check_empty(size_t index) {
     const Result<List> list = co_await client_.open(dump_.lists[index].name);
     if (!list && list.error() == Error::kNoSuchList) co_return Result<void>();
-    if (!list) co_return tl::unexpected(list.error());
+    if (!list) co_return pass_over_lost(index, list.error());
     const Result<Entry> first = co_await client_.first(*list);
     if (!first && first.error() == Error::kAbsent) co_return Result<void>();
-    if (!first) co_return tl::unexpected(first.error());
+    if (!first) co_return pass_over_lost(index, first.error());
     nonempty_list_ = dump_.lists[index].name;
     co_return tl::unexpected(Error::kExists);
   }
 
   Task<Result<void>> open_list(size_t index) {
     const Result<List> list = co_await open_or_create(client_, dump_.lists[index].name);
-    co_return list.map([&](List opened) { lists_[index] = opened; });
+    if (!list) co_return pass_over_lost(index, list.error());
+    lists_[index] = *list;
+    co_return Result<void>();
   }
 
   // In the dump's order, all the inserts in flight would fight over one link.
@@ -68,10 +79,17 @@ class Restorer {
     std::vector<Item> items;
     items.reserve(dump_.entries());
     for (size_t i = 0; i < lists_.size(); ++i) {
-      for (const Entry& entry : dump_.lists[i].entries) items.push_back({lists_[i], &entry});
+      for (const Entry& entry : dump_.lists[i].entries) items.push_back({i, &entry});
     }
     std::shuffle(items.begin(), items.end(), std::mt19937_64());
     return items;
+  }
+
+  Task<Result<void>> write_item(Item item) {
+    if (is_lost(item.list)) co_return Result<void>();
+    const Result<void> inserted = co_await insert(lists_[item.list], *item.entry);
+    if (!inserted) co_return pass_over_lost(item.list, inserted.error());
+    co_return inserted;
   }
 
   Task<Result<void>> insert(List list, Entry entry) {

@@ -47,6 +47,9 @@ bool is_on_this_machine(const std::string& endpoint);
 std::unique_ptr<Transport> make_partitionable(std::unique_ptr<Transport> inner,
                                               const std::atomic<bool>& cut_off);
 
+// For injecting latency. Each reply is handed over `delay` after it arrived.
+std::unique_ptr<Transport> make_delayed(std::unique_ptr<Transport> inner, Nanos delay);
+
 // Sends each of `nodes` an empty message, which opens the connections to them, and returns how many
 // answered. Blocks for `timeout` if none does, or twice that through relays. Once half have, it
 // waits only briefly for silent ones. Nothing else may be in flight.

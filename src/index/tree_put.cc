@@ -8,9 +8,11 @@
 
 namespace farlist {
 
-void Tree::put(const Put& put) {
+void Tree::put(const Put& put) { memory_.scheduler().spawn_background(putting(put)); }
+
+Task<Result<void>> Tree::putting(const Put& put) {
   const auto body = [this, put](Attempt attempt) { return try_put(attempt, put); };
-  memory_.scheduler().spawn_background(memory_.retry(memory_.begin(), body));
+  return memory_.retry(memory_.begin(), body);
 }
 
 void Tree::put_at(Era era, const Put& put, const Leaf& leaf) {
@@ -49,13 +51,13 @@ Task<bool> Tree::store(Attempt attempt, const Put& put, const Leaf& page, Cell b
 }
 
 Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
-  const auto& [list, level, urgent, key, cell] = put;
+  const auto& [list, level, urgent, key, cell, earns_page] = put;
   Page page;
   for (int tries = 0, waits = 0; tries < tuning::kPutTries; ++tries) {
     const bool found = co_await fetch(attempt, list, level, key, page);
     if (!found) {
       // One insert does not show that its list is long enough to need an index.
-      const Need need = level == 0 ? Need::kOptional : Need::kRequired;
+      const Need need = level == 0 && !earns_page ? Need::kOptional : Need::kRequired;
       const bool worth_another_try = co_await add_root(attempt, list, level, need);
       if (worth_another_try) continue;
     }
@@ -69,7 +71,7 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
         page.being_split() && count >= tuning::split_at(level) && (!urgent || !index);
     if (must_wait && waits < tuning::kWaitsForSplit) {
       const Nanos pause = (tuning::kSplitRoundTrips << waits++) * memory_.rtt().round_trip();
-      co_await memory_.scheduler().sleep(pause);
+      co_await memory_.pause(attempt.operation(), pause);
       continue;
     }
     if (must_wait || !index) {

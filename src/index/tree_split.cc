@@ -23,6 +23,46 @@ std::vector<Cell> cells_of(const Page& page, const Page::Indexes& indexes) {
   return cells;
 }
 
+// The keys that the hint in one cell stands for: that of an entry, or those of a fan.
+struct Extent {
+  uint8_t cell;
+  Key first;
+  Key last;
+};
+
+// Reads what some cells of a leaf lead to, and erases the hints that are stale. By rising key.
+Task<std::vector<Extent>> read_extents(Attempt attempt, const Page& leaf,
+                                       std::span<const uint8_t> cells) {
+  std::vector<Slot> slots(cells.size());
+  std::vector<std::unique_ptr<Fan>> fans(cells.size());
+  Round round(attempt);
+  for (size_t i = 0; i < cells.size(); ++i) {
+    slots[i].self = leaf.hint(cells[i]).slot();
+    if (!could_be_stone(attempt.memory(), slots[i].self)) continue;
+    fans[i] = std::make_unique<Fan>(slots[i].self, 0, 1);
+    round.read_array(*fans[i]);
+  }
+  read_hinted(round, slots);
+  co_await round.run();
+
+  std::vector<Extent> extents;
+  for (size_t i = 0; i < cells.size(); ++i) {
+    const Hint hint = leaf.hint(cells[i]);
+    const Key key = slots[i].key;
+    if (fans[i] && FanHint(hint).stands_for(*fans[i], leaf.list())) {
+      const Slices slices = fans[i]->slices();
+      const Key last = key_at(slices.base.price, offset_of(slices.end()) - 1);
+      extents.push_back({cells[i], slices.key_of(FanHint(hint).first().stone()), last});
+    } else if (slots[i].intact() && leaf.covers(key) && prefix_of(key) == hint.prefix()) {
+      extents.push_back({cells[i], key, key});
+    } else {
+      erase_cell(attempt, leaf.cell_ref(cells[i]));
+    }
+  }
+  std::ranges::sort(extents, {}, &Extent::first);
+  co_return extents;
+}
+
 }  // namespace
 
 // Claims a page and lays it out, as the only one of its level. Nothing is written yet.
@@ -152,21 +192,26 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
   change_cells(round, page, upper);
   read_page(round, upper);
   co_await round.run();
-  co_await forward_strays(as_claimed, upper, lower.back());
+  co_await forward_strays(as_claimed, page, upper, lower.back());
   co_return true;
 }
 
 // Moves to the `lower` page the cells of its range that were put into the `upper` one between the
-// reading of that page and its split.
-Task<> Tree::forward_strays(Attempt attempt, const Page& upper, const Page& lower) {
+// reading of that page, as `before`, and its split. Those whose prefixes would suit both go to
+// both.
+Task<> Tree::forward_strays(Attempt attempt, const Page& before, const Page& upper,
+                            const Page& lower) {
   if (!upper.is(lower.list(), lower.level())) co_return;
   Page strays = lower;
   strays.cells = upper.cells;
   Page after = lower;
   uint64_t occupied = lower.occupied();
-  for_each_bit(strays.occupied() & ~upper.occupied(), [&](uint32_t i) {
+  const uint64_t staying = upper.occupied();
+  for_each_bit(strays.occupied(), [&](uint32_t i) {
+    const bool stays = (staying >> i & 1) != 0;
+    if (stays && upper.cell(i) == before.cell(i)) return;
     if (!after.holds(upper.cell(i))) after.add(upper.cell(i), occupied, memory_.random());
-    erase_cell(attempt, upper.cell_ref(i));
+    if (!stays) erase_cell(attempt, upper.cell_ref(i));
   });
   Round round(attempt);
   if (after.cells != lower.cells) change_cells(round, lower, after);
@@ -198,70 +243,51 @@ std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const S
       if (parts.size() == tuning::kMostNewLeaves) break;
       parts.emplace_back();
     }
-    for (; next != beyond; ++next) parts.back().cells.push_back(page.cell(*next));
+    for (; next != beyond; ++next) {
+      // A fan that cannot be told from the entry by its prefix is probably still in use ahead of
+      // it.
+      const Hint hint = page.hint(*next);
+      if (FanHint::is_one(hint) && coarse(hint.bits) == coarse(prefix_of(entry.key))) continue;
+      parts.back().cells.push_back(page.cell(*next));
+    }
     parts.back().cells.push_back(Cell::of(entry));
     parts.back().high = entry.key;
   }
   return parts;
 }
 
-// A cut must not run through a fan, or the keys beyond it would not find the fan's hint.
-Task<std::optional<Tree::Part>> Tree::cut_past_fan(Attempt attempt, const Page& page,
-                                                   uint32_t cell) {
-  const FanHint hint(page.hint(cell));
-  const auto fan = std::make_unique<Fan>(hint.first(), 0, 1);
-  Round round(attempt);
-  if (could_be_stone(attempt.memory(), hint.first())) round.read_array(*fan);
-  co_await round.run();
-  if (!hint.stands_for(*fan, page.list())) {
-    erase_cell(attempt, page.cell_ref(cell));
-    co_return std::nullopt;
-  }
-  const Key end = fan->slices().end();
-  const Key high = std::min(page.high, key_at(end.price, offset_of(end) - 1));
-  Page::Indexes cells = page.sorted();
-  while (cells.back() != cell && page.hint(cells.back()).prefix() >= prefix_of(high)) {
-    cells.pop_back();
-  }
-  co_return Part{high, cells_of(page, cells)};
-}
-
-// A page's `high` is a whole key, which only the entries know. So this reads those at the cut: one,
-// unless prefixes are tied.
+// A page's `high` is a whole key, which only the entries and fans know. So this reads those at the
+// cut: one, unless prefixes are tied.
 Task<std::optional<Tree::Part>> Tree::cut_leaf(Attempt attempt, const Page& page, Key key) {
   const Page::Indexes cells = page.sorted();
-  const auto prefix = [&](uint32_t i) { return page.hint(i).prefix(); };
-  const size_t below = std::ranges::lower_bound(cells, prefix_of(key), {}, prefix) - cells.begin();
-  const size_t position = cut_position(below, cells.size());
-  if (FanHint::is_one(page.hint(cells[position - 1]))) {
-    co_return co_await cut_past_fan(attempt, page, cells[position - 1]);
-  }
+  const auto prefix = [&](uint32_t i) { return coarse(page.hint(i).bits); };
+  const KeyPrefix of_key = coarse(prefix_of(key));
+  size_t below = std::ranges::lower_bound(cells, of_key, {}, prefix) - cells.begin();
+  const bool key_is_tied = below != cells.size() && prefix(cells[below]) == of_key;
+  const size_t position = cut_position(below + static_cast<size_t>(key_is_tied), cells.size());
   const auto tied = std::ranges::equal_range(cells, prefix(cells[position - 1]), {}, prefix);
+  const std::vector<Extent> extents = co_await read_extents(attempt, page, tied);
+  if (extents.empty()) co_return std::nullopt;
 
-  struct Candidate {
-    uint8_t index;
-    Slot slot;
-  };
-  std::vector<Candidate> candidates;
-  for (const uint8_t index : tied) candidates.push_back({index, {.self = page.hint(index).slot()}});
-  Round round(attempt);
-  for (Candidate& candidate : candidates) read_hinted(round, std::span(&candidate.slot, 1));
-  co_await round.run();
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    const Slot& slot = candidate.slot;
-    if (slot.intact() && page.covers(slot.key) && prefix_of(slot.key) == prefix(candidate.index)) {
-      return false;
-    }
-    erase_cell(attempt, page.cell_ref(candidate.index));
-    return true;
-  });
-  if (candidates.empty()) co_return std::nullopt;
-
-  std::ranges::sort(candidates, {}, [](const Candidate& candidate) { return candidate.slot.key; });
-  candidates.resize((candidates.size() + 1) / 2);
+  if (prefix(tied.front()) == of_key) {
+    below += std::ranges::lower_bound(extents, key, {}, &Extent::first) - extents.begin();
+  }
   Page::Indexes moved(cells.begin(), tied.begin());
-  for (const Candidate& candidate : candidates) moved.push_back(candidate.index);
-  co_return Part{candidates.back().slot.key, cells_of(page, moved)};
+  const size_t wanted = cut_position(below, cells.size());
+  Key high = extents.front().first;
+  // A cut must not run through a fan, or the keys beyond it would not find the fan's hint.
+  for (const Extent& extent : extents) {
+    if (moved.size() >= wanted && extent.first > high) break;
+    moved.push_back(extent.cell);
+    high = std::max(high, std::min(page.high, extent.last));
+  }
+  for (const uint8_t cell : std::span(tied.end(), cells.end())) {
+    const Hint hint = page.hint(cell);
+    const KeyPrefix greatest =
+        FanHint::is_one(hint) ? hint.bits | (kCoarseStep - 1) : hint.prefix();
+    if (greatest < prefix_of(high)) moved.push_back(cell);
+  }
+  co_return Part{high, cells_of(page, moved)};
 }
 
 void Tree::add_to_parent(const Page& page) {

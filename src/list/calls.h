@@ -36,6 +36,7 @@ class Calls {
 
  private:
   bool takes_from_stock(List list);
+  bool is_shortage(const Operation& operation, Error error) const;
   Task<Result<uint64_t>> find_when_full(Operation& operation, List list, const Key& key);
   Task<Change> conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Change> step);
   Task<Result<bool>> was_linked(Attempt attempt, const Slot& entry);

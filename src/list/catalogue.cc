@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kLetters =
     "-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 constexpr size_t kLongestName = 32;
+constexpr size_t kNamesInADeadline = 1000;
 constexpr uint64_t kBase = kLetters.size() + 1;  // Digit 0 is not used, so that lengths differ.
 
 // A number of 256 bits, the lowest word first.
@@ -52,6 +53,10 @@ std::optional<Name> Name::parse(std::string_view text) {
   return Name{key, static_cast<uint32_t>((rest + scatter(key)) % kParts)};
 }
 
+uint64_t Name::low_bits() const {
+  return static_cast<uint64_t>(key.price) * kParts + (part - scatter(key)) % kParts;
+}
+
 std::string Name::text() const {
   Wide number{{static_cast<uint64_t>(key.price), key.time, key.id}};
   number.push(kParts, (part - scatter(key)) % kParts);
@@ -70,7 +75,7 @@ Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
 Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
   const Result<List> before = co_await open(attempt, name);
   if (before) co_return tl::unexpected(Error::kExists);
-  const Result<Held> block = co_await take_head(attempt);
+  const Result<Held> block = co_await take_head(attempt, name);
   if (!block) co_return tl::unexpected(block.error());
   const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3
   const Step<Result<List>> list = co_await attempt.run(create_in(as_claimed, name, *block));
@@ -81,13 +86,25 @@ Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
 
 // A small list lives in the home of its head. The stock's slots are all in a few homes, so heads
 // take the homes in turn, and come from the stock only if their home is nearly full.
-Task<Result<Held>> Catalogue::take_head(Attempt attempt) {
-  const size_t homes = memory_.homes().count();
-  last_home_ = last_home_ ? (*last_home_ + 1) % homes : memory_.random().below(homes);
+Task<Result<Held>> Catalogue::take_head(Attempt attempt, Name name) {
+  last_home_ = last_home_ ? (*last_home_ + 1) % memory_.homes().count() : first_home_for(name);
   const std::optional<Held> block =
       co_await slots_.take_in(attempt, *last_home_, Allocator::Need::kOptional);
   if (block) co_return *block;
   co_return co_await slots_.take(attempt.operation());
+}
+
+// Lists that are made by a process each cannot take turns. Their names are often numbered, so those
+// take the nodes in turn.
+HomeId Catalogue::first_home_for(Name name) {
+  const Homes& homes = memory_.homes();
+  const NodeId node = homes.nodes()[name.low_bits() % homes.nodes().size()].id;
+  const size_t start = memory_.random().below(homes.count());
+  for (size_t i = 0; i < homes.count(); ++i) {
+    const auto home = static_cast<HomeId>((start + i) % homes.count());
+    if (homes.route(home).at.primary.node == node) return home;
+  }
+  return start;
 }
 
 // The catalogue entry is to the head what a link is to an entry, so the same rules apply to it.
@@ -109,22 +126,32 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) 
   co_return list;
 }
 
+// The parts are read side by side, so that together they take no longer than one.
 Task<Result<std::vector<std::string>>> Catalogue::names() {
-  std::vector<std::string> names;
-  for (Name name; name.part < Name::kParts; ++name.part) {
-    std::vector<Entry> entries;
-    for (std::optional<Key> from = Key::min(); from;) {
-      const auto scan = [&](Attempt attempt) {
-        return walker_.scan(attempt, name.catalogue(), *from, SIZE_MAX, entries);
-      };
-      const auto next = co_await memory_.retry(memory_.begin(), scan);
-      if (!next) co_return tl::unexpected(next.error());
-      from = *next;
-    }
-    for (const Entry& entry : entries) names.push_back(Name{entry.key, name.part}.text());
-  }
-  std::ranges::sort(names);
+  Result<std::vector<std::string>> names;
+  Group group(memory_.scheduler());
+  for (uint32_t part = 0; part < Name::kParts; ++part) group.spawn(add_names(part, names));
+  co_await group.join();
+  if (names) std::ranges::sort(*names);
   co_return names;
+}
+
+// No one deadline would suit catalogues of every size, so it grows with what has been read.
+Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& names) {
+  const Nanos deadline = memory_.begin().deadline;
+  std::vector<Entry> entries;
+  for (std::optional<Key> from = Key::min(); from && names; entries.clear()) {
+    const auto more = static_cast<Nanos>(names->size() / kNamesInADeadline) * memory_.deadline();
+    const auto scan = [&](Attempt attempt) {
+      return walker_.scan(attempt, Name{.part = part}.catalogue(), *from, SIZE_MAX, entries);
+    };
+    const Operation operation(memory_, deadline + more, Urgency::kNow);
+    const auto next = co_await memory_.retry(operation, scan);
+    if (names && !next) names = tl::unexpected(next.error());
+    if (!names) co_return;
+    from = *next;
+    for (const Entry& entry : entries) names->push_back(Name{entry.key, part}.text());
+  }
 }
 
 }  // namespace farlist

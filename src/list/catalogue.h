@@ -26,6 +26,8 @@ struct Name {
     return {entry.key, head_of(entry.owner.list()).home()};
   }
   std::string text() const;
+  // Of the name as a number. They rise by one from `book1` to `book2`.
+  uint64_t low_bits() const;
   List catalogue() const {
     return {Pointer(static_cast<HomeId>(part), Geometry::kCatalogueSlot, 0).block()};
   }
@@ -42,7 +44,9 @@ class Catalogue {
   Task<Result<std::vector<std::string>>> names();
 
  private:
-  Task<Result<Held>> take_head(Attempt attempt);
+  Task<> add_names(uint32_t part, Result<std::vector<std::string>>& names);
+  Task<Result<Held>> take_head(Attempt attempt, Name name);
+  HomeId first_home_for(Name name);
   Task<Result<List>> create_in(Attempt attempt, Name name, Held block);
 
   Memory& memory_;

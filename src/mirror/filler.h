@@ -17,13 +17,13 @@
 
 #include <vector>
 
-#include "mirror/batcher.h"
+#include "mirror/homes.h"
 
 namespace farlist {
 
 class Filler {
  public:
-  Filler(Batcher& batcher, const Geometry& geometry);
+  Filler(Batcher& batcher, const Homes& homes, const Geometry& geometry);
 
   // Gives every blank word of `target` the value that it has in `source`, a little at a time.
   Task<bool> fill(Copy target, Copy source);
@@ -37,6 +37,7 @@ class Filler {
   Task<Completion> copy_lines(Route route, std::span<const uint32_t> lines);
 
   Batcher& batcher_;
+  const Homes& homes_;
   Geometry geometry_;
   // Some lines that this client knows a primary to have, each with its home and epoch.
   absl::flat_hash_set<uint64_t> present_;

@@ -1,19 +1,34 @@
 #include "slots/fan.h"
 
 namespace farlist {
+namespace {
+
+Link first_link(const Held& block, Pointer next, uint32_t stone) {
+  return Link(stone == Slices::kLast ? next : Pointer::to_stone(block.pointer, stone + 1));
+}
+
+}  // namespace
 
 void Fan::write(Round& round, const Held& block, List list, const Slices& slices, Pointer next) {
   FARLIST_CHECK(round.era() <= block.claim.era());  // E3
   std::array<uint64_t, Slices::kCount> links;
-  for (uint32_t i = 0; i < Slices::kLast; ++i) {
-    links[i] = Link(Pointer::to_stone(block.pointer, i + 1)).word();
-  }
-  links.back() = Link(next).word();
+  for (uint32_t i = 0; i < Slices::kCount; ++i) links[i] = first_link(block, next, i).word();
   const Slot header{
       .owner = Owner(list, Owner::kFan, block.claim), .key = slices.base, .value = slices.shift};
   const Address address{block.pointer.home(), block.pointer.index() * Geometry::kPageBytes};
   round.write(address.word(kHeaderWords), links);
   round.write_block(address, {reinterpret_cast<const uint64_t*>(&header), Slot::kClaimWord});
+}
+
+Slot Fan::stone_as_written(const Held& block, List list, const Slices& slices, Pointer next,
+                           uint32_t index) {
+  Slot stone{.owner = Owner(list, Owner::kFan, block.claim),
+             .key = slices.key_of(index),
+             .claim = block.claim,
+             .self = Pointer::to_stone(block.pointer, index)};
+  stone.witness.identity = stone.owner.word();
+  stone.set_link(first_link(block, next, index));
+  return stone;
 }
 
 Slot Fan::stone(uint32_t index) const {

@@ -9,9 +9,10 @@
 //
 // I1: A fan is linked by one CAS, from some stone on to its last. So if one stone was linked, every
 //     later one is in the list for as long as it is unmarked.
-// I2: A fan that was linked is retired only after all its stones have been marked. So an attempt
-//     that has seen one of them unmarked is safe from the fan's reuse, and a pointer to a stone
-//     needs no generation.
+// I2: A fan that was linked is retired only after all its stones have been marked, and is reused
+//     only once every home refuses the attempts that had begun by then. So an attempt that has seen
+//     one of them unmarked never meets the block's next use, and a pointer to a stone needs no
+//     generation.
 #pragma once
 
 #include <algorithm>
@@ -48,6 +49,10 @@ struct Slices {
   }
   // The least key beyond the last slice.
   constexpr Key end() const { return key_of(kCount); }
+  // Whether the offsets of so many fans from this one on can be counted without overflow.
+  constexpr bool leave_room_for(size_t fans) const {
+    return ~offset_of(base) >> shift > fans * kCount;
+  }
   constexpr bool covers(const Key& key) const { return base <= key && key < end(); }
   // How many stones have a key of at most `key`.
   constexpr uint32_t count_up_to(const Key& key) const {
@@ -68,6 +73,9 @@ class Fan : public WordArray {
 
   // Adds the writing of a new fan to a round. Its last stone leads to `next`.
   static void write(Round& round, const Held& block, List list, const Slices& slices, Pointer next);
+  // One stone of such a fan, without reading it.
+  static Slot stone_as_written(const Held& block, List list, const Slices& slices, Pointer next,
+                               uint32_t index);
 
   Owner owner() const { return Owner(header[Slot::kOwnerWord]); }
   Claim claim() const { return Claim(header[Slot::kClaimWord]); }
@@ -85,6 +93,11 @@ class Fan : public WordArray {
   // Whether a fan to which only a hint led is in `list`, and safe from reuse (I2). Its stones from
   // `owner().first_stone()` on can then be used as if a link had led to them.
   bool is_linked_in(List list) const;
+  // The stones from this one on have been in the list, and the others may never have (I1). Requires
+  // that the fan has its linked bit, or that a link led to the stone for which this copy was made.
+  uint32_t first_known_linked() const {
+    return owner().linked() ? owner().first_stone() : self_.stone();
+  }
 
  private:
   Pointer self_;

@@ -92,7 +92,7 @@ class AuditTest : public testing::Test {
                 create_embedded_store(store));
     ASSERT_TRUE(write_private_file(folder.path() / Location::kStoreAddressFile, store));
     ASSERT_TRUE(write_private_file(folder.secret_file(), "a secret that is long enough"));
-    ASSERT_TRUE(propose_settings(*open_directory(folder_).value(), spec, shm_name()));
+    ASSERT_TRUE(propose_settings(*open_directory(folder_).value(), settings_for(spec, shm_name())));
     for (const char* machine : {"a", "b", "c"}) {
       nodes_.push_back(
           Node::join({.cluster = folder_, .machine = machine, .memory_mib = spec.memory_mib})

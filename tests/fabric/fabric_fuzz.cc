@@ -2,6 +2,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "base/check.h"
@@ -17,7 +18,7 @@ namespace {
 using Bytes = std::span<const std::byte>;
 
 constexpr RegionId kRegions = 3;
-constexpr size_t kRegionBytes = 2560;  // Room for the longest run of reads.
+constexpr size_t kRegionBytes = 2560;  // Room for the longest run.
 
 class Node {
  public:
@@ -72,29 +73,37 @@ void fuzz_message(Bytes input) {
 
 // Random bits are hardly ever a verb that lies within a region, least of all a run. So this builds
 // a message from four bytes for each verb, and aims them at a region or just beyond its end.
-// High to low: | word 16 | length of a run 8 | unused 3 | region 2 | new chain 1 | kind 2 |
+// The same verbs, written out a word at a time, must leave the same memory.
+// High to low: | word 16 | length of a run 8 | unused 2 | run 1 | region 2 | new chain 1 | kind 2 |
 void fuzz_verbs(Bytes input) {
   constexpr uint32_t kWordsAimedAt = kRegionBytes / sizeof(uint64_t) + 2;
   Message message = Message().chain(0);
+  Message written_out = message;
   for (uint32_t bits = 0; input.size() >= sizeof bits; input = input.subspan(sizeof bits)) {
     std::memcpy(&bits, input.data(), sizeof bits);
-    if ((bits & 4) != 0) message.chain(bits >> 3 & 3);
-    const uint32_t offset = (bits >> 16) % kWordsAimedAt * sizeof(uint64_t);
-    switch (bits & 3) {
-      case Verb::kRead:
-        message.read(offset);
-        break;
-      case Verb::kWrite:
-        message.write(offset, bits);
-        break;
-      case Verb::kCas:
-        message.cas(offset, 0, bits);
-        break;
-      default:
-        message.verb(Verb::run(offset, (bits >> 8 & 0xff) + 1));
+    if ((bits & 4) != 0) {
+      message.chain(bits >> 3 & 3);
+      written_out.chain(bits >> 3 & 3);
+    }
+    const Verb verb(static_cast<Verb::Kind>(bits & 3),
+                    (bits >> 16) % kWordsAimedAt * sizeof(uint64_t),
+                    (bits & 32) != 0 ? (bits >> 8 & 0xff) + 1 : 1);
+    // A CAS expects zero, and stores values that differ from each other.
+    std::vector<uint64_t> operands(verb.operand_bytes() / sizeof(uint64_t));
+    std::iota(operands.end() - verb.stored_values(), operands.end(), uint64_t{bits});
+    message.run(verb, operands);
+    for (uint32_t i = 0; i < verb.words() && written_out.bytes().size() <= kMaxMessageBytes; ++i) {
+      const uint32_t offset = verb.offset() + i * sizeof(uint64_t);
+      if (verb.kind() == Verb::kWrite) written_out.write(offset, bits);
+      if (verb.kind() == Verb::kCas) written_out.cas(offset, 0, bits);
+      if (verb.kind() == Verb::kCasEach) written_out.cas(offset, 0, uint64_t{bits} + i);
     }
   }
   fuzz_message(message.bytes());
+  static std::vector<uint64_t> reply(kMaxReplyBytes / sizeof(uint64_t));
+  if (node.wiped().serve(message.bytes(), reply.data()) == 0) return;
+  if (twin.wiped().serve(written_out.bytes(), reply.data()) == 0) return;  // It is too long.
+  FARLIST_CHECK(std::ranges::equal(node.words(), twin.words()));
 }
 
 // Gives `input` to `take` in pieces, until that returns false.

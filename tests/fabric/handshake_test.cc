@@ -116,8 +116,8 @@ TEST_F(HandshakeTest, NoByteOfAHelloCanBeChanged) {
   EXPECT_EQ(ERR_peek_error(), 0) << "an application would find it in its own queue";
 }
 
-// OpenSSL's default is to accept any certificate from a server that ignores the key.
-TEST_F(HandshakeTest, ACertificateIsNoSubstituteForTheSecret) {
+// The answer to `hello` of a TLS server that ignores the key, and shows a certificate.
+std::vector<std::byte> answer_with_a_certificate(Bytes hello) {
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
       EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
   const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
@@ -128,19 +128,60 @@ TEST_F(HandshakeTest, ACertificateIsNoSubstituteForTheSecret) {
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_method()),
                                                                    SSL_CTX_free);
   const std::unique_ptr<SSL, decltype(&SSL_free)> impostor(SSL_new(settings.get()), SSL_free);
-  ASSERT_EQ(SSL_use_cert_and_key(impostor.get(), certificate.get(), key.get(), nullptr, 0), 1);
+  EXPECT_EQ(SSL_use_cert_and_key(impostor.get(), certificate.get(), key.get(), nullptr, 0), 1);
   BIO* in = BIO_new(BIO_s_mem());
   BIO* out = BIO_new(BIO_s_mem());
   SSL_set_bio(impostor.get(), in, out);
 
-  const std::vector<std::byte> hello = caller_.speak();
   BIO_write(in, hello.data(), hello.size());
-  ASSERT_EQ(SSL_get_error(impostor.get(), SSL_accept(impostor.get())), SSL_ERROR_WANT_READ);
+  EXPECT_EQ(SSL_get_error(impostor.get(), SSL_accept(impostor.get())), SSL_ERROR_WANT_READ);
   std::vector<std::byte> answer(BIO_pending(out));
   BIO_read(out, answer.data(), answer.size());
-  EXPECT_FALSE(caller_.hear(answer));
+  return answer;
+}
+
+// OpenSSL's default is to accept any certificate from a server that ignores the key.
+TEST_F(HandshakeTest, ACertificateIsNoSubstituteForTheSecret) {
+  EXPECT_FALSE(caller_.hear(answer_with_a_certificate(caller_.speak())));
   EXPECT_FALSE(caller_.cipher.established());
   EXPECT_EQ(caller_.cipher.refusal(), Refusal::kBadHandshake);
+}
+
+// Some certificates take a millisecond each to decode, and the caller's thread has other work.
+TEST_F(HandshakeTest, ACertificateIsRefusedWithoutBeingDecoded) {
+  const std::vector<std::byte> answer = answer_with_a_certificate(caller_.speak());
+  static int made = 0;
+  const auto count = [](void*, void*, CRYPTO_EX_DATA*, int, long, void*) { ++made; };
+  const int index = X509_get_ex_new_index(0, nullptr, count, nullptr, nullptr);
+  EXPECT_FALSE(caller_.hear(answer));
+  EXPECT_EQ(made, 0);
+  CRYPTO_free_ex_index(CRYPTO_EX_INDEX_X509, index);
+}
+
+TEST_F(HandshakeTest, ACallerPutsUpWithOnePromptOnly) {
+  EXPECT_TRUE(caller_.hear(bytes_of(Notice())));
+  EXPECT_FALSE(caller_.hear(bytes_of(Notice())));
+  EXPECT_EQ(caller_.cipher.refusal(), Refusal::kBadHandshake);
+}
+
+// OpenSSL skips every HelloRequest, which is an empty message of TLS 1.2.
+TEST_F(HandshakeTest, AHandshakeCannotBeDrawnOutWithEmptyMessages) {
+  constexpr std::array<uint8_t, 9> kHelloRequest = {22, 3, 3, 0, 4, 0, 0, 0, 0};
+  size_t heard = 0;
+  while (caller_.hear(bytes_of(kHelloRequest))) {
+    ASSERT_LT(heard += sizeof kHelloRequest, TlsStream::kLongestHandshake);
+  }
+  EXPECT_EQ(caller_.cipher.refusal(), Refusal::kBadHandshake);
+}
+
+TEST(RecentHellos, NoChoiceOfHellosMakesItForgetEarly) {
+  constexpr uint64_t kAlike = uint64_t{1} << 32;  // These differ in no low bit.
+  RecentHellos recent;
+  for (uint64_t i = 0; i < 3 * RecentHellos::kAtLeast; ++i) {
+    recent.add(i * kAlike);
+    ASSERT_TRUE(recent.contains((i - std::min(i, RecentHellos::kAtLeast)) * kAlike)) << i;
+  }
+  EXPECT_FALSE(recent.contains(0)) << "it grows without bound";
 }
 
 TEST_F(HandshakeTest, AnotherWireVersionIsToldSoOnBothSides) {

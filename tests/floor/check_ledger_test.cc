@@ -43,6 +43,14 @@ TEST(Ledger, AnOrderThatItsGatewayCancelledLeavesNoTrace) {
   EXPECT_EQ(violation_in({kFilled}), "ghost");
 }
 
+TEST(Ledger, OnlyAFillExcusesAnOrderThatASpotCheckMissed) {
+  EXPECT_EQ(violation_in({kUnseen}), "lost");  // Its gateway has since cancelled it with success.
+  EXPECT_EQ(violation_in({kUnseen, kKept, kPresent}), "lost");
+  EXPECT_EQ(violation_in({kUnseen, kInDoubt, kUnread}), "lost");
+  EXPECT_EQ(violation_in({kUnseen, kMissed, kFilled}), "");
+  EXPECT_EQ(violation_in({kUnseen, kKept, kFillInDoubt}), "");
+}
+
 TEST(Ledger, AnOrderInDoubtIsWhollyThereOrWhollyNot) {
   EXPECT_EQ(violation_in({kInDoubt}), "");
   EXPECT_EQ(violation_in({kInDoubt, kPresent}), "");

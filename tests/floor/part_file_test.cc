@@ -11,6 +11,7 @@ Results some_results() {
   results.hosts = {{.part = 1}};
   results.updates.kinds[1].waits.add(12'345);
   results.ledger = {{order_id(3, 9), 4, LedgerLine::Kind::kKept, 7}};
+  results.check_result.keep_last_words({"gateway 3", "farlist bug\n"});
   results.history = {
       .operations = {{.key = {-7, 8, order_id(2, 1)}, .began = -5'001, .ended = -3'001},
                      {.key = Key::max(), .began = 5'001, .revision = 3}},
@@ -29,6 +30,7 @@ TEST(PartFile, KeepsEverythingAndOnlyWidensSpans) {
   EXPECT_THAT(got.history.changes,
               testing::ElementsAre(5, shown_order(order_id(1, 0), kMaxRevision), 3));
   EXPECT_EQ(got.ledger.at(0).revision, 7);
+  EXPECT_EQ(got.check_result.last_words.at(0).words, "farlist bug\n");
   const std::vector<Operation>& operations = got.history.operations;
   EXPECT_EQ(operations.at(0).key, sent.history.operations[0].key);
   EXPECT_EQ(operations.at(0).began, -5'120);

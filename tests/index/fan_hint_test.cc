@@ -16,25 +16,38 @@ TEST(FanHint, NamesItsFirstStoneAndIsToldFromAnEntrysHint) {
   EXPECT_FALSE(FanHint::is_one(Hint{prefix_of(kSlices.base) | kBlock.bits()}));
 }
 
+std::optional<uint32_t> stone_for(const FanHint& hint, const Key& key) {
+  return hint.stone_for(key, prefix_of(key));
+}
+
+// However little of the time is left in the prefix behind a long price.
 TEST(FanHint, GivesTheStoneOfEveryKeyInItsSlices) {
-  for (const uint32_t first : {0U, 17U, Slices::kLast}) {
-    const FanHint hint(kBlock, kSlices, first);
-    for (uint32_t i = first; i < Slices::kCount; ++i) {
-      const Key stone = kSlices.key_of(i);
-      EXPECT_EQ(hint.index_for(stone), i);
-      EXPECT_EQ(hint.index_for({stone.price, stone.time + 1023, 123456}), i);
+  for (const int64_t price : {int64_t{10050}, int64_t{-6'000'000'000'000}, int64_t{1} << 61}) {
+    const Slices slices{{price, kSlices.base.time, 0}, kSlices.shift};
+    for (const uint32_t first : {0U, 17U, Slices::kLast}) {
+      const FanHint hint(kBlock, slices, first);
+      for (uint32_t i = first; i < Slices::kCount; ++i) {
+        const Key stone = slices.key_of(i);
+        EXPECT_EQ(stone_for(hint, stone), i);
+        EXPECT_EQ(stone_for(hint, {price, stone.time + 1023, 123456}), i);
+      }
+      EXPECT_FALSE(stone_for(hint, {price, slices.key_of(first).time - 1, 0}));
+      EXPECT_FALSE(stone_for(hint, slices.end()));
+      EXPECT_FALSE(stone_for(hint, {price + 1, slices.key_of(first).time, 0}));
     }
-    EXPECT_EQ(hint.index_for(kSlices.end()), Slices::kCount);
-    EXPECT_EQ(hint.index_for({10051, 0, 0}), Slices::kCount);
   }
+}
+
+TEST(FanHint, IsNotMistakenWhenThePhaseComesRoundIfThePrefixCanTell) {
+  EXPECT_FALSE(stone_for(FanHint(kBlock, kSlices, 0), kSlices.key_of(65536 + 5)));
 }
 
 TEST(FanHint, OfAnyBitsGivesNoIndexBeyondTheFan) {
   Random random(1);
-  for (int i = 0; i < 10000; ++i) {
-    const FanHint hint(Hint{__uint128_t{random.next()} << 64 | random.next()});
+  for (int i = 0; i < 100000; ++i) {
     const Key key{static_cast<int64_t>(random.next()), random.next() >> i % 64, random.next()};
-    EXPECT_LE(hint.index_for(key), Slices::kCount);
+    const FanHint hint(Hint{coarse(prefix_of(key)) | random.next() % kCoarseStep});
+    EXPECT_LT(stone_for(hint, key).value_or(0), Slices::kCount);
   }
 }
 

@@ -23,6 +23,40 @@ TEST(KeyPrefix, ALesserKeyNeverHasAGreaterOne) {
       keys, [](const Key& key) { return prefix_of(key) % kPrefixStep == 0; }));  // A slot fits.
 }
 
+// Writes a prefix one bit at a time.
+KeyPrefix plain_prefix_of(const Key& key) {
+  std::vector<bool> bits;
+  const auto append = [&](uint64_t code, uint64_t number, int length) {
+    for (int bit = 6; bit >= 0; --bit) bits.push_back((code >> bit & 1) != 0);
+    for (int bit = length - 2; bit >= 0; --bit) bits.push_back((number >> bit & 1) != 0);
+  };
+  const int length = std::bit_width(static_cast<uint64_t>(key.price < 0 ? ~key.price : key.price));
+  append(key.price < 0 ? 63 - length : 64 + length, key.price, length);
+  append(std::bit_width(key.time), key.time, std::bit_width(key.time));
+  append(std::bit_width(key.id), key.id, std::bit_width(key.id));
+  bits.resize(128 - Pointer::kBits);
+  KeyPrefix prefix = 0;
+  for (const bool bit : bits) prefix = prefix << 1 | (bit ? 1 : 0);
+  return prefix << Pointer::kBits;
+}
+
+TEST(KeyPrefix, AgreesWithAPlainWriterOnFieldsOfEveryLength) {
+  Random random(1);
+  const auto draw = [&](int length) {
+    return length == 0 ? 0 : (random.next() | uint64_t{1} << 63) >> (64 - length);
+  };
+  for (int price = 0; price < 64; ++price) {
+    for (int time = 0; time <= 64; ++time) {
+      for (int id = 0; id <= 64; ++id) {
+        const auto magnitude = static_cast<int64_t>(draw(price));
+        const Key key{random.one_in(2) ? magnitude : ~magnitude, draw(time), draw(id)};
+        ASSERT_TRUE(prefix_of(key) == plain_prefix_of(key)) << price << ", " << time << ", " << id;
+        ASSERT_EQ(high_word_of(key), high_word(prefix_of(key)));
+      }
+    }
+  }
+}
+
 TEST(KeyPrefix, TellsOrdersApartThatAreANanosecondApart) {
   constexpr uint64_t kNoon = 12 * 3600 * 1'000'000'000ULL;
   for (const int64_t price : {1'000'000, -1'000'000}) {

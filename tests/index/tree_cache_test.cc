@@ -63,6 +63,54 @@ TEST(TreeCache, GoesDownAsFarAsItKnowsTheBranches) {
   EXPECT_FALSE(cache.guess(kList, 0, at(25)));
 }
 
+// The leaf at which a scout ends.
+Pointer scouted(const TreeCache& cache, const Key& key) {
+  TreeCache::Scout scout;
+  bool more = cache.begin(scout, kList, key);
+  while (more) more = cache.advance(scout);
+  return scout.leaf;
+}
+
+TEST(TreeCache, ForgetsTheChildrenThatABranchHasLost) {
+  TreeCache cache(kRoomy);
+  cache.remember(kList, root_at(block(100), 1));
+  std::vector<Child> children;
+  for (uint32_t i = 1; i <= Page::capacity(1); ++i) children.push_back({at(i), block(i)});
+  for (; !children.empty(); children.pop_back()) {
+    cache.remember(branch_of(block(100), 1, children));
+    ASSERT_EQ(cache.guess(kList, 0, children.back().high), children.back().page);
+    ASSERT_EQ(scouted(cache, children.back().high), children.back().page);
+    ASSERT_FALSE(cache.guess(kList, 0, at(children.size() + 1)));
+    ASSERT_FALSE(scouted(cache, at(children.size() + 1)));
+  }
+}
+
+TEST(TreeCache, ScoutComesToTheLeafThatWasGuessed) {
+  TreeCache cache(kRoomy);
+  EXPECT_FALSE(scouted(cache, at(5)));
+  cache.remember(kList, root_at(block(1), 0));
+  EXPECT_EQ(scouted(cache, at(5)), block(1));
+  cache.remember(kList, root_at(block(200), 2));
+  cache.remember(branch_of(block(200), 2, {{at(20), block(100)}, {Key::max(), block(101)}}));
+  cache.remember(branch_of(block(100), 1, {{at(10), block(1)}, {at(20), block(2)}}, at(20)));
+  for (const int64_t price : {5, 15, 25}) {
+    const Pointer guess = cache.guess(kList, 0, at(price));
+    EXPECT_EQ(scouted(cache, at(price)), guess);
+  }
+}
+
+// Other tasks run between a scout's steps.
+TEST(TreeCache, ScoutStopsIfTheCacheWasEmptiedMeanwhile) {
+  TreeCache cache(16 << 10);
+  cache.remember(kList, root_at(block(200), 2));
+  cache.remember(branch_of(block(200), 2, {{Key::max(), block(100)}}));
+  TreeCache::Scout scout;
+  ASSERT_TRUE(cache.begin(scout, kList, at(5)));
+  for (uint32_t id = 100; cache.root(kList).page(); ++id) cache.remember(List{id}, Root());
+  EXPECT_FALSE(cache.advance(scout));
+  EXPECT_FALSE(scout.leaf);
+}
+
 TEST(TreeCache, FollowsASplitAndThenTheLossOfTheIndex) {
   TreeCache cache(kRoomy);
   cache.remember(kList, root_at(block(100), 1));

@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kRoundTrip = kMillisecond;
 constexpr double kTimeInNanoseconds = 0x1p64;  // The speed of keys whose times count them.
 constexpr Tempo kTempo{kTimeInNanoseconds, kRoundTrip};
-constexpr uint64_t kNoneKnown = Slices::kGreatestShift;
+constexpr uint64_t kAnyShift = Slices::kGreatestShift;
 // Slices of 65 microseconds, from time zero.
 constexpr Slices kSlices{{7, 0, 0}, 64 + 16};
 
@@ -23,28 +23,17 @@ Plan plan_after(uint32_t used) {
   Traffic traffic = fresh_traffic();
   const auto now = static_cast<Nanos>(kSlices.key_of(100).time);
   traffic.note(used, kSlices, 100, now);
-  return traffic.plan({kTimeInNanoseconds, kRoundTrip / 10});
+  return traffic.plan({kTimeInNanoseconds, kRoundTrip / 10}, kAnyShift);
 }
 
-TEST(Traffic, FirstFanLastsAboutAsLongAsItShould) {
-  const Plan plan = Traffic::first_plan(kTempo, 0, kNoneKnown);
-  const auto lasts = static_cast<Nanos>(Slices{{7, 0, 0}, plan.shift}.end().time);
-  EXPECT_GT(lasts, tuning::first_fan(kRoundTrip) * 2 / 3);
-  EXPECT_LT(lasts, tuning::first_fan(kRoundTrip) * 3 / 2);
-}
-
-TEST(Traffic, FirstFansAreFinerInAListThatHasNeededFineSlices) {
-  const Plan plain = Traffic::first_plan(kTempo, 0, kNoneKnown);
-  const Plan fine = Traffic::first_plan(kTempo, 0, plain.shift - 3);
-  EXPECT_EQ(fine.shift, plain.shift - 2);
-  EXPECT_EQ(fine.fans, 4U);
-  EXPECT_EQ(Traffic::first_plan(kTempo, 0, 0).fans, tuning::kMostFirstFans);
+TEST(Traffic, SlicesAreNoWiderThanTheCallerAllows) {
+  EXPECT_EQ(fresh_traffic().plan(kTempo, kSlices.shift - 2).shift, kSlices.shift - 2);
 }
 
 TEST(Traffic, SlicesAreOfIdsOnlyWhileTheTimeStandsStill) {
-  EXPECT_EQ(Traffic::first_plan({kTimeInNanoseconds / kRoundTrip, kRoundTrip}, 0, kNoneKnown).shift,
-            64U);
-  EXPECT_LT(Traffic::first_plan({1e-3, kRoundTrip}, 0, kNoneKnown).shift, 16U);
+  Traffic traffic(0, 10, 0);
+  EXPECT_EQ(traffic.plan({kTimeInNanoseconds / kRoundTrip, kRoundTrip}, kAnyShift).shift, 64U);
+  EXPECT_LT(traffic.plan({1e-3, kRoundTrip}, kAnyShift).shift, 16U);
 }
 
 TEST(Traffic, CrowdedSlicesAreFollowedByNarrowerOnesAndSparseByWider) {
@@ -83,7 +72,7 @@ TEST(Traffic, PlansStayInBoundsAtAnySpeed) {
       const Nanos spare = traffic.time_to_spare(1, tempo);
       EXPECT_LE(spare, kSecond);
       EXPECT_GE(spare, -2 * kSecond);
-      const Plan plan = traffic.plan(tempo);
+      const Plan plan = traffic.plan(tempo, kAnyShift);
       EXPECT_LE(plan.shift, Slices::kGreatestShift);
       EXPECT_GE(plan.fans, 1U);
       EXPECT_LE(plan.fans, tuning::kMostFansAtOnce);

@@ -42,6 +42,17 @@ TEST(FenceKey, OpenKeyTellsTheStageAndASealRemembersAFillingPartner) {
   EXPECT_FALSE(record.standby().key.is_copy_of(9, 7));
 }
 
+TEST(FenceKey, ShortEpochIsCompletedFromANearOne) {
+  constexpr uint32_t kCycle = ShortEpoch::kCycle;
+  for (const uint32_t known : {7U, kCycle - 1, kCycle, 600 * kCycle + 1, UINT32_MAX - 3}) {
+    for (const uint32_t epoch : {known - 3, known, known + 3}) {
+      EXPECT_EQ(ShortEpoch(epoch).near(known), epoch);
+    }
+  }
+  EXPECT_EQ(ShortEpoch(5).near(kCycle * 3 / 4), 5U);  // Nearly a whole cycle counts as the past.
+  EXPECT_LT((Route{0, {(1 << 30) - 1}}.serial()), (Route{0, {1 << 30}}.serial()));
+}
+
 TEST(FenceKey, OtherKeysTellNone) {
   EXPECT_FALSE(FenceKey::sealed(1, 7).placement(kAt.primary));
   EXPECT_FALSE(FenceKey::reserved(1, 7, 9).placement(kAt.primary));

@@ -29,8 +29,8 @@ def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
     return (began, ended, value, expected, key, 0, 0, verb, answer), []
 
 
-def walk(began, ended, *seen, answer=OK, end_key=8):
-    return (began, ended, 0, len(seen), 0, end_key, 0, WALK, answer), list(seen)
+def walk(began, ended, *seen, answer=OK, key=0, end_key=8):
+    return (began, ended, 0, len(seen), key, end_key, 0, WALK, answer), list(seen)
 
 
 def create(began, ended, answer, key=KEY, list_id=0, verb=INSERT):
@@ -76,6 +76,9 @@ CREATED = create(2, 3, OK)
 STORIES = {
     "insert_is_not_seen": ([INSERTED], walk(2, 4), walk(3, 4)),
     "insert_is_not_found": ([INSERTED], call(3, 4, FIND, OK, 7), call(3, 4, FIND, ABSENT)),
+    "entry_is_hinted_and_never_linked": (
+        [INSERTED, call(3, 4, FIND, OK, 7), call(6, 7, CANCEL, OK), walk(8, 9)],
+        walk(3, 5, ENTRY, key=KEY, end_key=KEY + 1), walk(3, 5, key=KEY)),
     "out_of_order": (PAIR, walk(3, 4, ENTRY, (5, 9)), walk(3, 4, (5, 9), ENTRY)),
     "duplicate": ([INSERTED], walk(3, 4, ENTRY), walk(3, 4, ENTRY, ENTRY)),
     "torn_entry": (PAIR, walk(3, 4, ENTRY, (5, 9)), walk(3, 4, (KEY, 9), (5, 9))),

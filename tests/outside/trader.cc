@@ -110,6 +110,8 @@ class Trader {
   }
 
  private:
+  enum class Pace : bool { kPaced, kAtOnce };
+
   uint64_t below(uint64_t bound) { return random_() % bound; }
 
   Task<> open_book(uint16_t number) {
@@ -202,6 +204,10 @@ class Trader {
       Scribe::end(call, answer);
       if (answer == Answer::kOk && call.verb != Verb::kFind)
         ++scribe_.progress().updates[call.list];
+      if (answer == Answer::kOk && (call.verb == Verb::kInsert || call.verb == Verb::kReplace)) {
+        ++running_;
+        client_.spawn(spot_check(book, call.key));
+      }
       if (!doubts.remain_after(call) || stopping) co_return &call;
       co_await client_.sleep(1ms);
     }
@@ -275,8 +281,17 @@ class Trader {
     --running_;
   }
 
+  // Walks to an entry that this trader has just made. One that is hinted and not linked answers
+  // every other call correctly, and is usually cancelled before the walkers come its way. Nothing
+  // waits for this walk, so a regret comes no later for it.
+  Task<> spot_check(const Book& book, uint16_t key) {
+    co_await walk_batch(book, book.keys[key], 1, Pace::kAtOnce);
+    --running_;
+  }
+
   // Returns where to go on, which is nowhere after `lost`.
-  Task<std::optional<Key>> walk_batch(const Book& book, Key from, size_t limit) {
+  Task<std::optional<Key>> walk_batch(const Book& book, Key from, size_t limit,
+                                      Pace how = Pace::kPaced) {
     std::vector<farlist::Entry> entries;
     Call& call =
         scribe_.begin({.key = book.position_of(from), .list = book.number, .verb = Verb::kWalk});
@@ -285,6 +300,8 @@ class Trader {
     if (!entries.empty()) rest = entries.back().key.successor();
     if (next) rest = *next;
     end_walk(book, call, entries, rest, answer_of(next));
+    if (how == Pace::kAtOnce) co_return rest;
+    count_walk(call);
     const uint64_t keys = 1 + std::max(0, call.end_key - call.key);
     co_await pace(walks_due_ns_, keys * call_gap_ns_ / kWalkedKeysPerCall);
     if (!next) co_await client_.sleep(1ms);
@@ -302,6 +319,12 @@ class Trader {
     } else {
       end_walk(book, call, {}, Key::min(), answer_of(first));
     }
+    count_walk(call);
+  }
+
+  // Spot checks do not count, so that they cannot hide a walker that is held up.
+  void count_walk(const Call& call) {
+    if (call.answer == Answer::kOk) ++scribe_.progress().walks[call.list];
   }
 
   void end_walk(const Book& book, Call& call, const std::vector<farlist::Entry>& entries,
@@ -312,7 +335,6 @@ class Trader {
       seen.push_back({book.keys[key] == entry.key ? key : kGarbageKey, entry.value});
     }
     scribe_.end_walk(call, seen, rest ? book.position_of(*rest) : book.keys.size(), answer);
-    if (answer == Answer::kOk) ++scribe_.progress().walks[call.list];
   }
 
   farlist::AsyncClient client_;

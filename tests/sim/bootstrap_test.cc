@@ -26,5 +26,16 @@ TEST(Catalogue, ListsThatAreMadeOneAfterAnotherLiveInDifferentHomes) {
   EXPECT_EQ(homes.size(), story.world().homes());
 }
 
+TEST(Catalogue, NumberedListsThatAreMadeByAClientEachLiveOnDifferentNodes) {
+  Story story({}, {.machines = 4, .slots_per_home = 256, .regions = 80});
+  std::set<NodeId> nodes;
+  for (size_t i = 0; i < 4; ++i) {
+    Caller& client = story.new_client();
+    const List list = story.run(client, client.create(fmt::format("l{}", i))).value();
+    nodes.insert(story.placement(head_of(list)).primary.node);
+  }
+  EXPECT_EQ(nodes.size(), 4U);
+}
+
 }  // namespace
 }  // namespace farlist::sim

@@ -52,17 +52,17 @@ void Caller::note(Error error) {
 
 Task<Result<List>> Caller::create(std::string name) {
   History::Call& call = begin("create", subject_of(*Name::parse(name)), kNothing, kTaken);
-  co_return end(call, co_await process_.client().create(name), Error::kExists);
+  co_return end(call, co_await watch("create", process_.client().create(name)), Error::kExists);
 }
 
 Task<Result<List>> Caller::open(std::string name) {
   History::Call& call = begin("open", subject_of(*Name::parse(name)), kTaken, std::nullopt);
-  co_return end(call, co_await process_.client().open(name), Error::kNoSuchList);
+  co_return end(call, co_await watch("open", process_.client().open(name)), Error::kNoSuchList);
 }
 
 Task<Result<std::vector<std::string>>> Caller::names() {
   const Moment began = world_.timeline().moment();
-  const Result<std::vector<std::string>> names = co_await process_.client().names();
+  const Result<std::vector<std::string>> names = co_await watch("names", process_.client().names());
   if (!names) {
     note(names.error());
     co_return names;
@@ -81,17 +81,19 @@ Task<Result<std::vector<std::string>>> Caller::names() {
 
 Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value) {
   History::Call& call = begin("insert", {list.id, key}, kNothing, value);
-  co_return end(call, co_await process_.client().insert(list, key, value), Error::kExists);
+  co_return end(call, co_await watch("insert", process_.client().insert(list, key, value)),
+                Error::kExists);
 }
 
 Task<Result<void>> Caller::cancel(Handle handle) {
   History::Call& call = begin("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
-  co_return end(call, co_await process_.client().cancel(handle), Error::kAbsent);
+  co_return end(call, co_await watch("cancel", process_.client().cancel(handle)), Error::kAbsent);
 }
 
 Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, uint64_t value) {
   History::Call& call = begin("replace", {list.id, key}, expected, value);
-  const Result<Replaced> result = co_await process_.client().replace(list, key, expected, value);
+  const Result<Replaced> result =
+      co_await watch("replace", process_.client().replace(list, key, expected, value));
   if (result && (result->done ? result->value != value : result->value == expected)) {
     world_.timeline().fail("p{}'s replace reported the wrong value", process_.id);
   }
@@ -104,20 +106,39 @@ Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, ui
 
 Task<Result<uint64_t>> Caller::find(List list, Key key) {
   History::Call& call = begin("find", {list.id, key}, kAnyValue, std::nullopt);
-  const Result<uint64_t> result = co_await process_.client().find(list, key);
+  const Result<uint64_t> result = co_await watch("find", process_.client().find(list, key));
   if (result) call.step.before = *result;
   co_return end(call, result, Error::kAbsent);
 }
+
+Task<Result<Entry>> Caller::first(List list) {
+  History::Walk walk{process_.id, list, world_.timeline().moment(), Key::min()};
+  const Result<Entry> first = co_await watch("first", process_.client().first(list));
+  if (!first && first.error() != Error::kAbsent) {
+    note(first.error());
+    co_return first;
+  }
+  if (first) {
+    walk.entries.push_back(*first);
+    walk.until = first->key.successor();
+  }
+  history_.walked(std::move(walk));
+  co_return first;
+}
+
+Task<> Caller::settle() { return process_.deadlines().watch_settling(process_.client().settle()); }
 
 Task<Result<std::vector<Entry>>> Caller::walk(List list, Key from, size_t batch) {
   std::vector<Entry> all;
   for (std::optional<Key> next = from; next;) {
     History::Walk walk{process_.id, list, world_.timeline().moment(), *next};
     world_.timeline().trace("p{} begins a walk", process_.id);
-    const auto result = co_await process_.client().scan(list, walk.from, batch, walk.entries);
+    const auto result =
+        co_await watch("scan", process_.client().scan(list, walk.from, batch, walk.entries));
     world_.timeline().trace("p{} ends #{}: {} entries, {}", process_.id, walk.began,
                             walk.entries.size(), result ? "ok" : code(result.error()));
     if (walk.entries.size() > batch) world_.timeline().fail("a batch was longer than asked");
+    if (walk.entries.empty() && result && *result) world_.timeline().fail("a batch was empty");
     // What came before an error is a correct beginning.
     const auto after_last = walk.entries.empty() ? walk.from : walk.entries.back().key.successor();
     next = walk.until = result.value_or(after_last);

@@ -1,4 +1,5 @@
-// A process's client, with every call and every answer entered in the history.
+// A process's client, with every call and every answer entered in the history, and every call
+// held to its deadline.
 #pragma once
 
 #include "sim/world.h"
@@ -22,6 +23,8 @@ class Caller {
   Task<Result<void>> cancel(Handle handle);
   Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value);
   Task<Result<uint64_t>> find(List list, Key key);
+  Task<Result<Entry>> first(List list);
+  Task<> settle();
   // To the end of the list, in batches of at most `batch`.
   Task<Result<std::vector<Entry>>> walk(List list, Key from = Key::min(),
                                         size_t batch = kWholeList);
@@ -29,6 +32,10 @@ class Caller {
   Process& process() const { return process_; }
 
  private:
+  template <typename T>
+  Task<T> watch(std::string_view what, Task<T> call) {
+    return process_.deadlines().watch_call(what, std::move(call));
+  }
   History::Call& begin(std::string_view verb, History::Subject subject, uint64_t before,
                        std::optional<uint64_t> after);
   // `refusal` is the error that says that the key was not as the call needed it.

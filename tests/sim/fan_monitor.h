@@ -15,6 +15,7 @@ class FanMonitor {
  private:
   // One use of a block.
   struct Use {
+    uint64_t generation = 0;
     ProcessId paver = 0;
     std::optional<ProcessId> lifter;  // The last to mark a stone.
     bool linked = false;
@@ -24,6 +25,7 @@ class FanMonitor {
   void on_claim(const Effect& effect);
   void on_linked_bit(const Effect& effect);
   void on_mark(const Effect& effect);
+  Use& use_of(const Effect& effect);
   Slot stone(const Effect& effect, uint32_t index);
 
   World& world_;

@@ -1,7 +1,5 @@
 // Many gateways at the best price of one list, on a slow network. These tests count round trips in
-// simulated time. Each prints its figures, and journal/stones.md has those of the disabled cases:
-//
-//   story_test --gtest_also_run_disabled_tests --gtest_filter='*HotSpot*'
+// simulated time. Each prints its figures, which journal/carried-fans.md discusses.
 #include <cmath>
 #include <numeric>
 
@@ -153,14 +151,16 @@ INSTANTIATE_TEST_SUITE_P(Small, HotSpot,
                                               .most_p99 = 60}),
                          name_of);
 
-// The busiest list of Harlow's floor, and the tenth.
+// The busiest list of Harlow's floor, the tenth and the hundredth.
 constexpr Nanos kDrift = 200 * kMillisecond;
-INSTANTIATE_TEST_SUITE_P(DISABLED_Harlow, HotSpot,
+INSTANTIATE_TEST_SUITE_P(Harlow, HotSpot,
                          testing::Values(Case{.name = "Busiest",
                                               .gateways = 100,
                                               .orders = 300,
                                               .percent_at_best = 38,
-                                              .drift_every = kDrift},
+                                              .drift_every = kDrift,
+                                              .most_mean = 7.5,
+                                              .most_p99 = 40},
                                          Case{.name = "Tenth",
                                               .gateways = 100,
                                               .orders = 43,

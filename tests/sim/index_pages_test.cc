@@ -95,5 +95,42 @@ TEST_F(IndexPages, SmallListsLeaveSomeWithoutWaitingForTheSweep) {
   EXPECT_LT(hops_of_an_insert(), 3);
 }
 
+// No search lasts long enough to collect a batch of hints, so only its waymarks ask for a page.
+TEST_F(IndexPages, LongListGetsOneFromSearchesThatRunOutOfTime) {
+  constexpr int kEntries = 200;
+  for (int price = kEntries; price > 0; --price) ASSERT_EQ(story_.insert(client_, price), "ok");
+  story_.run(client_, client_.process().client().settle());
+  story_.forge(slot_word(head_of(story_.list()), Slot::kRootWord),
+               story_.root().changed_to(Pointer(), 0).word());
+  World& world = story_.world();
+  const BlockRange& pages = world.geometry().pages();
+  for (HomeId home = 0; home < world.homes(); ++home) {  // Each keeps three free pages at most.
+    for (uint32_t index = pages.first + 3; index < pages.end; ++index) {
+      const Pointer page(home, index, 0);
+      const Claim claim = world.page(world.route(home).at.primary, page).claim;
+      if (claim.held()) continue;
+      story_.forge(Page::word(page, Slot::kClaimWord), claim.taken_in(claim.era()).word());
+    }
+  }
+  story_.pass_eras(kLag + 1);
+  client_.process().crash();  // Or its sweep would free them.
+
+  Caller& reader = story_.new_puppet();
+  Engine& engine = reader.process().engine();
+  const Key last = at(kEntries);
+  const auto find = [&](Attempt attempt) {
+    return engine.calls().find(attempt, story_.list(), last);
+  };
+  int tries = 0;
+  for (bool found = false; !found; ++tries) {
+    ASSERT_LT(tries, 10);
+    Operation operation = engine.memory().begin();
+    operation.most_round_trips = 60;
+    found = story_.run(reader, engine.memory().retry(operation, find)).has_value();
+    story_.run(reader, engine.settle());
+  }
+  EXPECT_GT(tries, 1);
+}
+
 }  // namespace
 }  // namespace farlist::sim

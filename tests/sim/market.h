@@ -33,7 +33,7 @@ class Market {
   Nanos time_in_answered_finds() const { return time_in_answered_finds_; }
 
  private:
-  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor };
+  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor, kPartialJanitor };
   struct Member {
     Caller caller;
     Role role;
@@ -56,11 +56,14 @@ class Market {
   Task<> look_up(Caller& caller, Book& book);
   Task<> insert(Caller& caller, Book& book, size_t key);
   Task<> run_hasty_janitor(Process& process);
+  Task<> run_partial_janitor(Process& process);
+  Task<> advance_partially(Attempt attempt, Engine& engine);
   Task<> await_joining(Process& process);
   Task<> demand_walk(Caller& caller, Book& book);
   Task<> demand_updates(Caller& caller, Book& book);
   template <typename T>
   Task<Result<T>> insist(Caller& caller, const char* what, std::function<Task<Result<T>>()> call);
+  uint64_t draw_value();
   void learn(Book& book, const Result<List>& list);
 
   World& world_;

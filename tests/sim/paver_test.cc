@@ -129,9 +129,23 @@ TEST(Paver, LoneFastAppenderLaysFansAndLeavesNone) {
 
 TEST(Paver, QuietListGetsNoFanThoughTwoInsertsRaceNowAndThen) {
   Rush rush;
-  rush.trade_for(kSecond, 20 * kMillisecond);
+  rush.traders.resize(2);  // An insert that loses to two rivals does carry a fan.
+  rush.trade_for(kSecond, 5 * kMillisecond);
   EXPECT_GT(rush.appended, 400U);
+  EXPECT_GT(stats(*rush.traders[0]).failed_cas + stats(*rush.traders[1]).failed_cas, 0U);
   EXPECT_EQ(rush.fans_laid(), 0U);
+}
+
+// Of eight traders three meet now and then, and one of them carries a fan. That must not lead to
+// the next. When it did, there were 70 in each second.
+TEST(Paver, QuietListIsSoonRidOfFansThoughItWasCrowdedOnce) {
+  Rush rush;
+  rush.new_client().process().engine().become_janitor();
+  rush.trade_for_fans(1);
+  rush.trade_for(kSecond / 2, 20 * kMillisecond);
+  const uint64_t before = rush.fans_laid();
+  rush.trade_for(2 * kSecond, 20 * kMillisecond);
+  EXPECT_LT(rush.fans_laid() - before, 20U);
 }
 
 TEST(Paver, InsertsThatTakeTurnsSendNothingToAnyFan) {
@@ -217,20 +231,29 @@ TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
   EXPECT_EQ(end.fans_lifted, end.fans_laid);
 }
 
-TEST(Paver, S1_LinksNoStoneBeforeTheEntryThatItFollows) { Rush().trade_for_fans(8); }
-
-TEST(Paver, S1_LinksNoStoneBeyondAnEntryFromTheFuture) {
+// Once there is a fan, an order comes whose time is so far ahead. The others trade until they pass
+// it.
+void trade_past_an_entry_from_the_future(Nanos ahead) {
   Rush rush;
   Caller& early = rush.new_puppet();
-  constexpr Nanos kAhead = 20 * kMillisecond;
   std::optional<Key> future;
   rush.trade_until([&] {
     if (!future && rush.fans_laid() != 0) {
-      future = Key{kLevel, rush.key_now().time + kAhead / kMicrosecond, 0};
+      future = Key{kLevel, rush.key_now().time + ahead / kMicrosecond, 0};
       rush.start(early, early.insert(rush.list(), *future, 1));
     }
     return future && rush.key_now() > *future;
   });
+}
+
+TEST(Paver, S1_LinksNoStoneBeforeTheEntryThatItFollows) {
+  for (Nanos ahead = kMillisecond; ahead <= 16 * kMillisecond; ahead *= 2) {
+    trade_past_an_entry_from_the_future(ahead);
+  }
+}
+
+TEST(Paver, S1_LinksNoStoneBeyondAnEntryFromTheFuture) {
+  trade_past_an_entry_from_the_future(20 * kMillisecond);
 }
 
 // Whenever a fan is written, the next level gets a new first entry.
@@ -253,14 +276,15 @@ TEST(Paver, S2_LastStoneLeadsToWhatFollowsWhenItIsLinked) {
   rush.expect_all_orders();
 }
 
-TEST(Paver, M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep) {
+// Lets so many linkings of fans pass, and puts the next in doubt.
+void leave_a_linking_in_doubt(int passing) {
   Rush rush;
   Process* paver = nullptr;
   const Cue on_primary = [linking = rush.linking()](const Access& access) {
     return access.on_primary() && linking(access);
   };
   rush.on_each(on_primary, [&](Process& process) {
-    if (paver != nullptr) return Fate::kDelivered;
+    if (passing-- != 0) return Fate::kDelivered;
     paver = &process;
     rush.world().timeline().after(0, [&] { paver->pause(); });
     return Fate::kLost;
@@ -273,6 +297,11 @@ TEST(Paver, M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep) {
   EXPECT_EQ(audit(rush.world()).damage.value_or(""), "");
   rush.await_tidiness();
   rush.expect_all_orders();
+}
+
+// The first linkings are those of carriers.
+TEST(Paver, M3_FanWhoseLinkingIsInDoubtIsLeftToTheSweep) {
+  for (int passing = 0; passing < 12; ++passing) leave_a_linking_in_doubt(passing);
 }
 
 TEST(Paver, E4_SweepFreesNoFanThatACasCanStillLink) {

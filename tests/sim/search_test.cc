@@ -131,6 +131,30 @@ TEST(Search, LastMachineServesReadsWithoutARoot) {
   });
 }
 
+// A split cannot sort hints whose prefixes are tied, so it may leave some in a leaf far above their
+// entries. A key before the leaf's own first entry has no other start there.
+TEST(Search, HintFromFarBelowItsLeafDoesNotHideNearerOnes) {
+  constexpr uint64_t kEntries = 300;
+  Story story({}, {.slots_per_home = 64, .pages_per_home = 8});
+  Caller& client = story.new_puppet();
+  Engine& engine = client.process().engine();
+  std::vector<Handle> handles;
+  for (uint64_t i = 0; i < kEntries; ++i) {
+    handles.push_back(story.run(client, client.insert(story.list(), tied(2 * i), i)).value());
+    story.run(client, engine.settle());
+  }
+  const Cell stray = Cell::of(story.on_primary(slot_of(handles[0])));
+  for (uint64_t i = 0; i < kEntries; ++i) {
+    engine.tree().put({story.list(), 0, true, tied(2 * i), stray});
+    story.run(client, engine.settle());
+  }
+  for (uint64_t i = 0; i < kEntries; ++i) {
+    const uint64_t before = stats(client).hops;
+    EXPECT_EQ(answer(story.run(client, client.find(story.list(), tied(2 * i + 1)))), "absent");
+    ASSERT_LT(stats(client).hops - before, 10U) << i;
+  }
+}
+
 TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {
   Story story({}, {.pages_per_home = 2});
   Caller& client = story.new_puppet();

@@ -1,4 +1,6 @@
-// Cancels that go by what the client remembers of its insert.
+// Cancels that go by what the client remembers of its insert or its search.
+#include <numeric>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -52,6 +54,23 @@ TEST(Shortcut, HandleFromAReplaceSavesTheSearch) {
   EXPECT_EQ(story.walk(), (Prices{10, 30}));
 }
 
+TEST(Shortcut, EntryFoundByItsKeyIsUnlinkedWithoutAnotherSearch) {
+  constexpr uint64_t kToSearchAndUnlink = 3;
+  constexpr uint64_t kToRetire = 3;        // The era is read, and the claim changed on each copy.
+  for (const int64_t entries : {3, 30}) {  // Too few for an index, perhaps, and enough.
+    Prices prices(entries);
+    std::iota(prices.begin(), prices.end(), 1);
+    Story story(prices);
+    Caller& other = story.new_puppet();
+    ASSERT_EQ(story.cancel(other, entries - 1), "ok");
+    const uint64_t before = stats(other).round_trips;
+    story.run(other, other.process().client().settle());
+    EXPECT_LT(stats(other).round_trips - before, kToSearchAndUnlink + kToRetire) << entries;
+    std::erase(prices, entries - 1);
+    EXPECT_EQ(story.walk(), prices);
+  }
+}
+
 // H3. The slot's next user leads to the same entry, so its link is the very word remembered.
 TEST(Shortcut, RememberedLinkIsChangedOnlyInTheEraOfTheInsert) {
   constexpr int64_t kLast = 1000;
@@ -73,6 +92,81 @@ TEST(Shortcut, RememberedLinkIsChangedOnlyInTheEraOfTheInsert) {
 
   EXPECT_EQ(story.cancel(owner, 20), "absent");
   EXPECT_THAT(story.walk(), testing::Contains(price));
+}
+
+// Cancels the entry at `price` by its key, or replaces it. The client pauses when it has the
+// answer, with the CAS that would unlink the entry from `pred` on its way out.
+void mark_and_pause(Story& story, Caller& client, int64_t price, Pointer pred, bool replaces) {
+  const Address link = link_of(pred);
+  story.pause_before(client, [link](const Access& access) {
+    return access.is_cas() && access.key.home() == link.home && access.offset() == link.offset;
+  });
+  if (replaces) {
+    ASSERT_EQ(answer(story.run(client, client.replace(story.list(), at(price), price, 0))), "ok");
+  } else {
+    ASSERT_EQ(story.cancel(client, price), "ok");
+  }
+  story.await_cues();
+}
+
+// H3. The predecessor's slot goes to an insert that writes the very same link, and crashes. A CAS
+// would win there, and the victim would be retired while the list still leads to it.
+TEST(Shortcut, LinkThatASearchHasReadIsChangedOnlyInItsEra) {
+  constexpr int64_t kVictim = 1000;
+  for (const bool replaces : {false, true}) {
+    Story story({kVictim, 10});
+    const Pointer pred = story.slot_of(10);
+    const Pointer victim = story.slot_of(kVictim);
+    const Link remembered = story.on_primary(pred).link;
+    Caller& sleeper = story.new_puppet();
+    mark_and_pause(story, sleeper, kVictim, pred, replaces);
+
+    Caller& other = story.new_puppet();
+    ASSERT_EQ(story.cancel(other, 10), "ok");
+    story.run(other, other.process().client().settle());
+    story.pass_eras(kLag + 1);
+    for (int64_t price = 11; !story.on_primary(pred).claim.held(); ++price) {
+      Caller& heir = story.new_puppet();
+      story.crash_before(heir, story.link_on_mirror());
+      story.start(heir, heir.insert(story.list(), at(price), price));
+      story.await_cues();
+    }
+    ASSERT_EQ(story.on_primary(pred).link, remembered);
+
+    sleeper.process().resume();
+    story.run(sleeper, sleeper.process().client().settle());
+    EXPECT_EQ(story.on_primary(pred).link, remembered);
+    EXPECT_NE(story.on_primary(head_of(story.list())).link.target(), victim);
+    EXPECT_EQ(story.walk(), replaces ? Prices{kVictim} : Prices{});
+  }
+}
+
+// A marked link never changes, though it is the one that led the search to the entry.
+TEST(Shortcut, MarkedNeighbourIsNoPredecessor) {
+  Story story({10, 20, 30});
+  mark_and_pause(story, story.new_puppet(), 20, story.slot_of(10), false);
+  Caller& client = story.new_puppet();
+  ASSERT_EQ(story.cancel(client, 30), "ok");
+  story.run(client, client.process().client().settle());
+  EXPECT_EQ(story.on_primary(story.slot_of(10)).link.target(), Pointer());
+  EXPECT_EQ(story.walk(), Prices{10});
+}
+
+TEST(Shortcut, UnlinkFromTheHeadOutlivesEitherOfItsCopies) {
+  for (const bool replaces : {false, true}) {
+    for (const auto copy : {&Placement::primary, &Placement::mirror}) {
+      Story story({10, 20});
+      const Pointer head = head_of(story.list());
+      Caller& client = story.new_puppet();
+      mark_and_pause(story, client, 10, head, replaces);
+      story.lose_and_mend(story.placement(head).*copy);
+      client.process().resume();
+      story.run(client, client.process().client().settle());
+      EXPECT_NE(story.on_primary(head).link.target(), story.slot_of(10));
+      story.reclaim();
+      EXPECT_EQ(story.walk(), (replaces ? Prices{10, 20} : Prices{20}));
+    }
+  }
 }
 
 }  // namespace

@@ -31,6 +31,16 @@ TEST(Linearizability, OverlappingCallsTakeEffectInEitherOrder) {
   EXPECT_TRUE(explained({cancels(1, 6), inserts(2, 3, 7), inserts(4, 5, 8), finds(7, 8, 8)}));
 }
 
+TEST(Linearizability, JudgesHundredsOfOpenCalls) {
+  std::vector<Step> steps;
+  for (Moment began = 1; began <= 300; ++began)
+    steps.push_back(finds(began, 400 + began, kNothing));
+  steps.push_back(inserts(310, 320, 7));
+  EXPECT_FALSE(find_unexplained(steps));
+  steps.push_back(finds(330, 340, kNothing));
+  EXPECT_TRUE(find_unexplained(steps));
+}
+
 TEST(Linearizability, ObjectsToWrongAnswers) {
   EXPECT_FALSE(explained({inserts(1, 2, 7), walks(3, 4, kNothing)}));
   EXPECT_FALSE(explained({inserts(1, 2, 7), finds(3, 4, 8)}));

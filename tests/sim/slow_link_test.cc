@@ -73,6 +73,20 @@ class SlowLink : public testing::Test {
     }
   }
 
+  // Reads a whole list in batches of the walker's choosing, and gives their sizes.
+  std::vector<size_t> walk(Caller& client, List list, Cost& cost) {
+    std::vector<size_t> sizes;
+    for (std::optional<Key> from = Key::min(); from;) {
+      std::vector<Entry> batch;
+      const auto next =
+          story_.run(client, client.process().client().scan(list, *from, SIZE_MAX, batch, &cost));
+      EXPECT_EQ(answer(next), "ok");
+      from = next.value_or(std::nullopt);
+      sizes.push_back(batch.size());
+    }
+    return sizes;
+  }
+
   // Ends the trading, and returns how long the clients then take to finish calls and unlinks.
   Nanos finish(const std::vector<Caller*>& clients) {
     const Nanos began = now();
@@ -157,6 +171,34 @@ TEST_F(SlowLink, BusyListHoldsUpNoOtherAndItsUnlinksKeepPace) {
   expect_undisturbed(quiet);
   EXPECT_EQ(busy.inserts.errors + busy.cancels.errors, 0);
   EXPECT_LT(busy.cancels.p99(), 16 * kRoundTrip);
+}
+
+// Most of a walk's round trips go to the best price, where it gets only a few hundred entries.
+TEST_F(SlowLink, WalkOfABusyListGetsHundredsOfEntriesInARoundTrip) {
+  constexpr size_t kGateways = 4;
+  constexpr int kWalks = 8;
+  Book busy{fill("busy", 8 * kRestingOrders)};
+  std::vector<Caller*> gateways(kGateways);
+  for (Caller*& gateway : gateways) gateway = &new_client();
+  Caller& far = new_client();
+  for (Caller* gateway : gateways) {
+    start(*gateway, keep_trading(*gateway, busy, kGateways * kRoundTrip / 40, 40));
+  }
+  timeline_.run_for(100 * kRoundTrip);
+
+  Cost cost;
+  size_t entries = 0;
+  for (int i = 0; i < kWalks; ++i) {
+    for (const size_t size : walk(far, busy.list, cost)) entries += size;
+  }
+  finish(gateways);
+  fmt::print("{} entries in a round trip\n", entries / cost.round_trips);
+  EXPECT_GE(entries / cost.round_trips, 300U);
+
+  // A client with a fast link keeps its batches shorter.
+  const std::vector<size_t> near = walk(story_.new_puppet(), busy.list, cost);
+  EXPECT_THAT(near, testing::Each(testing::Le(2 * BatchSizer::kOnFastLink)));
+  EXPECT_LT(walk(far, busy.list, cost).size(), near.size());
 }
 
 enum class Order : uint8_t { kAscending, kDescending, kRandom };

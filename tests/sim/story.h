@@ -105,8 +105,7 @@ class Story {
   Root root();
   Placement placement(Pointer slot) { return world_.route(slot.home()).at; }
   Slot on_primary(Pointer slot) { return world_.slot(placement(slot).primary, slot); }
-  // Changes a word on both copies, to save a test the long way there.
-  void forge(Address address, uint64_t word);
+  void forge(Address address, uint64_t word) { world_.forge(address, word); }
   // As if the write of its linked bit had been lost.
   void clear_linked_bit(Address owner_word);
   // Gives every spare region the key that `key` returns.

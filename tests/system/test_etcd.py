@@ -83,6 +83,29 @@ def test_a_wrong_secret_is_refused_in_words(up, tmp_path):
     cluster.perform(["create a"])
 
 
+def test_a_password_without_tls_brings_one_warning(tmp_path, monkeypatch):
+    monkeypatch.setenv("FARLIST_ETCD_CREDENTIALS_FILE", private_file(tmp_path / "credentials", "trader:sesame"))
+    assert Cluster("etcd://127.0.0.1:1/a").run("status", exits=2).count("in the clear") == 1
+
+
+@pytest.mark.sanitized
+def test_a_standby_in_a_region_that_its_node_lacks_is_replaced(up):
+    """Each number is within its limit, so only the node's own record shows this one to be wrong."""
+    cluster = up(directory="etcd")
+    cluster.await_status(lambda status: status["homes_without_standby"] == 0)
+    etcdctl = ["etcdctl", "--endpoints", Path(cluster.address, "directory").read_text().split("/")[2]]
+    key = "/farlist/local/home/0"
+
+    def fields():
+        return subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).split()
+
+    assert succeeds(*etcdctl, "put", key, "\t".join([*fields()[:-1], "4095"]))
+    send(signal.SIGKILL, cluster.status()["janitors"])
+    janitor = cluster.start("janitor")  # A new one reads every record.
+    eventually(lambda: janitor.poll() is not None or fields()[-1] != "4095")
+    assert janitor.poll() is None
+
+
 @pytest.fixture
 def guarded_etcd(tmp_path, monkeypatch):
     """An etcd that wants TLS, a client's certificate and a password. The environment has them."""

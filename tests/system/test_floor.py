@@ -65,12 +65,19 @@ def await_trading(floor):
     assert any(line.startswith("Trading") for line in floor.stderr)
 
 
-def start_idle_floor_and_hold_it(cluster, workload):
-    idle = ["--set=gateways.count=0", "--set=seconds=0.1", "--set=warmup_seconds=1"]
+def start_idle_floor_and_hold_it(cluster, workload, *options):
+    idle = ["--set=gateways.count=0", "--set=seconds=0.1", "--set=warmup_seconds=1", *options]
     floor = cluster.start("floor", workload, *idle, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     await_trading(floor)
     floor.send_signal(signal.SIGSTOP)  # So that the last walk comes after, however slow we are.
     return floor
+
+
+def test_a_checker_can_have_several_walks_open(workload, report_of):
+    report = report_of("floor", workload(), "--set=checkers.in_flight=4")
+    assert report["walks"]["in_flight"] == 4
+    assert report["check"]["walks_against_history"] > 0
+    assert report["check"]["violations"] == 0
 
 
 @pytest.mark.sanitized
@@ -137,6 +144,14 @@ def test_a_storm_keeps_the_promises_through_faults(workload, report_of):
     assert report["clients"]["gateways"]["fans_laid"] > 0
     assert report["check"]["walks_against_history"] > 0
     assert report["memory"]["leaked_slots"] == 0
+
+
+@pytest.mark.parametrize("way", [{}, {"relay_columns": 2}], ids=["direct", "relayed"])
+def test_latency_is_injected_over_tcp_too(workload, report_of, up, way):
+    cluster = up(nodes=4, transport="tcp", latency_us=3000, **way)
+    short = ["--set=warmup_seconds=0", "--set=seconds=0.3"]
+    report = report_of("floor", workload(), *short, "--cluster", cluster.address)
+    assert report["fabric"]["round_trip_us"] >= 3000 - 2
 
 
 def test_a_restarted_node_is_not_credited_twice_with_its_work(workload, report_of, up):

@@ -1,5 +1,6 @@
 """The installed library, as an outside project meets it."""
 
+import json
 import re
 import subprocess
 from pathlib import Path
@@ -24,7 +25,8 @@ def prefix(tmp_path_factory):
 
 
 def build(project, built, prefix):
-    run("cmake", "-G", "Ninja", "-S", project, "-B", built, f"-DCMAKE_PREFIX_PATH={prefix}")
+    options = [f"-DCMAKE_PREFIX_PATH={prefix}", "-DCMAKE_EXPORT_COMPILE_COMMANDS=ON"]
+    run("cmake", "-G", "Ninja", "-S", project, "-B", built, *options)
     run("cmake", "--build", built)
     return built
 
@@ -36,6 +38,15 @@ def examples(prefix, tmp_path_factory):
 
 def code_in(document, language):
     return re.search(f"```{language}\n(.*?)```", (ROOT / document).read_text(), re.DOTALL)[1]
+
+
+def test_gxx_makes_no_vectors_of_adjacent_words_here_or_for_users(examples):
+    """It does that wrongly (journal/build.md). The build's own commands include the Python module's."""
+    for built in (examples, Path(BUILD)):
+        for source in json.loads((built / "compile_commands.json").read_text()):
+            compiler, *options = source["command"].split()
+            is_gxx = "clang" not in Path(compiler).resolve().name
+            assert ("-fno-tree-slp-vectorize" in options) == is_gxx, source["file"]
 
 
 def test_the_risk_checker_sees_what_the_gateway_left(examples, up, transport):

@@ -8,6 +8,7 @@ import signal
 import socket
 import struct
 import subprocess
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -143,6 +144,22 @@ def test_scrapes_are_answered_during_a_flood(endpoint, nuisance):
     finally:
         stranger.kill()
         stranger.join()
+
+
+def test_no_part_of_a_request_is_endless(endpoint):
+    process, address, url = endpoint
+    start = b"GET /metrics HTTP/1.1\r\nHost: a\r\n"
+    chunked = start + b"Transfer-Encoding: chunked\r\n\r\n"
+    letters = b"a" * 400
+    field = b": " + letters + b"\r\nX"  # A parser can tell from the X that the field has ended.
+    for opening, more in (chunked + b"1;", letters), (chunked + b"0\r\nX", field), (start + b"X", field):
+        with socket.create_connection(address, PATIENCE_S) as stranger, pytest.raises(ConnectionError):
+            stranger.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            stranger.sendall(opening)
+            for _ in range(2000):
+                time.sleep(0.001)  # So that each piece arrives by itself.
+                stranger.sendall(more)
+    assert is_healthy(process, url)
 
 
 def test_other_paths_are_not_found(endpoint):

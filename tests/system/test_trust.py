@@ -1,5 +1,6 @@
 """Another user of the machine must not choose what farlist writes, reads or kills."""
 
+import fcntl
 import functools
 import json
 import os
@@ -196,6 +197,33 @@ def test_a_secret_that_everybody_can_write_is_refused(up, tmp_path):
     secret = Path(shutil.copy(Path(cluster.address, "secret"), tmp_path))
     secret.chmod(0o602)
     assert "chmod" in cluster.run("shell", "--secret-file", secret, exits=2)
+
+
+@as_root
+def test_another_users_secret_is_refused_and_root_is_warned_of_it(up, sticky, monkeypatch):
+    cluster = up(transport="tcp")
+    secret = Path(shutil.copy(Path(cluster.address, "secret"), sticky))
+    os.chown(secret, STRANGER - 1, STRANGER)
+    secret.chmod(0o640)
+    line = harness.command_line("status", "--cluster", cluster.address, "--secret-file", secret)
+    assert "another user" in subprocess.run(line, capture_output=True, text=True, check=True).stderr
+    os.mkfifo(sticky / "pipe", 0o600)
+    give_away(sticky / "pipe")
+    assert "another user" in cluster.run("status", "--secret-file", sticky / "pipe", exits=2)
+
+    with monkeypatch.context() as unprivileged:
+        user = ["setpriv", f"--reuid={STRANGER}", f"--regid={STRANGER}", "--clear-groups"]
+        unprivileged.setattr(harness, "PROGRAM", shutil.copy(harness.PROGRAM, sticky))
+        unprivileged.setattr(harness, "WRAPPER", user)
+        assert "another user" in Cluster("etcd://127.0.0.1:1/a").run("shell", "--secret-file", secret, exits=2)
+
+
+def test_whoever_can_only_read_the_folder_cannot_hold_up_a_command(tmp_path):
+    folder = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    serves(tmp_path)
+    os.close(folder)
+    assert [file.name for file in tmp_path.iterdir()] == ["logs"]
 
 
 @pytest.fixture

@@ -14,7 +14,8 @@ namespace farlist::floor {
 CheckResult check_history(History history, Nanos clock_error);
 
 // Checks that each list ended with exactly the orders that were inserted and not cancelled, each
-// with the value of its last replace. It needs no clock.
+// with the value of its last replace, and that spot checks missed only orders that were filled. It
+// needs no clock.
 CheckResult check_ledger(std::vector<LedgerLine> ledger);
 
 }  // namespace farlist::floor

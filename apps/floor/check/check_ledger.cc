@@ -31,6 +31,9 @@ class OrderLines {
     const int most_entered = std::max(acknowledged, doubted) + of(Kind::kRepeated);
     const int accounted_for = of(Kind::kFilled) + of(Kind::kPresent);
 
+    if (of(Kind::kUnseen) > 0 && of(Kind::kFilled) + of(Kind::kFillInDoubt) == 0) {
+      return report(Violation::kLost, "was acknowledged, but a walk did not reach it");
+    }
     // A repeated insert may have taken effect twice. That allows a second fill, but the order must
     // still be gone once its gateway has cancelled it.
     if (accounted_for > most_entered || of(Kind::kPresent) > std::max(acknowledged, doubted)) {

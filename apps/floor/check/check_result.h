@@ -17,37 +17,57 @@ enum class Violation : uint8_t {
   kGarbage,   // An entry that nobody inserted, or a torn one.
   kGhost,     // An order was there after its cancel, or before its insert, or was cancelled twice.
   kWrongAnswer,  // An error that cannot be true.
-  kCrash,        // A process died although no fault was injected into it.
+  kCrash,        // A process died or hung although no fault was injected into it.
 };
 constexpr std::array<std::string_view, 7> kViolationNames = {
     "lost", "skipped", "disorder", "garbage", "ghost", "wrong_answer", "crash"};
 
+// What a process wrote before it failed, or before it ended after seeing a wrong answer.
+struct Testimony {
+  std::string process;
+  std::string words;
+};
+
 struct CheckResult {
   static constexpr size_t kMaxExamples = 20;
 
+  // The first of a kind is always described, since it may be the cause of all the others.
   void report(Violation violation, std::string_view why) {
-    ++by_kind.at(static_cast<size_t>(violation));
-    if (examples.size() < kMaxExamples) examples.emplace_back(why);
+    const bool is_first = by_kind.at(static_cast<size_t>(violation))++ == 0;
+    if (is_first || examples.size() < kMaxExamples) examples.emplace_back(why);
+  }
+
+  void keep_last_words(Testimony testimony) {
+    if (testimony.words.empty() || last_words.size() >= kMaxExamples) return;
+    last_words.push_back(std::move(testimony));
   }
 
   void merge(const CheckResult& other) {
     operations += other.operations;
     walks += other.walks;
     lists += other.lists;
-    for (size_t i = 0; i < by_kind.size(); ++i) by_kind.at(i) += other.by_kind.at(i);
-    for (const std::string& why : other.examples) {
-      if (examples.size() < kMaxExamples) examples.push_back(why);
+    spot_checks += other.spot_checks;
+    bool has_new_kind = false;
+    for (size_t i = 0; i < by_kind.size(); ++i) {
+      has_new_kind |= by_kind.at(i) == 0 && other.by_kind.at(i) != 0;
+      by_kind.at(i) += other.by_kind.at(i);
     }
+    for (const std::string& why : other.examples) {
+      if (has_new_kind || examples.size() < kMaxExamples) examples.push_back(why);
+    }
+    for (const Testimony& testimony : other.last_words) keep_last_words(testimony);
   }
 
   uint64_t count(Violation violation) const { return by_kind.at(static_cast<size_t>(violation)); }
   uint64_t violations() const { return std::accumulate(by_kind.begin(), by_kind.end(), 0ULL); }
 
-  uint64_t operations = 0;  // Checked against the full history.
-  uint64_t walks = 0;       // Checked against the full history.
-  uint64_t lists = 0;       // Lists whose final contents were checked.
+  uint64_t operations = 0;   // Checked against the full history.
+  uint64_t walks = 0;        // Checked against the full history.
+  uint64_t lists = 0;        // Lists whose final contents were checked.
+  uint64_t spot_checks = 0;  // New orders that were looked for.
   std::array<uint64_t, kViolationNames.size()> by_kind{};
   std::vector<std::string> examples;
+  std::vector<Testimony> last_words;
 };
 
 }  // namespace farlist::floor

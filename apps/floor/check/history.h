@@ -39,7 +39,7 @@ constexpr OrderId shown_id(ShownOrder shown) { return shown << kRevisionBits >> 
 constexpr Revision shown_revision(ShownOrder shown) { return shown >> kShownIdBits; }
 
 // One walk of a sampled list. To save memory it is stored as the difference from the previous walk
-// of that list by the same walker, which is one incarnation of a checker.
+// of that list by the same walker, which makes one walk at a time in one incarnation of a checker.
 struct WalkRecord {
   Nanos began = 0;
   Nanos ended = 0;
@@ -72,6 +72,7 @@ struct LedgerLine {
     kFillInDoubt,     // A fill's cancel of it may have taken effect.
     kReplaceInDoubt,  // Beside kKept: the order may be one revision further.
     kPresent,         // The last walk of the list showed it.
+    kUnseen,          // A spot check missed it before its gateway began to cancel it.
     kVoid,            // A line to ignore: its fill's cancel changed nothing.
     kUnread,          // The last walk of `book` failed. `order` is unused.
   };

@@ -57,9 +57,9 @@ class Replay {
 
   Answer<void> run(Results& results) {
     Nanos& round_trip = arena_.make<Nanos>();
-    FARLIST_TRY(
-        run_to_end(Worker("creating the lists", arena_.make<WorkerState>(), address_,
-                          [&](AsyncClient& client) { return open_lists(client, round_trip); })));
+    Worker creator("creating the lists", arena_.make<WorkerState>(), address_,
+                   [&](AsyncClient& client) { return open_lists(client, round_trip); });
+    FARLIST_TRY(run_to_end(creator));
     results.hosts.push_back(
         {.cores = std::thread::hardware_concurrency(), .round_trip = round_trip});
     for (uint32_t number = 0; number < replay_.replayers; ++number)

@@ -14,7 +14,7 @@ namespace farlist::floor {
 namespace {
 
 // | magic | the archive's size 8 | the archive as an xz stream, which carries a checksum |
-constexpr std::string_view kMagic = "farlist part 2\n";
+constexpr std::string_view kMagic = "farlist part 4\n";
 constexpr uint32_t kXzPreset = 4;
 constexpr uint64_t kMaxArchiveBytes = uint64_t{16} << 30;
 
@@ -89,13 +89,18 @@ void describe_results(Archive& archive, Results& results) {
   RunInfo& info = results.info;
   archive.text(info.workload);
   archive.text(info.transport);
-  archive.plain(info.seed, info.nodes, info.memory_mib, info.gateways, info.checkers, info.lists,
-                info.sampled_lists, info.parts, info.run, info.warmup, info.measured,
-                info.row_width);
+  archive.plain(info.seed, info.nodes, info.memory_mib, info.gateways, info.checkers,
+                info.walks_in_flight, info.lists, info.sampled_lists, info.parts, info.run,
+                info.warmup, info.measured, info.row_width);
   archive.plain(results.hosts.front(), results.updates, results.walks, results.memory,
-                results.check_result.by_kind);
+                results.check_result.by_kind, results.check_result.spot_checks);
   archive.size(results.check_result.examples);
   for (std::string& example : results.check_result.examples) archive.text(example);
+  archive.size(results.check_result.last_words);
+  for (Testimony& testimony : results.check_result.last_words) {
+    archive.text(testimony.process);
+    archive.text(testimony.words);
+  }
   archive.size(results.acked_by_gateway);
   column(archive, results.acked_by_gateway, std::identity());
   archive.size(results.nodes);

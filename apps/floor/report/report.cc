@@ -56,6 +56,7 @@ Report walks_of(const Results& results) {
                   {"entries_per_round_trip", ratio(counters.entries, counters.round_trips)},
                   {"bytes_per_entry", ratio(counters.stats.bytes, counters.entries)},
                   {"errors", counters.errors},
+                  {"in_flight", results.info.walks_in_flight},
                   {"count", counters.waits.count}};
   walks.update(waits_of(counters.waits));
   walks["duration_p50_us"] = micros(counters.durations.quantile(0.5));
@@ -90,6 +91,7 @@ Report check_of(const Results& results) {
                   {"walks", results.walks.checked},
                   {"violations", check_result.violations()},
                   {"walks_against_history", check_result.walks},
+                  {"spot_checks", check_result.spot_checks},
                   {"final_lists", check_result.lists},
                   {"unread_lists", results.info.lists - check_result.lists},
                   {"history_lists", results.info.sampled_lists},
@@ -100,6 +102,10 @@ Report check_of(const Results& results) {
     check["by_kind"][std::string(kViolationNames.at(i))] = check_result.by_kind.at(i);
   }
   check["examples"] = check_result.examples;
+  check["last_words"] = Report::array();
+  for (const Testimony& testimony : check_result.last_words) {
+    check["last_words"].push_back({{"process", testimony.process}, {"words", testimony.words}});
+  }
   return check;
 }
 

@@ -1,6 +1,7 @@
 #include "floor/report/results.h"
 
 #include <algorithm>
+#include <span>
 
 #include <fmt/format.h>
 
@@ -46,11 +47,16 @@ void Results::merge(Results&& part) {
 void Results::check(Nanos allowed_clock_error) {
   clock_error = allowed_clock_error;
   std::ranges::stable_sort(fault_records, {}, &FaultRecord::from);
-  const auto unread = std::ranges::count(ledger, LedgerLine::Kind::kUnread, &LedgerLine::kind);
-  check_result.lists = info.lists - unread;
-  if (unread > 0 && !two_machines_failed_together(fault_records)) {
+  std::vector<BookId> unread;
+  for (const LedgerLine& line : ledger) {
+    if (line.kind == LedgerLine::Kind::kUnread) unread.push_back(line.book);
+  }
+  check_result.lists = info.lists - unread.size();
+  if (!unread.empty() && !two_machines_failed_together(fault_records)) {
+    const std::span named(unread.data(), std::min(unread.size(), CheckResult::kMaxExamples));
     check_result.report(Violation::kLost,
-                        fmt::format("{} lists could not be read at the end", unread));
+                        fmt::format("{} lists could not be read at the end, among them books {}",
+                                    unread.size(), fmt::join(named, ", ")));
   }
   check_result.merge(check_ledger(std::move(ledger)));
   const Nanos complete_until = history.complete_until;

@@ -37,6 +37,7 @@ struct RunInfo {
   uint32_t memory_mib = 0;  // Zero: the cluster was not the run's own.
   uint32_t gateways = 0;
   uint32_t checkers = 0;
+  uint32_t walks_in_flight = 1;  // Of each checker.
   uint32_t lists = 0;
   uint32_t sampled_lists = 0;  // Those whose full history is checked.
   uint32_t parts = 1;

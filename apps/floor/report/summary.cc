@@ -51,6 +51,9 @@ std::string figures(const Report& report) {
                              count(walks["entries_per_s"]), count(walks["entries_per_round_trip"]),
                              number(walks["bytes_per_entry"]), wait(walks["p99_us"]),
                              count(walks["errors"])));
+    if (walks["in_flight"] != 1) {
+      text += line("", fmt::format("each checker has {} open", count(walks["in_flight"])));
+    }
   }
   const Report& fabric = report["fabric"];
   text += line(
@@ -116,6 +119,11 @@ std::string describe_check(const Report& check) {
     for (const Report& example : check["examples"]) {
       text += "  " + example.get<std::string>() + "\n";
     }
+    if (!check["last_words"].empty()) {
+      const Report& first = check["last_words"].front();
+      text += fmt::format("The last words of {}:\n{}", first["process"].get<std::string>(),
+                          first["words"].get<std::string>());
+    }
     return text;
   }
   if (check["final_lists"] == 0 && check["operations"] == 0) return "";
@@ -124,6 +132,9 @@ std::string describe_check(const Report& check) {
       "order,\nand {} operations and {} walks of {} sampled lists agree with their history.\n",
       count(check["final_lists"]), count(check["walks"]), count(check["operations"]),
       count(check["walks_against_history"]), count(check["history_lists"]));
+  if (check["spot_checks"] != 0) {
+    text += fmt::format("{} new orders were looked for at once.\n", count(check["spot_checks"]));
+  }
   if (check["history_was_cut"]) {
     text += fmt::format("There was room for only its first {:.1f} s.\n",
                         number(check["history_seconds"]));

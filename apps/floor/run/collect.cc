@@ -67,6 +67,9 @@ void collect(const SharedState& shared, Nanos start, Results& results) {
     results.walks.merge(checker->counters);
     collect_walks(*checker, start, results.history);
   }
+  const SpotCheckerState& spot_checker = shared.spot_checker();
+  std::ranges::copy(spot_checker.ledger.items(), std::back_inserter(results.ledger));
+  results.check_result.spot_checks = spot_checker.checks;
 }
 
 uint32_t nodes_of_deepest_list(const SharedState& shared,

@@ -2,7 +2,7 @@
 // at the end. Each call runs in a worker process, which leaves its results in shared memory.
 #pragma once
 
-#include <tuple>
+#include <utility>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -16,7 +16,8 @@ Nanos measure_round_trip(AsyncClient& client);
 
 class Fixture {
  public:
-  Fixture(SharedState& shared, ClusterAddress address);
+  // Its workers' crashes and wrong answers go into `findings`.
+  Fixture(SharedState& shared, ClusterAddress address, CheckResult& findings);
 
   // Creates this part's lists, or empties them of what an earlier floor left.
   Answer<void> prepare_lists();
@@ -24,7 +25,8 @@ class Fixture {
   Answer<void> open_lists();
   // A worker that samples the number of slots awaiting reuse, until the measured seconds end.
   Worker memory_watcher(const Schedule& schedule);
-  // Requires: every part has stopped trading.
+  // Reads the lists and counts the leaked slots. Whatever goes wrong in that is a violation, so it
+  // fails only if it is interrupted. Requires: every part has stopped trading.
   Answer<void> audit();
 
   Nanos round_trip() const { return state_.round_trip; }
@@ -39,20 +41,36 @@ class Fixture {
     MemoryUse memory;
   };
 
-  Answer<void> in_process(std::string name, Worker::Body body);
+  // How far the final reading of one book has come.
+  struct Reading {
+    bool open = false;    // A walk of it is under way, or was when its process died.
+    bool ended = false;   // A walk of it has come to an end, of whatever kind.
+    bool failed = false;  // Some walk did not reach the end of the list.
+    bool fatal = false;   // Its walk crashes or hangs, and is not tried again.
+    uint64_t entries = 0;
+  };
+
+  enum class Again : bool { kNo, kYes };
+
+  Answer<void> set_up(std::string name, Worker::Body body);
+  bool inspect(std::string name, Nanos patience, Worker::Body body);
+  void read_all_that_can_be_read();
+  uint64_t entries_read() const;
   Task<Result<void>> prepare(AsyncClient& client, BookId book);
   Task<Result<void>> open(AsyncClient& client, BookId book);
-  Answer<void> read_books(AsyncClient& client);
+  void recall_ledger();
+  Answer<void> read_books(AsyncClient& client, Again again);
   Task<Result<void>> read_book(AsyncClient& client, BookId book);
   Answer<void> count_leaks(AsyncClient& client);
 
   SharedState& shared_;
   ClusterAddress address_;
+  CheckResult& findings_;
   FixtureState& state_;
+  std::span<Reading> readings_;  // By book.
   std::vector<Handle> leftovers_;
-  absl::flat_hash_set<std::tuple<OrderId, BookId, LedgerLine::Kind>>
-      noted_before_;           // The ledger lines of earlier calls of `read_books`.
-  uint64_t entries_read_ = 0;  // By the latest call of `read_books`.
+  absl::flat_hash_set<std::pair<OrderId, BookId>>
+      noted_before_;  // The ledger lines of earlier readings.
 };
 
 }  // namespace farlist::floor

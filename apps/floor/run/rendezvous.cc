@@ -78,7 +78,9 @@ Answer<uint64_t> Rendezvous::join(const std::string& canonical_text) {
 }
 
 Answer<void> Rendezvous::open_run(const std::string& canonical_text) {
-  const Answer<Record> run = set(std::string(kRunKey), std::to_string(wall_less_monotonic()));
+  // The value must differ from the last run's, or that run's record would pass for this one's.
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  const Answer<Record> run = set(std::string(kRunKey), std::to_string(now.count()));
   FARLIST_TRY(run);
   run_ = run->version;
   const Answer<std::vector<Record>> arrivals = await_arrivals("joined");

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/files.h"
 #include "client/connect.h"
 #include "cluster/host_limits.h"
 #include "directory/location.h"
@@ -94,6 +95,23 @@ Answer<void> TestCluster::load_directory() {
     at_start_.push_back(local_ ? local_->counters(node.id) : NodeCounters());
   }
   return {};
+}
+
+void TestCluster::testify(CheckResult& result) const {
+  constexpr size_t kBytesKept = 4096;
+  if (!is_own()) return;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(own_folder_ / "logs", ignored)) {
+    const std::string log = read_file(file.path()).value_or("");
+    const size_t bug = log.find("farlist bug at");
+    if (bug == std::string::npos) continue;
+    const size_t end = std::min(log.find('\n', bug), log.size());
+    const size_t begin = end - std::min(end, kBytesKept);
+    const std::string name = file.path().stem();
+    result.report(Violation::kCrash,
+                  fmt::format("{} died after: {}", name, log.substr(bug, end - bug)));
+    result.keep_last_words({name, log.substr(begin, end - begin) + "\n"});
+  }
 }
 
 const std::vector<NodeLoad>& TestCluster::load() {

@@ -27,6 +27,10 @@ class TestCluster {
   // Null for a cluster on other machines, whose processes are out of reach.
   const LocalCluster* local() const { return local_ ? &*local_ : nullptr; }
 
+  // Adds a violation for each process of the run's own cluster whose log shows a failed check, and
+  // keeps that place in the log, since the logs are removed with the cluster.
+  void testify(CheckResult& result) const;
+
   // Each node's work since `start` or `attach`, across its restarts. Zero unless the cluster is
   // local.
   const std::vector<NodeLoad>& load();

@@ -54,6 +54,7 @@ void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& ans
   if (answer || (update.in_doubt && answer.error() == Error::kExists)) {
     open_orders_.set_resting(update.record,
                              answer.value_or(Handle{.list = update.list, .key = update.order.key}));
+    state_.latest.add(update.record);
     update.status = Status::kDone;
     return;
   }

@@ -1,9 +1,9 @@
 #include "fabric/relay/connector.h"
 
 #include <array>
-#include <thread>
 #include <utility>
 
+#include "base/thread.h"
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/socket.h"
 
@@ -37,15 +37,13 @@ std::optional<tcp::Connection> Connector::step(Nanos now, RefusalLog& log) {
 // Afresh for each attempt, since a node that comes back is another incarnation, and may be at
 // another address.
 void Connector::look_up() {
-  std::promise<Answer<Location>> promise;
-  location_ = promise.get_future();
-  std::thread([locate = locate_, neighbour = neighbour_, promise = std::move(promise)]() mutable {
-    promise.set_value(locate(neighbour).and_then([](const Peer& peer) {
+  location_ = answer_soon([locate = locate_, neighbour = neighbour_] {
+    return locate(neighbour).and_then([](const Peer& peer) {
       return tcp::SocketAddress::resolve(peer.endpoint).map([&](const tcp::SocketAddress& address) {
         return Location{peer, address};
       });
-    }));
-  }).detach();
+    });
+  });
 }
 
 void Connector::start_connection(const Location& found) {

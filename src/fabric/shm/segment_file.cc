@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "fabric/segment.h"
 
@@ -62,21 +63,29 @@ Answer<SegmentFile> SegmentFile::open(const std::string& name) {
   return SegmentFile(std::move(file), std::move(*header));
 }
 
-Answer<void> SegmentFile::allocate(size_t offset, size_t bytes) const {
-  while (fallocate(file_.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) != 0) {
+// fallocate locks the file, which all clients share. On crowded cores they would wait for that lock
+// for seconds (journal/crowded-cores.md), so it is only for kernels before 5.14, and for the error.
+Answer<void> SegmentFile::allocate(size_t offset, std::span<std::byte> mapped) const {
+  const size_t into_page = reinterpret_cast<uintptr_t>(mapped.data()) % getpagesize();
+  for (;;) {
+    int result = madvise(mapped.data() - into_page, mapped.size() + into_page, MADV_POPULATE_WRITE);
+    if (result != 0 && errno != EINTR) {
+      result = fallocate(file_.get(), 0, static_cast<off_t>(offset), std::ssize(mapped));
+    }
+    if (result == 0) return {};
     if (errno != EINTR) {
       return system_failure("/dev/shm needs 2 MiB for each client and 4 to spare");
     }
   }
-  return {};
 }
 
 Answer<void> SegmentFile::allocate_huge_page(size_t offset) const {
   offset -= offset % kHugePageBytes;
-  FARLIST_TRY(allocate(offset, kHugePageBytes));
-  return map(offset, kHugePageBytes).map([](const Mapping& page) {
-    madvise(page.data(), kHugePageBytes, kAdviseCollapse);  // If refused, it is only slower.
-  });
+  const Answer<Mapping> page = map(offset, kHugePageBytes);
+  FARLIST_TRY(page);
+  FARLIST_TRY(allocate(offset, {page->data(), kHugePageBytes}));
+  madvise(page->data(), kHugePageBytes, kAdviseCollapse);  // If refused, it is only slower.
+  return {};
 }
 
 bool SegmentFile::try_hold(AreaId area) const { return set_lock(file_, area, F_WRLCK); }

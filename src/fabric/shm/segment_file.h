@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "base/answer.h"
@@ -21,7 +22,8 @@ class SegmentFile {
   }
 
   // Backs a range with memory, so that a full /dev/shm is an error here and not a SIGBUS later.
-  Answer<void> allocate(size_t offset, size_t bytes) const;
+  // The caller has the range mapped at `mapped`.
+  Answer<void> allocate(size_t offset, std::span<std::byte> mapped) const;
   // The same for the huge page around `offset`, which becomes one if the kernel can make it so.
   Answer<void> allocate_huge_page(size_t offset) const;
 

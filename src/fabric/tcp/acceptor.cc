@@ -6,6 +6,8 @@
 #include <chrono>
 #include <utility>
 
+#include "base/thread.h"
+
 namespace farlist::fabric::tcp {
 namespace {
 
@@ -47,7 +49,9 @@ Answer<std::unique_ptr<Acceptor>> Acceptor::start(Descriptor listener, const Tls
       new Acceptor(std::move(listener), std::move(*poller), context, self, cut_off));
   FARLIST_TRY(acceptor->poller_.watch(acceptor->listener_, EPOLLIN, kListenerTag));
   FARLIST_TRY(acceptor->poller_.watch(acceptor->stop_, EPOLLIN, kStopTag));
-  acceptor->thread_ = std::thread(&Acceptor::run, acceptor.get());
+  Answer<std::thread> thread = start_thread([self = acceptor.get()] { self->run(); });
+  FARLIST_TRY(thread);
+  acceptor->thread_ = std::move(*thread);
   return acceptor;
 }
 

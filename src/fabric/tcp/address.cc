@@ -6,9 +6,9 @@
 #include <array>
 #include <cstring>
 #include <memory>
-#include <thread>
 
 #include "base/host_port.h"
+#include "base/thread.h"
 
 namespace farlist::fabric::tcp {
 
@@ -37,17 +37,11 @@ Answer<SocketAddress> SocketAddress::resolve(const std::string& endpoint) {
 }
 
 std::future<Answer<SocketAddress>> SocketAddress::resolve_soon(const std::string& endpoint) {
+  Answer<SocketAddress> numeric = look_up(endpoint, AI_NUMERICHOST);
+  if (!numeric) return answer_soon([endpoint] { return resolve(endpoint); });
   std::promise<Answer<SocketAddress>> promise;
-  std::future<Answer<SocketAddress>> future = promise.get_future();
-  if (Answer<SocketAddress> numeric = look_up(endpoint, AI_NUMERICHOST)) {
-    promise.set_value(std::move(numeric));
-  } else {
-    // Not std::async, whose future would wait for the name server when destroyed.
-    std::thread([endpoint, promise = std::move(promise)]() mutable {
-      promise.set_value(resolve(endpoint));
-    }).detach();
-  }
-  return future;
+  promise.set_value(std::move(numeric));
+  return promise.get_future();
 }
 
 Answer<SocketAddress> SocketAddress::of_socket(int fd) {

@@ -13,6 +13,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/thread.h"
 #include "fabric/idle_strategy.h"
 #include "fabric/tcp/acceptor.h"
 #include "fabric/tcp/session.h"
@@ -56,7 +57,8 @@ class TcpServer final : public Server {
   Answer<void> start() {
     return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
         .and_then([&] { return poller_.watch(stop_, EPOLLIN, kStopTag); })
-        .map([&] { thread_ = std::thread([this] { serve(); }); });
+        .and_then([&] { return start_thread([this] { serve(); }); })
+        .map([&](std::thread&& thread) { thread_ = std::move(thread); });
   }
 
  private:

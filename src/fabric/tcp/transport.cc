@@ -137,7 +137,9 @@ class TcpTransport final : public DirectTransport {
     } else {
       idle_strategy_.spin_or_yield(began);
     }
+    cold_ = idle_strategy_.crowded();
   }
+  bool take_cold() override { return std::exchange(cold_, false); }
 
   bool awaits_reply(NodeId node) const override {
     return node < connections_.size() && connections_[node].session.awaits_reply();
@@ -268,6 +270,7 @@ class TcpTransport final : public DirectTransport {
   bool held_back_ = false;  // A flush has been put off until the wave ends.
   Nanos next_silence_check_ = 0;
   IdleStrategy idle_strategy_;
+  bool cold_ = false;
   bool worked_ = false;  // Since the last `wait`.
   // Whether any node is on another machine. The client then sleeps instead of spinning, which would
   // save little of a round trip and take cores from the network stack.

@@ -1,0 +1,59 @@
+#include "cost/client.h"
+
+#include <fmt/format.h>
+
+#include "directory/runners.h"
+
+namespace farlist::meter {
+namespace {
+
+class PlainDirectory final : public Directory {
+ public:
+  explicit PlainDirectory(Cluster& cluster) : cluster_(cluster) {}
+
+  Answer<std::vector<NodeInfo>> nodes() override { return cluster_.nodes; }
+  Answer<NodeInfo> node(NodeId id) override { return cluster_.nodes.at(id); }
+  Answer<NodeInfo> call(const NodeInfo& seen) override { return seen; }
+  Answer<std::vector<Placement>> placements() override { return cluster_.placements; }
+  Answer<Placement> placement(HomeId home) override {
+    return home < cluster_.placements.size() ? cluster_.placements[home] : Placement();
+  }
+  Answer<Placement> advance(HomeId home, const Placement& next) override {
+    if (home == cluster_.placements.size()) cluster_.placements.emplace_back();
+    Placement& at = cluster_.placements.at(home);
+    if (at.epoch + 1 == next.epoch) at = next;
+    return at;
+  }
+
+ private:
+  Cluster& cluster_;
+};
+
+}  // namespace
+
+Cluster::Cluster(const floor::Market& market) {
+  const uint32_t count = market.workload().cluster.nodes;
+  const uint64_t bytes = uint64_t{floor::enough_memory_mib(market)} << 20;
+  region_bytes = Geometry::region_bytes_for(bytes, count);
+  for (NodeId id = 0; id < count; ++id) {
+    const auto regions = static_cast<uint32_t>(bytes / region_bytes);
+    nodes.push_back({id, fmt::format("m{}", id), "here", regions, false, 1});
+  }
+}
+
+Client::Client(Cluster& cluster, uint64_t seed)
+    : port(new Port),
+      client(std::make_unique<AsyncClient>(std::make_unique<Engine>(
+          std::unique_ptr<Port>(port),
+          make_inline_runner(std::make_unique<PlainDirectory>(cluster)),
+          EngineSettings{.geometry = Geometry(cluster.region_bytes), .seed = seed}))) {}
+
+bool Client::take_turn() {
+  admit();
+  const bool busy = client->poll();
+  port->nap = 0;
+  if (!busy) client->wait(std::chrono::milliseconds(1));
+  return busy;
+}
+
+}  // namespace farlist::meter

@@ -1,0 +1,99 @@
+# What is open
+
+What is wrong, missed or not known, as of the latest commit. [docs/performance.md](../docs/performance.md) has the figures, and
+[docs/promises.md](../docs/promises.md) the limits that users must know.
+
+## Where data can be lost
+
+No single failure is known to lose data or to give a wrong answer. These take two.
+
+- **Two superseded machines that both live on** can serve a home that was declared lost, to a client that has not heard of their
+  successors. What it acknowledges there is lost. If that home held the era, the client also retires blocks with an old era, which can
+  damage other lists (rule E7). Both were reproduced in the simulator. We know no small mend: nobody who has heard the news can reach those
+  processes, so they would have to stop by a lease, and a cluster would then not trade on without etcd. [deploy.md](../docs/deploy.md#when-two-machines-are-gone-at-once) says how to avoid it.
+- **With two machines,** a copy that was dropped after a missed roll call does not count when its machine wakes.
+- **`retire` cannot tell a dead machine from one that is paused or cut off from everything.**
+
+One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
+is not explained. None of them ran on the latest commits.
+
+## Where progress can stall
+
+- Random schedules still find a stall now and then: four in one batch of 900,000, four in smaller batches, and one in the last 720,000. All are mended, but CI runs 550,000 from fresh seeds,
+  so it may find another. Most needed clients that are cut off for good and have clocks up to four times too fast.
+- From reading, two such cases remain. Three of those janitors could together keep the duty from a healthy one. And a repairer that
+  always gets as far as copying, and then fails, restarts the others' wait.
+- **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
+  machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
+  A silent member is waited for a whole second before the next is asked.
+- A search gets past a long stretch by [waymarks](deadlines.md#searches-that-began-again-for-ever), and most of those are hints. In a cluster without a single page for the list's index,
+  unmarked entries that take more than a deadline to pass still stop every search, the sweep's too. A walk leaves waymarks only while it looks for its first entry,
+  so a long run of marked entries further on stops it until the sweep has unlinked them.
+- If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)).
+- A gateway that is cut off from one machine gets `unavailable` for up to 32 s on the homes that it has already failed over (R9).
+- A link's CAS is waited for beyond the deadline while its node keeps answering a long queue ([deadlines](deadlines.md)). Even a lookup or a walk sends one, if it leaves a waymark among marked nodes.
+- If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
+  and inserts say `unavailable` meanwhile.
+- A client with a fast clock and no directory can keep the duty from a healthy client, until that runs short of slots.
+- Storing the blank word in a home that is filling waits, and may end in an error.
+
+## Speed
+
+- **Harlow's size is not shown.** Nothing has run on 200 machines since 3f60caa, which had 1.4% errors and a p99 of 2 s there. On 32 the p99 is 240 to 350 ms, where the
+  prototypes had 126 on other machines of that kind.
+- **On 32 machines the walks sometimes stall.** In 4 of 13 runs at their share they did 0.07M to 0.52M entries/s and not 1.6M, at 13 to 80 entries a round trip where that was noted, and
+  for the whole run. The checkers kept making round trips, so it is probably not their backoff. We suspect one list whose index was left damaged by the filling, so that each batch finds only a
+  few leaves. Three runs with a log of slow batches did not stall. The same seed does not repeat it. Whether earlier walkers did this is not known.
+- During one more such run three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
+- **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
+  [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
+  in one pair of runs at 35%, and cost rate in overload. That trade was not settled. Nor was giving the nodes 8 cores and not 10, which gave 3 ms at 35% and 1 s at 50%.
+- Flat out is 1.11 times 3f60caa, where two earlier commits had 1.17 and 1.25. Whether that is the admission's cost or the machine is not known.
+- **Overload costs more than 15% of the rate in three cases** ([admission](admission.md)). 400 simulated gateways whose nodes are the limit deliver 0.7 to 0.8 of their best rate. Crowded gateways with
+  thousands of calls open on one busy list deliver two thirds, and beside busy loops a quarter. And the loose window that TCP has is not covered by the story, in which it delivers 0.5 to 0.8 and recovers slowly.
+  `FourHundredGatewaysAndBusyNodes` therefore demands only 0.65. No story runs the loose window, and only unit tests check the window of a crowded core.
+  The window has grown several rules for telling a queue from a slow link, and is the first thing to simplify.
+- Without a janitor and in a lasting shortage of slots, a client that is cut off might keep the duty. That is from reading.
+- On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over ([wrong suspicions](wrong-suspicions.md)).
+  On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
+- If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip
+  from 2 to 130 ms, and five walks failed. If slots only await reuse, it can take more than 2 s to work off an overload's backlog
+  ([slots](slots.md#a-shortage-must-cost-nothing)). So the story `FourHundredGatewaysAndLittleMemory` fails, and is disabled.
+- Slots that come free go to whoever is quickest. While near clients use them all up, every insert of a distant one is `unavailable`, and never `full`.
+- A link that becomes many times slower can have calls refused for some seconds, until the client's window has learnt it. A client with fewer
+  than 32 calls begun may not learn it at all if the link has much jitter ([admission](admission.md#a-link-that-becomes-slower)).
+- One of six runs of `storm` had a wait of 1.7 s, which is not explained.
+- 120 walkers get about half as much from a core as 8 do, and a walker may give way too much to other work on its core. The 26 GB that starved checkers once seemed to take
+  were not seen again, and are not explained ([walks](walks.md#walkers-that-starve-each-other)).
+- These aims are missed: all of `harlow.toml`; a p99 of 5 ms at half of it; flat out at 1.5 times 3f60caa, TCP at 2 (1.4), walks at 1.2 (1.07) and `storm` at 1.3 (1.05); the whole flat-out rate
+  in overload; `slow` at 10 round trips (11); `stalls` at 2 ms (2.8); and a freeze of large nodes at 10 ms (16).
+- The two long waits that the prototypes' study of [an update's cost](update-cost.md) saw are not explained.
+- The longest inserts pass fans one by one while their hints are on the way ([carried-fans](carried-fans.md)). A coarse clock still costs
+  21 round trips an insert.
+- The story `SkewedClocks` took 9.6 round trips and not 4.0 when a message was full at 7,000 bytes and not 8,000. We do not know why. It also fails its limits with seeds 27 and 101, of the first 200.
+- Three inserts that meet by chance on a quiet list cost up to 7 fans. [The mend](carried-fans.md#a-quiet-list-that-was-never-rid-of-fans) that ends it there
+  came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
+- `Small/HotSpot*OnePrice` and `KeyShapes*PriceOf1e8` each exceed their limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
+- A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
+- What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
+
+## Tests
+
+- Limits that were set or changed from measurements: `Harlow/HotSpot` allows its busiest list a mean of 7.5 round trips and a p99 of 40,
+  where the other lists have 6 and 30. It never met those. `Bulk.RenewalsShareTheirVisitsToTheDirectory` allows two visits for three homes, and not one for two.
+  Its directory is as quick as a node, and the story beside it, with a slow one, allows one for four. `Paver.QuietListGetsNoFan*` has two traders, and not
+  eight, since three that meet do carry a fan. The story beside it has eight, and bounds the fans. None of the three injects a fault.
+- The simulator's monitors see only changes to memory. So they do not assert H1 to H3, or the reader's half of S2, which say what a client may believe. Stories and
+  the check of answers cover those. E3, S1 and S2 are asserted at a link's CAS only while the homes that it concerns are sound.
+- The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
+  nor checked in 18 overloaded runs that counted leaks while their processes were being paused.
+- The floor reports `lost` if a list is only `unavailable` three times during its final reading.
+- CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers, and reach "two clients lifted one fan at once" about once, so any change of timing may fail that test.
+- With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
+- The check from outside has no appending trader, so its traders lay few fans.
+
+## Left alone
+
+- `dump --partial` saves nothing of a list that needs a lost home.
+- Root is only warned of another user's secret file.
+- A library client whose entry relay is a retired node dials it about 20 times a second.

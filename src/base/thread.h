@@ -1,0 +1,47 @@
+// Starting threads. A host may refuse one at any time, as when its user is at the limit of
+// processes. That is an error like any other, and no reason to end the process.
+#pragma once
+
+#include <csignal>
+#include <future>
+#include <memory>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "base/answer.h"
+
+namespace farlist {
+
+// The thread leaves every signal to the application's own threads, but for those of its own faults.
+// `Thread` may also be std::jthread.
+template <typename Thread = std::thread, typename Body>
+Answer<Thread> start_thread(Body body) {
+  sigset_t blocked;
+  sigset_t before;
+  sigfillset(&blocked);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
+  pthread_sigmask(SIG_SETMASK, &blocked, &before);
+  Answer<Thread> thread;
+  try {
+    thread = Thread(std::move(body));
+  } catch (const std::system_error& error) {
+    thread = failure("cannot start a thread (see ulimit -u): {}", error.code().message());
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+// Runs `job`, which returns an Answer, on a thread of its own. Unlike that of std::async, the
+// future does not wait for the job when it is destroyed, so the job must own all that it uses.
+template <typename Job>
+auto answer_soon(Job job) {
+  const auto promise = std::make_shared<std::promise<decltype(job())>>();
+  auto future = promise->get_future();
+  Answer<std::thread> thread =
+      start_thread([promise, job = std::move(job)] { promise->set_value(job()); });
+  thread ? thread->detach() : promise->set_value(tl::unexpected(thread.error()));
+  return future;
+}
+
+}  // namespace farlist

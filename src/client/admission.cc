@@ -1,0 +1,100 @@
+#include "client/admission.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+// The tasks that one turn resumes or begins. Their frames should fit into the processor's cache.
+constexpr size_t kStepsOfATurn = 64;
+// So many calls begin in a turn however full it is, so that background work cannot starve them.
+constexpr size_t kLeastInATurn = 4;
+constexpr Nanos kRoundTripsOfACall = 4;
+constexpr size_t kMostAwaitingReuse = 8;  // Inserts.
+
+size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
+
+}  // namespace
+
+void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
+  queue_.push({waiter, &ticket.refused, scheduler_.active_time(), ticket.key}, ticket.is_insert);
+  awaits_turn_ = true;
+}
+
+void Admission::take_turn() {
+  const Nanos now = scheduler_.active_time();
+  const size_t on_processor =
+      std::max(excess(kStepsOfATurn, scheduler_.woken().size()), kLeastInATurn);
+  const size_t on_network = room_on_network(now, on_processor);
+  room_ = std::min(on_processor, on_network);
+  awaits_turn_ = false;
+  judge_overload(now);
+  if (queue_.empty()) return;
+
+  const Nanos longest_wait = memory_.deadline() - memory_.deadline() / 4;  // I1
+  while (const std::optional<CallQueue::Call> late = queue_.take_older_than(now - longest_wait)) {
+    count_wait(*late, now);
+    ++scheduler_.stats().calls_refused;
+    *late->refused = true;
+    scheduler_.wake(late->waiter);
+  }
+  const size_t inserts_held = excess(queue_.inserts(), room_for_inserts());
+  const Nanos stale_before = overloaded_ ? now - stale_after_ : INT64_MIN;
+  while (has_room() && (queue_.has_others() || queue_.inserts() > inserts_held)) {
+    const CallQueue::Call next = queue_.take_next(stale_before, queue_.inserts() > inserts_held);
+    count_wait(next, now);
+    begin(next.waiter);
+  }
+  awaits_turn_ = on_processor < on_network && room_ == 0 && begun_ < most_begun_;
+}
+
+// A queue that is stale and does not grow is that of a large batch, or of callers who each await
+// one call. Serving their newest calls first would starve the others for no gain.
+void Admission::judge_overload(Nanos now) {
+  if (!queue_.has_older_than(now - stale_after_)) {
+    overloaded_ = false;
+    size_when_fresh_ = queue_.size();
+  } else if (queue_.size() > size_when_fresh_ + size_when_fresh_ / 4 + kLeastInATurn) {
+    overloaded_ = true;
+  }
+}
+
+size_t Admission::room_for_inserts() const {
+  return slots_.awaits_reuse() ? excess(kMostAwaitingReuse, slots_.waiting_calls()) : SIZE_MAX;
+}
+
+size_t Admission::room_on_network(Nanos now, size_t wanted) {
+  const Nanos round_trip = memory_.rtt().round_trip();
+  window_used_ = std::max(window_used_, begun_);
+  waited_for_core_ |= scheduler_.cold();
+  if (now - adjusted_at_ >= kRoundTripsOfACall * round_trip && memory_.rtt().is_measured()) {
+    const uint64_t all_expired = scheduler_.stats().expired;
+    const size_t expired = all_expired - std::exchange(expired_before_, all_expired);
+    const size_t used = std::exchange(window_used_, 0);
+    if (waited_for_core_) window_.adjust_on_crowded_core(round_trip, used, expired);
+    if (!waited_for_core_) window_.adjust(round_trip, used);
+    waited_for_core_ = false;
+    if (slots_.awaits_reuse()) window_.keep_near(used);
+    adjusted_at_ = now;
+  }
+  // A call that is held up frees its place and earns one more, in case the next are held up too.
+  size_t allowed = window_.size() + 2 * memory_.awaiting_repair();
+  if (slots_.awaits_reuse()) allowed += slots_.waiting_calls();
+  if (!queue_.empty() && allowed < begun_ + wanted) {
+    allowed += 2 * memory_.batcher().awaiting_the_silent();
+  }
+  return excess(allowed, begun_);
+}
+
+void Admission::count_wait(const CallQueue::Call& call, Nanos now) {
+  ++scheduler_.stats().calls_queued;
+  scheduler_.stats().queued_ns += now - call.since;
+}
+
+Nanos Admission::idle_for() const {
+  if (queue_.empty()) return INT64_MAX;
+  // Not zero, so that a client which is always behind still yields a crowded core when it should.
+  return awaits_turn_ ? 1 : std::min(stale_after_ / 2, memory_.rtt().round_trip());
+}
+
+}  // namespace farlist

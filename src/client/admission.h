@@ -1,0 +1,107 @@
+// Decides when each of a client's calls begins. journal/admission.md has the measurements.
+//
+// A call that has begun holds some kilobytes of frames, races with others for links, and lengthens
+// the queues at the nodes. So the more have begun, the more each costs, and a client that began all
+// that it is given would do less the more it is asked. A call therefore *waits* while either of two
+// things is busy with the calls that have begun:
+//
+// - The processor. Each turn resumes the tasks whose replies have come, background work included,
+//   and new calls get what is left of a fixed number of steps. On a slow network most turns are
+//   nearly empty, so many calls begin. That number settles at the rate times the time of a call,
+//   without either being measured.
+// - The network. call_window.h says how many calls it has room for. Those that wait for a silent
+//   node, or for slots to be reused, do not count.
+//
+// While slots await reuse only a few inserts begin to wait for them, so the others cost nothing and
+// leave room for cancels.
+//
+// call_queue.h says which call is next. A call is *stale* once it has waited for an eighth of its
+// deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
+// has none. Only then does it serve the newest calls first.
+//
+// I1: A call that has less than a quarter of its deadline left fails, and has sent nothing.
+#pragma once
+
+#include "client/call_queue.h"
+#include "client/call_window.h"
+#include "slots/allocator.h"
+
+namespace farlist {
+
+class Admission {
+ public:
+  // Each call has one, from when it is made until it ends.
+  struct Ticket {
+    uint64_t key = 0;  // As in CallQueue::Call.
+    bool is_insert = false;
+    bool refused = false;
+  };
+
+  Admission(Memory& memory, const Allocator& slots, bool between_machines)
+      : memory_(memory),
+        slots_(slots),
+        scheduler_(memory.scheduler()),
+        stale_after_(memory.deadline() / 8),
+        window_(memory.deadline(), between_machines) {}
+
+  void limit_begun_calls(size_t most) { most_begun_ = most; }
+
+  struct [[nodiscard]] Enter : std::suspend_always {
+    Admission& admission;
+    Ticket& ticket;
+
+    // Even a call that need not wait lets others run first. Those that begin together then share
+    // the wait for their prefetches.
+    void await_suspend(TaskFrame waiter) const {
+      const bool waits = !admission.has_room() || !admission.queue_.empty() ||
+                         (ticket.is_insert && admission.slots_.awaits_reuse());
+      if (waits) return admission.enqueue(waiter, ticket);
+      admission.begin(waiter);
+    }
+    bool await_resume() const { return !ticket.refused; }
+  };
+  // Gives whether the call may begin. Either way it must `leave` as it ends.
+  Enter enter(Ticket& ticket) { return {{}, *this, ticket}; }
+  void leave(const Ticket& ticket) {
+    if (ticket.refused) return;
+    --begun_;
+    awaits_turn_ = true;
+  }
+
+  // Wakes the calls that begin or fail in this turn, whose replies must have been taken in.
+  void take_turn();
+  // How long until `take_turn` may have something to do, unless a reply comes.
+  Nanos idle_for() const;
+
+ private:
+  void begin(TaskFrame waiter) {
+    --room_;
+    ++begun_;
+    scheduler_.wake(waiter);
+  }
+  void enqueue(TaskFrame waiter, Ticket& ticket);
+  bool has_room() const { return room_ != 0 && begun_ < most_begun_; }
+  size_t room_for_inserts() const;
+  size_t room_on_network(Nanos now, size_t wanted);
+  void judge_overload(Nanos now);
+  void count_wait(const CallQueue::Call& call, Nanos now);
+
+  Memory& memory_;
+  const Allocator& slots_;
+  Scheduler& scheduler_;
+  const Nanos stale_after_;
+  CallWindow window_;
+  size_t most_begun_ = SIZE_MAX;
+  size_t room_ = 0;  // How many may begin before the next turn.
+  size_t begun_ = 0;
+  size_t window_used_ = 0;  // The most, since it was adjusted.
+  Nanos adjusted_at_ = 0;
+  uint64_t expired_before_ = 0;   // Stats::expired at that time.
+  bool waited_for_core_ = false;  // Since then.
+  bool awaits_turn_ = false;      // Whether a waiting call may find room in the next turn.
+  CallQueue queue_;
+  size_t size_when_fresh_ = 0;  // Of the queue, when it last had no stale call.
+  bool overloaded_ = false;
+};
+
+}  // namespace farlist

@@ -1,0 +1,113 @@
+#include "cluster/retirement.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cluster/observer.h"
+#include "directory/location.h"
+
+namespace farlist {
+namespace {
+
+// More than it takes to drop a copy, since a mistake here may cost both.
+constexpr uint32_t kCalls = 2 * RollCall::kCallsUntilAbsent;
+
+// Calls that the node missed earlier do not count, since it may have woken just now.
+Answer<void> require_absence(ClusterDirectory& directory, NodeInfo seen) {
+  for (uint32_t call = 0; call < kCalls; ++call) {
+    FARLIST_TRY(directory.call(seen));
+    std::this_thread::sleep_for(std::chrono::nanoseconds(RollCall::kCallPeriod));
+    const Answer<NodeInfo> now = directory.node(seen.id);
+    FARLIST_TRY(now);
+    if (now->incarnation != seen.incarnation) {
+      return failure("node {} has just been started again; nothing changed", seen.id);
+    }
+    if (now->ended) return {};
+    if (now->missed_calls <= seen.missed_calls) {  // Only the node lowers the count.
+      return failure(
+          "node {} is running: it answers a roll call through the directory, although this host "
+          "cannot reach it at {}. Nothing changed; mend the network",
+          seen.id, seen.endpoint);
+    }
+    seen = *now;
+  }
+  return {};
+}
+
+// The partner of one of the node's copies, in a home that could fail over at once.
+// Janitors fail it over as soon as they miss the node. So if they go on raising its minimum era
+// under one fence key, they reach the node, even if that is cut off from the directory.
+struct Partner {
+  Copy copy;
+  Era min_era;
+};
+
+std::vector<Partner> find_partners(Observer& observer, NodeId node) {
+  std::vector<Partner> partners;
+  for (size_t home = 0; home < observer.homes().count(); ++home) {
+    const Route record = observer.homes().record(home);
+    if (record.at.primary.node != node && record.at.mirror.node != node) continue;
+    if (!observer.answers(record.at.standby.node)) continue;
+    if (observer.protection(home) == Protection::kUnproven) continue;
+    const Copy copy = record.at.primary.node == node ? record.mirror() : record.primary();
+    if (const std::optional<Era> era = observer.min_era(copy)) {
+      partners.push_back({copy, *era});
+    }
+  }
+  return partners;
+}
+
+// Whether some home waits for memory that may be on the node.
+bool is_awaited(const Observer& observer, NodeId node) {
+  for (size_t home = 0; home < observer.homes().count(); ++home) {
+    const Placement at = observer.homes().record(home).at;
+    if (at.primary.node != node && at.mirror.node != node && at.standby.node != node) continue;
+    const Copies copies = observer.copies(home);
+    if (!copies.primary && !copies.mirror) return true;
+    if (observer.protection(home) == Protection::kUnproven) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// The record is read first, so that a process that starts meanwhile is not the one retired.
+Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id) {
+  const auto directory = open_directory(cluster);
+  FARLIST_TRY(directory);
+  const Answer<std::optional<Registration>> found = (*directory)->registration(id);
+  FARLIST_TRY(found);
+  if (!*found) return failure("there is no node {}", id);
+  const auto& [node, process] = **found;
+  Answer<Observer> observer = Observer::connect(cluster, secret_file);
+  FARLIST_TRY(observer);
+  if (node.ended) return {};
+
+  const auto require_silence = [&]() -> Answer<void> {
+    FARLIST_TRY(observer->refresh());
+    if (observer->answers(id)) {
+      return failure("node {} is running. To remove it, drain it and then stop it", id);
+    }
+    if (process.state() == ProcessIdentity::State::kStopped && is_awaited(*observer, id)) {
+      return failure("node {} is only paused, and homes need its memory. `kill -CONT {}` wakes it",
+                     id, process.pid);
+    }
+    return {};
+  };
+  FARLIST_TRY(require_silence());
+  const std::vector<Partner> partners = find_partners(*observer, id);
+  FARLIST_TRY(require_absence(**directory, node));
+  FARLIST_TRY(require_silence());
+  const auto is_still_served = [&](const Partner& partner) {
+    return observer->min_era(partner.copy).value_or(0) > partner.min_era + kLag;
+  };
+  if (std::ranges::any_of(partners, is_still_served)) {
+    return failure(
+        "node {} is running: the janitors still use its copies, although it reaches neither this "
+        "host nor the directory. Nothing changed; mend the network",
+        id);
+  }
+  return (*directory)->declare_ended(node);
+}
+
+}  // namespace farlist

@@ -1,0 +1,17 @@
+// Retiring a node records that its memory is gone for good. That cannot be undone: a node that
+// reads it exits, and a home whose two copies are retired is lost. The operator may be wrong, since
+// a node looks just as dead from a host that is cut off from it. So every sign of life is a reason
+// to refuse.
+#pragma once
+
+#include <string>
+
+#include "base/answer.h"
+#include "directory/directory.h"
+
+namespace farlist {
+
+// Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
+Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id);
+
+}  // namespace farlist

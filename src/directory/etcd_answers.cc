@@ -1,0 +1,137 @@
+#include "directory/etcd_answers.h"
+
+#include <algorithm>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <nlohmann/json.hpp>
+
+#include "base/decimal.h"
+#include "directory/directory.h"
+
+namespace farlist::etcd {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMostDepth = 16;              // A transaction's answer has nine levels.
+constexpr size_t kMostValues = 8 * kMaxHomes;  // A listing has up to seven for each record.
+constexpr size_t kLongestComplaint = 200;
+
+tl::unexpected<std::string> garbled() { return failure("its answer is not in etcd's format"); }
+
+// Whether parsing `text` would make few values, and shallow ones. A value can cost forty times its
+// text, and the library has no limits of its own.
+bool is_modest(std::string_view text) {
+  size_t depth = 0;
+  size_t values = 0;
+  bool quoted = false;
+  for (size_t i = 0; i < text.size() && depth <= kMostDepth && values <= kMostValues; ++i) {
+    const char letter = text[i];
+    if (letter == '"') {
+      quoted = !quoted;
+    } else if (quoted) {
+      if (letter == '\\') ++i;
+    } else if (letter == '[' || letter == '{') {
+      ++depth;
+      ++values;
+    } else if (letter == ']' || letter == '}') {
+      --depth;
+    } else if (letter == ',') {
+      ++values;
+    }
+  }
+  return depth <= kMostDepth && values <= kMostValues;
+}
+
+// Null if `object` is no object, or has no such member. Unlike the library's own ways to a member,
+// this and the next never throw.
+const json& member(const json& object, const char* name) {
+  static const json* const null = new json();  // Never destroyed, since threads may outlive main.
+  const auto found = object.find(name);
+  return found != object.end() ? *found : *null;
+}
+
+// The gateway sends bytes in base 64 and numbers as strings, and leaves out what is empty or zero.
+std::optional<std::string> text_of(const json& object, const char* name) {
+  const json& value = member(object, name);
+  if (value.is_null()) return "";
+  return value.is_string() ? std::optional(value.get<std::string>()) : std::nullopt;
+}
+
+bool decode_bytes(const json& object, const char* name, std::string& bytes) {
+  const std::optional<std::string> text = text_of(object, name);
+  return text && absl::Base64Unescape(*text, &bytes);
+}
+
+Answer<json> parse(const HttpAnswer& answer) {
+  if (!is_modest(answer.body)) return garbled();
+  json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
+  if (answer.status != 200) {
+    std::string complaint = text_of(reply, "error").value_or("");
+    if (complaint.empty()) complaint = text_of(reply, "message").value_or("");
+    if (complaint.empty())
+      return failure("HTTP status {}, and not in etcd's format", answer.status);
+    complaint.resize(std::min(complaint.size(), kLongestComplaint));
+    std::ranges::replace_if(complaint, std::not_fn(absl::ascii_isprint), '?');  // It is logged.
+    return tl::unexpected(complaint);
+  }
+  // Otherwise some other service's `{}` would say that every key is absent.
+  if (text_of(member(reply, "header"), "cluster_id").value_or("").empty()) return garbled();
+  return reply;
+}
+
+Answer<std::vector<Record>> records_of(const json& range, const Keys& asked) {
+  const json& pairs = member(range, "kvs");
+  if (!range.is_object() || !(pairs.is_array() || pairs.is_null())) return garbled();
+  const std::string wanted = asked.root + asked.key;
+  std::vector<Record> records;
+  for (const json& pair : pairs) {
+    Record& record = records.emplace_back();
+    if (!decode_bytes(pair, "key", record.key) || !decode_bytes(pair, "value", record.value) ||
+        !parse_decimal(text_of(pair, "version").value_or(""), record.version) ||
+        record.version == 0 ||
+        !(asked.is_prefix ? record.key.starts_with(wanted) : record.key == wanted)) {
+      return garbled();
+    }
+    record.key.erase(0, asked.root.size());
+  }
+  std::ranges::sort(records, {}, &Record::key);
+  if (std::ranges::adjacent_find(records, {}, &Record::key) != records.end()) return garbled();
+  return records;
+}
+
+}  // namespace
+
+Answer<std::string> decode_login(const HttpAnswer& answer) {
+  const Answer<json> reply = parse(answer);
+  FARLIST_TRY(reply);
+  std::string token = text_of(*reply, "token").value_or("");
+  if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph)) return garbled();
+  return token;
+}
+
+Answer<std::vector<Record>> decode_range(const HttpAnswer& answer, const Keys& asked) {
+  const Answer<json> reply = parse(answer);
+  FARLIST_TRY(reply);
+  return records_of(*reply, asked);
+}
+
+Answer<std::vector<Record>> decode_transaction(const HttpAnswer& answer, const std::string& root,
+                                               std::span<const std::string> keys) {
+  const Answer<json> reply = parse(answer);
+  FARLIST_TRY(reply);
+  const json& steps = member(*reply, "responses");
+  if (!steps.is_array() || steps.size() != keys.size()) return garbled();
+  std::vector<Record> records;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const json& inner = member(member(steps[i], "response_txn"), "responses");
+    const json& read = inner.is_array() && !inner.empty() ? inner.back() : steps[i];
+    Answer<std::vector<Record>> found = records_of(member(read, "response_range"), {root, keys[i]});
+    FARLIST_TRY(found);
+    records.push_back(found->empty() ? Record{.key = keys[i]} : std::move(found->front()));
+  }
+  return records;
+}
+
+}  // namespace farlist::etcd

@@ -1,0 +1,209 @@
+#include "directory/http_connection.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/host_port.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kConnectTimeout = 500 * kMillisecond;
+constexpr size_t kPieceBytes = size_t{16} << 10;
+
+// Fails after the deadline even if the socket is ready, which a server could keep it for ever.
+Answer<void> await(const Descriptor& socket, short events, Nanos deadline) {
+  for (Nanos left = 0; (left = deadline - monotonic_now()) > 0;) {
+    pollfd watched{.fd = socket.get(), .events = events};
+    if (poll(&watched, 1, static_cast<int>(left / kMillisecond) + 1) > 0) return {};
+  }
+  return failure("it does not answer in time");
+}
+
+Answer<Descriptor> connect_to(const addrinfo& address) {
+  Descriptor stream(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!stream) return system_failure("cannot open a socket");
+  const int on = 1;
+  setsockopt(stream.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (connect(stream.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
+    return system_failure("cannot connect");
+  }
+  FARLIST_TRY(await(stream, POLLOUT, monotonic_now() + kConnectTimeout));
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(stream.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) return failure("cannot connect: {}", std::generic_category().message(error));
+  return stream;
+}
+
+// Tries each address of the name in turn.
+Answer<Descriptor> connect_to(const HostPort& server) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const std::string port = std::to_string(server.port);
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(server.host.c_str(), port.c_str(), &hints, &found)) {
+    return failure("cannot resolve its name: {}", gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+  for (const addrinfo* address = found;; address = address->ai_next) {
+    Answer<Descriptor> socket = connect_to(*address);
+    if (socket || address->ai_next == nullptr) return socket;
+  }
+}
+
+// Empties OpenSSL's queue of errors, where they would mislead the application's own calls.
+tl::unexpected<std::string> tls_failure(std::string_view what) {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return failure("{}: {}", what, reason != nullptr ? reason : "no reason is given");
+}
+
+// OpenSSL frees its globals at exit, perhaps before an application's static client is destroyed.
+bool openssl_is_running() { return OPENSSL_init_crypto(0, nullptr) == 1; }
+
+}  // namespace
+
+void HttpConnection::FreeSsl::operator()(SSL* ssl) const {
+  if (openssl_is_running()) SSL_free(ssl);
+}
+
+Answer<HttpConnection> HttpConnection::open(const std::string& server, const TlsFiles& tls,
+                                            Nanos timeout) {
+  const std::optional<HostPort> address = HostPort::parse(server);
+  if (!address) return failure("it is not HOST:PORT");
+  Answer<Descriptor> socket = connect_to(*address);
+  FARLIST_TRY(socket);
+  HttpConnection connection;
+  connection.server_ = server;
+  connection.socket_ = std::move(*socket);
+  connection.deadline_ = monotonic_now() + timeout;
+  if (!tls.ca.empty()) FARLIST_TRY(connection.start_tls(address->host, tls));
+  return connection;
+}
+
+Answer<HttpAnswer> HttpConnection::post(std::string_view path, std::string_view authorization,
+                                        std::string_view body, size_t most_answer_bytes,
+                                        Nanos timeout) {
+  deadline_ = monotonic_now() + timeout;
+  FARLIST_TRY(write(
+      fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\n{}Content-Type: application/json\r\n"
+                  "Content-Length: {}\r\n\r\n{}",
+                  path, server_,
+                  authorization.empty() ? "" : fmt::format("Authorization: {}\r\n", authorization),
+                  body.size(), body)));
+  for (HttpReader reader(most_answer_bytes);;) {
+    const Answer<bool> complete =
+        read().and_then([&](const std::string& piece) { return reader.feed(piece); });
+    FARLIST_TRY(complete);
+    if (!*complete) continue;
+    HttpAnswer answer = reader.take();
+    keep_alive_ = answer.keep_alive;
+    return answer;
+  }
+}
+
+// Between requests, all that a sound server sends is the end of the connection.
+bool HttpConnection::reusable() const {
+  pollfd watched{.fd = socket_.get(), .events = POLLIN};
+  return keep_alive_ && poll(&watched, 1, 0) == 0;
+}
+
+// OpenSSL works on bytes in memory. Given the socket, it would read for as long as the server sent
+// messages that it ignores.
+template <typename Step>
+Answer<size_t> HttpConnection::drive_tls(const Step& step) {
+  if (!openssl_is_running()) return failure("the process is ending");
+  for (;;) {
+    ERR_clear_error();
+    const int count = step();
+    const int error = SSL_get_error(ssl_.get(), count);
+    if (error == SSL_ERROR_SSL || error == SSL_ERROR_SYSCALL) return tls_failure("TLS fails");
+    BIO* out = SSL_get_wbio(ssl_.get());
+    std::string to_send(BIO_ctrl_pending(out), '\0');
+    BIO_read(out, to_send.data(), static_cast<int>(to_send.size()));
+    FARLIST_TRY(send(to_send));
+    if (error != SSL_ERROR_WANT_READ) return std::max(count, 0);
+    const Answer<std::string> piece = receive();
+    FARLIST_TRY(piece);
+    if (piece->empty()) return failure("it closed the connection");
+    BIO_write(SSL_get_rbio(ssl_.get()), piece->data(), static_cast<int>(piece->size()));
+  }
+}
+
+Answer<void> HttpConnection::start_tls(const std::string& host, const TlsFiles& files) {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
+                                                                   SSL_CTX_free);
+  if (!settings || SSL_CTX_load_verify_file(settings.get(), files.ca.c_str()) != 1) {
+    return tls_failure("the authority's certificate is unusable");
+  }
+  if (!files.certificate.empty() && !files.key.empty() &&
+      (SSL_CTX_use_certificate_chain_file(settings.get(), files.certificate.c_str()) != 1 ||
+       SSL_CTX_use_PrivateKey_file(settings.get(), files.key.c_str(), SSL_FILETYPE_PEM) != 1)) {
+    return tls_failure("the client's certificate or key is unusable");
+  }
+  SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(settings.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
+  ssl_.reset(SSL_new(settings.get()));
+  SSL* const ssl = ssl_.get();
+  if (ssl == nullptr) return tls_failure("cannot start TLS");
+  SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  const bool is_address = X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1;
+  if (!is_address &&
+      (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1)) {
+    return tls_failure("cannot start TLS");
+  }
+  const Answer<size_t> connected = drive_tls([ssl] { return SSL_connect(ssl); });
+  FARLIST_TRY(connected);
+  if (*connected == 0) return failure("it closed the connection");
+  return {};
+}
+
+Answer<void> HttpConnection::write(std::string_view bytes) {
+  if (!ssl_) return send(bytes);
+  FARLIST_TRY(drive_tls(
+      [&] { return SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size())); }));
+  return {};
+}
+
+Answer<std::string> HttpConnection::read() {
+  if (!ssl_) return receive();
+  std::string piece(kPieceBytes, '\0');
+  const Answer<size_t> count =
+      drive_tls([&] { return SSL_read(ssl_.get(), piece.data(), kPieceBytes); });
+  FARLIST_TRY(count);
+  piece.resize(*count);
+  return piece;
+}
+
+Answer<void> HttpConnection::send(std::string_view bytes) const {
+  while (!bytes.empty()) {
+    FARLIST_TRY(await(socket_, POLLOUT, deadline_));
+    const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN) return system_failure("cannot write to it");
+    bytes.remove_prefix(std::max<ssize_t>(count, 0));
+  }
+  return {};
+}
+
+Answer<std::string> HttpConnection::receive() const {
+  for (std::string piece(kPieceBytes, '\0');;) {
+    FARLIST_TRY(await(socket_, POLLIN, deadline_));
+    const ssize_t count = recv(socket_.get(), piece.data(), piece.size(), 0);
+    if (count < 0 && errno == EAGAIN) continue;
+    if (count < 0) return system_failure("cannot read from it");
+    piece.resize(count);
+    return piece;
+  }
+}
+
+}  // namespace farlist

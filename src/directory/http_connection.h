@@ -1,0 +1,58 @@
+// A connection for HTTP/1.1, with or without TLS, to a server that may be anybody's. Whatever that
+// server sends, and however slowly, each call ends in its time. No call raises SIGPIPE.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include <openssl/types.h>
+
+#include "base/descriptor.h"
+#include "base/time.h"
+#include "directory/http_reader.h"
+
+namespace farlist {
+
+struct TlsFiles {
+  std::string ca;           // If given, TLS is used, and the server must be signed by it.
+  std::string certificate;  // With `key`, for servers that ask clients for one.
+  std::string key;
+};
+
+// A timeout is for the whole of a call. After an error the connection is of no further use.
+class HttpConnection {
+ public:
+  // `server` is HOST:PORT. `timeout` is for the handshake of TLS. Before that, each of the
+  // host's addresses has half a second, and its name as long as the system's resolver takes.
+  static Answer<HttpConnection> open(const std::string& server, const TlsFiles& tls, Nanos timeout);
+
+  // Posts JSON. `authorization` may be empty.
+  Answer<HttpAnswer> post(std::string_view path, std::string_view authorization,
+                          std::string_view body, size_t most_answer_bytes, Nanos timeout);
+  // False if the server has closed the connection, or has said that it will.
+  bool reusable() const;
+
+ private:
+  struct FreeSsl {
+    void operator()(SSL* ssl) const;
+  };
+
+  Answer<void> start_tls(const std::string& host, const TlsFiles& files);
+  template <typename Step>
+  Answer<size_t> drive_tls(const Step& step);
+  // These two pass through TLS, if it is used. An empty piece is the end of the connection.
+  Answer<void> write(std::string_view bytes);
+  Answer<std::string> read();
+  // These two do not.
+  Answer<void> send(std::string_view bytes) const;
+  Answer<std::string> receive() const;
+
+  std::string server_;
+  Descriptor socket_;
+  std::unique_ptr<SSL, FreeSsl> ssl_;
+  Nanos deadline_ = 0;  // Of the call that is under way.
+  bool keep_alive_ = true;
+};
+
+}  // namespace farlist

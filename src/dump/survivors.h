@@ -1,0 +1,16 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/answer.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+// Finds the lists of a cluster whose catalogue cannot be walked, by reading every slot of every
+// home that answers. A list's name is both in its head and in the catalogue, so either will do.
+Answer<std::map<std::string, List>> find_surviving_lists(const std::string& cluster,
+                                                         const std::string& secret_file);
+
+}  // namespace farlist

@@ -1,0 +1,56 @@
+// The word that holds the current era. slots/eras.h says what eras are for. The layout is here
+// because a repair that brings back an old copy of the word has to move it on.
+#pragma once
+
+#include <algorithm>
+
+#include "base/bits.h"
+#include "base/time.h"
+#include "mirror/geometry.h"
+
+namespace farlist {
+
+// High to low: | ticks 40 | period 8 | homes that are counted 15 | advanced by a stand-in 1 |
+//
+// Each of the first homes has such a word, and its own range of eras, above that of the home before
+// it. The word in force is the first that is neither lost nor used up. So the next one always takes
+// over ahead of every era that was ever handed out. A *stand-in* is a client that is no janitor.
+// The period is how long the era must last to suit the round trips of whoever advanced it, or zero.
+// It tells others how long to wait before they take over, and so bears on time alone.
+struct EraWord {
+  using Ticks = Field<24, 40>;
+  using Period = Field<16, 8>;
+  using HomeCount = Field<1, 15>;
+  using StandIn = Field<0, 1>;
+
+  // So many homes have a range. That makes 46 bits, which other words have room for.
+  static constexpr HomeId kHomes = 63;
+  // More eras than a copy can have missed: at 50 ms each, those of 155 days.
+  static constexpr uint64_t kLeap = uint64_t{1} << 28;
+  // So a period is announced as about a second at most.
+  static constexpr Nanos kPeriodUnit = 4 * kMillisecond;
+
+  HomeId home = 0;
+  uint64_t word = 0;
+
+  constexpr Era era() const { return Era{home} * (Ticks::kMax + 1) + Ticks::of(word) + kLag; }
+  constexpr bool used_up() const { return Ticks::of(word) == Ticks::kMax; }
+  // Zero if nobody has advanced this word yet, or since it leapt.
+  constexpr size_t homes() const { return HomeCount::of(word); }
+  constexpr Nanos period() const { return static_cast<Nanos>(Period::of(word)) * kPeriodUnit; }
+  constexpr bool by_stand_in() const { return StandIn::of(word) != 0; }
+
+  // Requires that it is not used up.
+  constexpr EraWord next(size_t homes, bool stand_in, Nanos period = 0) const {
+    const uint64_t units = std::min(Period::kMax, static_cast<uint64_t>(period / kPeriodUnit));
+    return {home, Ticks::put(Ticks::of(word) + 1) | Period::put(units) | HomeCount::put(homes) |
+                      StandIn::put(static_cast<uint64_t>(stand_in))};
+  }
+  // What becomes of a word that may be out of date, and that lies `behind` some era that was seen.
+  // Its count of homes may be out of date too, and is dropped (E7).
+  constexpr EraWord after_leap(Era behind = 0) const {
+    return {home, Ticks::put(std::min(Ticks::kMax, Ticks::of(word) + behind + kLeap))};
+  }
+};
+
+}  // namespace farlist

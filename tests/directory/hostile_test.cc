@@ -1,0 +1,277 @@
+// What becomes of answers that etcd would never give, and of records that farlist would never
+// write.
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <thread>
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include "backends.h"
+#include "base/check.h"
+#include "directory/embedded_store.h"
+#include "directory/etcd_answers.h"
+#include "directory/etcd_store.h"
+#include "directory/records.h"
+
+namespace farlist {
+namespace {
+
+using testing::HasSubstr;
+
+const etcd::Keys kAsked{.root = "/r/", .key = "k"};
+
+std::string repeated(std::string_view text, size_t times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+std::string with_header(std::string_view members) {
+  return fmt::format(R"({{"header": {{"cluster_id": "1"}}, {}}})", members);
+}
+
+std::string pair(const std::string& key, std::string_view version = R"("1")") {
+  return fmt::format(R"({{"key": "{}", "version": {}}})", absl::Base64Escape(key), version);
+}
+
+std::string range_of(std::string_view pairs) {
+  return with_header(fmt::format(R"("kvs": [{}])", pairs));
+}
+
+TEST(EtcdAnswers, AnAnswerOfAnotherShapeIsAnError) {
+  ASSERT_EQ(decode_range({200, range_of(pair("/r/k"))}, kAsked).value().at(0).key, "k");
+  for (const std::string& body : std::vector<std::string>{
+           "", "7", "[]", "{}", R"({"header": 1})", with_header(R"("kvs": 1)"), range_of("1"),
+           range_of(R"({"key": 1})"), range_of(pair("/r/k", "1")), range_of(pair("/r/k", R"("0")")),
+           range_of(pair("/")), range_of(pair("/r/kk")),
+           range_of(pair("/r/k") + "," + pair("/r/k")),
+           with_header(R"("deep": )" + repeated("[", 100) + repeated("]", 100)),
+           with_header(R"("wide": [)" + repeated("0,", 200'000) + "0]")}) {
+    EXPECT_FALSE(decode_range({200, body}, kAsked)) << body.substr(0, 100);
+  }
+  EXPECT_FALSE(etcd::decode_login({200, with_header(R"("token": 1)")}));
+  EXPECT_FALSE(etcd::decode_login({200, with_header(R"("token": "a\r\nb")")}));
+  EXPECT_THAT(decode_range({404, R"({"error": {"code": 404}})"}, kAsked).error(), HasSubstr("404"));
+  EXPECT_EQ(decode_range({400, R"({"error": "a\nb"})"}, kAsked).error(), "a?b");
+}
+
+TEST(EtcdAnswers, ATransactionMustAnswerEachKeyInItsPlace) {
+  const std::vector<std::string> keys{"j", "k"};
+  const auto decode = [&](std::string_view steps) {
+    const HttpAnswer answer{200, with_header(fmt::format(R"("responses": {})", steps))};
+    return etcd::decode_transaction(answer, "/r/", keys);
+  };
+  const auto read = [](std::string_view pairs) {
+    return fmt::format(R"({{"response_range": {{"kvs": [{}]}}}})", pairs);
+  };
+  const auto nested = [](std::string_view steps) {
+    return fmt::format(R"({{"response_txn": {{"responses": {}}}}})", steps);
+  };
+  const std::string absent = read("");
+  const std::string k = read(pair("/r/k"));
+  const auto sound = decode(fmt::format("[{},{}]", absent, nested("[{}," + k + "]"))).value();
+  EXPECT_EQ(sound.at(0).version, 0);
+  EXPECT_EQ(sound.at(1).version, 1);
+
+  for (const std::string& steps : std::vector<std::string>{
+           "1", "[]", R"({"a": 1, "b": 2})", "[" + absent + "]", fmt::format("[{},{}]", k, absent),
+           fmt::format("[{},{},{}]", absent, k, k)}) {
+    EXPECT_FALSE(decode(steps)) << steps;
+  }
+  for (const std::string& second : std::vector<std::string>{
+           "1", "{}", R"({"response_range": 1})", R"({"response_txn": 1})", nested("1"),
+           nested("[]"), nested("[1]"), nested("[" + k + ",{}]"),
+           nested("[" + nested("[" + k + "]") + "]"), read(pair("/r/k") + "," + pair("/r/k"))}) {
+    EXPECT_FALSE(decode(fmt::format("[{},{}]", absent, second))) << second;
+  }
+}
+
+TEST(EtcdAnswers, TheLongestListingIsWithinTheLimits) {
+  std::vector<std::string> pairs;
+  for (size_t home = 0; home < kMaxHomes; ++home) {
+    pairs.push_back(
+        pair(fmt::format("/r/k{}", home),
+             R"("1", "create_revision": "1", "mod_revision": "1", "value": "", "lease": "0")"));
+  }
+  const HttpAnswer answer{200, range_of(absl::StrJoin(pairs, ","))};
+  EXPECT_EQ(etcd::decode_range(answer, {"/r/", "k", true}).value().size(), kMaxHomes);
+}
+
+constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\n";
+const std::string kChunked = fmt::format("{}Transfer-Encoding: chunked\r\n\r\n", kOk);
+
+TEST(HttpReader, ABodyMayEndInAnyOfThreeWaysAndArriveInAnyPieces) {
+  for (const std::string& text :
+       {fmt::format("{}Content-Length: 3\r\n\r\nabc", kOk),
+        kChunked + "1\r\na\r\n2\r\nbc\r\n0\r\nTrailer: 1\r\n\r\n", fmt::format("{}\r\nabc", kOk)}) {
+    for (size_t piece = 1; piece <= text.size(); ++piece) {
+      HttpReader reader(100);
+      for (size_t at = 0; !reader.feed(text.substr(std::min(at, text.size()), piece)).value();) {
+        at += piece;
+      }
+      EXPECT_EQ(reader.take().body, "abc") << text;
+    }
+  }
+}
+
+TEST(HttpReader, NoPartOfAnAnswerIsEndless) {
+  constexpr size_t kMostBytes = 100'000;
+  const std::string ok(kOk);
+  for (const auto& [start, more] : std::vector<std::pair<std::string, std::string>>{
+           {"HTTP/1.1 200 ", "aaaa"},
+           {ok + "X", ": a\r\nX"},
+           {ok + "\r\n", "aaaa"},
+           {ok + "Content-Length: 99999999999999\r\n\r\n", "aaaa"},
+           {kChunked, "1\r\na\r\n"},
+           {kChunked + "1;", "aaaa"},
+           {kChunked + "0\r\n", "X: a\r\n"}}) {
+    HttpReader reader(kMostBytes);
+    const std::string piece = repeated(more, 100);
+    Answer<bool> complete = reader.feed(start);
+    for (size_t fed = 0; complete == false && fed <= kMostBytes; fed += piece.size()) {
+      complete = reader.feed(piece);
+    }
+    EXPECT_FALSE(complete.has_value()) << start;
+  }
+}
+
+// A server that sends each caller `start`, and then `more` until the caller hangs up.
+class Stranger {
+ public:
+  explicit Stranger(std::string start, std::string more = "", Nanos pause = 0) {
+    sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    auto* const any = reinterpret_cast<sockaddr*>(&address);
+    FARLIST_CHECK(bind(listener_.get(), any, size) == 0 && listen(listener_.get(), 8) == 0 &&
+                  getsockname(listener_.get(), any, &size) == 0);
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+    thread_ = std::jthread([=, this] {
+      while (const Descriptor caller{accept(listener_.get(), nullptr, nullptr)}) {
+        std::array<char, 4096> request{};
+        recv(caller.get(), request.data(), request.size(), 0);
+        send(caller.get(), start.data(), start.size(), MSG_NOSIGNAL);
+        while (send(caller.get(), more.data(), more.size(), MSG_NOSIGNAL) > 0) {
+          std::this_thread::sleep_for(std::chrono::nanoseconds(pause));
+        }
+      }
+    });
+  }
+  ~Stranger() { shutdown(listener_.get(), SHUT_RDWR); }
+
+  const std::string& address() const { return address_; }
+
+ private:
+  const Descriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  std::string address_;
+  std::jthread thread_;
+};
+
+TEST(HttpConnection, AnAnswerThatDripsIsGivenUp) {
+  const Stranger stranger(kChunked, "1\r\na\r\n", kMillisecond);
+  HttpConnection connection = HttpConnection::open(stranger.address(), {}, kSecond).value();
+  EXPECT_THAT(connection.post("/", "", "", 1 << 30, 30 * kMillisecond).error(),
+              HasSubstr("in time"));
+}
+
+TEST(EtcdStore, AMemberWhoseAnswerMakesNoSenseIsPassedOver) {
+  const Stranger member(fmt::format("{}\r\n{}", kOk, range_of(pair("/farlist/a/k"))));
+  const Stranger empty(fmt::format("{}\r\n{{}}", kOk));
+  const Stranger endless(fmt::format("{}\r\n", kOk), std::string(4096, '['));
+  const std::string url =
+      fmt::format("etcd://{},{},{}/a", empty.address(), endless.address(), member.address());
+  for (int i = 0; i < 20; ++i) {  // Each store begins with a random member.
+    EXPECT_EQ(open_etcd_store(url, {}).value()->get("k").value().version, 1);
+  }
+}
+
+// The record of `sound`, with one field changed.
+template <typename T>
+Record changed(std::string key, const T& sound, size_t field, const std::string& value) {
+  std::vector<std::string> fields = absl::StrSplit(records::encode(sound), '\t');
+  fields.at(field) = value;
+  return {std::move(key), absl::StrJoin(fields, "\t"), 1};
+}
+
+using Changes = std::vector<std::pair<size_t, std::string>>;
+
+const Placement kPlacement{1, {0, 1}, {2, 3}, 77, {4, 5}};
+const Registration kNode{{.machine = "m", .endpoint = "a:1", .regions = 8}, {"host", 1}};
+
+TEST(Records, APlacementBeyondTheLimitsIsDamaged) {
+  ASSERT_TRUE(records::decode_placement(changed("home/0", kPlacement, 0, "4094")));
+  for (const auto& [field, value] : Changes{{0, "60000"},
+                                            {0, "4095"},
+                                            {0, "2"},
+                                            {1, "4096"},
+                                            {2, "4096"},
+                                            {4, "16777216"},
+                                            {5, "60000"},
+                                            {5, "0"},
+                                            {6, "65535"}}) {
+    EXPECT_FALSE(records::decode_placement(changed("home/0", kPlacement, field, value))) << field;
+  }
+  for (const char* key : {"", "node/1", "home/", "home/01", "home/16384"}) {
+    EXPECT_FALSE(records::decode_home({key})) << key;
+  }
+}
+
+TEST(Records, ANodeBeyondTheLimitsIsDamaged) {
+  ASSERT_TRUE(records::decode_registration(changed("node/0", kNode, 3, "4096")));
+  for (const auto& [field, value] :
+       Changes{{0, "\xff"}, {1, std::string(2000, 'a')}, {3, "4097"}, {5, "\n 1 1"}}) {
+    EXPECT_FALSE(records::decode_registration(changed("node/0", kNode, field, value))) << field;
+  }
+  for (const char* key : {"", "node/01", "node/4095"}) {
+    EXPECT_FALSE(records::decode_registration({key, records::encode(kNode), 1})) << key;
+  }
+}
+
+TEST(Records, SettingsBeyondTheLimitsAreDamaged) {
+  const ClusterSettings sound{.region_bytes = 1 << 20, .wire_version = fabric::kWireVersion};
+  ASSERT_TRUE(records::decode_settings(changed("settings", sound, 10, "262144")));
+  for (const auto& [field, value] : Changes{{10, "0"},
+                                            {10, "64"},
+                                            {10, "262145"},
+                                            {10, "8388608"},
+                                            {11, "-1"},
+                                            {12, "../a"},
+                                            {14, "60000"}}) {
+    EXPECT_FALSE(records::decode_settings(changed("settings", sound, field, value))) << value;
+  }
+}
+
+TEST(Records, WhatCouldNotBeReadIsNotWritten) {
+  ClusterDirectory directory(open_embedded_store(make_embedded_store()).value());
+  Registration node = kNode;
+  node.node.endpoint = "h\xc3\xb4te:1";
+  EXPECT_FALSE(directory.add_node(node));
+  EXPECT_FALSE(directory.put_node(node));
+  EXPECT_FALSE(directory.advance(0, {1, {0, 1}, {0, 2}}));
+  EXPECT_TRUE(directory.nodes() && directory.placements());
+}
+
+TEST(Records, AGapAmongTheHomesIsAnError) {
+  ClusterDirectory directory(open_embedded_store(make_embedded_store()).value());
+  ASSERT_TRUE(directory.advance(kMaxHomes - 1, kPlacement));
+  EXPECT_THAT(directory.placements().error(), HasSubstr("home 0"));
+}
+
+TEST(Records, AStoreThatRefusesEveryPutIsGivenUp) {
+  struct Stubborn : Store {
+    Answer<Record> get(std::string_view key) override {
+      return Record{std::string(key), records::encode(kNode), 1};
+    }
+    Answer<std::vector<Record>> list(std::string_view) override { return {}; }
+    Answer<Record> put(std::string_view key, std::string_view, uint64_t) override {
+      return get(key);
+    }
+  };
+  EXPECT_FALSE(ClusterDirectory(std::make_unique<Stubborn>()).set_draining(0, true));
+}
+
+}  // namespace
+}  // namespace farlist

@@ -1,0 +1,89 @@
+// Rule E7: the era never goes back. If it did, the minimum eras would be ahead of it, and every
+// block would be free as soon as it was retired.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr int64_t kLast = 1000;
+
+Memory& memory(Caller& client) { return client.process().engine().memory(); }
+
+void set_ticks(Story& story, HomeId home, uint64_t ticks) {
+  story.forge({home, header::kEra},
+              EraWord::Ticks::put(ticks) | EraWord::HomeCount::put(story.world().homes()));
+}
+
+// An order is filled just before its owner cancels it by the remembered link. Meanwhile another
+// client inserts orders, one of which would get the same slot if that were free too soon.
+void expect_no_early_reuse(Story& story) {
+  Caller& owner = story.new_puppet();
+  Caller& other = story.new_puppet();
+  const Handle handle = story.run(owner, owner.insert(story.list(), at(20), 20)).value();
+  ASSERT_EQ(answer(story.run(other, other.cancel(handle))), "ok");
+  story.run(other, other.process().client().settle());
+  for (int64_t price = 21; price < 26; ++price) EXPECT_EQ(story.insert(other, price), "ok");
+  EXPECT_EQ(story.cancel(owner, 20), "absent");
+  EXPECT_EQ(story.walk(story.new_puppet()), (Prices{10, 21, 22, 23, 24, 25, kLast}));
+}
+
+TEST(EraWord, LongPeriodSpillsIntoNoOtherField) {
+  EXPECT_EQ(EraWord().next(7, false, 160 * kMillisecond).period(), 160 * kMillisecond);
+  const EraWord word = EraWord().next(7, false, 100 * kSecond);
+  EXPECT_EQ(word.period(), 1020 * kMillisecond);
+  EXPECT_EQ(word.era(), EraWord().era() + 1);
+  EXPECT_EQ(word.homes(), 7U);
+}
+
+TEST(EraWord, E7_EraGoesOnInTheNextHomeWhenItsTicksAreUsedUp) {
+  Story story({10, kLast});
+  set_ticks(story, 0, EraWord::Ticks::kMax - 10);
+  story.pass_eras(20);
+  EXPECT_EQ(memory(story.janitor()).homes().era(), EraWord{1}.era() + 10);
+  expect_no_early_reuse(story);
+}
+
+TEST(EraWord, E7_LastEraStopsReuseAndNothingElse) {
+  Story story({10, kLast});
+  for (HomeId home = 0; home < story.world().homes(); ++home) {
+    set_ticks(story, home, EraWord::Ticks::kMax);
+  }
+  EXPECT_FALSE(story.run(story.janitor(), story.janitor().process().engine().janitor().tick()));
+  expect_no_early_reuse(story);
+}
+
+TEST(EraWord, E7_WordThatHasGoneBackIsNoticedAndMovedOn) {
+  Story story({10, kLast});
+  story.pass_eras(20);
+  const Era before = memory(story.janitor()).homes().era();
+  set_ticks(story, 0, 1);
+  expect_no_early_reuse(story);
+  story.pass_eras(1);
+  EXPECT_GT(memory(story.janitor()).homes().era(), before);
+}
+
+// A client wrongly suspects the first home's primary. The two regions that then serve both die, and
+// an operator accepts the copy that was dropped.
+TEST(EraWord, E7_StaleCopyThatAnOperatorAcceptsDoesNotSetTheEraBack) {
+  Story story({}, {.machines = 9, .pages_per_home = 0, .regions = 36, .standbys = true});
+  World& world = story.world();
+  const Route record = world.record(0);
+  Caller& doubter = story.new_puppet();
+  ASSERT_TRUE(story.run(doubter, memory(doubter).failover().fail_over(record, record.mirror())));
+  story.pass_eras(2 * kLag);
+  const Era reached = memory(story.janitor()).homes().era();
+  for (const Site site : {record.at.mirror, record.at.standby}) {
+    story.kill(site);
+    world.set_state(story.machine(site), Node::kUp);
+  }
+
+  Caller& admin = story.new_puppet();
+  Repair& repair = memory(admin).repair();
+  ASSERT_TRUE(story.run(admin, repair.decide_unproven(0, Repair::Verdict::kKeepLastCopy)));
+  const EraWord word{0, world.words(record.at.primary)[header::kEra / kWordBytes]};
+  EXPECT_GT(word.era(), reached);
+  EXPECT_EQ(word.homes(), 0U);  // The stale copy may not know of them all.
+}
+
+}  // namespace
+}  // namespace farlist::sim

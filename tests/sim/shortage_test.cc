@@ -1,0 +1,154 @@
+// No slot is free, but memory is not full: the slots await reuse. overload_test.cc has a whole
+// floor in that state.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kShape{.machines = 3, .slots_per_home = 1000, .pages_per_home = 0};
+
+Task<> hoard(Engine& engine, size_t most, std::vector<Held>& slots) {
+  while (slots.size() < most) {
+    Operation operation = engine.memory().begin();
+    const Result<Held> slot = co_await engine.slots().take(operation);
+    if (!slot) break;
+    slots.push_back(*slot);
+  }
+}
+
+size_t all_slots(Story& story) { return story.world().homes() * kShape.slots_per_home; }
+
+void retire_all_free_slots(Story& story) {
+  Caller& puppet = story.new_puppet();
+  Engine& engine = puppet.process().engine();
+  std::vector<Held> slots;
+  story.run(puppet, hoard(engine, SIZE_MAX, slots));
+  for (const Held& slot : slots) engine.slots().retire(slot);
+  story.run(puppet, engine.settle());
+}
+
+TEST(Shortage, CrowdThatAwaitsReuseNeitherSearchesNorSweepsAllMemory) {
+  constexpr int kClients = 24;
+  Story story({}, kShape);
+  retire_all_free_slots(story);
+  std::vector<Caller*> clients;
+  std::vector<Story::Outcome<Result<Handle>>> inserts;
+  for (int i = 0; i < kClients; ++i)
+    clients.push_back(&story.new_client({.latency = kMillisecond}));
+  for (Caller* client : clients) {
+    inserts.push_back(story.start(*client, client->insert(story.list(), at(inserts.size()), 0)));
+  }
+  for (const auto& insert : inserts) EXPECT_EQ(answer(story.finish(insert)), "ok");
+
+  uint64_t bytes = 0;
+  for (const Caller* client : clients) bytes += stats(*client).bytes;
+  EXPECT_LT(bytes / kClients,
+            all_slots(story) * kWordBytes);  // A search reads three words of each.
+}
+
+TEST(Shortage, CancelDoesNotWaitBehindInsertsThatAwaitReuse) {
+  Story story({10}, kShape);
+  retire_all_free_slots(story);
+  Caller& client = story.new_puppet();  // So no era passes.
+  client.process().client().limit_begun_calls(16);
+  Timeline& timeline = story.world().timeline();
+  std::vector<Story::Outcome<Result<Handle>>> inserts;
+  for (int price = 100; price < 200; ++price) {
+    inserts.push_back(story.start(client, client.insert(story.list(), at(price), 0)));
+    if (price == 100) timeline.run_for(50 * kMillisecond);
+  }
+  timeline.run_for(50 * kMillisecond);
+
+  EXPECT_EQ(story.cancel(client, 10), "ok");
+  EXPECT_FALSE(inserts.front()->has_value());
+  story.pass_eras(kLag + 1);
+  for (const auto& insert : inserts) EXPECT_EQ(answer(story.finish(insert)), "ok");
+}
+
+TEST(Shortage, MemoryIsFullIfNoEraPassesToFreeItsSlots) {
+  Story story({}, kShape);
+  retire_all_free_slots(story);
+  EXPECT_EQ(story.insert(story.new_puppet(), 10), "full");
+}
+
+// The client's last search of all memory is long past. Since then every slot has been retired, and
+// eras do pass, though too slowly for this insert.
+TEST(Shortage, MemoryThatWasOnceFullIsNotCalledSoWhileAllOfItAwaitsReuse) {
+  Story story({});
+  Caller& hoarder = story.new_puppet();
+  Engine& engine = hoarder.process().engine();
+  std::vector<Held> slots;
+  story.run(hoarder, hoard(engine, SIZE_MAX, slots));
+  Caller& client = story.new_puppet();
+  ASSERT_EQ(story.insert(client, 10), "full");
+  for (const Held& slot : slots) engine.slots().retire(slot);
+  story.run(hoarder, engine.settle());
+
+  story.pass_eras(1);
+  const auto insert = story.start(client, client.insert(story.list(), at(10), 0));
+  for (Era era = 1; era < kLag; ++era) {
+    story.world().timeline().run_for(engine.memory().deadline() / 3);
+    story.pass_eras(1);
+  }
+  EXPECT_EQ(answer(story.finish(insert)), "unavailable");
+}
+
+Task<> keep_using_up(Engine& engine, const bool& goes_on) {
+  while (goes_on) {
+    Operation operation = engine.memory().begin();
+    const Result<Held> slot = co_await engine.slots().take(operation);
+    if (!slot) continue;
+    engine.slots().retire(*slot);
+    co_await engine.slots().flush_retired();
+  }
+}
+
+// There is no janitor, and the clients are always short of slots, so they hasten every era that
+// they may. One of them must still go on duty.
+TEST(Shortage, LeakedSlotsComeBackWhileOthersAwaitReuse) {
+  Story story({}, {.machines = 2, .slots_per_home = 8, .pages_per_home = 0});
+  Caller& hoarder = story.new_puppet();
+  std::vector<Held> leaked;
+  story.run(hoarder, hoard(hoarder.process().engine(), 8, leaked));
+  hoarder.process().crash();
+
+  bool goes_on = true;
+  std::vector<Caller*> clients;
+  for (int i = 0; i < 4; ++i) {
+    Process& process =
+        clients.emplace_back(&story.new_client({.latency = kMillisecond}))->process();
+    for (int j = 0; j < 16; ++j) process.spawn(keep_using_up(process.engine(), goes_on));
+  }
+  Timeline& timeline = story.world().timeline();
+  const auto swept = [&] {
+    uint64_t slots = 0;
+    for (const Caller* client : clients) slots += stats(*client).slots_swept;
+    return slots;
+  };
+  for (int i = 0; i < 100 && swept() < leaked.size(); ++i) timeline.run_for(100 * kMillisecond);
+  EXPECT_GE(swept(), leaked.size());
+  goes_on = false;
+  timeline.run_for(3 * kSecond);
+}
+
+// Quicker clients get every slot that comes free.
+TEST(Shortage, UpdateThatNeedsNoSlotIsAnsweredWhileSlotsAwaitReuse) {
+  Story story({10}, {.machines = 2, .slots_per_home = 8, .pages_per_home = 0});
+  bool goes_on = true;
+  for (int i = 0; i < 8; ++i) {
+    Process& process = story.new_client().process();
+    for (int j = 0; j < 16; ++j) process.spawn(keep_using_up(process.engine(), goes_on));
+  }
+  Timeline& timeline = story.world().timeline();
+  timeline.run_for(kSecond / 2);
+
+  Caller& slow = story.new_client({.latency = 2 * kMillisecond});
+  story.insert(slow, 30);  // From now on it asks for a slot before it searches.
+  EXPECT_EQ(story.insert(slow, 10), "exists");
+  EXPECT_EQ(answer(story.run(slow, slow.replace(story.list(), at(20), 20, 0))), "absent");
+  goes_on = false;
+  timeline.run_for(3 * kSecond);
+}
+
+}  // namespace
+}  // namespace farlist::sim

@@ -1,0 +1,89 @@
+// What a walk reads, and how much of it at once. fan_test.cc has walks among stones, and
+// slow_link_test.cc those of a busy list.
+#include <numeric>
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kIndexed{.slots_per_home = 24, .pages_per_home = 2};
+constexpr int64_t kEntries = 24;
+
+// From 1 to `count`.
+Prices prices_up_to(int64_t count) {
+  Prices prices(count);
+  std::iota(prices.begin(), prices.end(), 1);
+  return prices;
+}
+
+Task<> erasing_hint(Engine& engine, Slot entry) {
+  engine.index().remove_all(std::span(&entry, 1));
+  co_await engine.settle();
+}
+
+void erase_hint(Story& story, int64_t price) {
+  Caller& client = story.new_puppet();
+  story.run(client, client.find(story.list(), at(1)));  // It learns of the index.
+  story.run(client,
+            erasing_hint(client.process().engine(), story.on_primary(story.slot_of(price))));
+  story.world().timeline().run_for(20 * kMillisecond);
+}
+
+// Cancels an entry by a client that crashes before it unlinks it.
+void leave_marked(Story& story, int64_t price) {
+  Caller& client = story.new_puppet();
+  ASSERT_EQ(story.cancel(client, price), "ok");
+  client.process().crash();
+}
+
+// An insert behind the entry 10 is on the mirror alone. Once a walk has shown it, it must last.
+void expect_shown_to_last(Story& story) {
+  Caller& client = story.new_puppet();
+  story.leave_half_done(Story::kMirror, client, client.insert(story.list(), {10, 1, 0}, 10));
+  EXPECT_EQ(story.walk(story.new_puppet()).size(), kEntries + 1);
+  story.lose_and_mend(story.placement(story.slot_of(10)).mirror);
+  EXPECT_EQ(story.walk().size(), kEntries + 1);
+}
+
+TEST(Walks, M1_HintedEntryIsDecidedBeforeItIsFollowed) {
+  Story story(prices_up_to(kEntries), kIndexed);
+  expect_shown_to_last(story);
+}
+
+TEST(Walks, M1_EntryThatWasReadAheadIsDecidedBeforeItIsFollowed) {
+  Story story(prices_up_to(kEntries), kIndexed);
+  for (const int64_t price : {3, 10}) erase_hint(story, price);
+  expect_shown_to_last(story);
+}
+
+// The entry 10 has been unlinked and still has its hint. The slot to which it leads has been
+// reused.
+TEST(Walks, H2_NothingIsReadAheadOfAnEntryThatHasLeftTheList) {
+  Story story(prices_up_to(kEntries), kIndexed);
+  erase_hint(story, 3);
+  leave_marked(story, 10);
+  const Pointer next = story.slot_of(11);
+  const Pointer gone = Pointer::to_block(next.block(), next.generation() - 1);
+  const auto link = [&](int64_t price) { return story.on_primary(story.slot_of(price)).link; };
+  story.forge(link_of(story.slot_of(9)), link(9).pointing_to(next).word());
+  story.forge(link_of(story.slot_of(10)), link(10).pointing_to(gone, Link::kAnonymous).word());
+  EXPECT_EQ(story.walk(story.new_puppet()).size(), kEntries - 1);
+}
+
+// Each hole is a marked entry and two others, and none of them has a hint.
+TEST(Walks, HolesAreReadSideBySideThroughMarkedEntries) {
+  Story story(prices_up_to(kEntries), kIndexed);
+  story.walk();  // It gives hints to the entries that are older than the index.
+  story.world().timeline().run_for(20 * kMillisecond);
+  for (const int64_t price : {3, 8, 13, 18}) {
+    leave_marked(story, price);
+    for (int64_t i = 0; i < 3; ++i) erase_hint(story, price + i);
+  }
+  Caller& reader = story.new_puppet();
+  EXPECT_EQ(story.walk(reader).size(), kEntries - 4);
+  EXPECT_EQ(stats(reader).hops, 3U);
+}
+
+}  // namespace
+}  // namespace farlist::sim

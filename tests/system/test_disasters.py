@@ -1,0 +1,135 @@
+"""What an operator is told when two machines are gone or seem to be, and where following it leads."""
+
+import itertools
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import cancels, inserts, long, send, walk_lines
+
+GROUP = 54321  # The firewall knows the operator's host by this group.
+ON_OPERATORS_HOST = ["setpriv", f"--regid={GROUP}", "--clear-groups"]
+NAMES = [f"list{n}" for n in range(200)]
+WALKS = [f"walk {name}" for name in NAMES]
+
+
+def fill(cluster, prices):
+    cluster.perform(line for name in NAMES for line in [f"create {name}", *inserts(name, prices)])
+
+
+def names_after(title, output):
+    """The lists that the line which begins with `title` names."""
+    lines = [line for line in output.splitlines() if line.startswith(title)]
+    return {name for line in lines for name in line.rpartition(": ")[2].split()}
+
+
+def cut_operator_off(nft, nodes):
+    nft("add table inet t; add chain inet t out { type filter hook output priority 0; }")
+    for node in nodes:
+        nft(f"add rule inet t out meta skgid {GROUP} tcp dport {node['endpoint'].rpartition(':')[2]} drop")
+
+
+def operate(cluster, *arguments, exits):
+    process = cluster.start(*arguments, through=ON_OPERATORS_HOST, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    output = process.communicate()[0]
+    assert process.returncode == exits, output
+    return output
+
+
+def test_retire_refuses_nodes_that_only_the_operator_cannot_reach(nft, up):
+    cluster = up(nodes=4, memory_mib=16, transport="tcp")
+    fill(cluster, range(3))
+    cut_operator_off(nft, cluster.status()["nodes"][:2])
+    assert "out of reach" in operate(cluster, "status", "--health", exits=1)
+    for node in 0, 1:
+        assert "answers a roll call" in operate(cluster, "retire", "--node", node, exits=2)
+    assert not any(node["retired"] for node in cluster.status()["nodes"])
+    assert cluster.script(WALKS) == walk_lines(range(3)) * len(NAMES)
+
+
+@pytest.mark.long
+def test_retire_refuses_a_node_that_misses_the_roll_call_and_still_serves(nft, up):
+    cluster = up(nodes=4, memory_mib=16, transport="tcp", directory="etcd")
+    send(signal.SIGKILL, cluster.status()["nodes"][:1])
+    in_its_group = ["setpriv", f"--regid={GROUP + 1}", "--clear-groups"]
+    cluster.start("node", "--id", 0, "--machine", "m0", "--memory-mib", 16, through=in_its_group)
+    cluster.await_status(lambda s: s["nodes"][0]["homes"] > 8 and not s["homes_without_standby"])
+    cut_operator_off(nft, cluster.status()["nodes"][:1])
+    for member in Path(cluster.address, "directory").read_text().split("/")[2].split(","):
+        nft(f"add rule inet t out meta skgid {GROUP + 1} tcp dport {member.rpartition(':')[2]} drop")
+    assert "janitors still use" in operate(cluster, "retire", "--node", 0, exits=2)
+
+
+def test_while_two_machines_are_paused_nothing_is_given_up(up, tmp_path):
+    cluster = up(nodes=4, memory_mib=16)
+    fill(cluster, range(3))
+    cluster.run("status", "--health")
+    cluster.run("dump", "--partial", tmp_path / "dump")
+    paused = cluster.status()["nodes"][:2]
+    send(signal.SIGSTOP, paused)
+    status = cluster.status()
+    assert 0 < status["homes_out_of_reach"] <= status["homes_without_mirror"]
+    assert "do not restart" in cluster.run("status", "--health", exits=1)
+    assert "only paused" in cluster.run("retire", "--node", 0, exits=2)
+    said = cluster.run("dump", "--partial", tmp_path / "dump", exits=1)
+    assert names_after("Lists that are out of reach", said) and "keep this cluster" in said
+
+    send(signal.SIGCONT, paused)
+    assert cluster.script(WALKS) == walk_lines(range(3)) * len(NAMES)
+    assert cluster.await_mirrors()["homes_out_of_reach"] == 0
+
+
+def lose_two_machines(cluster):
+    """Returns the status once it shows all that is lost."""
+    doomed = cluster.status()["nodes"][:2]
+    send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
+    send(signal.SIGKILL, doomed)
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(lambda node: cluster.run("retire", "--node", node["id"]), doomed))
+    cluster.await_status(lambda status: not status["homes_out_of_reach"])
+    cluster.run("accept", "--last-copy")
+    for node in doomed:
+        cluster.restart(node["id"])
+    return cluster.await_mirrors()
+
+
+@pytest.mark.parametrize("apart", [False, long(True)], ids=["together", "apart"])
+def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apart, tmp_path):
+    last, rescued = tmp_path / "last.dump", tmp_path / "rescued.dump"
+    then, now = range(5), range(2, 7)
+    while True:  # Until names are among what is lost, which depends on where the homes were put.
+        old = up(apart=apart, nodes=4, memory_mib=16)
+        fill(old, then)
+        old.run("dump", last)
+        old.perform(line for name in NAMES for line in cancels(name, [0, 1]) + inserts(name, [5, 6]))
+        if lose_two_machines(old)["list_names_lost"]:
+            break
+    assert "farlist dump" in old.run("status", "--health", exits=1)
+    assert "--partial" in old.run("dump", rescued, exits=2)
+    shell = old.shell()
+    walkable = {name for name in NAMES if shell.walk(name)[1] == f"end {len(now)}"}
+
+    said = old.run("dump", rescued, "--partial", "--fill-from", last, exits=1)
+    from_earlier = names_after("Lists that are saved as they were", said)
+    assert set() < names_after("Lists that need a lost home", said) <= from_earlier
+    assert set(NAMES) - from_earlier > walkable, "whole lists are saved even if their names are lost"
+    new = up(memory_mib=16)
+    new.run("restore", rescued)
+    expected = (walk_lines(then if name in from_earlier else now) for name in NAMES)
+    assert new.script(WALKS) == list(itertools.chain(*expected))
+    new.await_mirrors()
+    new.run("check")
+
+    # A partial dump does not destroy the only record of what it leaves out.
+    before = last.read_bytes()
+    assert "last.dump.earlier" in old.run("dump", last, "--partial", exits=1)
+    assert (tmp_path / "last.dump.earlier").read_bytes() == before
+    assert f"to {len(NAMES) - len(from_earlier)} lists" in up(memory_mib=16).run("restore", last)
+
+    # A merge into the old cluster does what it can.
+    said = old.run("restore", "--merge", tmp_path / "last.dump.earlier", exits=1)
+    merged = set(NAMES) - names_after("Not restored", said)
+    assert merged and all(shell.walk(name)[1] == "end 7" for name in merged & walkable)
