@@ -1,0 +1,32 @@
+"""What the fault tests rely on in their own tools."""
+
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import send, thread_states
+
+# Its threads share one processor, and the first, which takes the signals, has the least claim to it.
+SLOW_TO_TAKE_SIGNALS = """
+import os, threading, time
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+for _ in range(20):
+    threading.Thread(target=time.sleep, args=(600,)).start()
+os.nice(19)
+print(flush=True)
+time.sleep(600)
+"""
+
+
+@pytest.mark.parametrize(("fate", "halted"), [(signal.SIGSTOP, "T"), (signal.SIGKILL, "ZX")], ids=["frozen", "killed"])
+def test_no_thread_is_left_running_once_a_signal_has_been_sent(fate, halted):
+    for _ in range(5):
+        with subprocess.Popen([sys.executable, "-c", SLOW_TO_TAKE_SIGNALS], stdout=subprocess.PIPE) as process:
+            try:
+                process.stdout.readline()
+                send(fate, [{"pid": process.pid}])
+                assert set() < thread_states(process.pid) <= set(halted)
+            finally:
+                process.kill()
