@@ -65,6 +65,17 @@ def test_a_node_with_its_own_pids_is_shown_and_stopped_by_the_pid_that_it_has_he
     assert not is_running(pid)
 
 
+def test_a_refused_second_process_with_the_same_pids_does_a_node_on_shm_no_harm(up, inside):
+    cluster = up(apart=True)
+    cluster.perform(["create a", *inserts("a", range(10))])
+    for node in cluster.status()["nodes"] * 2:  # The third process must be refused like the second.
+        options = f"--id={node['id']}", f"--machine={node['machine']}", "--memory-mib=4"
+        twin = inside(OWN_PIDS, cluster.start, "node", *options, stderr=subprocess.PIPE)
+        assert "running already" in next(line for line in twin.stderr if "already" in line or "serves" in line)
+        assert twin.wait() == 2
+    assert cluster.script(["walk a"]) == walk_lines(range(10))
+
+
 def test_the_proc_of_another_pid_namespace_is_not_believed(up, inside, tmp_path):
     blind = ["--pid", "--fork", "--kill-child"]
     assert "--mount-proc" in inside(blind, Cluster(tmp_path / "new").run, "up", "--nodes=2", exits=2)

@@ -30,6 +30,9 @@ class SegmentFile {
   // Never waits. The kernel releases an area when this file is closed or its process ends.
   bool try_hold(AreaId area) const;
   void release(AreaId area) const;
+  // The same for the right to begin a node's next generation (S6).
+  bool try_hold_start(NodeId node) const { return try_hold(kMaxAreas + node); }
+  void release_start(NodeId node) const { release(kMaxAreas + node); }
 
  private:
   SegmentFile(Descriptor file, Mapping header)
