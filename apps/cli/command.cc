@@ -10,9 +10,12 @@ CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<
   CLI::App& command = *program.add_subcommand(help.name, help.summary);
   command.footer(fmt::format("Example:\n  farlist {} {}", help.name, help.example));
   command.callback([name = help.name, logs = help.logs, run = std::move(run)] {
-    const Answer<Exit> outcome =
+    Answer<Exit> outcome =
         log_to_stderr(name, logs ? std::optional(LogLevel::kInfo) : std::nullopt).and_then(run);
     flush_log();
+    // Whoever reads only a part of a command's output must not take it for the whole.
+    const bool printed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+    if (!printed && outcome == Exit::kOk) outcome = failure("cannot write all of the output");
     if (!outcome) fmt::print(stderr, "farlist {}: {}\n", name, outcome.error());
     throw CLI::RuntimeError(static_cast<int>(outcome.value_or(Exit::kRefused)));
   });
