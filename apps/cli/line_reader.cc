@@ -15,11 +15,11 @@ bool LineReader::ready() {
   return has_input();
 }
 
-std::optional<std::string> LineReader::next() {
+std::optional<Line> LineReader::next() {
   constexpr int kForEver = -1;
   while (!has_input()) read_more(kForEver);
   if (lines_.empty()) return std::nullopt;
-  std::string line = std::move(lines_.front());
+  Line line = std::move(lines_.front());
   lines_.pop_front();
   return line;
 }
@@ -32,12 +32,12 @@ void LineReader::read_more(int timeout_ms) {
   if (bytes < 0 && (errno == EINTR || errno == EAGAIN)) return;
   if (bytes <= 0) {
     ended_ = true;
-    if (!unfinished_.empty()) lines_.push_back(unfinished_);
+    if (!unfinished_.empty()) lines_.push_back({.text = unfinished_, .is_cut = true});
     return;
   }
   for (const char letter : std::span(buffer).first(bytes)) {
     if (letter == '\n') {
-      lines_.push_back(std::exchange(unfinished_, {}));
+      lines_.push_back({.text = std::exchange(unfinished_, {})});
     } else if (unfinished_.size() < kept_bytes_) {
       unfinished_ += letter;
     }
