@@ -19,6 +19,7 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::UnorderedElementsAre;
 
 constexpr uint32_t kPriceWord = offsetof(Slot, key) / kWordBytes;
 constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
@@ -150,6 +151,32 @@ TEST_F(AuditTest, FindsALoop) {
 TEST_F(AuditTest, FindsALinkToAFreedSlot) {
   damage(entries_[2], Slot::kClaimWord, Claim().word());
   EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("not in use")));
+}
+
+// A busy list looks like this, with the first break at another place in each image.
+TEST_F(AuditTest, FindsDisorderBeyondABreak) {
+  damage(entries_[1], Slot::kClaimWord, Claim().word());
+  damage(entries_[4], kPriceWord, 3);
+  damage(entries_[3], kPriceWord, 4);
+  EXPECT_THAT(new_flaws(),
+              UnorderedElementsAre(HasSubstr("not in use"), HasSubstr("out of order")));
+}
+
+TEST_F(AuditTest, FindsALeakBeyondABreak) {
+  damage(entries_[1], Slot::kClaimWord, Claim().word());
+  damage(entries_[2], Slot::kLinkWord, Link(entries_[4]).word());
+  EXPECT_THAT(new_flaws(), UnorderedElementsAre(HasSubstr("not in use"), HasSubstr("is leaked")));
+  EXPECT_EQ(entries(), 3U);
+}
+
+TEST_F(AuditTest, AFlawStaysTheSameWhileAnotherWordOfItsSlotChanges) {
+  damage(entries_[1], kPriceWord, 9);
+  damage_mirror(entries_[1], kValueWord, 1);
+  const std::set<std::string> before = new_flaws();
+  EXPECT_THAT(before, UnorderedElementsAre(HasSubstr("differs"), HasSubstr("out of order")));
+  // The insert of the next entry gave the link its first version.
+  damage(entries_[1], Slot::kLinkWord, next_version(next_version(Link(entries_[2]).word())));
+  EXPECT_EQ(new_flaws(), before);
 }
 
 TEST_F(AuditTest, FollowsLinksThroughAFanAndFindsOnlyThatItStays) {

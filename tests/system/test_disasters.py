@@ -3,6 +3,7 @@
 import itertools
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -133,3 +134,15 @@ def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apar
     said = old.run("restore", "--merge", tmp_path / "last.dump.earlier", exits=1)
     merged = set(NAMES) - names_after("Not restored", said)
     assert merged and all(shell.walk(name)[1] == "end 7" for name in merged & walkable)
+
+
+def test_check_does_not_pass_homes_that_go_from_out_of_reach_to_lost(up):
+    cluster = up()
+    status = cluster.status()
+    send(signal.SIGSTOP, status["janitors"])  # It is they who declare homes lost.
+    send(signal.SIGKILL, status["nodes"])
+    check = cluster.start("check", "--patience-s", 4, stdout=subprocess.PIPE)
+    time.sleep(1.2)  # So that it has seen the homes out of reach.
+    send(signal.SIGCONT, status["janitors"])
+    assert "Not sound" in check.communicate()[0]
+    assert check.returncode == 1
