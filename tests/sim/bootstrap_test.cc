@@ -16,6 +16,27 @@ TEST(Bootstrap, OutlastsNodesThatMissTheirFirstMessage) {
   EXPECT_TRUE(world.found());
 }
 
+Task<> found_cluster(Engine& engine, std::optional<Result<void>>& outcome) {
+  outcome = co_await engine.bootstrap();
+}
+
+TEST(Bootstrap, GoesOnForAsLongAsItsTriesMakeHomes) {
+  World world(/*seed=*/1, {.regions = 60}, /*traced=*/false);
+  for (size_t machine = 0; machine < 3; ++machine) world.add_node(machine);
+  // Each home but the first has to be tried twice, since a message of its first try is lost.
+  std::set<size_t> hindered = {0};
+  world.meddler = [&](Process& /*sender*/, NodeId /*node*/, std::span<const std::byte> message) {
+    const bool reserves = any_access(message, Story::rekeying_to(FenceKey::kReserved));
+    return reserves && hindered.insert(world.homes()).second ? Fate::kLost : Fate::kDelivered;
+  };
+  Process& founder = world.add_process({.latency = Story::kLatency});
+  std::optional<Result<void>> outcome;
+  founder.spawn(found_cluster(founder.engine(), outcome));
+  ASSERT_TRUE(world.timeline().run_until([&] { return outcome.has_value(); }, 60 * kSecond));
+  EXPECT_EQ(answer(*outcome), "ok");
+  EXPECT_GT(hindered.size(), 11U);  // More than ten tries have failed.
+}
+
 TEST(Catalogue, ListsThatAreMadeOneAfterAnotherLiveInDifferentHomes) {
   Story story({}, {.slots_per_home = 256});
   Caller& client = story.new_client();
