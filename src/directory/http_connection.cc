@@ -19,6 +19,8 @@ namespace {
 
 constexpr Nanos kConnectTimeout = 500 * kMillisecond;
 constexpr size_t kPieceBytes = size_t{16} << 10;
+// OpenSSL takes up to 100 KiB of certificates, but skips some empty messages without end.
+constexpr size_t kLongestHandshake = size_t{128} << 10;
 
 // Fails after the deadline even if the socket is ready, which a server could keep it for ever.
 Answer<void> await(const Descriptor& socket, short events, Nanos deadline) {
@@ -122,7 +124,7 @@ bool HttpConnection::reusable() const {
 template <typename Step>
 Answer<size_t> HttpConnection::drive_tls(const Step& step) {
   if (!openssl_is_running()) return failure("the process is ending");
-  for (;;) {
+  for (size_t received = 0;;) {
     ERR_clear_error();
     const int count = step();
     const int error = SSL_get_error(ssl_.get(), count);
@@ -132,9 +134,11 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
     BIO_read(out, to_send.data(), static_cast<int>(to_send.size()));
     FARLIST_TRY(send(to_send));
     if (error != SSL_ERROR_WANT_READ) return std::max(count, 0);
+    if (received > kLongestHandshake) return failure("its handshake is too long");
     const Answer<std::string> piece = receive();
     FARLIST_TRY(piece);
     if (piece->empty()) return failure("it closed the connection");
+    received += piece->size();
     BIO_write(SSL_get_rbio(ssl_.get()), piece->data(), static_cast<int>(piece->size()));
   }
 }

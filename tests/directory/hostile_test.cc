@@ -1,6 +1,7 @@
 // What becomes of answers that etcd would never give, and of records that farlist would never
 // write.
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -9,6 +10,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include "backends.h"
 #include "base/check.h"
@@ -175,6 +177,44 @@ TEST(HttpConnection, AnAnswerThatDripsIsGivenUp) {
   HttpConnection connection = HttpConnection::open(stranger.address(), {}, kSecond).value();
   EXPECT_THAT(connection.post("/", "", "", 1 << 30, 30 * kMillisecond).error(),
               HasSubstr("in time"));
+}
+
+// What a stranger can do in a handshake without any certificate.
+class TlsStrangerTest : public testing::Test {
+ protected:
+  // OpenSSL skips any number of these, which are empty messages of TLS 1.2.
+  static constexpr std::string_view kHelloRequest{"\x16\3\3\0\4\0\0\0\0", 9};
+
+  TlsStrangerTest() {
+    const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+        EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+    const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 1000);
+    X509_set_pubkey(certificate.get(), key.get());
+    X509_sign(certificate.get(), key.get(), nullptr);
+    const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_fd(authority_.get(), BIO_NOCLOSE),
+                                                         BIO_free);
+    PEM_write_bio_X509(file.get(), certificate.get());
+  }
+
+  std::string complaint_about(const Stranger& stranger, Nanos timeout) const {
+    const TlsFiles files{.ca = fmt::format("/proc/self/fd/{}", authority_.get())};
+    const Answer<HttpConnection> opened = HttpConnection::open(stranger.address(), files, timeout);
+    return opened ? "" : opened.error();
+  }
+
+  const Descriptor authority_{memfd_create("authority", 0)};
+};
+
+TEST_F(TlsStrangerTest, AHandshakeThatDripsIsGivenUp) {
+  const Stranger stranger("", std::string(kHelloRequest), kMillisecond);
+  EXPECT_THAT(complaint_about(stranger, 100 * kMillisecond), HasSubstr("in time"));
+}
+
+TEST_F(TlsStrangerTest, AHandshakeThatPoursIsCutShort) {
+  const Stranger stranger("", repeated(kHelloRequest, 10'000));
+  EXPECT_THAT(complaint_about(stranger, 30 * kSecond), HasSubstr("too long"));
 }
 
 TEST(EtcdStore, AMemberWhoseAnswerMakesNoSenseIsPassedOver) {

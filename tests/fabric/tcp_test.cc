@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <deque>
+#include <filesystem>
 
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/socket.h"
@@ -235,6 +236,17 @@ TEST_F(TcpTest, UnauthenticatedPeersNeitherEvictAClientNorKeepOneOut) {
   }
   EXPECT_EQ(regular.transport().held_back_until(0), first_handshake);
   EXPECT_LT(std::ranges::count(rig_.log(0), '\n'), 50);
+}
+
+TEST_F(TcpTest, UnauthenticatedPeersLeaveTheLastDescriptorsToTheRestOfTheProcess) {
+  const rlimit few{.rlim_cur = 100, .rlim_max = 100};
+  ASSERT_EQ(prlimit(rig_.process(0).pid(), RLIMIT_NOFILE, &few, nullptr), 0);
+  std::deque<Descriptor> peers;
+  while (peers.size() < 300) peers.push_back(bare_socket());
+  Caller last(rig_.connect());
+  while (last.call(0, probe()).empty()) continue;  // It is accepted after all of them.
+  const std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", rig_.process(0).pid()));
+  EXPECT_LT(std::distance(open, {}), 90);
 }
 
 TEST_F(TcpTest, WhenClientsUseUpTheDescriptorsTheMostSilentMakesWay) {

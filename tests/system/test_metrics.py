@@ -162,6 +162,19 @@ def test_no_part_of_a_request_is_endless(endpoint):
     assert is_healthy(process, url)
 
 
+@pytest.mark.sanitized
+def test_neither_many_short_fields_nor_a_folded_one_get_past_the_limit(endpoint):
+    process, address, url = endpoint
+    start = b"GET /metrics HTTP/1.1\r\n"
+    # Reads of any multiple of four bytes end just inside a field, where a parser could keep all before it.
+    with socket.create_connection(address, PATIENCE_S) as stranger, pytest.raises(ConnectionError):
+        stranger.sendall(start + b"a" + b":\r\na" * 2**22)
+    with socket.create_connection(address, PATIENCE_S) as stranger, contextlib.suppress(ConnectionError):
+        stranger.sendall(start + b"a: b" + b"\r\n bbbbbbb" * 800 + b"\r\n\r\n")
+        stranger.recv(1)
+    assert is_healthy(process, url)
+
+
 def test_other_paths_are_not_found(endpoint):
     *_, url = endpoint
     assert scrape(url + "?format=text")

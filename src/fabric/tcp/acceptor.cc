@@ -1,5 +1,6 @@
 #include "fabric/tcp/acceptor.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -26,6 +27,12 @@ constexpr std::chrono::milliseconds kNap{1};
 constexpr uint64_t kListenerTag = 0;
 constexpr uint64_t kStopTag = 1;
 constexpr uint64_t kFirstCallerTag = 2;
+
+// Gives the socket the lowest descriptor that is free, if that is lower than its own.
+void move_down(Descriptor& socket) {
+  Descriptor lowest(fcntl(socket.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1));
+  if (lowest && lowest.get() < socket.get()) socket = std::move(lowest);
+}
 
 }  // namespace
 
@@ -98,10 +105,13 @@ void Acceptor::accept_some() {
       return;
     }
     // The kernel gives the lowest free descriptor, so a high one shows that few are left.
-    if (arrived_.size() + prompted_.size() >= kMaxUnauthenticated ||
-        socket.get() + kSpareDescriptors >= limit) {
+    const bool few_left = socket.get() + kSpareDescriptors >= limit;
+    if (few_left || arrived_.size() + prompted_.size() >= kMaxUnauthenticated) {
       drop_oldest_unauthenticated();  // A2
     }
+    // Left where it is, it would leave the freed descriptor to the next caller, who displaced
+    // nobody.
+    if (few_left) move_down(socket);
     const uint64_t tag = next_tag_++;
     if (!poller_.watch(socket, EPOLLIN, tag)) continue;
     auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_);
