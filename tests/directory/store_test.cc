@@ -1,4 +1,10 @@
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <csignal>
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -103,6 +109,35 @@ TEST(EmbeddedStore, WritersThatStopOrDieAnywhereBlockNobodyAndTearNothing) {
   }
   ASSERT_TRUE(kill_all(writers));
   expect_whole(*store);
+}
+
+TEST(EmbeddedStore, AFullFileSystemFailsAPutUntilThereIsRoomAgain) {
+  constexpr int kNotAllowed = 77;
+  const auto fill_and_put = [] {
+    if (unshare(CLONE_NEWNS) != 0 || mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0 ||
+        mount("tmpfs", "/dev/shm", "tmpfs", 0, "size=1m,mode=700") != 0) {
+      return kNotAllowed;
+    }
+    const std::string path = "/dev/shm/store";
+    EXPECT_TRUE(create_embedded_store(path));
+    const auto store = open_embedded_store(path).value();
+    std::ofstream("/dev/shm/filler") << std::string(1 << 20, 'x');
+    const std::string value(100'000, 'v');
+    // Together they are more than the store's file could ever hold.
+    for (int i = 0; i < 11'000; ++i) {
+      if (store->put("k", value, 0)) return 1;
+    }
+    EXPECT_EQ(store->get("k").value().version, 0);
+    unlink("/dev/shm/filler");
+    EXPECT_EQ(store->put("k", value, 0).value().value, value);
+    return testing::Test::HasFailure() ? 1 : 0;
+  };
+  const pid_t child = fork();
+  if (child == 0) _exit(fill_and_put());
+  int status = -1;
+  waitpid(child, &status, 0);
+  if (status == W_EXITCODE(kNotAllowed, 0)) GTEST_SKIP() << "this user cannot mount a file system";
+  EXPECT_EQ(status, 0);
 }
 
 TEST(EmbeddedStore, RefusesAFileThatIsNotOne) {
