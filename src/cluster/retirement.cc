@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/connect.h"
 #include "cluster/observer.h"
 #include "directory/location.h"
 
@@ -75,6 +76,7 @@ bool is_awaited(const Observer& observer, NodeId node) {
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id) {
   const auto directory = open_directory(cluster);
   FARLIST_TRY(directory);
+  FARLIST_TRY(compatible_settings(**directory));
   const Answer<std::optional<Registration>> found = (*directory)->registration(id);
   FARLIST_TRY(found);
   if (!*found) return failure("there is no node {}", id);

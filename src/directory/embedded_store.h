@@ -1,12 +1,15 @@
 // A store for the processes of one machine: a mapped file with no lock in it.
 //
-//   | magic | end | cell | cell | ... | record | record | ...        (the rest is a hole)
+//   | magic | end | latest | cell | cell | ... | record | record | ...        (the rest is a hole)
 //   record   | version | key bytes | value bytes | key | value |
 //
 // The cells are a hash table with linear probing. Each is empty, or has a key's latest record.
 //
 // S1: A record is written in full before a cell points at it, and is never changed or reused.
 // S2: A cell changes only by CAS, from empty or from an older record of the same key.
+// S3: A put takes effect by a CAS of `latest`, and so only if no other has since its guards were
+//     read. Every call begins by giving the latest record its cell, so all earlier ones have had
+//     theirs.
 //
 // So a put takes effect in one instruction, and a process that stops or dies anywhere costs at most
 // the space of one record. The price is that the file only grows, by 56 bytes or so for each repair

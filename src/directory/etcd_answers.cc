@@ -134,4 +134,9 @@ Answer<std::vector<Record>> decode_transaction(const HttpAnswer& answer, const s
   return records;
 }
 
+bool is_declined(const HttpAnswer& answer) {
+  const Answer<json> reply = parse(answer);
+  return reply && member(*reply, "succeeded") != true && member(*reply, "responses").empty();
+}
+
 }  // namespace farlist::etcd

@@ -26,5 +26,7 @@ Answer<std::vector<Record>> decode_range(const HttpAnswer& answer, const Keys& a
 // ends so. Gives exactly one record for each key, in their order. An absent one has version zero.
 Answer<std::vector<Record>> decode_transaction(const HttpAnswer& answer, const std::string& root,
                                                std::span<const std::string> keys);
+// Whether it is the answer to a transaction whose comparison failed, and which then did nothing.
+bool is_declined(const HttpAnswer& answer);
 
 }  // namespace farlist::etcd

@@ -306,8 +306,9 @@ TEST(Records, AStoreThatRefusesEveryPutIsGivenUp) {
       return Record{std::string(key), records::encode(kNode), 1};
     }
     Answer<std::vector<Record>> list(std::string_view) override { return {}; }
-    Answer<Record> put(std::string_view key, std::string_view, uint64_t) override {
-      return get(key);
+    Answer<std::vector<Record>> put_each(std::span<const Record> records,
+                                         std::span<const Record>) override {
+      return std::vector{get(records.front().key).value()};
     }
   };
   EXPECT_FALSE(ClusterDirectory(std::make_unique<Stubborn>()).set_draining(0, true));

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <barrier>
 #include <csignal>
 #include <fstream>
 #include <set>
@@ -35,6 +36,42 @@ TEST_P(StoreTest, PutsOnlyAtTheExpectedVersion) {
   EXPECT_EQ(store->put("k", "too late", 0).value().value, "first");
   EXPECT_EQ(store->put("k", "second", 1).value().version, 2U);
   EXPECT_EQ(connect()->get("k").value().value, "second");
+}
+
+TEST_P(StoreTest, PutsNothingOnceAGuardHasChanged) {
+  const auto store = connect();
+  const auto puts = [&](const Record& guard) {
+    const Record record = store->get("k").value();
+    const bool answered = !store->put_each({&record, 1}, {&guard, 1}).value().empty();
+    EXPECT_EQ(store->get("k").value().version, record.version + (answered ? 1 : 0));
+    return answered;
+  };
+  EXPECT_TRUE(puts({"guard", "", 0}));
+  ASSERT_TRUE(store->put("guard", "first", 0));
+  EXPECT_FALSE(puts({"guard", "", 0}));
+  EXPECT_FALSE(puts({"guard", "other", 1}));
+  EXPECT_TRUE(puts({"guard", "first", 1}));
+  ASSERT_TRUE(store->put("guard", "first", 1));
+  EXPECT_FALSE(puts({"guard", "first", 1}));
+}
+
+// Each is guarded by the other's key, so in any order of the two, only the first can be put.
+TEST_P(StoreTest, AGuardHoldsAtTheInstantOfThePut) {
+  const int rounds = GetParam() == DirectoryKind::kEtcd ? 20 : 2000;
+  std::barrier together(2);
+  const auto race = [&](const char* own, const char* other) {
+    const auto store = connect();
+    for (int round = 0; round < rounds; ++round) {
+      const Record record{fmt::format("race/{}{}", own, round)};
+      const Record guard{fmt::format("race/{}{}", other, round)};
+      together.arrive_and_wait();
+      EXPECT_TRUE(store->put_each({&record, 1}, {&guard, 1}));
+    }
+  };
+  std::thread rival(race, "a", "b");
+  race("b", "a");
+  rival.join();
+  EXPECT_EQ(connect()->list("race/").value().size(), rounds);
 }
 
 TEST_P(StoreTest, KeepsEmptyBinaryAndLongValues) {
