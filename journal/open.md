@@ -7,12 +7,9 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 No single failure is known to lose data or to give a wrong answer. These take two.
 
-- **Two superseded machines that both live on** can serve a home that was declared lost, to a client that has not heard of their
-  successors. What it acknowledges there is lost. If that home held the era, the client also retires blocks with an old era, which can
-  damage other lists (rule E7). Both were reproduced in the simulator. We know no small mend: nobody who has heard the news can reach those
-  processes, so they would have to stop by a lease, and a cluster would then not trade on without etcd. [deploy.md](../docs/deploy.md#when-two-machines-are-gone-at-once) says how to avoid it.
 - **With two machines,** a copy that was dropped after a missed roll call does not count when its machine wakes.
-- **`retire` cannot tell a dead machine from one that is paused or cut off from everything.**
+- **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
+  serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 
 One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
 is not explained. None of them ran on the latest commits.

@@ -94,6 +94,7 @@ Answer<Folder> Folder::open(const std::filesystem::path& path, IfMissing if_miss
 
 std::filesystem::path Folder::secret_file() const { return path_ / Location::kSecretFile; }
 std::filesystem::path Folder::etcd_data() const { return path_ / kEtcdData; }
+std::filesystem::path Folder::processes() const { return path_ / kProcesses; }
 std::filesystem::path Folder::log(Role role, size_t index) const {
   return path_ / kLogs / (name_of(role, index) + ".log");
 }

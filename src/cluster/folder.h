@@ -3,6 +3,7 @@
 //   shm-name             the prefix of its files in /dev/shm; created first and removed last
 //   directory, secret    what a client needs (directory/location.h)
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
+//   processes/farlist-*  a node's proof of life (life_lock.h)
 //   etcd/                the members' data
 //   logs/ROLE-N.log      these stay when the cluster goes
 //
@@ -46,6 +47,7 @@ class Folder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path secret_file() const;
   std::filesystem::path etcd_data() const;
+  std::filesystem::path processes() const;
   std::filesystem::path log(Role role, size_t index) const;
 
   // Runs `work` under a lock on the folder. Only starting and stopping take it, and no client does.

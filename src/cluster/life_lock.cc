@@ -1,0 +1,35 @@
+#include "cluster/life_lock.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/trust.h"
+
+namespace farlist {
+
+// Nobody knows the incarnation yet, so nobody can find the file before it is locked.
+Answer<void> LifeLock::take() {
+  Answer<Descriptor> file = open_own_file(file_of(own_), O_RDWR | O_CREAT);
+  FARLIST_TRY(file);
+  if (flock(file->get(), LOCK_EX | LOCK_NB) != 0) {
+    const auto complaint = system_failure("cannot lock {}", file_of(own_).string());
+    remove(own_);
+    return complaint;
+  }
+  file_ = std::move(*file);
+  return {};
+}
+
+// Another user's file does not count, since anybody can make one of any name in /dev/shm.
+bool LifeLock::has_ended(fabric::Incarnation other) const {
+  const Answer<Descriptor> file = open_own_file(file_of(other), O_RDONLY);
+  return file && flock(file->get(), LOCK_SH | LOCK_NB) == 0;
+}
+
+void LifeLock::remove(fabric::Incarnation process) const { unlink(file_of(process).c_str()); }
+
+std::filesystem::path LifeLock::file_of(fabric::Incarnation process) const {
+  return place_ / fmt::format("farlist-node-{:016x}", process);
+}
+
+}  // namespace farlist

@@ -1,0 +1,107 @@
+#include "cluster/succession.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/log.h"
+#include "cluster/stop_signals.h"
+#include "fabric/connect.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kFirstTimeout = 2 * kSecond;
+constexpr Nanos kLaterTimeout = 200 * kMillisecond;
+constexpr Nanos kPause = 100 * kMillisecond;
+
+// One without an incarnation if there is none.
+Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
+  return directory.registration(id).map(
+      [](const std::optional<Registration>& last) { return last ? last->node : NodeInfo(); });
+}
+
+}  // namespace
+
+Answer<void> Succession::check_not_running(NodeId id) {
+  return last_record(directory_, id).and_then([this](const NodeInfo& last) {
+    return check_silent(last);
+  });
+}
+
+Answer<void> Succession::take_id(const Registration& self) {
+  const NodeId id = self.node.id;
+  fabric::Incarnation claimed = 0;  // The process whose record has been seen to have an heir.
+  for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
+    if (StopSignals::pending()) return failure("interrupted");
+    Answer<NodeInfo> last = last_record(directory_, id);
+    if (last && !has_ended(*last)) {
+      // Nothing but that process itself takes an heir out of its record.
+      if (last->incarnation == claimed && last->heir_since == 0) {
+        return failure("node {} is still running, at {}: it answers through the directory", id,
+                       last->endpoint);
+      }
+      FARLIST_TRY(check_succession(last.value(), self.node));
+      FARLIST_TRY(check_silent(*last));
+      // The heir comes first, so that the answer about the homes stays true (R12).
+      const fabric::Incarnation asked = last->incarnation;
+      last = directory_.announce_heir(*last);
+      if (last && last->incarnation != asked) continue;
+      if (last) claimed = asked;
+      if (last && !has_ended(*last)) {
+        last = check_not_needed(*last).map([&] { return *last; });
+      }
+    }
+    if (!last) {
+      log::warn(limit, "Waiting: {}.", last.error());
+      continue;
+    }
+    const Answer<bool> registered = directory_.put_node(self, &*last);
+    FARLIST_TRY(registered);
+    if (!*registered) continue;
+    if (last->incarnation != self.node.incarnation) lock_.remove(last->incarnation);
+    return {};
+  }
+}
+
+// A record without regions has only reserved the id. On shm the segment admits one server for each
+// node, which this process now is.
+bool Succession::has_ended(const NodeInfo& last) const {
+  return last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm ||
+         lock_.has_ended(last.incarnation);
+}
+
+// This asks over the network, since that process may be on any host.
+Answer<void> Succession::check_silent(const NodeInfo& last) {
+  if (settings_.transport != TransportKind::kTcp || last.regions == 0) return {};
+  const auto transport = fabric::make_tcp_transport(settings_.cluster_id, secret_);
+  FARLIST_TRY(transport);
+  (*transport)->set_endpoint(last.id, last.peer());
+  const Nanos timeout = last.incarnation == silent_ ? kLaterTimeout : kFirstTimeout;
+  if (fabric::ping_all(**transport, {&last.id, 1}, timeout) != 0) {
+    return failure("node {} is still running, at {}", last.id, last.endpoint);
+  }
+  // A refused secret also shows that the node lives. Otherwise a newcomer with a wrong secret would
+  // supersede a healthy node.
+  if (const auto refusal = (*transport)->refusal(last.id);
+      refusal && fabric::is_about_secret(*refusal)) {
+    return failure("node {} is still running, at {}, and {}", last.id, last.endpoint,
+                   fabric::tell_caller(*refusal));
+  }
+  silent_ = last.incarnation;
+  return {};
+}
+
+Answer<void> Succession::check_not_needed(const NodeInfo& last) {
+  const Answer<std::vector<Placement>> placements = directory_.placements();
+  FARLIST_TRY(placements);
+  const auto homes =
+      std::ranges::count_if(*placements, [&](const Placement& at) { return at.needs(last.id); });
+  if (homes == 0) return {};
+  return failure(
+      "the last process of node {0}, at {1}, is silent but may live on, and {2} homes still need "
+      "it. A janitor moves them away, unless a second machine is silent too. In that case wake or "
+      "reconnect the process. Only if you know that it has ended, run `farlist retire --node {0}`",
+      last.id, last.endpoint, homes);
+}
+
+}  // namespace farlist
