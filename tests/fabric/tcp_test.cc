@@ -139,6 +139,15 @@ TEST_F(TcpTest, AnAlteredReplyIsNeverDelivered) {
   EXPECT_THAT(caller.call(0, read_word()), IsEmpty());
 }
 
+TEST_F(TcpTest, AConnectionOnWhichAStrangerDripsIsGivenUp) {
+  Wiretap tap(rig_.endpoint(0));
+  Caller caller = call_at(tap.endpoint());
+  ASSERT_THAT(caller.call(0, probe()), Not(IsEmpty()));
+  tap.meddle(Wiretap::kToCaller, Wiretap::Meddling::kDrip);
+  EXPECT_THAT(caller.call(0, probe()), IsEmpty());
+  EXPECT_EQ(caller.breaks(0), 1);
+}
+
 TEST_F(TcpTest, ARepeatedMessageDoesNotRunTwice) {
   Wiretap tap(rig_.endpoint(0));
   Caller caller = call_at(tap.endpoint());

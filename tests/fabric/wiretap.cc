@@ -75,6 +75,10 @@ bool Wiretap::pass(const Descriptor& from, const Descriptor& to, Direction direc
       out.append(bytes);
       out.append(bytes);
       break;
+    case Meddling::kDrip:
+      out.append(std::as_bytes(std::span(std::string_view("\x17\3\3\x3f\xff"))));
+      for (; tcp::transmit(to, out); usleep(20'000)) out.append(bytes.first(1));
+      return false;
     case Meddling::kSubstitute:
       out.push(Message().chain(0).write(64, kForged).bytes());
       break;

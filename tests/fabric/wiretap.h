@@ -18,6 +18,7 @@ class Wiretap {
     kFlipBit,  // In the last word of the message or the reply.
     kRepeat,
     kSubstitute,  // By a plain frame that writes `kForged` at offset 64 of region 0.
+    kDrip,        // In their place a long record, a byte at a time, until the other end hangs up.
   };
   static constexpr uint64_t kForged = 666;
 

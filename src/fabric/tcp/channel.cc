@@ -5,11 +5,13 @@
 namespace farlist::fabric::tcp {
 
 Answer<size_t> Channel::receive(FrameQueue& plain, std::span<std::byte> scratch) {
+  const size_t before = plain.bytes().size();
   Answer<size_t> count = tcp::receive(socket_, scratch);
   if (count && *count != 0 && !cipher_->open(scratch.first(*count), plain, unsent_)) {
     std::ignore = tcp::transmit(socket_, unsent_);  // It may be a refusal's reason.
     return failure("it sent what the cipher rejects");
   }
+  progress_ |= plain.bytes().size() != before;
   return count;
 }
 

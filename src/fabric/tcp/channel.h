@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/answer.h"
 #include "base/descriptor.h"
@@ -44,6 +45,9 @@ class Channel {
   // Reads the socket once, by way of `scratch`, which a thread can share among all its channels.
   // Returns how many bytes that read, so that a full `scratch` means there may be more.
   Answer<size_t> receive(FrameQueue& plain, std::span<std::byte> scratch);
+  // Whether `receive` has made plain bytes since the last call. Only those show that the other end
+  // has spoken: anybody on the path can send the beginning of a record, as slowly as he likes.
+  bool take_progress() { return std::exchange(progress_, false); }
   // Sends as much as the socket takes, and usually with one system call.
   Answer<void> transmit(FrameQueue& plain);
   // Whether the socket has yet to take some of what `transmit` took.
@@ -53,6 +57,7 @@ class Channel {
   Descriptor socket_;
   std::unique_ptr<Cipher> cipher_;
   FrameQueue unsent_;
+  bool progress_ = false;
 };
 
 // The plain bytes of a connection.

@@ -23,6 +23,8 @@ constexpr uint32_t kSilentChecksAllowed = 10;
 // A handshake may be queued behind those of many other clients, and to begin again would only lose
 // its place.
 constexpr uint32_t kSilentChecksInHandshake = 30;
+// While bytes arrive, but no record that could be decrypted.
+constexpr uint32_t kFruitlessChecksAllowed = 30;
 constexpr Nanos kSilenceCheckPeriod = 100 * kMillisecond;
 // After a failed attempt, so that clients do not hammer a dead node's machine.
 constexpr Nanos kReconnectDelay = 5 * kMillisecond;
@@ -42,7 +44,8 @@ struct NodeConnection {
   std::future<Answer<SocketAddress>> address;  // Being looked up, for the next attempt.
   Channel channel;
   ClientSession session;
-  uint32_t silent_checks = 0;  // In a row, while a reply was awaited.
+  uint32_t silent_checks = 0;     // In a row, while a reply was awaited.
+  uint32_t fruitless_checks = 0;  // Likewise, once established.
   Nanos reconnect_at = 0;
   Nanos held_back_until = 0;
   std::optional<Refusal> refusal;  // Of the latest attempt that has ended.
@@ -74,7 +77,7 @@ class TcpTransport final : public DirectTransport {
     FARLIST_CHECK(message.size() <= kMaxRequestFrameBytes);
     NodeConnection& connection = connection_to(node);
     if (!connection.session.awaits_reply()) {
-      connection.silent_checks = 0;
+      connection.silent_checks = connection.fruitless_checks = 0;
       ++awaiting_reply_;
     }
     connection.session.send(message);
@@ -229,9 +232,12 @@ class TcpTransport final : public DirectTransport {
       NodeConnection& connection = connections_[node];
       if (!connection.session.awaits_reply()) continue;
       const bool in_handshake = connection.connected && !connection.channel.established();
+      if (in_handshake || connection.channel.take_progress()) connection.fruitless_checks = 0;
       if (++connection.silent_checks >
-          (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed))
+              (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed) ||
+          ++connection.fruitless_checks > kFruitlessChecksAllowed) {
         disconnect(node);
+      }
     }
   }
 
