@@ -141,7 +141,8 @@ Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& nam
   const Nanos deadline = memory_.begin().deadline;
   std::vector<Entry> entries;
   for (std::optional<Key> from = Key::min(); from && names; entries.clear()) {
-    const auto more = static_cast<Nanos>(names->size() / kNamesInADeadline) * memory_.deadline();
+    const auto earned = static_cast<Nanos>(names->size() / kNamesInADeadline);
+    const Nanos more = std::min(earned, INT64_MAX / 2 / memory_.deadline()) * memory_.deadline();
     const auto scan = [&](Attempt attempt) {
       return walker_.scan(attempt, Name{.part = part}.catalogue(), *from, SIZE_MAX, entries);
     };
