@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs overloaded floors whose processes are paused at random, and keeps all of each that fails.
 
-    bench/overload.py FOLDER --minutes 10 [--program FARLIST] [KEY=VALUE]...
+    bench/overload.py FOLDER [--minutes 10 | --runs 300] [--program FARLIST] [KEY=VALUE]...
 
 Each run draws its seed, its load and its pauses, and adds a line to FOLDER/runs.jsonl. If it fails,
 its command, output, report, logs and pauses stay in a folder beside that. KEY=VALUE overrides the
@@ -13,6 +13,7 @@ waiting, so they overlap and spare nothing. Use a machine with few cores and not
 import argparse
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import pathlib
@@ -204,7 +205,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=pathlib.Path)
     parser.add_argument("overrides", nargs="*", metavar="KEY=VALUE")
-    parser.add_argument("--minutes", type=float, default=10, help="no run begins after so long")
+    length = parser.add_mutually_exclusive_group()
+    length.add_argument("--minutes", type=float, default=10, help="no run begins after so long")
+    length.add_argument("--runs", type=int, help="so many, however long they take")
     parser.add_argument("--program", default=ROOT / "build/release/bin/farlist")
     parser.add_argument("--workload", default=ROOT / "workloads/packed.toml")
     parser.add_argument("--transport", default="shm")
@@ -213,7 +216,8 @@ def main():
 
     failed = False
     end = time.monotonic() + 60 * options.minutes
-    while time.monotonic() < end:
+    in_time = itertools.takewhile(lambda _: time.monotonic() < end, itertools.count())
+    for _ in in_time if options.runs is None else range(options.runs):
         line = run(options, options.folder.resolve() / f"{random.getrandbits(32):08x}")
         failed |= line["failed"]
         with (options.folder / "runs.jsonl").open("a") as runs:

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/outputs.h"
 #include "floor/report/part_file.h"
+#include "floor/report/report.h"
 #include "floor/run/floor.h"
 
 namespace farlist::cli {
@@ -32,6 +33,39 @@ Answer<floor::Part> parse_part(const std::string& text) {
   return failure("--part must be I/N, with I from 0 to N - 1, not `{}`", text);
 }
 
+// The other parts may never deliver their files, so this one tells what it knows by itself.
+Answer<Exit> deliver_part(const Arguments& arguments, floor::Results results,
+                          floor::Evidence& evidence) {
+  std::string violations;
+  for (const std::string& violation : results.check_result.examples) {
+    violations += fmt::format("WRONG ANSWER: {}\n", violation);
+  }
+  for (const floor::Testimony& testimony : results.check_result.last_words) {
+    violations += fmt::format("The last words of {}:\n{}", testimony.process, testimony.words);
+  }
+  const bool is_right = results.check_result.examples.empty();
+  evidence.add_violations("violations.txt", violations);
+  fmt::print("{}", violations);
+  const Answer<std::string> bytes = floor::encode_part(std::move(results));
+  FARLIST_TRY(bytes);
+  FARLIST_TRY(write_output(arguments.part_file, *bytes));
+  fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);
+  return is_right ? Exit::kOk : Exit::kFoundFault;
+}
+
+Answer<Exit> run_and_check(const Arguments& arguments, const floor::Workload& workload,
+                           const floor::FloorOptions& options, floor::Evidence& evidence) {
+  Answer<floor::Results> results = floor::run_floor(workload, options, evidence);
+  FARLIST_TRY(results);
+  if (!arguments.part.empty()) return deliver_part(arguments, std::move(*results), evidence);
+  fmt::print(stderr, "Checking the history.\n");
+  results->check(0);
+  if (results->check_result.violations() != 0) {
+    evidence.add_violations("report.json", floor::to_text(floor::make_report(*results)));
+  }
+  return arguments.outputs.publish(*results);
+}
+
 Answer<Exit> run(Arguments arguments) {
   if (!arguments.seed.empty()) arguments.overrides.push_back("seed=" + arguments.seed);
   const Answer<floor::Workload> workload =
@@ -46,24 +80,13 @@ Answer<Exit> run(Arguments arguments) {
   if (!arguments.transport.empty()) {
     options.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
   }
-  Answer<floor::Results> results = floor::run_floor(*workload, options);
-  FARLIST_TRY(results);
-  if (arguments.part.empty()) {
-    fmt::print(stderr, "Checking the history.\n");
-    results->check(0);
-    return arguments.outputs.publish(*results);
-  }
-  // The other parts may never deliver their files, so this one tells what it knows by itself.
-  const std::vector<std::string> violations = results->check_result.examples;
-  for (const std::string& violation : violations) fmt::print("WRONG ANSWER: {}\n", violation);
-  for (const floor::Testimony& testimony : results->check_result.last_words) {
-    fmt::print("The last words of {}:\n{}", testimony.process, testimony.words);
-  }
-  const Answer<std::string> bytes = floor::encode_part(std::move(*results));
-  FARLIST_TRY(bytes);
-  FARLIST_TRY(write_output(arguments.part_file, *bytes));
-  fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);
-  return violations.empty() ? Exit::kOk : Exit::kFoundFault;
+  floor::Evidence evidence;
+  Answer<Exit> outcome = run_and_check(arguments, *workload, options, evidence);
+  const bool was_called_off = !outcome && floor::was_interrupted() && !evidence.shows_a_violation();
+  if (outcome == Exit::kOk || was_called_off || evidence.empty()) evidence.discard();
+  evidence.add("workload.toml", workload->canonical_text);
+  if (!outcome) evidence.add("error.txt", outcome.error() + "\n");
+  return outcome;
 }
 
 }  // namespace

@@ -34,8 +34,11 @@ Answer<void> Outputs::check() const {
 
 Answer<Exit> Outputs::publish(const floor::Results& results) const {
   const floor::Report figures = floor::make_report(results);
+  // The report comes first, since the reader of the summary may be gone.
+  const Answer<void> written =
+      report.empty() ? Answer<void>() : write_output(report, floor::to_text(figures));
   fmt::print("{}", floor::summarize(figures));
-  if (!report.empty()) FARLIST_TRY(write_output(report, floor::to_text(figures)));
+  FARLIST_TRY(written);
   if (!html.empty()) {
     FARLIST_TRY(write_output(html, floor::make_page(figures)));
     fmt::print("Charts: file://{}\n", std::filesystem::absolute(html).string());

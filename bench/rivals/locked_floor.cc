@@ -146,7 +146,9 @@ Answer<nlohmann::ordered_json> trade(const floor::Workload& workload,
                                      const std::vector<std::string>& cluster) {
   const floor::FloorOptions options = {.address = {.cluster = cluster.front()},
                                        .calls = floor::make_update_calls<LockedCalls>};
-  Answer<floor::Results> results = floor::run_floor(workload, options);
+  floor::Evidence none;
+  none.discard();
+  Answer<floor::Results> results = floor::run_floor(workload, options, none);
   FARLIST_TRY(results);
   results->check(0);
   return floor::make_report(*results);

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import eventually, is_running, long, process_fields
+from harness import command_line, eventually, farlist, is_running, long, process_fields
 from test_floor import await_trading, children_of, fault, start_idle_floor_and_hold_it, workload
 
 # In a slot the link comes just before the key (src/slots/slot.h and link.h).
@@ -19,6 +19,13 @@ LINK = struct.Struct("Q")
 MARK = 1 << 22
 GENERATION = 1 << 24
 VICTIM = "floor.5.ask"
+
+
+@pytest.fixture(autouse=True)
+def kept(tmp_path, monkeypatch):
+    """Gives the folders that failed runs have left."""
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    return lambda: list(tmp_path.glob("farlist-f*"))
 
 
 def links_of(pid, memory, entry):
@@ -146,3 +153,26 @@ def test_a_spot_check_convicts_a_new_order_that_no_link_leads_to(workload, up, t
         assert shell.ask("cancel floor.1.bid {} {} {}".format(*order)) == "ok"
     os.kill(spot_checker, signal.SIGCONT)
     assert mentions(conviction(floor, report), "was acknowledged, but a walk did not reach it")
+
+
+def test_a_run_that_fails_keeps_its_report_and_its_logs_unasked(workload, kept):
+    line = command_line("floor", workload(), "--seed=77", "--set=seconds=3", "--set=checkers.count=0")
+    with subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as floor:
+        await_trading(floor)
+        floor.send_signal(signal.SIGSTOP)
+        forks = [pid for pid in workers_of(floor) if b"\0floor\0" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+        os.kill(forks[1], signal.SIGSEGV)  # The first fork only removes the cluster.
+        floor.send_signal(signal.SIGCONT)
+        said = floor.stderr.read()
+    assert floor.returncode == 1
+    (folder,) = kept()
+    assert str(folder) in said
+    assert mentions(json.loads((folder / "report.json").read_text())["check"], "died of signal 11")
+    assert "seed = 77" in (folder / "workload.toml").read_text()
+    assert (folder / "node-3.log").read_text() and (folder / "janitor-0.log").exists()
+
+
+def test_a_run_that_passes_or_is_refused_keeps_nothing(workload, kept):
+    farlist("floor", workload())
+    farlist("floor", workload(fault(0.1, "kill", "machine", 50), "count = 99\n"), exits=2)
+    assert not kept()

@@ -5,6 +5,7 @@
 
 #include "directory/cluster_directory.h"
 #include "floor/report/results.h"
+#include "floor/run/evidence.h"
 #include "floor/run/worker.h"
 #include "floor/workers/update_calls.h"
 
@@ -18,7 +19,8 @@ struct FloorOptions {
 };
 
 // Prints its progress on stderr. The caller must still call `Results::check`. Requires that this
-// process has one thread, and is the farlist program.
-Answer<Results> run_floor(const Workload& workload, const FloorOptions& options);
+// process has one thread, and is the farlist program. The logs go to `evidence`.
+Answer<Results> run_floor(const Workload& workload, const FloorOptions& options,
+                          Evidence& evidence);
 
 }  // namespace farlist::floor

@@ -40,7 +40,8 @@ int remove_cluster_after_parent(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Answer<std::unique_ptr<TestCluster>> TestCluster::start(const ClusterSpec& spec) {
+Answer<std::unique_ptr<TestCluster>> TestCluster::start(const ClusterSpec& spec,
+                                                        Evidence& evidence) {
   std::string folder = std::filesystem::temp_directory_path() / "farlist-floor-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) return system_failure("cannot make {}", folder);
   if (const Answer<Folder> trusted = Folder::open(folder); !trusted) {
@@ -49,6 +50,7 @@ Answer<std::unique_ptr<TestCluster>> TestCluster::start(const ClusterSpec& spec)
   }
   std::unique_ptr<TestCluster> cluster(new TestCluster);
   cluster->own_folder_ = folder;
+  cluster->evidence_ = &evidence;
   const Answer<Process> reaper = Process::fork([&] { return remove_cluster_after_parent(folder); });
   FARLIST_TRY(reaper);
   cluster->reaper_ = *reaper;
@@ -74,6 +76,7 @@ Answer<std::unique_ptr<TestCluster>> TestCluster::attach(const ClusterAddress& a
 
 TestCluster::~TestCluster() {
   if (own_folder_.empty()) return;
+  evidence_->add_copies_of_files_in(own_folder_ / "logs");
   remove_cluster(own_folder_);
   std::ignore = kill_all({reaper_});
 }

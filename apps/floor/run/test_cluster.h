@@ -8,13 +8,15 @@
 
 #include "cluster/local_cluster.h"
 #include "floor/report/results.h"
+#include "floor/run/evidence.h"
 #include "floor/run/worker.h"
 
 namespace farlist::floor {
 
 class TestCluster {
  public:
-  static Answer<std::unique_ptr<TestCluster>> start(const ClusterSpec& spec);
+  // Its logs go to `evidence` before it is removed, even if it does not start.
+  static Answer<std::unique_ptr<TestCluster>> start(const ClusterSpec& spec, Evidence& evidence);
   static Answer<std::unique_ptr<TestCluster>> attach(const ClusterAddress& address,
                                                      uint32_t clients);
   ~TestCluster();
@@ -28,7 +30,7 @@ class TestCluster {
   const LocalCluster* local() const { return local_ ? &*local_ : nullptr; }
 
   // Adds a violation for each process of the run's own cluster whose log shows a failed check, and
-  // keeps that place in the log, since the logs are removed with the cluster.
+  // puts that place of the log into the report.
   void testify(CheckResult& result) const;
 
   // Each node's work since `start` or `attach`, across its restarts. Zero unless the cluster is
@@ -41,6 +43,7 @@ class TestCluster {
 
   ClusterAddress address_;
   std::filesystem::path own_folder_;
+  Evidence* evidence_ = nullptr;
   Process reaper_;
   std::optional<LocalCluster> local_;
   std::unique_ptr<ClusterDirectory> directory_;
