@@ -1,0 +1,67 @@
+#include "client/poll_pace.h"
+
+#include <gtest/gtest.h>
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kAbsence = 150 * kMillisecond;
+
+class PollPaceTest : public testing::Test {
+ public:
+  Nanos now() const { return now_; }
+
+ protected:
+  // Returns how long the poll may stay.
+  Nanos poll_after(Nanos away, Nanos lasting = kMicrosecond) {
+    const Nanos stay = pace_.arrive(now_ += away);
+    now_ += lasting;
+    pace_.leave(*this);
+    return stay;
+  }
+  void open_a_call() {
+    pace_.call_begins();
+    poll_after(0);
+  }
+
+  PollPace pace_;
+  Nanos now_ = kSecond;
+};
+
+TEST_F(PollPaceTest, TheSecondAbsenceInARowIsAHabit) {
+  open_a_call();
+  EXPECT_EQ(poll_after(3600 * kSecond), 0);
+  EXPECT_EQ(pace_.usual_absence(), 0);
+  EXPECT_EQ(poll_after(kAbsence, /*lasting=*/kSecond), kAbsence / 10);
+  EXPECT_EQ(pace_.usual_absence(), kAbsence);
+  EXPECT_EQ(poll_after(3600 * kSecond), 20 * kMillisecond);
+}
+
+TEST_F(PollPaceTest, PollingForAWhileEndsTheHabit) {
+  open_a_call();
+  for (int i = 0; i < 3; ++i) poll_after(kAbsence);
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(poll_after(kMillisecond), 0);
+  EXPECT_EQ(pace_.usual_absence(), 0);
+  EXPECT_EQ(poll_after(kAbsence), 0);
+}
+
+TEST_F(PollPaceTest, AProcessThatKeepsBeingStoppedWithinItsPollsIsNotAbsent) {
+  open_a_call();
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(poll_after(kMicrosecond, kAbsence), 0);
+    EXPECT_EQ(pace_.usual_absence(), 0);
+  }
+}
+
+TEST_F(PollPaceTest, NorIsOneThatRestsBetweenItsCalls) {
+  for (int i = 0; i < 10; ++i) {
+    pace_.call_begins();
+    EXPECT_EQ(poll_after(kAbsence), 0);
+    EXPECT_EQ(pace_.usual_absence(), 0);
+    pace_.call_ends();
+    poll_after(kMicrosecond);
+  }
+}
+
+}  // namespace
+}  // namespace farlist
