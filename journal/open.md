@@ -18,7 +18,7 @@ is not explained. None of them ran on the latest commits.
 
 - Random schedules still find a stall now and then: four in one batch of 900,000, four in smaller batches, and one in the last 720,000. All are mended, but CI runs 550,000 from fresh seeds,
   so it may find another. Most needed clients that are cut off for good and have clocks up to four times too fast.
-- From reading, two such cases remain. Three of those janitors could together keep the duty from a healthy one. And a repairer that
+- From reading, one such case remains: a repairer that
   always gets as far as copying, and then fails, restarts the others' wait.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
@@ -31,7 +31,7 @@ is not explained. None of them ran on the latest commits.
 - A link's CAS is waited for beyond the deadline while its node keeps answering a long queue ([deadlines](deadlines.md)). Even a lookup or a walk sends one, if it leaves a waymark among marked nodes.
 - If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
   and inserts say `unavailable` meanwhile.
-- A client with a fast clock and no directory can keep the duty from a healthy client, until that runs short of slots.
+- If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.
 - Storing the blank word in a home that is filling waits, and may end in an error.
 
 ## Speed
@@ -50,7 +50,6 @@ is not explained. None of them ran on the latest commits.
   thousands of calls open on one busy list deliver two thirds, and beside busy loops a quarter. And the loose window that TCP has is not covered by the story, in which it delivers 0.5 to 0.8 and recovers slowly.
   `FourHundredGatewaysAndBusyNodes` therefore demands only 0.65. No story runs the loose window, and only unit tests check the window of a crowded core.
   The window has grown several rules for telling a queue from a slow link, and is the first thing to simplify.
-- Without a janitor and in a lasting shortage of slots, a client that is cut off might keep the duty. That is from reading.
 - On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over ([wrong suspicions](wrong-suspicions.md)).
   On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
 - If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip

@@ -14,9 +14,12 @@ namespace farlist {
 //
 // Each of the first homes has such a word, and its own range of eras, above that of the home before
 // it. The word in force is the first that is neither lost nor used up. So the next one always takes
-// over ahead of every era that was ever handed out. A *stand-in* is a client that is no janitor.
-// The period is how long the era must last to suit the round trips of whoever advanced it, or zero.
-// It tells others how long to wait before they take over, and so bears on time alone.
+// over ahead of every era that was ever handed out.
+//
+// The rest bears on time alone (upkeep/janitor.h). A *stand-in* is any client but a janitor that
+// can do the whole upkeep. The period is how long the era must last to suit a janitor's round
+// trips, and tells others how long to wait before they take over. A stand-in has none, and that
+// field says instead whether it asks for relief.
 struct EraWord {
   using Ticks = Field<24, 40>;
   using Period = Field<16, 8>;
@@ -37,15 +40,20 @@ struct EraWord {
   constexpr bool used_up() const { return Ticks::of(word) == Ticks::kMax; }
   // Zero if nobody has advanced this word yet, or since it leapt.
   constexpr size_t homes() const { return HomeCount::of(word); }
-  constexpr Nanos period() const { return static_cast<Nanos>(Period::of(word)) * kPeriodUnit; }
+  constexpr Nanos period() const {
+    return by_stand_in() ? 0 : static_cast<Nanos>(Period::of(word)) * kPeriodUnit;
+  }
   constexpr bool by_stand_in() const { return StandIn::of(word) != 0; }
+  constexpr bool asks_for_relief() const { return by_stand_in() && Period::of(word) != 0; }
 
   // Requires that it is not used up.
   constexpr EraWord next(size_t homes, bool stand_in, Nanos period = 0) const {
     const uint64_t units = std::min(Period::kMax, static_cast<uint64_t>(period / kPeriodUnit));
-    return {home, Ticks::put(Ticks::of(word) + 1) | Period::put(units) | HomeCount::put(homes) |
-                      StandIn::put(static_cast<uint64_t>(stand_in))};
+    return {home, Ticks::put(Ticks::of(word) + 1) | HomeCount::put(homes) |
+                      (stand_in ? StandIn::put(1) : Period::put(units))};
   }
+  // Requires that it is a stand-in's.
+  constexpr EraWord asking_for_relief() const { return {home, word | Period::put(1)}; }
   // What becomes of a word that may be out of date, and that lies `behind` some era that was seen.
   // Its count of homes may be out of date too, and is dropped (E7).
   constexpr EraWord after_leap(Era behind = 0) const {

@@ -97,6 +97,8 @@ class Story {
   void sweep();
   // Sweeps, and lets all that was retired come free.
   void reclaim();
+  // A client claims a slot in each home, and dies.
+  void abandon_slots();
   // Lets a real janitor work until nothing is left to put right.
   void await_tidiness();
 
