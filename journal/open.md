@@ -84,7 +84,7 @@ is not explained. None of them ran on the latest commits.
 - The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
   nor checked in 18 overloaded runs that counted leaks while their processes were being paused.
 - The floor reports `lost` if a list is only `unavailable` three times during its final reading.
-- CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers, and reach "two clients lifted one fan at once" about once, so any change of timing may fail that test.
+- CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
 - The check from outside has no appending trader, so its traders lay few fans.
 
