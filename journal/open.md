@@ -66,7 +66,6 @@ is not explained. None of them ran on the latest commits.
 - The two long waits that the prototypes' study of [an update's cost](update-cost.md) saw are not explained.
 - The longest inserts pass fans one by one while their hints are on the way ([carried-fans](carried-fans.md)). A coarse clock still costs
   21 round trips an insert.
-- The story `SkewedClocks` took 9.6 round trips and not 4.0 when a message was full at 7,000 bytes and not 8,000. We do not know why. It also fails its limits with seeds 27 and 101, of the first 200.
 - Three inserts that meet by chance on a quiet list cost up to 7 fans. [The mend](carried-fans.md#a-quiet-list-that-was-never-rid-of-fans) that ends it there
   came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
 - `Small/HotSpot*OnePrice` and `KeyShapes*PriceOf1e8` each exceed their limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.

@@ -48,9 +48,23 @@ Paces::Pace& Paces::measure(Attempt attempt, const Position& at) {
 }
 
 // Only a fan that the index led to counts. One without a hint was cut for a crowd that has passed.
+//
+// But many of those in a row show a crowd that moves on. If the gateways' clocks are far apart, few
+// inserts meet at the level's end, so it could be long before one carried a fan there. Until then
+// the others have to cut a fan for every gap that those few leave behind.
 void Paces::note_slice(Attempt attempt, const Position& at) {
+  constexpr uint32_t kSlicesOfAMovingCrowd = 4;
   Pace& pace = measure(attempt, at);
-  if (at.fans_entered != 0) return;
+  if (at.fans_entered != 0) {
+    const Level level(at.list.id, at.key.price);
+    Streak& streak = streaks_[(mix(at.list.id ^ at.key.price) + 1) % streaks_.size()];
+    const Nanos now = memory_.scheduler().now();
+    if (streak.level != level || now - streak.began > tuning::kRoundTripsWhileBusy * round_trip()) {
+      streak = {level, 0, now};
+    }
+    if (++streak.appends % kSlicesOfAMovingCrowd == 0) long_streak_ = level;
+    return;
+  }
   const Nanos now = memory_.scheduler().active_time();
   if (at.fan_shift <= pace.finest_shift.value_or(at.fan_shift)) {
     pace.finest_shift = at.fan_shift;
