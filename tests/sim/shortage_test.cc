@@ -93,6 +93,27 @@ TEST(Shortage, MemoryThatWasOnceFullIsNotCalledSoWhileAllOfItAwaitsReuse) {
   EXPECT_EQ(answer(story.finish(insert)), "unavailable");
 }
 
+// Since the client's last search of all memory every slot has come free, but now no node answers.
+TEST(Shortage, A1_MemoryThatWasOnceFullIsNotCalledSoWhileItIsOutOfReach) {
+  Story story({});
+  Caller& hoarder = story.new_puppet();
+  Engine& engine = hoarder.process().engine();
+  std::vector<Held> slots;
+  story.run(hoarder, hoard(engine, SIZE_MAX, slots));
+  Caller& client = story.new_client({.latency = Story::kLatency, .deadline = 10 * kMillisecond});
+  ASSERT_EQ(story.insert(client, 10), "full");
+  story.world().timeline().run_for(kSecond / 20);
+  client.process().pause();
+  for (const Held& slot : slots) engine.slots().retire(slot);
+  story.run(hoarder, engine.settle());
+  story.reclaim();
+
+  client.process().mute.set();
+  client.process().resume();
+  EXPECT_EQ(story.insert(client, 10), "unavailable");
+  client.process().mute.reset();
+}
+
 Task<> keep_using_up(Engine& engine, const bool& goes_on) {
   while (goes_on) {
     Operation operation = engine.memory().begin();
