@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kStepsOfATurn = 64;
 // So many calls begin in a turn however full it is, so that background work cannot starve them.
 constexpr size_t kLeastInATurn = 4;
+// Far more than a step takes, so that a longer turn does not earn a still longer one.
+constexpr Nanos kTimeThatEarnsAStep = 10 * kMicrosecond;
 constexpr Nanos kRoundTripsOfACall = 4;
 constexpr size_t kMostAwaitingReuse = 8;  // Inserts.
 
@@ -24,10 +26,11 @@ void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
 void Admission::take_turn() {
   const Nanos now = scheduler_.active_time();
   const size_t on_processor =
-      std::max(excess(kStepsOfATurn, scheduler_.woken().size()), kLeastInATurn);
+      std::max(excess(steps_of_turn(now), scheduler_.woken().size()), kLeastInATurn);
   const size_t on_network = room_on_network(now, on_processor);
   room_ = std::min(on_processor, on_network);
   awaits_turn_ = false;
+  cut_short_at_.reset();
   judge_overload(now);
   if (queue_.empty()) return;
 
@@ -46,6 +49,15 @@ void Admission::take_turn() {
     begin(next.waiter);
   }
   awaits_turn_ = on_processor < on_network && room_ == 0 && begun_ < most_begun_;
+  if (awaits_turn_ && !queue_.empty()) cut_short_at_ = now;
+}
+
+// An event loop may poll once in each of its ticks. With a fixed number of steps, the ticks would
+// limit its calls, though both the processor and the network are idle. A client that has waited for
+// its core earns nothing by that (A2).
+size_t Admission::steps_of_turn(Nanos now) const {
+  if (!cut_short_at_ || scheduler_.cold()) return kStepsOfATurn;
+  return std::max<size_t>(kStepsOfATurn, (now - *cut_short_at_) / kTimeThatEarnsAStep);
 }
 
 // A queue that is stale and does not grow is that of a large batch, or of callers who each await

@@ -8,7 +8,7 @@
 // - The processor. Each turn resumes the tasks whose replies have come, background work included,
 //   and new calls get what is left of a fixed number of steps. On a slow network most turns are
 //   nearly empty, so many calls begin. That number settles at the rate times the time of a call,
-//   without either being measured.
+//   without either being measured. A caller who polls only now and then gets longer turns.
 // - The network. call_window.h says how many calls it has room for. Those that wait for a silent
 //   node, or for slots to be reused, do not count.
 //
@@ -81,6 +81,7 @@ class Admission {
   }
   void enqueue(TaskFrame waiter, Ticket& ticket);
   bool has_room() const { return room_ != 0 && begun_ < most_begun_; }
+  size_t steps_of_turn(Nanos now) const;
   size_t room_for_inserts() const;
   size_t room_on_network(Nanos now, size_t wanted);
   void judge_overload(Nanos now);
@@ -99,6 +100,8 @@ class Admission {
   uint64_t expired_before_ = 0;   // Stats::expired at that time.
   bool waited_for_core_ = false;  // Since then.
   bool awaits_turn_ = false;      // Whether a waiting call may find room in the next turn.
+  // When the last turn began, if it left calls waiting for nothing but the next.
+  std::optional<Nanos> cut_short_at_;
   CallQueue queue_;
   size_t size_when_fresh_ = 0;  // Of the queue, when it last had no stale call.
   bool overloaded_ = false;

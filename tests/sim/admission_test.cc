@@ -138,6 +138,20 @@ TEST_F(AdmittingOnSlowLink, ThousandsOfCallsShareTheirRoundTrips) {
   EXPECT_LE(timeline_.now() - began, 40 * kRoundTrip);
 }
 
+TEST_F(Admitting, A2_CallerThatPollsOnceInEachTickIsRefusedNothing) {
+  constexpr Nanos kTick = 20 * kMillisecond;
+  constexpr int kCallsInATick = 100;
+  Process& process = caller_.process();
+  for (int64_t tick = 0; tick < 3 * kSecond / kTick; ++tick) {
+    for (int i = 0; i < kCallsInATick; ++i) find(-(tick * kCallsInATick + i));
+    client_.poll();
+    process.pause();
+    timeline_.run_for(kTick);
+    process.resume();
+  }
+  EXPECT_EQ(count("unavailable"), 0);
+}
+
 // The nodes are nearly idle all along. But replies keep their order, so on a link with jitter the
 // round trips do become shorter when the window is cut.
 TEST_F(Admitting, LinkThatBecomesSlowerIsNotTakenForAQueue) {
