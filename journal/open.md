@@ -53,8 +53,8 @@ is not explained. None of them ran on the latest commits.
 - On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over ([wrong suspicions](wrong-suspicions.md)).
   On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
 - If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip
-  from 2 to 130 ms, and five walks failed. If slots only await reuse, it can take more than 2 s to work off an overload's backlog
-  ([slots](slots.md#a-shortage-must-cost-nothing)). So the story `FourHundredGatewaysAndLittleMemory` fails, and is disabled.
+  from 2 to 130 ms, and five walks failed. If slots only await reuse, it may take more than 2 s to work off an overload's backlog:
+  most rows of [that table](slots.md#a-shortage-must-cost-nothing) were not measured again after [the hoarding](bugs/hoarded-slots.md) was mended.
 - Slots that come free go to whoever is quickest. While near clients use them all up, every insert of a distant one is `unavailable`, and never `full`.
 - A link that becomes many times slower can have calls refused for some seconds, until the client's window has learnt it. A client with fewer
   than 32 calls begun may not learn it at all if the link has much jitter ([admission](admission.md#a-link-that-becomes-slower)).

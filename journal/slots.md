@@ -84,7 +84,7 @@ those from this one.
   still. It sweeps flat out only if that search finds nothing of the kind either.
 - It hastens the era as before, but that no longer puts it on duty. Every 32nd era is not hastened, so that somebody still gets the duty
   where there is no janitor. There the eras pause for half a second each time.
-- Only eight of its inserts wait for a slot. The others wait [to be admitted](admission.md), so cancels go past them.
+- At most eight of its inserts wait for a slot. The others wait [to be admitted](admission.md), so cancels go past them.
 - An insert that gets no slot in time is `unavailable`. It used to be `full`, whose advice is to add a node.
 
 These are simulated updates/s, from one run each:
@@ -99,7 +99,8 @@ These are simulated updates/s, from one run each:
 | 16, 1,500 | 20,100 | 12,700, and 23,700 wrong errors | 31,900 | 25,200 | 155 ms, 620 ms |
 
 No cancel and no walk failed. The *wrong errors* are those other than `unavailable`. Four rows miss the aim of recovering within 2 s:
-they are still working off their backlog, at the rate of reuse. The first is the disabled case of `Harlow/Overload`. Only that row and
+they are still working off their backlog, at the rate of reuse. The first is a case of `Harlow/Overload`, which passes since
+[clients no longer hoard slots](bugs/hoarded-slots.md). Only that row and
 the fourth were measured with the final code. The others still took shorter samples of fans too, which was not meant.
 
 The real program ran with 100 gateways and 16 nodes of 4 MiB, on eight cores that it shared with other work, so only large differences

@@ -12,7 +12,10 @@ constexpr size_t kLeastInATurn = 4;
 // Far more than a step takes, so that a longer turn does not earn a still longer one.
 constexpr Nanos kTimeThatEarnsAStep = 10 * kMicrosecond;
 constexpr Nanos kRoundTripsOfACall = 4;
-constexpr size_t kMostAwaitingReuse = 8;  // Inserts.
+// So many inserts may wait for a slot. Within these bounds, as many as the window has room for.
+constexpr size_t kLeastAwaitingReuse = 2;
+constexpr size_t kMostAwaitingReuse = 8;
+constexpr Nanos kTightnessInAShortage = 4;
 
 size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 
@@ -72,7 +75,10 @@ void Admission::judge_overload(Nanos now) {
 }
 
 size_t Admission::room_for_inserts() const {
-  return slots_.awaits_reuse() ? excess(kMostAwaitingReuse, slots_.waiting_calls()) : SIZE_MAX;
+  const size_t waiting = slots_.waiting_calls();
+  const bool would_wait = slots_.awaits_reuse() || (waiting != 0 && slots_.is_short());
+  if (!would_wait) return SIZE_MAX;
+  return excess(std::clamp(window_.size(), kLeastAwaitingReuse, kMostAwaitingReuse), waiting);
 }
 
 size_t Admission::room_on_network(Nanos now, size_t wanted) {
@@ -83,15 +89,16 @@ size_t Admission::room_on_network(Nanos now, size_t wanted) {
     const uint64_t all_expired = scheduler_.stats().expired;
     const size_t expired = all_expired - std::exchange(expired_before_, all_expired);
     const size_t used = std::exchange(window_used_, 0);
+    window_.tighten_by(slots_.is_short() ? kTightnessInAShortage : 1);
     if (waited_for_core_) window_.adjust_on_crowded_core(round_trip, used, expired);
     if (!waited_for_core_) window_.adjust(round_trip, used);
     waited_for_core_ = false;
-    if (slots_.awaits_reuse()) window_.keep_near(used);
+    if (slots_.is_short()) window_.keep_near(used);
     adjusted_at_ = now;
   }
   // A call that is held up frees its place and earns one more, in case the next are held up too.
   size_t allowed = window_.size() + 2 * memory_.awaiting_repair();
-  if (slots_.awaits_reuse()) allowed += slots_.waiting_calls();
+  if (slots_.is_short()) allowed += slots_.waiting_calls();
   if (!queue_.empty() && allowed < begun_ + wanted) {
     allowed += 2 * memory_.batcher().awaiting_the_silent();
   }

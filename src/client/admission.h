@@ -12,8 +12,9 @@
 // - The network. call_window.h says how many calls it has room for. Those that wait for a silent
 //   node, or for slots to be reused, do not count.
 //
-// While slots await reuse only a few inserts begin to wait for them, so the others cost nothing and
-// leave room for cancels.
+// While slots are short only a few inserts begin to wait for them, so the others cost nothing and
+// leave room for cancels. The window is then tighter, or each wave of slots that come free would
+// start a wave of inserts, whose queues would delay the next.
 //
 // call_queue.h says which call is next. A call is *stale* once it has waited for an eighth of its
 // deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
@@ -54,7 +55,7 @@ class Admission {
     // the wait for their prefetches.
     void await_suspend(TaskFrame waiter) const {
       const bool waits = !admission.has_room() || !admission.queue_.empty() ||
-                         (ticket.is_insert && admission.slots_.awaits_reuse());
+                         (ticket.is_insert && admission.slots_.is_short());
       if (waits) return admission.enqueue(waiter, ticket);
       admission.begin(waiter);
     }

@@ -26,6 +26,10 @@ class CallWindow {
 
   size_t size() const { return static_cast<size_t>(std::min(size_, ceiling_)); }
 
+  // Divides the target. While slots are short they are reused at the pace of the eras, which
+  // follows the round trip. So any queue then costs rate.
+  void tighten_by(Nanos factor) { tightness_ = factor; }
+
   // To be called about once in the time that a call takes. `used` is the most calls that had begun
   // meanwhile.
   void adjust(Nanos round_trip, size_t used) {
@@ -92,7 +96,9 @@ class CallWindow {
     }
   };
 
-  Nanos target() const { return kIdleRoundTripsInTarget * *idle_round_trip_ + slack_; }
+  Nanos target() const {
+    return (kIdleRoundTripsInTarget * *idle_round_trip_ + slack_) / tightness_;
+  }
   void widen(double factor, size_t used) {
     cuts_.count = 0;
     if (used >= size()) ceiling_ += 1;
@@ -100,6 +106,7 @@ class CallWindow {
   }
 
   Nanos slack_;
+  Nanos tightness_ = 1;
   double size_ = kAtFirst;
   double ceiling_ = std::numeric_limits<double>::infinity();  // It grows by a call at a time.
   Cuts cuts_;

@@ -241,22 +241,17 @@ TEST_P(Overload, FloorKeepsItsRateAndRecovers) {
 
 // On one machine the gateways' processors are the limit. Where the nodes are, the queues there
 // lengthen the races on the busiest lists, and hundreds of clients cannot keep them as short.
-// With hardly any memory, the reuse of slots is the limit.
-INSTANTIATE_TEST_SUITE_P(Harlow, Overload,
-                         testing::Values(Case{"SixteenBusyGateways", 16, 150'000, 0.85},
-                                         Case{"FourHundredBusyGateways", 400, 150'000, 0.85},
-                                         Case{"SixteenGatewaysAndBusyNodes", 16, 0, 0.85},
-                                         Case{"FourHundredGatewaysAndBusyNodes", 400, 0, 0.65},
-                                         Case{"FourHundredGatewaysAndHardlyAnyMemory", 400, 0, 0.85,
-                                              1500, 128}),
-                         [](const auto& info) { return info.param.name; });
-
-// Here it is the overload that makes slots run short. The floor keeps its rate, but it takes more
-// than two seconds to recover, so this case still fails (journal/open.md).
-INSTANTIATE_TEST_SUITE_P(DISABLED_Harlow, Overload,
-                         testing::Values(Case{"FourHundredGatewaysAndLittleMemory", 400, 0, 0.65,
-                                              4000, 128}),
-                         [](const auto& info) { return info.param.name; });
+// With hardly any memory, the reuse of slots is the limit. With little, it is the overload that
+// makes slots run short.
+INSTANTIATE_TEST_SUITE_P(
+    Harlow, Overload,
+    testing::Values(Case{"SixteenBusyGateways", 16, 150'000, 0.85},
+                    Case{"FourHundredBusyGateways", 400, 150'000, 0.85},
+                    Case{"SixteenGatewaysAndBusyNodes", 16, 0, 0.85},
+                    Case{"FourHundredGatewaysAndBusyNodes", 400, 0, 0.65},
+                    Case{"FourHundredGatewaysAndHardlyAnyMemory", 400, 0, 0.85, 1500, 128},
+                    Case{"FourHundredGatewaysAndLittleMemory", 400, 0, 0.65, 4000, 128}),
+    [](const auto& info) { return info.param.name; });
 
 }  // namespace
 }  // namespace farlist::sim
