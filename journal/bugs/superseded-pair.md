@@ -19,5 +19,11 @@ more field, so the layout version is 9.
 
 **What remains.** `retire` is taken on trust. Two nodes and a gateway that are cut off see just what they would if all else were down, and are
 promised to trade on then. So the others must wait, or somebody must vouch.
+A machine that is cloned while a node runs on it has a twin of that process, with its incarnation. The twin's end passes for the node's.
+
+**A second reading** found four faults, each now with a test. A waiting heir raised the barrier ten times a second, which failed the
+proposals of a janitor 150 ms from etcd: in one run, four homes that could be repaired had no mirror after 25 s. `retire` took an heir's mark for an answer to its roll call. A
+node whose registration landed unanswered removed its lock as it exited, so that the next had to wait. And a copy of the lock, in a copy of
+the folder, passed for proof of an end, so the file's name now says which folder it was made in.
 
 **Tests.** `system/test_succession.py` and `DirectoryTest.R11_*`.

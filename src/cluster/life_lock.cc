@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/trust.h"
 
@@ -28,8 +29,12 @@ bool LifeLock::has_ended(fabric::Incarnation other) const {
 
 void LifeLock::remove(fabric::Incarnation process) const { unlink(file_of(process).c_str()); }
 
+// The name says which folder the file was made in. A copy is not locked, and must not be found.
 std::filesystem::path LifeLock::file_of(fabric::Incarnation process) const {
-  return place_ / fmt::format("farlist-node-{:016x}", process);
+  struct stat place {};
+  stat(place_.c_str(), &place);  // If it fails, so does every use of the name.
+  return place_ /
+         fmt::format("farlist-node-{:016x}-{:x}-{:x}", process, place.st_dev, place.st_ino);
 }
 
 }  // namespace farlist

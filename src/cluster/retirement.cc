@@ -15,7 +15,7 @@ constexpr uint32_t kCalls = 2 * RollCall::kCallsUntilAbsent;
 
 // Calls that the node missed earlier do not count, since it may have woken just now.
 Answer<void> require_absence(ClusterDirectory& directory, NodeInfo seen) {
-  for (uint32_t call = 0; call < kCalls; ++call) {
+  for (uint32_t missed = 0; missed < kCalls;) {
     FARLIST_TRY(directory.call(seen));
     std::this_thread::sleep_for(std::chrono::nanoseconds(RollCall::kCallPeriod));
     const Answer<NodeInfo> now = directory.node(seen.id);
@@ -24,7 +24,10 @@ Answer<void> require_absence(ClusterDirectory& directory, NodeInfo seen) {
       return failure("node {} has just been started again; nothing changed", seen.id);
     }
     if (now->ended) return {};
-    if (now->missed_calls <= seen.missed_calls) {  // Only the node lowers the count.
+    // A call does nothing if an heir has changed the record first.
+    const bool was_called = now->heir_since != seen.revision;
+    missed += static_cast<uint32_t>(was_called);
+    if (was_called && now->missed_calls <= seen.missed_calls) {  // Only the node lowers the count.
       return failure(
           "node {} is running: it answers a roll call through the directory, although this host "
           "cannot reach it at {}. Nothing changed; mend the network",

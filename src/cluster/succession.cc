@@ -30,23 +30,26 @@ Answer<void> Succession::check_not_running(NodeId id) {
 
 Answer<void> Succession::take_id(const Registration& self) {
   const NodeId id = self.node.id;
-  fabric::Incarnation claimed = 0;  // The process whose record has been seen to have an heir.
+  NodeInfo claimed;  // The record, as this process last announced itself in it.
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
     Answer<NodeInfo> last = last_record(directory_, id);
+    if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
     if (last && !has_ended(*last)) {
       // Nothing but that process itself takes an heir out of its record.
-      if (last->incarnation == claimed && last->heir_since == 0) {
+      if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
         return failure("node {} is still running, at {}: it answers through the directory", id,
                        last->endpoint);
       }
-      FARLIST_TRY(check_succession(last.value(), self.node));
       FARLIST_TRY(check_silent(*last));
-      // The heir comes first, so that the answer about the homes stays true (R12).
+      // The heir comes first, so that the answer about the homes stays true (R12). Once is enough:
+      // each announcement raises the barrier, and so fails the proposals that it is waiting for.
       const fabric::Incarnation asked = last->incarnation;
-      last = directory_.announce_heir(*last);
-      if (last && last->incarnation != asked) continue;
-      if (last) claimed = asked;
+      if (asked != claimed.incarnation || last->heir_since != claimed.heir_since) {
+        last = directory_.announce_heir(*last);
+        if (last && last->incarnation != asked) continue;
+        if (last) claimed = *last;
+      }
       if (last && !has_ended(*last)) {
         last = check_not_needed(*last).map([&] { return *last; });
       }
@@ -56,6 +59,7 @@ Answer<void> Succession::take_id(const Registration& self) {
       continue;
     }
     const Answer<bool> registered = directory_.put_node(self, &*last);
+    if (!registered) lock_.leave();  // The record may name this process all the same.
     FARLIST_TRY(registered);
     if (!*registered) continue;
     if (last->incarnation != self.node.incarnation) lock_.remove(last->incarnation);

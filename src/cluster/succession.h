@@ -16,7 +16,7 @@ namespace farlist {
 class Succession {
  public:
   Succession(ClusterDirectory& directory, const ClusterSettings& settings,
-             const std::string& secret, const LifeLock& lock)
+             const std::string& secret, LifeLock& lock)
       : directory_(directory), settings_(settings), secret_(secret), lock_(lock) {}
 
   // Fails if an earlier process still answers as node `id`.
@@ -33,7 +33,7 @@ class Succession {
   ClusterDirectory& directory_;
   const ClusterSettings& settings_;
   const std::string& secret_;
-  const LifeLock& lock_;
+  LifeLock& lock_;
   fabric::Incarnation silent_ = 0;  // The process that was last found not to answer.
 };
 

@@ -1,13 +1,21 @@
 """A node's id passes to a new process only once the last one has ended, or no home needs it (R11)."""
 
+import base64
+import json
+import select
 import signal
+import socket
+import socketserver
 import subprocess
+import threading
+import time
+import urllib.request
 from pathlib import Path
 
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import eventually, inserts, send, walk_lines
+from harness import PATIENCE_S, Cluster, eventually, inserts, send, walk_lines
 from test_founding import cluster, start_node  # noqa: F401
 
 NAMES = [f"list{n}" for n in range(40)]
@@ -88,3 +96,91 @@ def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp
     assert clone.waits()
     cluster.run("retire", "--node", 1)
     eventually(clone.has_served)
+
+
+def found_and_kill_node_0(cluster):  # noqa: F811
+    """Without a janitor, so homes go on needing the node. Returns its address."""
+    nodes = [start_node(cluster, number) for number in range(3)]
+    cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)  # So no node calls it.
+    address = cluster.status()["nodes"][0]["endpoint"]
+    nodes[0].kill()
+    nodes[0].wait()
+    return address
+
+
+def ask_etcd(cluster, key):  # noqa: F811
+    request = json.dumps({"key": base64.b64encode(f"/farlist/floor/{key}".encode()).decode()})
+    with urllib.request.urlopen(f"{cluster.etcd}/v3/kv/range", request.encode()) as answer:
+        return json.load(answer)["kvs"][0]
+
+
+def reboot_node_0(cluster):  # noqa: F811
+    """As `found_and_kill_node_0`, but nothing is left to prove its end."""
+    address = found_and_kill_node_0(cluster)
+    incarnation = int(base64.b64decode(ask_etcd(cluster, "node/0")["value"]).split(b"\t")[2])
+    [lock] = Path("/dev/shm").glob(f"farlist-node-{incarnation:016x}*")
+    lock.unlink()
+    return address
+
+
+def test_an_heir_that_waits_does_not_keep_failing_the_proposals_of_others(cluster, tmp_path):  # noqa: F811
+    reboot_node_0(cluster)
+    assert Newcomer(cluster, tmp_path, 0).waits()
+    barrier = ask_etcd(cluster, "barrier")
+    time.sleep(2)
+    assert ask_etcd(cluster, "barrier") == barrier
+
+
+def test_retire_does_not_take_an_heir_for_a_sign_of_life(cluster, tmp_path):  # noqa: F811
+    host, port = reboot_node_0(cluster).split(":")
+    with socket.create_server((host, int(port))) as silent:
+        silent.settimeout(PATIENCE_S)
+        retire = cluster.start("retire", "--node", 0, stderr=subprocess.PIPE)
+        with silent.accept()[0]:  # It has read the record by now, and has yet to call the roll.
+            send(signal.SIGSTOP, [{"pid": retire.pid}])
+    newcomer = Newcomer(cluster, tmp_path, 0)
+    assert newcomer.waits()
+    retire.send_signal(signal.SIGCONT)
+    assert retire.wait() == 0, retire.stderr.read()
+    eventually(newcomer.has_served)
+
+
+class FailsAtTheFirstPut(socketserver.BaseRequestHandler):
+    """A way to etcd on which that put still arrives, but no more answers do."""
+
+    def handle(self):
+        with socket.create_connection(self.server.etcd) as etcd:
+            while not self.server.failed:
+                source = select.select([self.request, etcd], [], [])[0][0]
+                if not (data := source.recv(1 << 16)):
+                    return
+                (self.request if source is etcd else etcd).sendall(data)
+                if b"request_put" in data:
+                    self.server.failed = True
+                    etcd.recv(1)
+
+
+def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(cluster, tmp_path):  # noqa: F811
+    found_and_kill_node_0(cluster)
+    before = ask_etcd(cluster, "node/0")
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FailsAtTheFirstPut) as way:
+        way.etcd, way.failed, way.daemon_threads = cluster.etcd.removeprefix("http://").split(":"), False, True
+        threading.Thread(target=way.serve_forever, daemon=True).start()
+        Cluster(f"etcd://127.0.0.1:{way.server_address[1]}/floor").run(
+            "node", "--id", 0, "--machine", "m0", "--memory-mib", 4, exits=2
+        )
+        way.shutdown()
+    eventually(lambda: ask_etcd(cluster, "node/0") != before)
+    assert not Newcomer(cluster, tmp_path, 0).waits()
+
+
+def test_a_copy_of_a_nodes_lock_does_not_prove_its_end(up, tmp_path):
+    cluster = up(nodes=4, transport="tcp")
+    status = cluster.status()
+    send(signal.SIGSTOP, status["janitors"] + status["nodes"][:1])
+    subprocess.run(["cp", "-a", cluster.address, tmp_path / "copy"], check=True)
+    copy = Cluster(tmp_path / "copy")
+    try:
+        assert Newcomer(copy, tmp_path, 0).waits()
+    finally:
+        copy.end_children()
