@@ -72,7 +72,7 @@ enum class [[nodiscard]] Error : uint8_t {
   kFull,         // No free memory. Nothing changed; cancels make room.
   kUnavailable,  // Needed memory was out of reach until the deadline. Nothing changed; retry.
   kUnknown,      // The update may have taken effect, or may yet, wholly. Repeat it to settle it.
-  kLost,         // Every copy of something needed is gone. Nothing changed; retrying is useless.
+  kLost,         // Every sound copy of something needed is gone. Nothing changed; do not retry.
 };
 
 // The error's code as the shell prints it, such as "no_such_list".

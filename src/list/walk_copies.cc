@@ -28,6 +28,7 @@ class FansToRead {
 void WalkCopies::clear(List list, const Key& from) {
   list_ = list;
   reached_ = from;
+  damage_ = {};
   slots_.clear();
   kept_ = 0;
   places_.clear();
@@ -61,7 +62,7 @@ Task<> WalkCopies::read_hinted(Attempt attempt, const WalkHints& hints, Extra ex
   co_await round.run();
 
   // It is still blank if there is none, or if its home is lost.
-  const bool is_first = extra.is_first && other.owner.kind() == Owner::kEntry;
+  const bool is_first = extra.is_first && other.is_entry_of(list_);
   // A marked entry that lies before the list's first has been unlinked, and its hint left behind.
   const Key least = is_first ? other.key : Key::min();
   places_.expect(sources.size());
@@ -93,12 +94,14 @@ Task<> WalkCopies::read_hinted(Attempt attempt, const WalkHints& hints, Extra ex
 Task<> WalkCopies::read_holes(Attempt attempt, Pointer needed, size_t most, Key horizon) {
   FansToRead fans;
   const auto ask_for = [&](Pointer node) {
+    if (!is_place_of_a_node(memory_.geometry(), node)) damage_ = node;
     node.is_stone() ? static_cast<void>(fans.add(node)) : slots_.push_back({.self = node});
   };
   ask_for(needed);
   for (const Hole& hole : nearest_holes(most, horizon)) {
     if (hole.node != needed) ask_for(hole.node);
   }
+  if (damage_) co_return;
 
   Round round(attempt);
   for (Slot& slot : std::span(slots_).subspan(kept_)) read_slot(round, slot);
@@ -107,11 +110,12 @@ Task<> WalkCopies::read_holes(Attempt attempt, Pointer needed, size_t most, Key 
   ++memory_.stats().hops;
   // The attempt was admitted, so none of these has been reused (I3).
   for (const Slot& slot : std::span(slots_).subspan(kept_)) {
-    FARLIST_CHECK(slot.intact() && slot.witnessed() && slot.owner.list() == list_);
+    if (!slot.is_entry_of(list_)) damage_ = slot.self;
   }
   for (const std::unique_ptr<Fan>& fan : fans.all()) {
-    FARLIST_CHECK(fan->intact() && fan->owner().list() == list_);
+    if (!fan->is_fan_of(list_)) damage_ = fan->pointer(0);
   }
+  if (damage_) co_return;
   if (needed.is_stone()) {
     Fan& fan = fans.add(needed);
     if (!fan.decided(needed.stone())) co_await finish_links(round, fan);
@@ -148,7 +152,8 @@ std::span<const WalkCopies::Hole> WalkCopies::nearest_holes(size_t most, const K
 // Passes marked nodes from `node` on. Gives null if it comes to an unmarked one, whose own link has
 // been noted if it is a hole.
 Pointer WalkCopies::first_missing(Pointer node) const {
-  while (node) {
+  for (size_t steps = 0; node; ++steps) {
+    if (steps > nodes()) return {};
     const std::optional<Link> link = decided_link(node);
     if (!link) break;
     node = link->marked() ? link->target() : Pointer();
@@ -242,12 +247,15 @@ void WalkCopies::add(const Slot& entry) {
 }
 
 const Slot* WalkCopies::entry_at(Pointer& at) {
-  while (at.is_stone()) {
+  for (size_t steps = 0; at.is_stone();) {
     const Fan* const fan = fan_of(at);
     if (fan == nullptr) return nullptr;
     std::optional<uint32_t> passed;
     for (; fan->has(at) && fan->decided(at.stone()); at = fan->link(*passed).target()) {  // I2
       passed = at.stone();
+      if (++steps <= nodes()) continue;
+      damage_ = at;
+      return nullptr;
     }
     if (!passed) return nullptr;
     reach(fan->slices().key_of(*passed));
@@ -258,7 +266,8 @@ const Slot* WalkCopies::entry_at(Pointer& at) {
 
 const Fan* WalkCopies::fan_of(Pointer stone) const {
   const auto found = fan_places_.find(stone.block());
-  return found == fan_places_.end() ? nullptr : fans_[found->second].get();
+  const Fan* const fan = found == fan_places_.end() ? nullptr : fans_[found->second].get();
+  return fan != nullptr && fan->has(stone) ? fan : nullptr;
 }
 
 bool WalkCopies::in_fan(const Key& key) const {

@@ -10,10 +10,9 @@
 //     decided is dropped, and such a stone counts as missing. Both are read again as holes, by when
 //     their writers have usually finished. Only the node at which the walk stands is finished here.
 // I3: A hole is noted only at the link of a node that was unmarked and in the list when it was
-// read,
-//     and moves on only through the marked nodes that this link leads to. So what is read ahead was
-//     reachable during this attempt, and cannot have been reused. Any other marked node may have
-//     left the list long ago, and its link may lead anywhere.
+//     read, and moves on only through the marked nodes that this link leads to. So what is read
+//     ahead was reachable during this attempt, and cannot have been reused. Any other marked node
+//     may have left the list long ago, and its link may lead anywhere.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -42,7 +41,8 @@ class WalkCopies {
   // Reads what the hints lead to and is not here yet, in one round trip. Erases the stale hints.
   Task<> read_hinted(Attempt attempt, const WalkHints& hints, Extra extra);
   // Reads `needed`, the hole at which the walk stands, and with it about `most` of the nearest
-  // other holes before `horizon`. Afterwards the walk can pass `needed`. One round trip, or two.
+  // other holes before `horizon`. Afterwards the walk can pass `needed`, unless this has found
+  // damage. One round trip, or two.
   Task<> read_holes(Attempt attempt, Pointer needed, size_t most, Key horizon);
 
   // Gives a search the copies on both sides of its key.
@@ -64,6 +64,9 @@ class WalkCopies {
   // No entry that is still to be delivered has a lesser key. It is that of the last node passed.
   const Key& reached() const { return reached_; }
   void reach(const Key& key) { reached_ = std::max(reached_, key); }
+  // A node that cannot be where a link has led to it (H5), or null.
+  Pointer damage() const { return damage_; }
+  void note_damage(Pointer node) { damage_ = node; }
   // The memory that the copies take, as a number of entries.
   size_t size() const { return slots_.size() + fans_.size() * (sizeof(Fan) / sizeof(Slot)); }
   // Entries that only links led to, and that should have had hints.
@@ -80,6 +83,8 @@ class WalkCopies {
   bool validates_itself(const Slot& slot) const {
     return slot.is_linked_in(list_) && slot.claim.held();
   }
+  // No path through the copies is longer, unless it goes in a circle.
+  size_t nodes() const { return slots_.size() + fans_.size() * Slices::kCount; }
   bool keep(const Slot& entry);
   void connect();
   void keep(std::unique_ptr<Fan> fan);
@@ -94,6 +99,7 @@ class WalkCopies {
   Index& index_;
   List list_;
   Key reached_;
+  Pointer damage_;
   // The first `kept_` are copies. Any behind them are being read.
   std::vector<Slot> slots_;
   size_t kept_ = 0;

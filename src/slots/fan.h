@@ -83,13 +83,19 @@ class Fan : public WordArray {
     return {{static_cast<int64_t>(header[2]), header[3], header[4]}, header[5]};
   }
   Pointer pointer(uint32_t stone) const { return Pointer::to_stone(self_, stone); }
-  bool has(Pointer stone) const { return stone.block() == self_.block(); }
+  bool has(Pointer stone) const {
+    return stone.block() == self_.block() && stone.stone() < Slices::kCount;
+  }
   Link link(uint32_t stone) const { return Link(words[stone]); }
   // Requires that its link is decided.
   Slot stone(uint32_t index) const;
 
   // Whether all that was read belongs to one use of the block, as a fan.
   bool intact() const;
+  // Whether, moreover, it can be one to which a link of `list` has led (H5).
+  bool is_fan_of(List list) const {
+    return intact() && owner().list() == list && slices().shift <= Slices::kGreatestShift;
+  }
   // Whether a fan to which only a hint led is in `list`, and safe from reuse (I2). Its stones from
   // `owner().first_stone()` on can then be used as if a link had led to them.
   bool is_linked_in(List list) const;
@@ -107,6 +113,12 @@ class Fan : public WordArray {
 inline bool could_be_stone(Memory& memory, Pointer stone) {
   return stone.is_stone() && memory.geometry().fans().has(stone.fan().index()) &&
          memory.homes().worth_trying(stone.home());
+}
+
+// Whether a link's target is a place that a slot or a stone can have (H5).
+inline bool is_place_of_a_node(const Geometry& geometry, Pointer node) {
+  if (!node.is_stone()) return geometry.slots().has(node.index());
+  return geometry.fans().has(node.fan().index()) && node.stone() < Slices::kCount;
 }
 
 // Decides the links of a fan that the last run of `read` fetched. Requires that it was linked.

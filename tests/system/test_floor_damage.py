@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import command_line, eventually, farlist, is_running, long, process_fields
+from harness import command_line, eventually, farlist, is_running, process_fields
 from test_floor import await_trading, children_of, fault, start_idle_floor_and_hold_it, workload
 
 # In a slot the link comes just before the key (src/slots/slot.h and link.h).
@@ -94,35 +94,30 @@ def start_trading(cluster, workload, report, *options):
     return floor
 
 
-@pytest.mark.parametrize(
-    "new_link, phrases, last_words",
-    [
-        (dangling, [VICTIM, "died of signal", "farlist bug at"], "WalkCopies"),
-        (cycle, ["of book 9", "twice or out of order"], ""),
-        long(cycle_of_cancelled_entries, [VICTIM, "still at work"], "  at 0x"),
-    ],
-)
-def test_a_damaged_list_is_named_and_the_others_are_checked(
-    workload, up, tmp_path, new_link, phrases, last_words
-):
+DAMAGES = [dangling, cycle, cycle_of_cancelled_entries]
+
+
+@pytest.mark.parametrize("new_link", DAMAGES)
+def test_a_damaged_list_is_named_and_the_others_are_checked(workload, up, tmp_path, new_link):
     cluster, report = up(nodes=4), tmp_path / "report.json"
     options = ["--report", report, "--set=checkers.count=0"]
     floor = start_idle_floor_and_hold_it(cluster, workload(), *options)
     damage(cluster, new_link)
     floor.send_signal(signal.SIGCONT)
     check = conviction(floor, report)
-    assert mentions(check, *phrases), check["examples"]
-    assert last_words in "".join(one["words"] for one in check["last_words"])
+    assert mentions(check, "could not be read", "books 9"), check["examples"]
+    assert check["by_kind"]["crash"] == 0
     assert (check["final_lists"], check["unread_lists"]) == (9, 1)
 
 
-@pytest.mark.parametrize("new_link, phrase", [(dangling, "farlist bug at"), (cycle, "out of order")])
-def test_a_list_that_is_damaged_beforehand_is_reported_too(workload, up, tmp_path, new_link, phrase):
+@pytest.mark.parametrize("new_link", DAMAGES)
+def test_a_list_that_is_damaged_beforehand_is_reported_too(workload, up, tmp_path, new_link):
     cluster, report = up(nodes=4), tmp_path / "report.json"
     cluster.perform([f"create {VICTIM}", *(f"insert {VICTIM} {price} 77 88 99" for price in range(5))])
     damage(cluster, new_link)
     cluster.run("floor", workload(), "--report", report, "--html", tmp_path / "page.html", exits=1)
-    assert mentions(json.loads(report.read_text())["check"], "preparing the lists", phrase)
+    assert mentions(json.loads(report.read_text())["check"], "preparing the lists", VICTIM, "damaged")
+    assert cluster.shell().walk(VICTIM)[1].startswith("error lost")
 
 
 def test_a_crash_is_reported_even_if_a_fault_restarts_the_worker(workload, up, tmp_path):

@@ -109,11 +109,15 @@ Task<Result<void>> Fixture::prepare(AsyncClient& client, BookId book) {
   for (std::optional<Key> from = Key::min(); from;) {
     const auto checked = static_cast<ptrdiff_t>(entries.size());
     const Result<std::optional<Key>> next = co_await client.scan(*list, *from, SIZE_MAX, entries);
+    if (!next && next.error() == Error::kLost) {
+      state_.worker.report(Violation::kLost, fmt::format("the list {} is damaged or lost",
+                                                         shared_.market().name(book)));
+    }
     if (!next) co_return tl::unexpected(next.error());
     from = *next;
     if (std::ssize(entries) == checked) continue;
     state_.worker.note_progress();
-    // Without this check, a cycle in the list would be followed until memory ran out.
+    // The library notices a cycle too (H5), but the floor takes nothing on trust.
     const auto disorder =
         std::ranges::adjacent_find(entries.begin() + std::max<ptrdiff_t>(checked - 1, 0),
                                    entries.end(), std::ranges::greater_equal(), &Entry::key);
