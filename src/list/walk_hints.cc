@@ -24,6 +24,14 @@ void group_by_home(std::span<WalkHints::Source> sources) {
   }
 }
 
+// Looks up the key's branch on each level, and not by the cache. A lookup tells their parents.
+Task<> look_up_branches(Attempt attempt, Tree& tree, List list, Key key) {
+  Page branch;
+  for (uint8_t level = 1; level < tree.root(list).level(); ++level) {
+    co_await tree.descend_to(attempt, list, level, key, branch);
+  }
+}
+
 }  // namespace
 
 void WalkHints::clear(List list) {
@@ -49,6 +57,21 @@ Task<> WalkHints::read(Attempt attempt, Key from, Extent extent, Slot* head) {
   co_await round.run();
   if (head != nullptr) co_await search_.take_head(round, list_, *head);
   if (guessed) co_await check_guess(attempt, from, head != nullptr);
+  choose(from, extent.entries());
+}
+
+Task<> WalkHints::read_after_stall(Attempt attempt, Key from, Extent extent) {
+  co_await read(attempt, from, extent, nullptr);
+  const auto covers = [&](const Page& leaf) { return leaf.is(list_, 0) && leaf.covers(from); };
+  if (std::ranges::any_of(leaves_, covers)) co_return;
+  attempt.memory().try_in_background(Urgency::kNow, attempt.memory().homes().era(),
+                                     [&tree = tree_, list = list_, from](Attempt own) {
+                                       return look_up_branches(own, tree, list, from);
+                                     });
+  Page leaf;
+  const bool found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
+  if (!found) co_return;
+  leaves_.insert(leaves_.begin(), leaf);
   choose(from, extent.entries());
 }
 

@@ -37,6 +37,9 @@ class WalkHints {
   // Reads the leaves from `from` on, and chooses their hints. It takes one round trip for the
   // leaves, which also reads `head` unless that is null, and up to one for each level above them.
   Task<> read(Attempt attempt, Key from, Extent extent, Slot* head);
+  // The same for a walk that has stalled at `from`. The leaves are listed by the branches above, so
+  // the cause may be a page that its parent lacks. This finds such a page, and tells the parent.
+  Task<> read_after_stall(Attempt attempt, Key from, Extent extent);
 
   // What the last `read` chose. Entries of one home are mostly adjacent, and can share a chain.
   std::span<const Source> entries() const { return entries_; }
