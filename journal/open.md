@@ -24,8 +24,8 @@ is not explained. None of them ran on the latest commits.
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
   A silent member is waited for a whole second before the next is asked.
 - A search gets past a long stretch by [waymarks](deadlines.md#searches-that-began-again-for-ever), and most of those are hints. In a cluster without a single page for the list's index,
-  unmarked entries that take more than a deadline to pass still stop every search, the sweep's too. A walk leaves waymarks only while it looks for its first entry,
-  so a long run of marked entries further on stops it until the sweep has unlinked them.
+  unmarked entries that take more than a deadline to pass still stop every search, the sweep's too.
+  On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
 - If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)).
 - A gateway that is cut off from one machine gets `unavailable` for up to 32 s on the homes that it has already failed over (R9).
 - A link's CAS is waited for beyond the deadline while its node keeps answering a long queue ([deadlines](deadlines.md)). Even a lookup or a walk sends one, if it leaves a waymark among marked nodes.

@@ -172,6 +172,17 @@ TEST_F(Waymark, LastMachineServesReadsPastMarkedEntriesThatItCannotUnlink) {
   EXPECT_EQ(story_.run(reader, find_last(reader)), 40U);
 }
 
+// Without their linked bits no trawl finds them, so the search has to pass every waymark.
+TEST_F(Waymark, LastMachineServesReadsPastMarkedEntriesThatNoTrawlFinds) {
+  mark_from(1);
+  for (int64_t price = 1; price < 40; ++price) {
+    story_.clear_linked_bit(slot_word(story_.slot_of(price), Slot::kOwnerWord));
+  }
+  story_.world().set_state(0, Node::kDead);
+  Caller& reader = story_.new_puppet();
+  EXPECT_EQ(story_.run(reader, find_last(reader)), 40U);
+}
+
 // The unlink would take the link into a new segment, for which it needs the era (E5).
 TEST_F(Waymark, ReadDoesNotDependOnTheErasHome) {
   mark_from(2);
