@@ -22,6 +22,7 @@ struct Trail {
   // In Scheduler::active_time.
   Nanos unchased_at = 0;  // When it last delivered an older entry.
   Nanos left_at = 0;
+  bool is_chasing = false;  // The last entry that it delivered was no older than the walk.
 };
 
 class WalkTrails {
