@@ -7,7 +7,6 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 No single failure is known to lose data or to give a wrong answer. These take two.
 
-- **With two machines,** a copy that was dropped after a missed roll call does not count when its machine wakes.
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 

@@ -24,6 +24,14 @@ class PlainDirectory final : public Directory {
     if (at.epoch + 1 == next.epoch) at = next;
     return at;
   }
+  // No node is ever absent here.
+  Answer<void> put_transcript(HomeId /*home*/, const Placement& /*alone*/,
+                              const std::string& /*bytes*/) override {
+    return {};
+  }
+  Answer<std::string> transcript(HomeId /*home*/, const Placement& /*alone*/) override {
+    return {};
+  }
 
  private:
   Cluster& cluster_;

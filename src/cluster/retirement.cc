@@ -65,7 +65,7 @@ std::vector<Partner> find_partners(Observer& observer, NodeId node) {
 bool is_awaited(const Observer& observer, NodeId node) {
   for (size_t home = 0; home < observer.homes().count(); ++home) {
     const Placement at = observer.homes().record(home).at;
-    if (at.primary.node != node && at.mirror.node != node && at.standby.node != node) continue;
+    if (!at.needs(node)) continue;
     const Copies copies = observer.copies(home);
     if (!copies.primary && !copies.mirror) return true;
     if (observer.protection(home) == Protection::kUnproven) return true;

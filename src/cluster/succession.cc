@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "cluster/observer.h"
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
 
@@ -98,8 +99,21 @@ Answer<void> Succession::check_silent(const NodeInfo& last) {
 Answer<void> Succession::check_not_needed(const NodeInfo& last) {
   const Answer<std::vector<Placement>> placements = directory_.placements();
   FARLIST_TRY(placements);
-  const auto homes =
+  auto homes =
       std::ranges::count_if(*placements, [&](const Placement& at) { return at.needs(last.id); });
+  const auto is_kept = [&](const Placement& at) { return at.fallback.site.node == last.id; };
+  if (homes != 0 && homes == std::ranges::count_if(*placements, is_kept)) {
+    // A home that is alone may have no other place for its mirror than the heir. So it gives up its
+    // fallback, unless that may be all that is left of it.
+    Answer<Observer> observer = Observer::connect(options_.cluster, options_.secret_file);
+    FARLIST_TRY(observer);
+    FARLIST_TRY(observer->refresh());
+    for (size_t home = 0; home < placements->size(); ++home) {
+      homes -= static_cast<int>(is_kept((*placements)[home]) &&
+                                is_kept(observer->homes().record(home).at) &&
+                                observer->copies(home).primary);
+    }
+  }
   if (homes == 0) return {};
   return failure(
       "the last process of node {0}, at {1}, is silent but may live on, and {2} homes still need "

@@ -9,15 +9,20 @@
 #include <string>
 
 #include "cluster/life_lock.h"
+#include "cluster/node.h"
 #include "directory/cluster_directory.h"
 
 namespace farlist {
 
 class Succession {
  public:
-  Succession(ClusterDirectory& directory, const ClusterSettings& settings,
-             const std::string& secret, LifeLock& lock)
-      : directory_(directory), settings_(settings), secret_(secret), lock_(lock) {}
+  Succession(const NodeOptions& options, ClusterDirectory& directory,
+             const ClusterSettings& settings, const std::string& secret, LifeLock& lock)
+      : options_(options),
+        directory_(directory),
+        settings_(settings),
+        secret_(secret),
+        lock_(lock) {}
 
   // Fails if an earlier process still answers as node `id`.
   Answer<void> check_not_running(NodeId id);
@@ -30,6 +35,7 @@ class Succession {
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
 
+  const NodeOptions& options_;
   ClusterDirectory& directory_;
   const ClusterSettings& settings_;
   const std::string& secret_;

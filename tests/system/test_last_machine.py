@@ -107,6 +107,22 @@ def test_the_last_machine_serves_without_janitors_while_the_others_are_only_paus
     assert cluster.script(["walk a"]) == walk_lines(range(3001))
 
 
+@pytest.mark.parametrize("transport, directory", [("tcp", "etcd"), long("shm", "embedded")])
+def test_a_long_pause_and_then_the_crash_of_the_other_machine_lose_nothing(up, apart, transport, directory):
+    cluster = up(apart=apart, nodes=2, transport=transport, directory=directory)
+    paused, doomed = cluster.status()["nodes"]
+    cluster.perform(["create a", *inserts("a", range(3000))])
+    send(signal.SIGSTOP, [paused])
+    assert cluster.script(["walk a"]) == walk_lines(range(3000))  # So its homes have gone on alone.
+
+    send(signal.SIGKILL, [doomed])
+    send(signal.SIGCONT, [paused])
+    cluster.restart(doomed["id"])
+    assert cluster.await_mirrors()["homes_lost"] == 0
+    cluster.perform(inserts("a", [3000]))
+    assert cluster.script(["walk a"]) == walk_lines(range(3001))
+
+
 @pytest.mark.parametrize("fate", [signal.SIGKILL, long(signal.SIGSTOP)], ids=["killed", "paused"])
 def test_silence_makes_no_home_lost_until_an_operator_retires_the_nodes(up, fate):
     if not unshare_command():

@@ -67,6 +67,23 @@ def test_the_ids_of_two_silent_nodes_do_not_pass(up, tmp_path):
         cluster.await_share(node["id"])
 
 
+@pytest.mark.parametrize("other_crashes", [False, True])
+def test_the_id_of_one_of_two_nodes_passes_only_while_the_other_has_every_home(up, tmp_path, other_crashes):
+    cluster = fill(up(nodes=2, transport="tcp"))
+    paused, other = cluster.status()["nodes"]
+    send(signal.SIGSTOP, [paused])
+    assert is_whole(cluster)  # So its homes have gone on alone.
+    if other_crashes:
+        send(signal.SIGKILL, [other])
+        cluster.restart(other["id"])
+        assert Newcomer(cluster, tmp_path, paused["id"]).waits()
+        send(signal.SIGCONT, [paused])
+    else:
+        eventually(Newcomer(cluster, tmp_path, paused["id"]).has_served)
+    assert cluster.await_mirrors()["homes_lost"] == 0
+    assert is_whole(cluster)
+
+
 def test_of_two_newcomers_that_wait_only_one_serves(up, tmp_path):
     cluster = fill(up(nodes=4, transport="tcp"))
     status = cluster.status()

@@ -1,0 +1,35 @@
+// A *transcript* has every link of one copy that anybody could reach. With it, the other copy can
+// be made to answer exactly as the first one did, however many changes were half done.
+//
+// Links are enough. A block is written on both copies before any link leads to it, and of its words
+// only the links and some hints change until it is retired. So a block that the two copies do not
+// both have in the same *use*, which is one generation of it, is in no list on either. Such a block
+// is left alone: one use's link under another use's owner could pass for an entry. Claims are left
+// alone too, since either copy's are good for going on with, as after any failover.
+//
+//   | the wrap guard 8 B | for each block in use: | place 2 B | use 1 B | its links, 8 B each |
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/bits.h"
+#include "mirror/geometry.h"
+
+namespace farlist {
+
+struct Transcript {
+  // `words` are those of a region, up to its first page.
+  static std::string of(const Geometry& geometry, std::span<const uint64_t> words);
+  // Puts the links into the words of the other copy. False if the transcript is damaged.
+  static bool apply(const Geometry& geometry, std::string_view bytes, std::span<uint64_t> words);
+
+  // What it needs to know of a block's first word and its eighth. slots/slot.h has their layouts.
+  static constexpr uint64_t use_of(uint64_t owner) { return Field<1, 16>::of(owner); }
+  static constexpr bool is_held_for(uint64_t claim, uint64_t use) {
+    return Field<0, 1>::of(claim) != 0 && Field<48, 16>::of(claim) == use;
+  }
+};
+
+}  // namespace farlist
