@@ -43,6 +43,23 @@ TEST(EraWord, E7_EraGoesOnInTheNextHomeWhenItsTicksAreUsedUp) {
   expect_no_early_reuse(story);
 }
 
+TEST(EraWord, E7_ClientFollowsTheEraIntoAHomeThatItHasNotHeardOf) {
+  Story story({10, kLast});
+  World& world = story.world();
+  Caller& stale = story.new_puppet();
+  const size_t known = world.homes();
+  for (size_t machine = 0; machine < 3; ++machine) world.add_node(machine);
+  story.run(story.janitor(), story.janitor().process().engine().balancer().grow(true));
+  ASSERT_GT(world.homes(), known);
+  for (HomeId home = 0; home < known; ++home) set_ticks(story, home, EraWord::Ticks::kMax);
+  story.pass_eras(kLag);
+  story.walk(stale);
+  Janitor& upkeep = stale.process().engine().janitor();
+  story.run(stale, upkeep.tick());
+  world.timeline().run_for(kSecond);
+  EXPECT_TRUE(story.run(stale, upkeep.tick()));
+}
+
 TEST(EraWord, E7_LastEraStopsReuseAndNothingElse) {
   Story story({10, kLast});
   for (HomeId home = 0; home < story.world().homes(); ++home) {
