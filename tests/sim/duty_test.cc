@@ -19,6 +19,19 @@ Process& new_janitor(Story& story, const Temperament& temperament) {
   return janitor;
 }
 
+// Does none of the other upkeep. As a janitor it also takes the era back from any stand-in.
+Task<> only_keep_the_era(Engine& engine, Eras::Keeper keeper, Nanos period) {
+  const auto read = [&engine](Attempt attempt) { return engine.eras().read(attempt); };
+  for (;;) {
+    const auto seen = co_await engine.memory().try_once(Urgency::kNow, kTimeless, read);
+    const bool is_due = engine.scheduler().now() - engine.memory().homes().era_since() >= period;
+    if (seen && (is_due || (keeper == Eras::Keeper::kJanitor && seen->by_stand_in()))) {
+      co_await engine.eras().advance(*seen, keeper);
+    }
+    co_await engine.scheduler().sleep(10 * kMillisecond);
+  }
+}
+
 // What is still wrong after `limit`, if the cluster has not been in order at any time until then.
 std::string flaw_after(Story& story, Nanos limit) {
   for (const Nanos end = story.world().timeline().now() + limit;; wait(story, kSecond / 10)) {
@@ -97,16 +110,35 @@ TEST(Duty, U1_JanitorThatCannotReachAHomeDoesNotStopTheSweep) {
 // The other's eras are shorter than its own round trip, so each of its advances comes too late.
 TEST(Duty, U1_DistantJanitorAnswersThoughItNeverWinsTheEra) {
   Story story({10}, kWithStandbys);
-  World& world = story.world();
-  Process& cut_off = new_janitor(story, kFast);
-  wait(story, kSecond);
-  cut_off.cut_from_directory = true;
-  wait(story, kSecond);
   story.abandon_slots();
-  story.kill(world.record(0).at.standby);
-  world.set_state(story.machine(world.record(0).at.standby), Node::kUp);
-  new_janitor(story, {.latency = 15 * kMillisecond});
-  EXPECT_EQ(flaw_after(story, 40 * kSecond), "");
+  Process& other = story.new_puppet().process();
+  other.spawn(only_keep_the_era(other.engine(), Eras::Keeper::kAsksForRelief, 10 * kMillisecond));
+  Process& distant = new_janitor(story, {.latency = 15 * kMillisecond});
+  story.run_until([&] { return distant.stats().slots_swept != 0; });
+}
+
+// It is cut off from an empty node, and its clock is so fast that it keeps finding the era overdue.
+TEST(Duty, U2_HamperedJanitorMovesCopiesOnlyOnceTheOtherHasGone) {
+  Story story({10}, {.machines = 4, .pages_per_home = 0, .standbys = true});
+  World& world = story.world();
+  Process& able = story.new_puppet().process();
+  able.spawn(only_keep_the_era(able.engine(), Eras::Keeper::kJanitor, 900 * kMillisecond));
+  Node& hidden = world.add_node(4, 2);
+  Process& cut_off = story.new_client({.latency = Story::kLatency, .clock_percent = 400}).process();
+  cut_off.mute[hidden.info.id] = true;
+  cut_off.engine().become_janitor();
+  wait(story, 10 * kSecond);
+
+  const std::vector<Placement> before = world.registry().placements();
+  const uint64_t eras_before = cut_off.stats().eras_advanced;
+  Node& drained = world.node(world.record(0).at.primary);
+  drained.info.draining = true;
+  ++drained.info.revision;
+  wait(story, 10 * kSecond);
+  EXPECT_GT(cut_off.stats().eras_advanced, eras_before);
+  EXPECT_TRUE(world.registry().placements() == before);
+  able.crash();
+  story.run_until([&] { return world.registry().placements() != before; });
 }
 
 // There is no janitor. The healthy client's lookups keep telling it that the era moves.
