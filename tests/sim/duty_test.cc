@@ -7,8 +7,8 @@
 namespace farlist::sim {
 namespace {
 
-constexpr Temperament kFast{.latency = Story::kLatency, .clock_percent = 1600};
-constexpr Temperament kTrue{.latency = Story::kLatency};
+const Temperament kFast{.latency = Story::kLatency, .clock_percent = 1600};
+const Temperament kTrue{.latency = Story::kLatency};
 constexpr Shape kWithStandbys{.pages_per_home = 0, .standbys = true};
 
 void wait(Story& story, Nanos time) { story.world().timeline().run_for(time); }
