@@ -37,10 +37,9 @@ is not explained. None of them ran on the latest commits.
 
 - **Harlow's size is not shown.** Nothing has run on 200 machines since 3f60caa, which had 1.4% errors and a p99 of 2 s there. On 32 the p99 is 240 to 350 ms, where the
   prototypes had 126 on other machines of that kind.
-- **On 32 machines the walks sometimes stall.** In 4 of 13 runs at their share they did 0.07M to 0.52M entries/s and not 1.6M, at 13 to 80 entries a round trip where that was noted, and
-  for the whole run. The checkers kept making round trips, so it is probably not their backoff. We suspect one list whose index was left damaged by the filling, so that each batch finds only a
-  few leaves. Three runs with a log of slow batches did not stall. The same seed does not repeat it. Whether earlier walkers did this is not known.
-- During one more such run three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
+- **On 32 machines the walks stalled in 4 of 13 runs.** Two faults that could explain it are mended, and 13 lighter runs with 32 nodes on one machine did not stall
+  ([more](bugs/stalled-walks.md)). It has not been tried on separate machines again. In three of those lighter runs some thousand inserts were refused before they began, which is not explained.
+- During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
   [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
   in one pair of runs at 35%, and cost rate in overload. That trade was not settled. Nor was giving the nodes 8 cores and not 10, which gave 3 ms at 35% and 1 s at 50%.
