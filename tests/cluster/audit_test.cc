@@ -8,6 +8,7 @@
 #include "cluster/bootstrap.h"
 #include "cluster/folder.h"
 #include "cluster/node.h"
+#include "cluster/status.h"
 #include "directory/embedded_store.h"
 #include "directory/location.h"
 #include "farlist/async_client.h"
@@ -74,6 +75,7 @@ class AuditTest : public testing::Test {
     damage(pred, Slot::kLinkWord, Link(first).word());
   }
   uint64_t entries() const { return audit(folder_, "", 0).value().entries; }
+  const std::string& folder() const { return folder_; }
 
   std::vector<Pointer> entries_;
   std::vector<std::unique_ptr<Node>> nodes_;
@@ -193,6 +195,31 @@ TEST_F(AuditTest, FindsAStoneOutOfOrder) {
 TEST_F(AuditTest, FindsAMissingCopy) {
   nodes_.pop_back();
   EXPECT_THAT(new_flaws(), Contains(HasSubstr("lacks a copy")));
+}
+
+// The next placement of such a home may be on its way to the directory, and name a dead region.
+TEST_F(AuditTest, B11_StatusCountsHomesThatStayOrAreSealedAsWithoutAMirror) {
+  const std::unique_ptr<Engine> forger = connect_engine(folder(), {}, Purpose::kObserve).value();
+  Memory& memory = forger->memory();
+  // The fewest in some readings, since a node that is slow to answer counts against its homes.
+  StatusReader reader = StatusReader::connect(folder()).value();
+  const auto without_mirror = [&](uint32_t expected) {
+    uint32_t fewest = UINT32_MAX;
+    for (int i = 0; i < 20 && fewest > expected; ++i) {
+      fewest = std::min(fewest, reader.read(StatusDepth::kSampled).value().homes_without_mirror);
+    }
+    return fewest;
+  };
+  ASSERT_EQ(without_mirror(0), 0U);
+
+  for (HomeId home = 0; home < 4; ++home) {
+    const Route route = memory.homes().route(home);
+    const auto side = home % 2 == 0 ? &Route::primary : &Route::mirror;
+    const Copy copy = (route.*side)();
+    const FenceKey key = home < 2 ? (route.staying().*side)().key : copy.key.as_sealed();
+    while (!forger->run(memory.regions().rekey(copy, key))) forger->poll();
+  }
+  EXPECT_EQ(without_mirror(4), 4U);
 }
 
 }  // namespace
