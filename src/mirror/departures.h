@@ -1,14 +1,14 @@
-// Keeps one client from failing the same home away from the same node again and again (R9).
+// Keeps one client from failing homes away from the same node again and again (R9).
 //
 // A node that has failed gets no copies. So if a home has left a node that this client suspects,
 // and is then back on it, others can reach the node, and the fault lies with this client or its
 // link. Two such clients, cut off from different machines, would drive a home from one to the other
-// as fast as it can be copied. Instead each waits, twice as long every time, and its calls on that
-// home end in `unavailable`.
+// as fast as it can be copied. Instead each then takes no home off that node, and its calls on
+// those homes end in `unavailable`. If the node does fail, those who could reach it act at once.
 //
-// Nothing waits for a home's first departure from a node. All is forgotten once the node has
-// restarted, has answered for a while, or has missed a roll call. Other clients have their own
-// counts, so they still act at once if the node does fail.
+// Nothing waits until some home has come back. All is forgotten once the node has restarted, has
+// answered for a while, or has missed a roll call. The wait also has an end, each time a later one,
+// since all the others may be gone.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,46 +21,62 @@ namespace farlist {
 
 class Departures {
  public:
+  enum Role : uint8_t { kCopy, kStandby };
+
   explicit Departures(Batcher& batcher) : batcher_(batcher) {}
 
-  // Takes note that a home which had a copy or its standby at `site` now has the placement `after`.
-  void note(HomeId home, Site site, const Placement& after) {
+  // Takes note that a home which had a region at `site` now has the placement `after`.
+  void note_leaving(HomeId home, Role role, Site site, const Placement& after) {
     const NodeId node = site.node;
     if (!site.exists() || !batcher_.suspected(node)) return;
     if (node == after.primary.node || node == after.mirror.node || node == after.standby.node)
       return;
-    const Nanos wait = std::clamp(2 * last(home, node).wait, tuning::kFirstFailoverBackoff,
-                                  tuning::kLongestFailoverBackoff);
-    departures_[{home, node}] = {batcher_.scheduler().now(), wait};
+    Trouble& trouble = trouble_of(node);
+    trouble.homes_that_left[home] = role;
+    trouble.last_left_at = batcher_.scheduler().now();
   }
 
-  // How long until this client may take the home off the node again. Zero unless it suspects it.
-  Nanos time_left(HomeId home, NodeId node) const {
-    if (!batcher_.suspected(node)) return 0;
-    const Departure departure = last(home, node);
-    if (departure.wait == 0) return 0;
-    return std::max<Nanos>(0, departure.at + departure.wait - batcher_.scheduler().now());
+  // Takes note that a home has a region at `site`. A standby is no news of a home that was seen to
+  // leave by its fence keys, since those say nothing of standbys.
+  void note_presence(HomeId home, Role role, Site site) {
+    if (!troubles_.contains(site.node)) return;
+    Trouble& trouble = trouble_of(site.node);
+    const auto left = trouble.homes_that_left.find(home);
+    if (left == trouble.homes_that_left.end() || role > left->second || trouble.until != 0) return;
+    trouble.wait = std::clamp(4 * trouble.wait, tuning::kFirstFailoverBackoff,
+                              tuning::kLongestFailoverBackoff);
+    trouble.until = trouble.last_left_at + trouble.wait;
   }
 
-  void forget(NodeId node) {
-    absl::erase_if(departures_, [node](const auto& one) { return one.first.second == node; });
+  // Whether this client must take no home off the node for now. Never, unless it suspects it.
+  bool spares(NodeId node) {
+    return batcher_.suspected(node) && troubles_.contains(node) && trouble_of(node).until != 0;
   }
+
+  void forget(NodeId node) { troubles_.erase(node); }
 
  private:
-  struct Departure {
-    Nanos at = 0;
-    Nanos wait = 0;  // Until the next.
+  struct Trouble {
+    Nanos since = 0;
+    absl::flat_hash_map<HomeId, Role> homes_that_left;  // Since the last wait ended.
+    Nanos last_left_at = 0;
+    Nanos wait = 0;
+    Nanos until = 0;  // Zero while there is no wait.
   };
 
-  // Only those of the node's present trouble count.
-  Departure last(HomeId home, NodeId node) const {
-    const auto found = departures_.find({home, node});
-    if (found == departures_.end() || found->second.at < batcher_.troubled_since(node)) return {};
-    return found->second;
+  // Only the node's present trouble counts.
+  Trouble& trouble_of(NodeId node) {
+    Trouble& trouble = troubles_[node];
+    const Nanos since = batcher_.troubled_since(node);
+    if (trouble.since != since) trouble = {.since = since};
+    if (trouble.until != 0 && batcher_.scheduler().now() >= trouble.until) {
+      trouble = {.since = since, .wait = trouble.wait};
+    }
+    return trouble;
   }
 
   Batcher& batcher_;
-  absl::flat_hash_map<std::pair<HomeId, NodeId>, Departure> departures_;
+  absl::flat_hash_map<NodeId, Trouble> troubles_;
 };
 
 }  // namespace farlist

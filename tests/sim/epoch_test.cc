@@ -159,15 +159,14 @@ TEST(Epochs, R9_BackoffEndsWhenTheNodeMissesARollCall) {
   const auto has_left = [&] { return story.machine(world.route(home).at.primary) != machine; };
   const auto has_standby = [&] { return world.record(home).at.standby.exists(); };
   Failover& failover = memory(insider).failover();
-  for (Nanos wait = tuning::kFirstFailoverBackoff; wait <= 16 * kSecond; wait *= 2) {
-    ASSERT_TRUE(world.timeline().run_until(has_left, 20 * kSecond));
-    story.run(insider, memory(insider).regions().inventory(memory(insider).homes().nodes()));
-    ASSERT_TRUE(story.run(insider, failover.complete(home)));
-    story.run_until(has_standby);
-    world.timeline().run_for(10 * kMillisecond);
-    const Route record = world.record(home);
-    ASSERT_TRUE(story.run(insider, failover.move_to_standby(record, record.at.primary, {})));
-  }
+  ASSERT_TRUE(world.timeline().run_until(has_left, 20 * kSecond));
+  story.run(insider, memory(insider).regions().inventory(memory(insider).homes().nodes()));
+  ASSERT_TRUE(story.run(insider, failover.complete(home)));
+  story.run_until(has_standby);
+  world.timeline().run_for(10 * kMillisecond);
+  const Route record = world.record(home);
+  ASSERT_TRUE(story.run(insider, failover.move_to_standby(record, record.at.primary, {})));
+  ASSERT_FALSE(world.timeline().run_until(has_left, kSecond));
 
   world.set_state(machine, Node::kDead);
   insider.process().crash();
