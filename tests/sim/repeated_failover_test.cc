@@ -84,5 +84,28 @@ TEST_F(RepeatedFailover, R9_GatewayThatIsLeftAloneHelpsItselfInTheEnd) {
   }
 }
 
+TEST_F(RepeatedFailover, B14_NodeThatStallsInBurstsIsFailedOverOnlyAtFirst) {
+  for (int burst = 0; burst < 2; ++burst) stall(0, 300 * kMillisecond);
+  const uint64_t before = sum_of_epochs();
+  for (int burst = 0; burst < 20; ++burst) stall(0, 300 * kMillisecond);
+  EXPECT_EQ(sum_of_epochs(), before);
+}
+
+TEST_F(RepeatedFailover, B14_StallOfOneNodeDoesNotExcuseAnother) {
+  stall(0, 300 * kMillisecond);
+  EXPECT_LT(time_until_suspected(1), 100 * kMillisecond);
+}
+
+TEST_F(RepeatedFailover, B14_StallsAreForgotten) {
+  stall(0, 300 * kMillisecond);
+  timeline_.run_for(60 * kSecond);
+  EXPECT_LT(time_until_suspected(0), 100 * kMillisecond);
+}
+
+TEST_F(RepeatedFailover, B14_LongFreezeIsNoStall) {
+  stall(0, 2 * kSecond);
+  EXPECT_LT(time_until_suspected(0), 100 * kMillisecond);
+}
+
 }  // namespace
 }  // namespace farlist::sim
