@@ -27,6 +27,8 @@ The same reading found a route's serial number, which would have wrapped at epoc
 
 ## The backoff
 
+The waits below were [later made longer](bugs/repeated-failovers.md), and now count for a whole node.
+
 A failover is the longest wait that a gateway has, so a first failure must not wait, nor a later one that is unrelated.
 
 | option | why not |

@@ -17,8 +17,7 @@ is not explained. None of them ran on the latest commits.
 
 - Random schedules still find a stall now and then: four in one batch of 900,000, four in smaller batches, and one in the last 720,000. All are mended, but CI runs 550,000 from fresh seeds,
   so it may find another. Most needed clients that are cut off for good and have clocks up to four times too fast.
-- From reading, one such case remains: a repairer that
-  always gets as far as copying, and then fails, restarts the others' wait.
+- A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
   A silent member is waited for a whole second before the next is asked.
@@ -26,7 +25,7 @@ is not explained. None of them ran on the latest commits.
   unmarked entries that take more than a deadline to pass still stop every search, the sweep's too.
   On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
 - If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)).
-- A gateway that is cut off from one machine gets `unavailable` for up to 32 s on the homes that it has already failed over (R9).
+- A gateway that is cut off from one machine gets `unavailable` on that machine's homes for nearly all of the cut (R9).
 - A link's CAS is waited for beyond the deadline while its node keeps answering a long queue ([deadlines](deadlines.md)). Even a lookup or a walk sends one, if it leaves a waymark among marked nodes.
 - If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
   and inserts say `unavailable` meanwhile.
@@ -48,7 +47,7 @@ is not explained. None of them ran on the latest commits.
   thousands of calls open on one busy list deliver two thirds, and beside busy loops a quarter. And the loose window that TCP has is not covered by the story, in which it delivers 0.5 to 0.8 and recovers slowly.
   `FourHundredGatewaysAndBusyNodes` therefore demands only 0.65. No story runs the loose window, and only unit tests check the window of a crowded core.
   The window has grown several rules for telling a queue from a slow link, and is the first thing to simplify.
-- On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over ([wrong suspicions](wrong-suspicions.md)).
+- On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over, the first time (B14, [wrong suspicions](wrong-suspicions.md)).
   On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
 - If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip
   from 2 to 130 ms, and five walks failed. If slots only await reuse, it may take more than 2 s to work off an overload's backlog:
