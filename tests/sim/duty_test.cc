@@ -28,7 +28,7 @@ Task<> only_keep_the_era(Engine& engine, Eras::Keeper keeper, Nanos period) {
     if (seen && (is_due || (keeper == Eras::Keeper::kJanitor && seen->by_stand_in()))) {
       co_await engine.eras().advance(*seen, keeper);
     }
-    co_await engine.scheduler().sleep(10 * kMillisecond);
+    co_await engine.scheduler().sleep(std::min(period, 10 * kMillisecond));
   }
 }
 
@@ -110,11 +110,14 @@ TEST(Duty, U1_JanitorThatCannotReachAHomeDoesNotStopTheSweep) {
 // The other's eras are shorter than its own round trip, so each of its advances comes too late.
 TEST(Duty, U1_DistantJanitorAnswersThoughItNeverWinsTheEra) {
   Story story({10}, kWithStandbys);
-  story.abandon_slots();
+  World& world = story.world();
   Process& other = story.new_puppet().process();
-  other.spawn(only_keep_the_era(other.engine(), Eras::Keeper::kAsksForRelief, 10 * kMillisecond));
-  Process& distant = new_janitor(story, {.latency = 15 * kMillisecond});
-  story.run_until([&] { return distant.stats().slots_swept != 0; });
+  other.spawn(only_keep_the_era(other.engine(), Eras::Keeper::kAsksForRelief, kMillisecond));
+  Node& drained = world.node(world.record(0).at.standby);
+  drained.info.draining = true;
+  ++drained.info.revision;
+  new_janitor(story, {.latency = 10 * kMillisecond});
+  story.run_until([&] { return world.record(0).at.standby.node != drained.info.id; });
 }
 
 // It is cut off from an empty node, and its clock is so fast that it keeps finding the era overdue.
