@@ -43,10 +43,11 @@ def operate(cluster, *arguments, exits):
 def test_retire_refuses_nodes_that_only_the_operator_cannot_reach(nft, up):
     cluster = up(nodes=4, memory_mib=16, transport="tcp")
     fill(cluster, range(3))
-    cut_operator_off(nft, cluster.status()["nodes"][:2])
-    assert "out of reach" in operate(cluster, "status", "--health", exits=1)
-    for node in 0, 1:
-        assert "answers a roll call" in operate(cluster, "retire", "--node", node, exits=2)
+    with cluster.two_nodes_that_homes_need() as hidden:
+        cut_operator_off(nft, hidden)
+        assert "out of reach" in operate(cluster, "status", "--health", exits=1)
+    for node in hidden:
+        assert "answers a roll call" in operate(cluster, "retire", "--node", node["id"], exits=2)
     assert not any(node["retired"] for node in cluster.status()["nodes"])
     assert cluster.script(WALKS) == walk_lines(range(3)) * len(NAMES)
 
@@ -67,14 +68,14 @@ def test_retire_refuses_a_node_that_misses_the_roll_call_and_still_serves(nft, u
 def test_while_two_machines_are_paused_nothing_is_given_up(up, tmp_path):
     cluster = up(nodes=4, memory_mib=16)
     fill(cluster, range(3))
-    cluster.run("status", "--health")
     cluster.run("dump", "--partial", tmp_path / "dump")
-    paused = cluster.status()["nodes"][:2]
-    send(signal.SIGSTOP, paused)
+    with cluster.two_nodes_that_homes_need() as paused:
+        cluster.run("status", "--health")
+        send(signal.SIGSTOP, paused)
     status = cluster.status()
     assert 0 < status["homes_out_of_reach"] <= status["homes_without_mirror"]
     assert "do not restart" in cluster.run("status", "--health", exits=1)
-    assert "only paused" in cluster.run("retire", "--node", 0, exits=2)
+    assert "only paused" in cluster.run("retire", "--node", paused[0]["id"], exits=2)
     said = cluster.run("dump", "--partial", tmp_path / "dump", exits=1)
     assert names_after("Lists that are out of reach", said) and "keep this cluster" in said
 

@@ -103,8 +103,8 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
     cluster = up(apart=apart, nodes=4, memory_mib=16)
     names, prices = [f"list{n}" for n in range(200)], range(5)
     cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
-    doomed = cluster.status()["nodes"][:2]
-    send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
+    with cluster.two_nodes_that_homes_need() as doomed:
+        send(signal.SIGSTOP, doomed)
     send(signal.SIGKILL, doomed)
     for node in doomed:
         cluster.restart(node["id"])

@@ -131,8 +131,8 @@ def test_silence_makes_no_home_lost_until_an_operator_retires_the_nodes(up, fate
     names, prices = [f"list{n}" for n in range(200)], range(5)
     cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
     walks = [f"walk {name}" for name in names]
-    doomed = cluster.status()["nodes"][:2]
-    send(signal.SIGSTOP, doomed)  # Together, or a janitor could save everything in between.
+    with cluster.two_nodes_that_homes_need() as doomed:
+        send(signal.SIGSTOP, doomed)
     send(fate, doomed)
 
     shell, codes, end = cluster.shell(deadline_ms=100), set(), time.monotonic() + SILENCE_S

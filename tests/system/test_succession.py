@@ -50,8 +50,8 @@ class Newcomer:
 
 def test_the_ids_of_two_silent_nodes_do_not_pass(up, tmp_path):
     cluster = fill(up(nodes=4, transport="tcp"))
-    paused = cluster.status()["nodes"][:2]
-    send(signal.SIGSTOP, paused)
+    with cluster.two_nodes_that_homes_need() as paused:
+        send(signal.SIGSTOP, paused)
     newcomers = [Newcomer(cluster, tmp_path, node["id"]) for node in paused]
     assert all(newcomer.waits() for newcomer in newcomers)
     assert cluster.status()["homes_lost"] == 0
