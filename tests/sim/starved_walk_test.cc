@@ -72,6 +72,17 @@ TEST_F(StarvedWalks, WalkerDoesNotKeepGivingWayToWorkThatNeverDoes) {
   stop();
 }
 
+TEST_F(StarvedWalks, WalkerWithALongDeadlineGivesWayForNoLongerThanAnother) {
+  core_.turn = 3 * kMillisecond;
+  Caller& walker =
+      story_.new_client({.latency = Story::kLatency, .deadline = 86'400 * kSecond, .core = &core_});
+  size_t walks = 0;
+  walker.process().spawn(keep_walking(walker, walks));
+  run_for(20 * kSecond);
+  ASSERT_GT(walks, 20 * kSecond / core_.turn / (kEntries + 1) / 2);
+  stop();
+}
+
 TEST_F(StarvedWalks, FirstNeverWaitsForAFreeCore) {
   core_.turn = 3 * kMillisecond;
   Caller& walker = new_walker();
