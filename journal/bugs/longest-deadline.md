@@ -11,3 +11,6 @@ overflow. A deadline of less than 1 ms is refused, as it already was by the shel
 **Cost.** None.
 
 **Tests.** `ClientTest.TheLongest*`. The limit in `names` has none, since it takes some 30,000 lists to reach.
+
+**A second reading** looked at every span that is derived from the deadline, and found two that did harm when it was long: [a walk's wait for its core](walk-waits-for-its-core.md), and
+[the window of calls](burst-with-a-long-deadline.md).

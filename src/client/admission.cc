@@ -91,7 +91,7 @@ size_t Admission::room_on_network(Nanos now, size_t wanted) {
     const size_t used = std::exchange(window_used_, 0);
     window_.tighten_by(slots_.is_short() ? kTightnessInAShortage : 1);
     if (waited_for_core_) window_.adjust_on_crowded_core(round_trip, used, expired);
-    if (!waited_for_core_) window_.adjust(round_trip, used);
+    if (!waited_for_core_) window_.adjust(round_trip, used, expired);
     waited_for_core_ = false;
     if (slots_.is_short()) window_.keep_near(used);
     adjusted_at_ = now;

@@ -20,9 +20,10 @@ namespace farlist {
 class CallWindow {
  public:
   // Between machines, round trips vary in ways that no idle time foretells, so the target is
-  // looser.
+  // looser. A long deadline does not loosen it, since each attempt must still end within its eras.
   CallWindow(Nanos deadline, bool between_machines)
-      : slack_(deadline / (between_machines ? kLooseSlacksInADeadline : kSlacksInADeadline)) {}
+      : slack_(std::min(deadline, kLongestDeadline) /
+               (between_machines ? kLooseSlacksInADeadline : kSlacksInADeadline)) {}
 
   size_t size() const { return static_cast<size_t>(std::min(size_, ceiling_)); }
 
@@ -31,8 +32,13 @@ class CallWindow {
   void tighten_by(Nanos factor) { tightness_ = factor; }
 
   // To be called about once in the time that a call takes. `used` is the most calls that had begun
-  // meanwhile.
-  void adjust(Nanos round_trip, size_t used) {
+  // meanwhile, and `expired` how many attempts have outlived their eras.
+  void adjust(Nanos round_trip, size_t used, size_t expired = 0) {
+    // The target can creep up in a real overload. Once so many calls have begun that all their
+    // attempts expire, only their deadlines would end them.
+    if (used > kAtFirst && expired > used / kCallsForAnExpiry) {
+      ceiling_ = std::min(ceiling_, std::max(kAtFirst, std::min<double>(ceiling_, used) / 2));
+    }
     idle_round_trip_ = std::min(idle_round_trip_.value_or(round_trip), round_trip);
     const double ratio = static_cast<double>(target()) / static_cast<double>(round_trip);
     if (ratio >= 1) return widen(std::min(ratio, 2.0), used);
@@ -73,6 +79,7 @@ class CallWindow {
   static constexpr double kLeastOnCrowdedCore = 64;
   static constexpr size_t kCallsForAnExpiry = 32;
   static constexpr Nanos kIdleRoundTripsInTarget = 6;
+  static constexpr Nanos kLongestDeadline = 2 * kSecond;  // That counts for the slack.
   static constexpr Nanos kSlacksInADeadline = 256;
   static constexpr Nanos kLooseSlacksInADeadline = 32;
   static constexpr double kLeastCut = 0.8;
