@@ -19,3 +19,5 @@ but ever fewer as they multiply. The segment's format is unchanged.
 
 **Tests.** In `fabric/shm_test.cc`, `PassingClientsFind*`, `ClientsThatLeaveMessages*` and `FullDevShm.*` failed without the fix.
 `AnHeirHasTheBlocks*` checks the new half of S4.
+
+**A second reading** followed a node that is frozen at each step of serving, heirs of heirs, and a node that restarts meanwhile. It found no way for an heir to get an earlier owner's reply.

@@ -24,3 +24,6 @@ Longer eras for such a client would let one reader hold up reuse for all. A thre
 A call must get through in a few such stays, so it can still fail on a link of several milliseconds that is polled only once a second. That was not tried.
 
 **Tests.** `ClientTest.ACallerThatPollsRarely*`, and `tests/client/poll_pace_test.cc`. The simulator cannot show it, since its clock stands still during a poll.
+
+**A second reading** asked whether a client that is only stopped or starved is taken for one that polls rarely. It would have to be held up outside `poll` and `wait`, just after another stop. Shells with a
+deadline of 0.5 s were stopped for 0.7 s after every 30 ms, about 1,300 times in all, and gave no error in 1.4 million lookups.
