@@ -14,3 +14,7 @@ free block (A1).
 full.
 
 **Test.** `Shortage.A1_*` failed without the fix.
+
+**A second reading** found that a call which first asked for a slot in the last quarter of its deadline still went by the old search,
+since it began no refill. A `create` that had waited for silent nodes said `full` of an empty cluster. Now each call asks for a refill
+first. `Shortage.A1_CallThatAsksForASlotLateTakesAFreshLook` failed before that.

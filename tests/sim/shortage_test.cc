@@ -114,6 +114,27 @@ TEST(Shortage, A1_MemoryThatWasOnceFullIsNotCalledSoWhileItIsOutOfReach) {
   client.process().mute.reset();
 }
 
+// The same, but the nodes answer again when the call has used most of its deadline.
+TEST(Shortage, A1_CallThatAsksForASlotLateTakesAFreshLook) {
+  Story story({});
+  Caller& hoarder = story.new_puppet();
+  Engine& engine = hoarder.process().engine();
+  std::vector<Held> slots;
+  story.run(hoarder, hoard(engine, SIZE_MAX, slots));
+  Caller& client = story.new_puppet();
+  ASSERT_EQ(story.insert(client, 10), "full");
+  story.world().timeline().run_for(kSecond);
+  for (const Held& slot : slots) engine.slots().retire(slot);
+  story.run(hoarder, engine.settle());
+  story.reclaim();
+
+  client.process().mute.set();
+  const auto create = story.start(client, client.create("other"));
+  story.world().timeline().run_for(engine.memory().deadline() * 3 / 4);
+  client.process().mute.reset();
+  EXPECT_THAT(answer(story.finish(create)), testing::AnyOf("ok", "unavailable"));
+}
+
 Task<> keep_using_up(Engine& engine, const bool& goes_on) {
   while (goes_on) {
     Operation operation = engine.memory().begin();
