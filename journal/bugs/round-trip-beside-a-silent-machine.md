@@ -10,3 +10,7 @@ memory came back very late.
 **Cost.** A test in each turn, and a few steps for each reply while a probe is open. It was not measured.
 
 **Test.** `Leak.JanitorBesideASilentMachineForgetsAStall` failed with 12 of 16 seeds before the fix.
+
+**A second reading** found that the fix also measured replies which had queued behind the message of a second silent node, if a probe lay
+between them. In a story the timeout rose from 40 ms to 273 ms with the second silent node, and to 600 ms with the third. Those replies are now
+dropped unmeasured, as they were before. `Leak.SecondSilentNodeDoesNotLengthenTheTimeout` failed before that.
