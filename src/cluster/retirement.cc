@@ -76,7 +76,8 @@ bool is_awaited(const Observer& observer, NodeId node) {
 }  // namespace
 
 // The record is read first, so that a process that starts meanwhile is not the one retired.
-Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id) {
+Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
+                         bool for_good) {
   const auto directory = open_directory(cluster);
   FARLIST_TRY(directory);
   FARLIST_TRY(compatible_settings(**directory));
@@ -86,7 +87,7 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   const auto& [node, process] = **found;
   Answer<Observer> observer = Observer::connect(cluster, secret_file);
   FARLIST_TRY(observer);
-  if (node.ended) return {};
+  if (node.ended) return (*directory)->declare_ended(node, for_good);
 
   const auto require_silence = [&]() -> Answer<void> {
     FARLIST_TRY(observer->refresh());
@@ -112,7 +113,7 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
         "host nor the directory. Nothing changed; mend the network",
         id);
   }
-  return (*directory)->declare_ended(node);
+  return (*directory)->declare_ended(node, for_good);
 }
 
 }  // namespace farlist

@@ -12,6 +12,8 @@
 namespace farlist {
 
 // Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
-Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id);
+// `for_good` also gives up the room that is kept for its return (upkeep/roster.h).
+Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
+                         bool for_good);
 
 }  // namespace farlist

@@ -8,7 +8,6 @@ namespace {
 
 // A node that keeps failing never gets so far, and is given nothing.
 constexpr int kAnswersToTrust = 3;
-constexpr Nanos kLongestAbsence = 60 * kSecond;
 
 using Machines = std::map<std::string, size_t>;  // The regions of each.
 
@@ -34,48 +33,32 @@ size_t room_on(const Machines& machines) {
 
 }  // namespace
 
-void Roster::note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered,
-                  Nanos now) {
-  // At the first look, only their empty memory tells which nodes are new.
-  const auto is_empty = [](const Inventory& node) {
-    return !node.keys.empty() && node.spare() == node.keys.size();
-  };
-  const bool joined =
-      records_.empty() ? std::ranges::any_of(answered, is_empty) : !knows_all(registered);
+void Roster::note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered) {
   std::vector<bool> answers(Site::kNowhere + 1);
   for (const Inventory& node : answered) answers[node.node.id] = true;
   for (const NodeInfo& node : registered) {
     if (node.regions == 0) continue;  // It has reserved its id, and is about to join.
-    Record& record = records_.try_emplace(node.id, Record{.answered_at = now}).first->second;
-    record.answers = answers[node.id] ? std::min(record.answers + 1, kAnswersToTrust) : 0;
-    if (answers[node.id]) record.answered_at = now;
-    record.made_up_for = (!answers[node.id] || node.draining) && (record.made_up_for || joined);
+    int& in_a_row = answers_[node.id];
+    in_a_row = answers[node.id] ? std::min(in_a_row + 1, kAnswersToTrust) : 0;
   }
 }
 
 bool Roster::knows_all(const std::vector<NodeInfo>& registered) const {
   return std::ranges::all_of(registered, [this](const NodeInfo& node) {
-    return node.regions == 0 || records_.contains(node.id);
+    return node.regions == 0 || answers_.contains(node.id);
   });
 }
 
 bool Roster::trusts(NodeId node) const {
-  const auto found = records_.find(node);
-  return found != records_.end() && found->second.answers >= kAnswersToTrust;
-}
-
-// Repairs and servicing take far longer than any time that we could wait, so time alone is no sign
-// that a node has gone for good. That others have joined in the meantime is one.
-bool Roster::is_expected_back(NodeId node, Nanos now) const {
-  const auto found = records_.find(node);
-  return found == records_.end() || !found->second.made_up_for ||
-         now - found->second.answered_at <= kLongestAbsence;
+  const auto found = answers_.find(node);
+  return found != answers_.end() && found->second >= kAnswersToTrust;
 }
 
 // More memory means more room, with one exception: two machines hold more homes than they do with a
 // smaller third. Homes are never removed, so two must not be filled while a third is only away.
+// Neither time nor what else joins tells that from gone for good, but only an operator.
 size_t Roster::room_for_homes(const std::vector<NodeInfo>& registered,
-                              const std::vector<Inventory>& answered, Nanos now) const {
+                              const std::vector<Inventory>& answered) {
   Machines present;
   for (const Inventory& one : answered) {
     if (!one.node.draining && one.node.regions != 0) present[one.node.machine] += one.node.regions;
@@ -86,7 +69,7 @@ size_t Roster::room_for_homes(const std::vector<NodeInfo>& registered,
   Machines away;
   for (const NodeInfo& node : registered) {
     if (present.contains(node.machine) || node.regions == 0) continue;
-    if (is_expected_back(node.id, now)) away[node.machine] += node.regions;
+    if (!node.given_up) away[node.machine] += node.regions;
   }
   for (const auto& machine : away) {
     Machines three = present;

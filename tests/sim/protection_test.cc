@@ -308,7 +308,7 @@ void live_a_life(uint64_t seed) {
   ASSERT_TRUE(has_room(world, 3)) << life << " all return, to " << world.homes() << " homes";
   std::vector<Inventory> all;
   for (const Node& node : world.network().nodes()) all.push_back({node.info, {}});
-  ASSERT_EQ(world.homes(), Roster().room_for_homes({}, all, 0)) << life << " all return";
+  ASSERT_EQ(world.homes(), Roster::room_for_homes({}, all)) << life << " all return";
 }
 
 // --gtest_random_seed picks other lives.
