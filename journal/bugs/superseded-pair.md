@@ -26,4 +26,5 @@ proposals of a janitor 150 ms from etcd: in one run, four homes that could be re
 node whose registration landed unanswered removed its lock as it exited, so that the next had to wait. And a copy of the lock, in a copy of
 the folder, passed for proof of an end, so the file's name now says which folder it was made in.
 
-**Tests.** `system/test_succession.py` and `DirectoryTest.R11_*`.
+**Tests.** `system/test_succession.py` and `DirectoryTest.R11_*`. One schedule in twelve of the simulator has heirs for two or three
+machines, under this rule, and excuses no loss for them.
