@@ -38,6 +38,7 @@ bool Sighting::is_being_renewed() const {
 Protection Sighting::protection() const {
   if (route.filling() || route.at.epoch != record.at.epoch) return Protection::kUnmirrored;
   const Copies found = copies();
+  if (record.at.unproven && found.primary) return Protection::kUnproven;
   const bool mirrored = found.primary && found.mirror;
   const FenceKey standby = key_at(record.at.standby);
   const bool blank = standby == record.standby().key;

@@ -25,6 +25,10 @@ ReuseMonitor::ReuseMonitor(World& world) : world_(world) {
 // What lands on a deposed copy has no effect.
 void ReuseMonitor::on_effect(const Effect& effect) {
   const Access& access = effect.access;
+  if (access.is_cas() && access.offset() == header::kEra &&
+      access.key == world_.record(access.key.home()).unproven_copy().key) {
+    return on_era(access);
+  }
   if (access.fills() || !(access.on_mirror() || access.on_primary())) return;
   note_claimant(effect);
   if (!world_.is_current(effect)) return;
@@ -200,6 +204,7 @@ std::optional<Pointer> ReuseMonitor::claimed_block(const Access& access) const {
 // minimum era that it has. A home that is not counted yet has none, and holds nothing.
 bool ReuseMonitor::serves(HomeId home, Era era) {
   const Route route = world_.route(home);
+  if (route.at.unproven && world_.is_stale(home)) return false;  // It will never serve again.
   return std::ranges::any_of(std::array{route.at.primary, route.at.mirror}, [&](Site site) {
     if (!site.exists()) return false;
     const FenceKey key = world_.node(site).key(site.region);

@@ -1,0 +1,20 @@
+# One unproven home in time stopped inserts into every list
+
+**How it showed.** Two machines died that held a copy and the standby of one home, which then waited for `farlist accept`. The safe
+era stood still from then on. So no fan and no parked block was reused in any home, and every slot is parked sooner or later. If
+that home had the era, nothing was reused at all.
+
+**Cause.** A minimum era is raised, and the era is advanced, on both copies of a home. An unproven home has no pair that serves.
+
+**Fix.** Rule B12. A repairer records in the directory that the home is unproven. Its last copy then keeps the eras by itself, under
+a fence key that admits nothing else. The record comes first, or a delayed repair could name other copies with older eras. The era's
+word leaps at that point, and no longer when the copy is accepted. Passing the era on to the next home would have been simpler, but
+for good, and when two machines of three die no home would be left to take it.
+
+**Cost.** One more epoch for such a home, and a word in its record. Its error is logged once, by the client that records it.
+
+**What remains.** While the two machines are only silent, reuse still stops. They could be serving somebody, so their minimum eras
+cannot be counted. The same holds after an `accept --loss` that is interrupted, until it is run again.
+
+**Test.** `BesideAnUnprovenHome.B12_*` in `sim/unproven_test.cc` demand that the safe era rises, and fail if no repair records
+the home as unproven. They do not run until inserts fail.
