@@ -88,9 +88,13 @@ Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
 // take the homes in turn, and come from the stock only if their home is nearly full.
 Task<Result<Held>> Catalogue::take_head(Attempt attempt, Name name) {
   last_home_ = last_home_ ? (*last_home_ + 1) % memory_.homes().count() : first_home_for(name);
-  const std::optional<Held> block =
-      co_await slots_.take_in(attempt, *last_home_, Allocator::Need::kOptional);
-  if (block) co_return *block;
+  const HomeId home = *last_home_;
+  // The first try may lose its slot to another claim, even to a refill of this client's own stock.
+  for (int tries = 0; tries < 2; ++tries) {
+    const std::optional<Held> block =
+        co_await slots_.take_in(attempt, home, Allocator::Need::kOptional);
+    if (block) co_return *block;
+  }
   co_return co_await slots_.take(attempt.operation());
 }
 
