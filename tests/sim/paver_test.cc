@@ -102,13 +102,20 @@ TEST(Paver, RivalsPartAndNothingIsLeftOnceTheHeatHasPassed) {
     for (const Caller* trader : rush.traders) sum += stats(*trader).failed_cas;
     return sum;
   };
+  const uint64_t all_fans = rush.world().homes() * rush.world().geometry().fans().size();
   uint64_t lost_before = 0;
   rush.trade_until([&] {
-    if (rush.fans_laid() != 0) return rush.appended >= 1000;
+    if (rush.fans_laid() != 0) return rush.appended >= 1000 || rush.fans_laid() == all_fans;
     lost_before = losses();
     rush.appended = 0;
     return false;
   });
+  // With a few timings the fans run out, since puppets let no era pass. They come free once.
+  if (rush.fans_laid() == all_fans && rush.appended < 1000) {
+    rush.settle();
+    rush.pass_eras(2 * kLag);
+    rush.trade_until([&] { return rush.appended >= 1000; });
+  }
   EXPECT_LT(losses() - lost_before, rush.appended);
   EXPECT_EQ(rush.failed, 0U);
 
