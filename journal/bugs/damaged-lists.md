@@ -15,3 +15,6 @@ story or schedule in which a task finds damage, also in the background, so our o
 
 **Tests.** `Damage.H5_*` forges ten kinds of damage, and `StaleCopies.H5_*` sets homes back under load. All eleven failed without the fix: four aborted, and five hung.
 `test_floor_damage.py` used to demand those crashes and hangs, and now demands that the floor names the list without any.
+
+**A second reading** found no sound list that is called damaged, and no update that is answered `lost` after it was made. But the floor's handling of a reader that crashes or hangs had lost its test.
+`test_a_list_that_ends_its_reader_*` now shows both.

@@ -12,3 +12,5 @@ reads the era, so other walks follow no first link and send nothing more.
 end of the price, and an attempt of about a dozen round trips. Without those it ends with an error ([H7](outrun-walks.md)).
 
 **Tests.** `GrowingPrice.H6_WalkPassesIt` failed without the fix. `FirstLinks.H6_*` has a story for each condition of the rule, and `Chases.H6_*` checks every batch of slow walkers under churn and faults.
+
+**A second reading** found no fault. It went through replaces, rewritten links, slots from the stock, stones, the reuse of a first link's target, leaps of the era, and all that reads or writes a root.

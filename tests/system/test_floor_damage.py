@@ -1,5 +1,6 @@
 """Whatever befalls its lists or its workers, `floor` exits with 1 and reports what and where."""
 
+import fcntl
 import json
 import os
 import re
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import command_line, eventually, farlist, is_running, process_fields
+from harness import command_line, eventually, farlist, is_running, long, process_fields
 from test_floor import await_trading, children_of, fault, start_idle_floor_and_hold_it, workload
 
 # In a slot the link comes just before the key (src/slots/slot.h and link.h).
@@ -104,10 +105,60 @@ def test_a_damaged_list_is_named_and_the_others_are_checked(workload, up, tmp_pa
     floor = start_idle_floor_and_hold_it(cluster, workload(), *options)
     damage(cluster, new_link)
     floor.send_signal(signal.SIGCONT)
+    assert f"Cannot read {VICTIM}" in floor.stderr.read()
     check = conviction(floor, report)
     assert mentions(check, "could not be read", "books 9"), check["examples"]
     assert check["by_kind"]["crash"] == 0
     assert (check["final_lists"], check["unread_lists"]) == (9, 1)
+
+
+def waits_for_a_pipe(pid):
+    try:
+        return "pipe_w" in Path(f"/proc/{pid}/wchan").read_text()
+    except OSError:
+        return False
+
+
+@pytest.mark.skipif(not Path("/proc/self/wchan").exists(), reason="this kernel shows no wchan")
+@pytest.mark.parametrize("fate, phrase", [("crash", "died of signal 6"), long("hang", "still at work")])
+def test_a_list_that_ends_its_reader_is_named_and_the_others_are_checked(
+    workload, up, tmp_path, monkeypatch, fate, phrase
+):
+    """The floor's stderr holds one line, so a reader sticks as it complains of the open list."""
+    cluster, report = up(nodes=4), tmp_path / "report.json"
+    monkeypatch.setenv("FARLIST_LOG", "off")
+    said, stderr = os.pipe2(os.O_DIRECT | os.O_CLOEXEC)
+    fcntl.fcntl(stderr, fcntl.F_SETPIPE_SZ, 1)
+    options = "gateways.count=0 checkers.count=0 seconds=0.1 warmup_seconds=1"
+    options = ["--report", report, *(f"--set={one}" for one in options.split())]
+    floor = cluster.start("floor", workload(), *options, stdout=subprocess.PIPE, stderr=stderr)
+    os.close(stderr)
+    with open(said, "rb", buffering=0) as pipe:
+        lines = iter(lambda: pipe.read(4096), b"")
+        assert any(line.startswith(b"Trading") for line in lines)
+        floor.send_signal(signal.SIGSTOP)
+        damage(cluster, dangling)
+        floor.send_signal(signal.SIGCONT)
+
+        def stuck_reader():
+            if waits_for_a_pipe(floor.pid):
+                next(lines)
+            return next(filter(waits_for_a_pipe, children_of(floor.pid)), None)
+
+        for ends_by_itself in (False, fate == "hang"):  # The reader of all lists, and of this one.
+            reader = eventually(stuck_reader)
+            if not ends_by_itself:
+                os.kill(reader, signal.SIGABRT)
+            eventually(lambda: not is_running(reader))
+        list(lines)
+    check = conviction(floor, report)
+    assert mentions(check, "reading the lists died of signal 6", " after: "), check["examples"]
+    assert mentions(check, f"reading {VICTIM}, book 9", phrase), check["examples"]
+    assert len(check["last_words"]) == 2
+    for one in check["last_words"]:
+        assert f"Cannot read {VICTIM}" in one["words"] and "  at 0x" in one["words"]
+    assert (check["final_lists"], check["unread_lists"]) == (9, 1)
+    assert check["violations"] == 3, check["examples"]
 
 
 @pytest.mark.parametrize("new_link", DAMAGES)
