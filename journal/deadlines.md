@@ -102,7 +102,7 @@ very slow answered message after message of it, so a batch took 5.25 s with a de
 Smaller batches would not have bounded it, since a link can narrow at any time. So the batcher now gives up the chains of a
 round whose deadline is a timeout past, as if their messages had been lost, and suspects nobody. We first did that for a walk's
 large reads alone, and then for all rounds in flight. Both times 6 or 7 seeds of 16 still overstayed, in those that we traced because
-homes had failed over, and the chains were being held for the filler. With those given up too, none does. A link's CAS is still waited for.
+homes had failed over, and the chains were being held for the filler. With those given up too, none does. A link's CAS was still waited for, [until later](bugs/cas-behind-a-queue.md).
 
 That at first included the allocator's scans, each of which reads a whole home in one round trip. On slow nodes every scan was given
 up and the next was sent behind it, so a search of all memory never ended: 60 inserts in a row said `unavailable`, where `full`

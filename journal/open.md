@@ -26,7 +26,6 @@ is not explained. None of them ran on the latest commits.
   On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
 - If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)).
 - A gateway that is cut off from one machine gets `unavailable` on that machine's homes for nearly all of the cut (R9).
-- A link's CAS is waited for beyond the deadline while its node keeps answering a long queue ([deadlines](deadlines.md)). Even a lookup or a walk sends one, if it leaves a waymark among marked nodes.
 - If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
   and inserts say `unavailable` meanwhile.
 - If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.

@@ -130,6 +130,62 @@ TEST(Deadline, D1_InsertThatLosesEveryRaceEndsAndChangesNothing) {
   EXPECT_EQ(story.walk(), (Prices{10, 30}));
 }
 
+// The client's connections to a home hold several deadlines' worth of messages. The nodes answer
+// one after another, so neither is ever silent.
+void clog(Story& story, Caller& client, HomeId home) {
+  story.world().network().time_of_a_byte = 20 * kMicrosecond;
+  Memory& memory = client.process().engine().memory();
+  const Route route = memory.homes().route(home);
+  for (int i = 0; i < 8000; ++i) {
+    memory.batcher().post(route.mirror(), kTimeless, Urgency::kNow).read(header::kMinEra);
+    memory.batcher().post(route.primary(), kTimeless, Urgency::kNow).read(header::kMinEra);
+    memory.batcher().send_due();
+  }
+}
+void await_the_queues(Story& story) {
+  story.world().timeline().run_for(20 * kSecond);
+  story.world().network().time_of_a_byte = 0;
+}
+
+// The cancel of an entry that the client has just inserted begins with its CAS.
+TEST(Deadline, D1_CasBehindALongQueueIsGivenUp) {
+  Story story({10, 30});
+  Caller& client = story.new_puppet();
+  story.walk(client);  // It learns the era.
+  const Handle entry = story.run(client, client.insert(story.list(), at(20), 20)).value();
+  clog(story, client, slot_of(entry).home());
+  EXPECT_EQ(story.cancel(client, 20), "unknown");
+  await_the_queues(story);
+  EXPECT_EQ(story.walk(), (Prices{10, 30}));
+}
+
+TEST(Deadline, D1_FinishingBehindALongQueueIsGivenUp) {
+  Story story({10, 30});
+  Caller& inserter = story.new_puppet();
+  story.leave_half_done(Story::kMirror, inserter, inserter.insert(story.list(), at(20), 20));
+  story.world().timeline().run_for(kMillisecond);
+  Caller& client = story.new_puppet();
+  story.before(client, Story::read_of(story.slot_of(10)), [&] {
+    story.world().timeline().after(1, [&] { clog(story, client, story.slot_of(10).home()); });
+    return Fate::kDelivered;
+  });
+  EXPECT_EQ(answer(story.run(client, client.find(story.list(), at(20)))), "unavailable");
+  await_the_queues(story);
+}
+
+// As when `create` claims the slot of a head. This one would lose, and so changes nothing.
+TEST(Deadline, D1_PlainCasBehindALongQueueIsGivenUp) {
+  Story story({10});
+  Caller& client = story.new_puppet();
+  Memory& memory = client.process().engine().memory();
+  clog(story, client, story.slot_of(10).home());
+  Operation operation = memory.begin();
+  CasRequest request{slot_word(story.slot_of(10), Slot::kClaimWord), 0, 1};
+  auto cas = memory.cas_all(Attempt(operation, kTimeless), std::span(&request, 1));
+  EXPECT_FALSE(story.run(client, client.process().deadlines().watch_call("CAS", std::move(cas))));
+  await_the_queues(story);
+}
+
 // One after another, the parts of the catalogue would not fit into a deadline on a slow link.
 TEST(Deadline, NamesAreReadSideBySide) {
   Story story({});
