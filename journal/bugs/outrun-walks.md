@@ -11,3 +11,6 @@ and for four deadlines, ends with `unavailable`.
 **Cost.** A walk that would have caught up later gets that error too. A caller whose own small `limit` keeps it behind a stream gets none, and holds only what it asks for.
 
 **Tests.** `GrowingPrice.H7_WalkThatCannotPassItEnds` failed without the fix. `Headway.H7_*` shows that a slow walk of older entries goes on.
+
+**A second reading** found that the eight seconds included the caller's own time between batches. So a slow consumer of a list that did not grow, but whose entries were soon renewed,
+got `unavailable`. Only the time within batches counts now (`SlowCaller.H7_*`). A walk that itself spends so long among newer entries still cannot be told from one that is outrun.

@@ -19,9 +19,10 @@ struct Trail {
   List list;
   Key next;
   Era began = 0;  // An entry with a later claim is newer than the walk.
-  // In Scheduler::active_time.
-  Nanos unchased_at = 0;  // When it last delivered an older entry.
-  Nanos left_at = 0;
+  // How long its batches have taken since it last delivered an older entry. The time between them
+  // is the caller's.
+  Nanos chased = 0;
+  Nanos left_at = 0;        // In Scheduler::active_time.
   bool is_chasing = false;  // The last entry that it delivered was no older than the walk.
 };
 
