@@ -1,10 +1,12 @@
 # The journal
 
 One file for each decision: the problem, what was tried and with what figures, and where we guessed wrong.
+The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093, are no longer in the history. 0020fc8 holds them all.
 
 | | |
 | --- | --- |
 | [open](open.md) | What is wrong, missed or not known now |
+| [promise-checks](promise-checks.md) | Each check against the list of promises, the failing ones too |
 | [baseline](baseline.md) | The first whole version, which later ones are measured against |
 | [first-design-figures](first-design-figures.md), [lanes-at-scale](lanes-at-scale.md) | What the first design did on one machine, with its rivals, and on up to 200 |
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
@@ -51,6 +53,72 @@ One file for each decision: the problem, what was tried and with what figures, a
 | [library](library.md) | The public surface |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | What g++ 12 miscompiles, and what debug information costs |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its test.
+
+- [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
+- [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
+- [With a long deadline, a burst of calls could stall for good](bugs/burst-with-a-long-deadline.md)
+- [A node that stalled in bursts was failed over in each of them](bugs/bursty-neighbour.md)
+- [Inserts, cancels and `settle` overstayed their deadline](bugs/calls-past-their-deadline.md)
+- [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
+- [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
+- [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
+- [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
+- [`check` called a damaged cluster sound](bugs/check-passes.md)
+- [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
+- [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
+- [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [A damaged list ended every process that met it](bugs/damaged-lists.md)
+- [A drained or superseded node was given regions again](bugs/drained-again.md)
+- [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
+- [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
+- [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
+- [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
+- [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
+- [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
+- [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
+- [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
+- [A walk could not pass a price that was being appended to](bugs/growing-price.md)
+- [Janitors that were cut off kept the duty, or undid the work of a healthy one](bugs/hampered-janitor.md)
+- [A new list now and then missed its turn among the homes](bugs/head-in-the-wrong-home.md)
+- [A page that its parent lacked slowed every long walk](bugs/hidden-pages.md)
+- [Walks whose attempts expired never restored a hint](bugs/hints-never-restored.md)
+- [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
+- [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
+- [A machine that was long away could no longer stand in](bugs/long-absence.md)
+- [The longest deadline made every call fail](bugs/longest-deadline.md)
+- [`floor` kept nothing of a run that failed](bugs/lost-report.md)
+- [A long run of marked entries stopped every walk](bugs/marked-runs.md)
+- [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
+- [A walk that others outran never ended](bugs/outrun-walks.md)
+- [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
+- [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
+- [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
+- [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
+- [On shm, a refused second process cut the running node off for good](bugs/refused-node-on-shm.md)
+- [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
+- [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
+- [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
+- [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
+- [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
+- [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
+- [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
+- [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
+- [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
+- [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
+- [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
+- [Walks that stalled on 32 machines](bugs/stalled-walks.md)
+- [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
+- [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
+- [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
+- [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
+- [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
+- [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
+- [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
+- [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 
 ## Old words
 
