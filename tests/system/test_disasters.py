@@ -147,3 +147,16 @@ def test_check_does_not_pass_homes_that_go_from_out_of_reach_to_lost(up):
     send(signal.SIGCONT, status["janitors"])
     assert "Not sound" in check.communicate()[0]
     assert check.returncode == 1
+
+
+def test_two_machines_are_filled_once_the_third_is_given_up_for_good(up):
+    cluster = up(nodes=3, memory_mib=16, transport="tcp")
+    send(signal.SIGKILL, cluster.status()["nodes"][2:])
+    cluster.run("retire", "--node", 2)
+    for node, machine in (3, "m0"), (4, "m1"):
+        cluster.start("node", "--id", node, "--machine", machine, "--memory-mib", 16)
+    cluster.await_status(lambda s: len(s["nodes"]) == 5 and all(node["homes"] for node in s["nodes"][3:]))
+    regions_of_the_third = 32
+    assert cluster.await_mirrors()["homes"] <= regions_of_the_third
+    cluster.run("retire", "--node", 2, "--for-good")
+    cluster.await_status(lambda status: status["homes"] > regions_of_the_third)
