@@ -14,3 +14,5 @@ reboot and a service need them too. A node that starts again counts again.
 
 **Tests.** `Upkeep.SmallMachineThatWasLongAwayWhileOthersGrewCanStillStandIn` and `Upkeep.MachineThatIsGivenUpDoesNotLimitGrowth`, which
 replace `Upkeep.MachineThatStaysAwayDoesNotLimitGrowth`.
+
+**A second reading** found no fault, and added a system test of the flag. `status` does not show whether a node has been given up.

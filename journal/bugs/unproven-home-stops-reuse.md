@@ -18,3 +18,7 @@ cannot be counted. The same holds after an `accept --loss` that is interrupted, 
 
 **Test.** `BesideAnUnprovenHome.B12_*` in `sim/unproven_test.cc` demand that the safe era rises, and fail if no repair records
 the home as unproven. They do not run until inserts fail.
+
+**A second reading** looked for a way in which the safe era passes a reader: late repairs, rival verdicts, clients with old routes, and a recall
+beside such a home. It found none for a copy that is current. A stale copy that is accepted before any janitor has raised its minimum era
+admits old attempts until one does, as it did before.
