@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, eventually, send
+from harness import Cluster, eventually, free_address, send
 
 OWN_PIDS = ["--pid", "--fork", "--kill-child", "--mount-proc"]
 
@@ -71,7 +71,7 @@ class ApartCluster(Cluster):
     def start_node(self, number, machine, listen=None):
         """Returns the node's process once it serves. On tcp it takes a free port by default."""
         options = ["--id", number, "--machine", machine, "--memory-mib", self.memory_mib]
-        options += ["--listen", listen] if listen else []
+        options += ["--listen", listen or free_address()]
         log = Path(self.address, "logs", f"node-{number}-apart-{len(self.children)}.log")
         with open(log, "w") as output:
             process = self.start("node", *options, through=unshare_command(), stdout=output, stderr=output)

@@ -4,27 +4,18 @@ import json
 import os
 import secrets
 import signal
-import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from apart import child_of, unshare_command
-from harness import Cluster, eventually, inserts, send, walk_lines
+from harness import Cluster, eventually, free_ports, inserts, send, walk_lines
 from traffic import Traffic
 
 
 def succeeds(*line):
     return subprocess.run(list(map(str, line)), capture_output=True).returncode == 0
-
-
-def free_ports(count):
-    sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [each.getsockname()[1] for each in sockets]
-    for each in sockets:
-        each.close()
-    return ports
 
 
 def private_file(path, text):

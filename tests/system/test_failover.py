@@ -1,5 +1,6 @@
 """Machines die, freeze, join and leave while shells trade."""
 
+import contextlib
 import signal
 import socket
 
@@ -57,7 +58,9 @@ def test_a_shell_that_slept_while_every_machine_was_replaced_finds_its_lists(up,
         cluster.await_mirrors()
         # With its port taken, it comes back at an address that the sleeper has never heard of.
         port = int(node["endpoint"].rpartition(":")[2]) if transport == "tcp" else 0
-        with socket.create_server(("127.0.0.1", port)):
+        with contextlib.ExitStack() as holder:
+            with contextlib.suppress(OSError):  # Another test may have taken it already.
+                holder.enter_context(socket.create_server(("127.0.0.1", port)))
             cluster.restart(node["id"])
         cluster.await_share(node["id"])
     assert sleeper.ask(*inserts("a", [3])) == "ok"

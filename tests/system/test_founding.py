@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import PROGRAM, Cluster, eventually, farlist
-from test_etcd import free_ports, private_file
+from harness import PROGRAM, Cluster, eventually, farlist, free_ports
+from test_etcd import private_file
 
 UNITS = Path(__file__).parents[2] / "deploy"
 

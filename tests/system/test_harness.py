@@ -1,8 +1,10 @@
 """What the fault tests rely on in their own tools."""
 
 import signal
+import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -30,3 +32,12 @@ def test_no_thread_is_left_running_once_a_signal_has_been_sent(fate, halted):
                 assert set() < thread_states(process.pid) <= set(halted)
             finally:
                 process.kill()
+
+
+def test_nobody_else_is_given_the_port_of_a_node_that_runs_apart(up):
+    lowest, highest = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    for node in up(apart=True, transport="tcp").status()["nodes"]:
+        port = int(node["endpoint"].rpartition(":")[2])
+        assert not lowest <= port <= highest
+        with socket.socket(type=socket.SOCK_DGRAM) as rival, pytest.raises(OSError):
+            rival.bind(("127.0.0.1", port))

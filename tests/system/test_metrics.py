@@ -57,8 +57,7 @@ def test_an_address_that_cannot_be_served_is_refused(up):
 
 
 def test_a_client_shows_its_waits(up, farlist):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = "%s:%d" % probe.getsockname()
+    address = harness.free_address()
     with farlist.connect(up().address, deadline_s=60, metrics_listen=address) as client:
         book = client.create("a")
         for price in range(10):
@@ -88,8 +87,7 @@ def endpoint(request, up, monkeypatch):
     if request.param == "cluster":
         process, url = serve(cluster)
     else:
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            url = "http://%s:%d/metrics" % probe.getsockname()
+        url = f"http://{harness.free_address()}/metrics"
         process = cluster.start("janitor", "--metrics-listen", url.split("/")[2])
     address = ("127.0.0.1", urllib.parse.urlsplit(url).port)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import PATIENCE_S, Cluster, eventually, inserts, send, walk_lines
+from harness import PATIENCE_S, Cluster, eventually, free_address, inserts, send, walk_lines
 from test_founding import cluster, start_node  # noqa: F401
 
 NAMES = [f"list{n}" for n in range(40)]
@@ -101,7 +101,7 @@ def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp
     if subprocess.run([*ELSEWHERE, "true"], capture_output=True).returncode != 0:
         fail_if_namespaces_are_required("this host allows no mount namespace")
         pytest.skip("making a mount namespace needs root")
-    nodes = [start_node(cluster, number) for number in range(3)]
+    nodes = [start_node(cluster, number, "--listen", free_address()) for number in range(3)]
     cluster.run("init", "--nodes", 3, "--memory-mib", 4)  # Without a janitor, no home leaves a node.
     address = cluster.status()["nodes"][1]["endpoint"]
     for node in nodes[:2]:
@@ -117,7 +117,7 @@ def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp
 
 def found_and_kill_node_0(cluster):  # noqa: F811
     """Without a janitor, so homes go on needing the node. Returns its address."""
-    nodes = [start_node(cluster, number) for number in range(3)]
+    nodes = [start_node(cluster, number, "--listen", free_address()) for number in range(3)]
     cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)  # So no node calls it.
     address = cluster.status()["nodes"][0]["endpoint"]
     nodes[0].kill()
