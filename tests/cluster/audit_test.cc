@@ -187,6 +187,15 @@ TEST_F(AuditTest, FollowsLinksThroughAFanAndFindsOnlyThatItStays) {
   EXPECT_EQ(entries(), 5U);
 }
 
+// A known issue. A busy list has such a break in nearly every image.
+TEST_F(AuditTest, DISABLED_FindsALeakedFanBeyondABreak) {
+  lay_fan(entries_[2], entries_[3], 2);
+  damage(entries_[1], Slot::kClaimWord, Claim().word());
+  const std::set<std::string> flaws = new_flaws();
+  ASSERT_THAT(flaws, Contains(HasSubstr("not in use")));
+  EXPECT_THAT(flaws, Contains(HasSubstr("nobody lifts it"))) << "the fan is not reported";
+}
+
 TEST_F(AuditTest, FindsAStoneOutOfOrder) {
   lay_fan(entries_[2], entries_[3], 3);
   EXPECT_THAT(new_flaws(), ElementsAre(testing::AllOf(HasSubstr("stone"), HasSubstr("order"))));

@@ -70,6 +70,16 @@ TEST_F(RepeatedFailover, R9_NorDoesOneThatIsCutOffFromTheDirectoryToo) {
   expect_calm_for(50 * kSecond);
 }
 
+// A known issue.
+TEST_F(RepeatedFailover, DISABLED_GatewayThatIsCutOffFailsNoHomeOver) {
+  const uint64_t before = sum_of_epochs();
+  timeline_.run_for(5 * kSecond);
+  ASSERT_EQ(sum_of_epochs(), before);
+  gateway_.process().mute = world_.nodes_of(0);
+  timeline_.run_for(5 * kSecond);
+  EXPECT_EQ(sum_of_epochs(), before) << "homes were failed over";
+}
+
 // The machine answers the roll call all along.
 TEST_F(RepeatedFailover, R9_GatewayThatIsLeftAloneHelpsItselfInTheEnd) {
   gateway_.process().mute = world_.nodes_of(0);

@@ -44,6 +44,23 @@ TEST_F(BesideAnUnprovenHome, B12_ReuseGoesOn) { expect_safe_era_to_rise(world_.h
 
 TEST_F(BesideAnUnprovenHome, B12_ReuseGoesOnThoughThatHomeHasTheEra) { expect_safe_era_to_rise(0); }
 
+// A known issue. They might be serving that home, so its minimum era cannot be passed over.
+TEST_F(BesideAnUnprovenHome, DISABLED_ReuseGoesOnWhileTwoMachinesAreOnlySilent) {
+  story_.new_client().process().engine().become_janitor();
+  const Era first = safe_era();
+  world_.timeline().run_for(5 * kSecond);
+  ASSERT_GT(safe_era(), first + kLag);
+  const Placement at = world_.record(world_.homes() - 1).at;
+  for (const Site site : {at.mirror, at.standby}) {
+    world_.set_state(story_.machine(site), Node::kFrozen);
+  }
+  world_.timeline().run_for(10 * kSecond);
+  const Era before = safe_era();
+  ASSERT_GT(before, first);  // So other homes are sound.
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_GT(safe_era(), before) << "the safe era stands still";
+}
+
 // The two machines are only silent, so they may be serving the era's home, and it has to wait.
 TEST_F(BesideAnUnprovenHome, HomesAreRepairedWhileTheEraStands) {
   const Placement first = world_.record(0).at;

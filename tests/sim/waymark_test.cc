@@ -34,7 +34,7 @@ void cancel_and_crash(Story& story, Pointer entry) {
 // A list with an index, which ends with the stretch and then the entry `last_`.
 class Waymarks : public testing::TestWithParam<Stretch> {
  protected:
-  Waymarks() {
+  explicit Waymarks(size_t machines = 3) : machines_(machines) {
     Caller& writer = story_.new_puppet();
     const auto add = [&](uint64_t time) {
       return slot_of(story_.run(writer, writer.insert(story_.list(), at_time(time), 7)).value());
@@ -73,8 +73,10 @@ class Waymarks : public testing::TestWithParam<Stretch> {
     return **outcome;
   }
 
-  Story story_{{10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110, 120, 130, 140, 150, 160},
-               {.slots_per_home = 256, .pages_per_home = 16, .fans_per_home = 80}};
+  size_t machines_;
+  Story story_{
+      {10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110, 120, 130, 140, 150, 160},
+      {.machines = machines_, .slots_per_home = 256, .pages_per_home = 16, .fans_per_home = 80}};
   std::vector<Pointer> entries_;  // Of the stretch.
   Pointer last_;
 
@@ -145,6 +147,27 @@ INSTANTIATE_TEST_SUITE_P(, Waymarks,
                          testing::Values(Stretch::kEntries, Stretch::kMarkedEntries,
                                          Stretch::kEntriesInASlice, Stretch::kFans,
                                          Stretch::kMarkedFans),
+                         testing::PrintToStringParamName());
+
+class WaymarksOnTheLastMachine : public Waymarks {
+ protected:
+  WaymarksOnTheLastMachine() : Waymarks(2) { story_.world().set_state(0, Node::kDead); }
+};
+
+// A known issue. Nobody can leave a waymark or unlink anything, and no trawl finds fans.
+TEST_P(WaymarksOnTheLastMachine, DISABLED_WalkGetsPastTheStretch) {
+  Caller& near = story_.new_client();
+  ASSERT_EQ(answer(story_.run(near, near.walk(story_.list()))), "ok");
+  near.process().crash();
+  Caller& far = story_.new_client({.latency = kFar});
+  std::string_view end;
+  for (int tries = 0; tries < kMostTries && end != "ok"; ++tries) {
+    end = answer(story_.run(far, far.walk(story_.list())));
+  }
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+INSTANTIATE_TEST_SUITE_P(, WaymarksOnTheLastMachine, testing::Values(Stretch::kMarkedFans),
                          testing::PrintToStringParamName());
 
 // A list without an index, whose entries 1 to 40 are old enough for waymarks.

@@ -1,0 +1,158 @@
+// Stories of the README's known issues. Each sets its scene with assertions, and then has one
+// expectation, which fails. CMakeLists.txt says with which words.
+#include <numeric>
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr Shape kWithStandbys{.pages_per_home = 0, .standbys = true};
+
+Memory& memory(Caller& client) { return client.process().engine().memory(); }
+
+Process& new_janitor(Story& story) {
+  Process& janitor = story.new_client().process();
+  janitor.engine().become_janitor();
+  return janitor;
+}
+
+std::string end_of_a_walk(Story& story, Caller& client) {
+  return std::string(answer(story.run(client, client.walk(story.list()))));
+}
+
+Copy spare_on(World& world, Site site) {
+  RegionId region = 0;
+  while (!world.node(site).key(region).spare()) ++region;
+  return {{site.node, region}, world.node(site).key(region)};
+}
+
+// The client is connected, and is then cut off from the directory.
+TEST(WithoutTheDirectory, DISABLED_ClientReachesANodeThatHasJustJoined) {
+  Story story({10});
+  World& world = story.world();
+  Caller& client = story.new_puppet();
+  client.process().spawn(memory(client).homes().follow_nodes());
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");
+  client.process().cut_from_directory = true;
+
+  const NodeId node = world.add_node(3).info.id;
+  const HomeId home = story.slot_of(10).home();
+  Caller& mover = story.new_puppet();
+  const Site from = world.record(home).at.primary;
+  ASSERT_TRUE(story.run(mover, memory(mover).repair().move(home, from, {{node, 0}})));
+  ASSERT_EQ(end_of_a_walk(story, mover), "ok");
+  const std::string end = end_of_a_walk(story, client);
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+TEST(WithoutTheDirectory, DISABLED_HomeWithoutAStandbyServesAfterADeath) {
+  Story story({10});
+  Caller& client = story.new_puppet();
+  const Placement at = story.placement(story.slot_of(10));
+  story.world().registry().down = true;
+  ASSERT_FALSE(at.standby.exists());
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");
+  story.kill(at.primary);
+  const std::string end = end_of_a_walk(story, client);
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// The directory goes away as the copies begin to stay (B8).
+TEST(WithoutTheDirectory, DISABLED_HomeInARenewalServesAfterADeath) {
+  Story story({10}, kWithStandbys);
+  World& world = story.world();
+  const Route record = world.record(story.slot_of(10).home());
+  Caller& client = story.new_puppet();
+  Caller& janitor = story.new_puppet();
+  const auto stays = [](const Access& access) {
+    return Story::rekeying_to(FenceKey::kPrimary)(access) &&
+           FenceKey(access.desired).stage() == Stage::kStaying;
+  };
+  story.before(janitor, stays, [&world] {
+    world.registry().down = true;
+    return Fate::kDelivered;
+  });
+  const Copy standby = spare_on(world, record.at.standby);
+  ASSERT_FALSE(story.run(janitor, memory(janitor).failover().replace_standby(record, standby)));
+  ASSERT_TRUE(world.registry().down);
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");
+  story.kill(record.at.primary);
+  const std::string end = end_of_a_walk(story, client);
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// It takes millions of entries to exceed a home's share, so here the directory refuses any links.
+TEST(LastMachine, DISABLED_ServesReadsThoughTheDirectoryHasNoRoomForItsLinks) {
+  Story story({10}, {.machines = 2, .pages_per_home = 0});
+  Caller& client = story.new_client();
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");
+  story.world().registry().refuses_transcripts = true;
+  story.world().set_state(0, Node::kFrozen);
+  new_janitor(story);
+  story.world().timeline().run_for(10 * kSecond);  // The machine misses its roll call.
+  const std::string end = end_of_a_walk(story, client);
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+TEST(FillingHome, DISABLED_TakesTheBlankWord) {
+  Story story({10}, kWithStandbys);
+  World& world = story.world();
+  Caller& client = story.new_puppet();
+  for (HomeId home = 0; home < world.homes(); ++home) {
+    const Route record = world.record(home);
+    ASSERT_TRUE(story.run(client, memory(client).failover().fail_over(record, record.mirror())));
+  }
+  ASSERT_EQ(story.insert(client, 20), "ok");
+  const std::string_view end = story.insert(client, static_cast<int64_t>(kBlank));
+  EXPECT_EQ(end, "ok") << "the insert ended " << end;
+}
+
+// The list is long enough to have entries in every home.
+TEST(CutOffClient, DISABLED_IsServedByTheMachinesThatItReaches) {
+  Prices prices(48);
+  std::iota(prices.begin(), prices.end(), 1);
+  Story story(prices, kWithStandbys);
+  World& world = story.world();
+  new_janitor(story);
+  Caller& client = story.new_puppet();
+  world.timeline().run_for(4 * kSecond);
+  client.process().mute = world.nodes_of(0);
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");  // It fails the homes over.
+  std::string end = "ok";
+  for (int i = 0; i < 20 && end == "ok"; ++i) {
+    world.timeline().run_for(kSecond);
+    end = end_of_a_walk(story, client);
+  }
+  ASSERT_EQ(end_of_a_walk(story, story.new_puppet()), "ok");
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// Each lacks another machine. A move is undone if one puts a home on a node that the other took it
+// off.
+TEST(CutOffJanitors, DISABLED_DoNotUndoEachOthersMoves) {
+  Story story({10}, {.machines = 4, .pages_per_home = 0, .regions = 36, .standbys = true});
+  World& world = story.world();
+  const std::array janitors{&new_janitor(story), &new_janitor(story)};
+  world.timeline().run_for(4 * kSecond);
+  for (const size_t machine : {0, 1}) janitors[machine]->mute = world.nodes_of(machine);
+
+  std::map<std::pair<HomeId, NodeId>, ProcessId> taken_off_by;
+  int undone = 0;
+  world.registry().watchers.emplace_back([&](ProcessId by, HomeId home, const Placement& next) {
+    const Placement last = world.record(home).at;
+    for (const Node& node : world.network().nodes()) {
+      const NodeId id = node.info.id;
+      if (last.needs(id) && !next.needs(id)) taken_off_by[{home, id}] = by;
+      if (last.needs(id) || !next.needs(id)) continue;
+      const auto taken = taken_off_by.find({home, id});
+      undone += static_cast<int>(taken != taken_off_by.end() && taken->second != by);
+    }
+  });
+  world.timeline().run_for(55 * kSecond);
+  world.registry().watchers.pop_back();
+  EXPECT_EQ(undone, 0) << "moves were undone";
+}
+
+}  // namespace
+}  // namespace farlist::sim

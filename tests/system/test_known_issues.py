@@ -1,0 +1,116 @@
+"""The README's known issues that take real processes. Only `StillThere` counts as the expected failure."""
+
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from apart import child_of, fail_if_namespaces_are_required, unshare_command
+from harness import eventually, send
+from test_founding import cluster  # noqa: F401
+from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
+
+
+class StillThere(Exception):
+    pass
+
+
+known_issue = pytest.mark.xfail(strict=True, raises=StillThere, reason="a known issue of the README")
+
+
+@known_issue
+@pytest.mark.long
+def test_retired_nodes_that_live_on_acknowledge_nothing_that_others_miss(cluster):  # noqa: F811
+    """The two sides of the partition take turns: while one runs, the other is stopped."""
+    if not unshare_command():  # `retire` would see that the nodes are only stopped.
+        fail_if_namespaces_are_required("this host allows no pid namespace")
+        pytest.skip("this host allows no pid namespace")
+
+    def start_apart(number):
+        options = ["--id", number, "--machine", f"m{number}", "--memory-mib", 4]
+        return {"pid": child_of(cluster.start("node", *options, through=unshare_command()))}
+
+    etcd = {"pid": cluster.children[0].pid}
+    *island, last = map(start_apart, range(3))
+    cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)
+    janitor = [{"pid": cluster.start("janitor").pid}]
+    cluster.perform(f"create {name}" for name in NAMES)
+    gateway, reader = cluster.shell(), cluster.shell()
+    for shell in gateway, reader:
+        assert {shell.ask(f"find {name} 1 0 0") for name in NAMES} == {"absent"}
+
+    def is_protected(status):
+        return not status["homes_without_standby"] and not status["homes_without_mirror"]
+
+    def stop_janitor_at_rest():
+        send(signal.SIGCONT, janitor)
+        cluster.await_status(is_protected)
+        send(signal.SIGSTOP, janitor)
+        return is_protected(cluster.status())
+
+    eventually(stop_janitor_at_rest)
+    send(signal.SIGKILL, janitor)
+
+    send(signal.SIGSTOP, island)
+    retirements = [cluster.start("retire", "--node", number) for number in range(2)]
+    assert [retirement.wait() for retirement in retirements] == [0, 0]
+    cluster.run("accept", "--last-copy")
+
+    send(signal.SIGSTOP, [etcd, last])
+    send(signal.SIGCONT, island)
+    acknowledged = [name for name in NAMES if gateway.ask(f"insert {name} 1 0 0 1") == "ok"]
+
+    send(signal.SIGSTOP, island)
+    send(signal.SIGCONT, [etcd, last])
+    if missed := [name for name in acknowledged if reader.ask(f"find {name} 1 0 0") == "absent"]:
+        raise StillThere(f"{len(missed)} of {len(acknowledged)} acknowledged inserts are absent")
+
+
+@known_issue
+def test_the_end_of_a_nodes_twin_does_not_pass_for_its_own(up, tmp_path):
+    """No machine is cloned. The newcomer is shown what it would find on a clone whose node has died:
+    the same folder, with lock files of the same names that nobody holds."""
+    original = up(nodes=4, transport="tcp")
+    status = original.await_status(lambda status: status["nodes"][0]["homes"])
+    send(signal.SIGSTOP, status["janitors"] + status["nodes"][:1])
+    try:
+        locks = list(Path(original.address).rglob("farlist-node-*"))
+        assert len(locks) == 4
+        for lock in locks:
+            lock.unlink()
+            lock.touch(mode=0o600)
+        if not Newcomer(original, tmp_path, 0).waits():
+            raise StillThere("the id has passed, while the node lives and homes need it")
+    finally:
+        send(signal.SIGKILL, status["nodes"][:1])
+
+
+def within_ten_seconds(holds):
+    """A janitor needs a fraction of that, unless it has to call the roll, which takes four."""
+    give_up = time.monotonic() + 10
+    while not (held := holds()) and time.monotonic() < give_up:
+        time.sleep(0.2)
+    return held
+
+
+@known_issue
+@pytest.mark.long
+def test_without_a_janitor_a_node_comes_back_after_a_reboot(cluster, tmp_path):  # noqa: F811
+    reboot_node_0(cluster)
+    newcomer = Newcomer(cluster, tmp_path, 0)
+    if newcomer.waits() and not within_ten_seconds(newcomer.has_served):
+        cluster.start("janitor")
+        eventually(newcomer.has_served)
+        raise StillThere("the node served only once a janitor had come")
+
+
+@known_issue
+@pytest.mark.long
+def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # noqa: F811
+    found_and_kill_node_0(cluster)
+    eventually(Newcomer(cluster, tmp_path, 0).has_served)
+    if not within_ten_seconds(lambda: cluster.status()["homes_without_mirror"] == 0):
+        cluster.start("janitor")
+        cluster.await_mirrors()
+        raise StillThere("the mirrors came back only once a janitor had come")
