@@ -28,9 +28,9 @@ is filling, which has no one copy to keep. It does not go on alone while the sta
   or is retired. The same goes for a filling home whose standby falls silent, if there is no room for a new copy.
 - A placement has a new field, and a fence key a new value. The layout version is 9.
 
-**What remains.** While the survivor answers, a new process may take the silent node's id (R11), and the fallbacks go with the old
-one. A crash of the survivor before its mirrors are rebuilt then loses the homes, as after any restart. Otherwise a machine that
-was rebooted would have to wait for `farlist retire`.
+**A second reading** found that the fallbacks [went with a silent node's id](fallbacks-and-a-new-process.md). By reading alone it found
+no fault with late chains on a fallback that wakes, rival rejoins and recalls, collection, `drain`, the recalled copy's eras, or the size of
+the longest transcript in etcd's answers.
 
 **Tests.** `sim/fallback_test.cc`, `mirror/transcript_test.cc` and `test_a_long_pause_*` in `system/test_last_machine.py`. The monitor
 no longer excuses a loss after one death. It fails a dropped copy that is not kept, and a fallback that is collected or serves

@@ -34,6 +34,7 @@ Answer<void> Succession::take_id(const Registration& self) {
   NodeInfo claimed;  // The record, as this process last announced itself in it.
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
+    disown_fallbacks();
     Answer<NodeInfo> last = last_record(directory_, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
     if (last && !has_ended(*last)) {
@@ -103,16 +104,9 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
       std::ranges::count_if(*placements, [&](const Placement& at) { return at.needs(last.id); });
   const auto is_kept = [&](const Placement& at) { return at.fallback.site.node == last.id; };
   if (homes != 0 && homes == std::ranges::count_if(*placements, is_kept)) {
-    // A home that is alone may have no other place for its mirror than the heir. So it gives up its
-    // fallback, unless that may be all that is left of it.
-    Answer<Observer> observer = Observer::connect(options_.cluster, options_.secret_file);
-    FARLIST_TRY(observer);
-    FARLIST_TRY(observer->refresh());
-    for (size_t home = 0; home < placements->size(); ++home) {
-      homes -= static_cast<int>(is_kept((*placements)[home]) &&
-                                is_kept(observer->homes().record(home).at) &&
-                                observer->copies(home).primary);
-    }
+    const Answer<size_t> left = inherit_fallbacks(last.id, *placements);
+    FARLIST_TRY(left);
+    homes = static_cast<ptrdiff_t>(*left);
   }
   if (homes == 0) return {};
   return failure(
@@ -120,6 +114,48 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
       "it. A janitor moves them away, unless a second machine is silent too. In that case wake or "
       "reconnect the process. Only if you know that it has ended, run `farlist retire --node {0}`",
       last.id, last.endpoint, homes);
+}
+
+// Gives the number of homes whose fallbacks it could not inherit. A lone copy takes no writes, so
+// it can be read while it serves. It must be open, and not sealed: a rejoin may then have given the
+// old process a fence key of this epoch, with which that would pass for a copy of the next (R8).
+Answer<size_t> Succession::inherit_fallbacks(NodeId id, std::span<const Placement> placements) {
+  Answer<Observer> observer = Observer::connect(options_.cluster, options_.secret_file);
+  FARLIST_TRY(observer);
+  FARLIST_TRY(observer->refresh());
+  std::vector<Route> homes;
+  size_t left = 0;
+  for (size_t home = 0; home < placements.size(); ++home) {
+    const Route record = observer->homes().record(home);
+    if (!record.at.needs(id)) continue;
+    const Site site = record.at.fallback.site;
+    const std::optional<Copy> survivor = observer->copies(home).primary;
+    const bool fits = site.node == id && site.region < memory_.regions();
+    if (fits && survivor && survivor->key == record.primary().key) {
+      homes.push_back(record);
+    } else {
+      ++left;
+    }
+  }
+  if (left != 0) return left;
+
+  std::vector<uint64_t> words(memory_.region_bytes() / kWordBytes);
+  for (const Route& record : homes) {
+    if (StopSignals::pending()) return failure("interrupted");
+    if (!observer->read_whole(record.primary(), words)) return homes.size() - inherited_.size();
+    words[header::kFenceKey / kWordBytes] = FenceKey::sealed(record.home, record.at.epoch).word();
+    inherited_.push_back(record.at.fallback.site.region);
+    std::ranges::copy(words, memory_.region(inherited_.back()).begin());
+  }
+  return 0;
+}
+
+// What was inherited is good only for the one try to take the id. The last process may since have
+// sent this one away, and taken writes in those very regions.
+void Succession::disown_fallbacks() {
+  for (const RegionId region : std::exchange(inherited_, {})) {
+    memory_.region(region)[header::kFenceKey / kWordBytes] = FenceKey::free().word();
+  }
 }
 
 }  // namespace farlist

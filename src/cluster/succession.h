@@ -4,9 +4,13 @@
 // ones that are only cut off could then go on serving a home that the others have given up. So the
 // id passes only once the last process is known to have ended, or no home needs it. Until then the
 // record says that an *heir* waits, which drains the node.
+//
+// A home that is alone may have no other place for its mirror than the heir, so its fallback (R14)
+// cannot be drained. The heir *inherits* that: it copies the home into the fallback's region first.
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "cluster/life_lock.h"
 #include "cluster/node.h"
@@ -17,12 +21,14 @@ namespace farlist {
 class Succession {
  public:
   Succession(const NodeOptions& options, ClusterDirectory& directory,
-             const ClusterSettings& settings, const std::string& secret, LifeLock& lock)
+             const ClusterSettings& settings, const std::string& secret, LifeLock& lock,
+             fabric::NodeMemory& memory)
       : options_(options),
         directory_(directory),
         settings_(settings),
         secret_(secret),
-        lock_(lock) {}
+        lock_(lock),
+        memory_(memory) {}
 
   // Fails if an earlier process still answers as node `id`.
   Answer<void> check_not_running(NodeId id);
@@ -34,12 +40,16 @@ class Succession {
   bool has_ended(const NodeInfo& last) const;
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
+  Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
+  void disown_fallbacks();
 
   const NodeOptions& options_;
   ClusterDirectory& directory_;
   const ClusterSettings& settings_;
   const std::string& secret_;
   LifeLock& lock_;
+  fabric::NodeMemory& memory_;  // No client reaches it before the id has passed.
+  std::vector<RegionId> inherited_;
   fabric::Incarnation silent_ = 0;  // The process that was last found not to answer.
 };
 

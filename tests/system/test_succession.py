@@ -84,6 +84,28 @@ def test_the_id_of_one_of_two_nodes_passes_only_while_the_other_has_every_home(u
     assert is_whole(cluster)
 
 
+def test_a_pause_a_new_process_and_then_the_crash_of_the_other_machine_lose_nothing(up, tmp_path):
+    cluster = fill(up(nodes=2, transport="tcp"))
+    status = cluster.status()
+    paused, other = status["nodes"]
+    send(signal.SIGSTOP, [paused])
+    assert is_whole(cluster)  # So its homes have gone on alone.
+    time.sleep(1)  # And as a rule so have those without a list.
+    send(signal.SIGSTOP, status["janitors"])  # So that no mirror is rebuilt before the crash.
+    newcomer = Newcomer(cluster, tmp_path, paused["id"])
+    if newcomer.waits():
+        send(signal.SIGCONT, status["janitors"])
+    eventually(newcomer.has_served)
+
+    send(signal.SIGKILL, [other])
+    cluster.restart(other["id"])
+    send(signal.SIGCONT, [paused, *status["janitors"]])
+    assert cluster.await_mirrors()["homes_lost"] == 0
+    assert is_whole(cluster)
+    cluster.perform(inserts(NAMES[0], [7]))
+    cluster.run("check")
+
+
 def test_of_two_newcomers_that_wait_only_one_serves(up, tmp_path):
     cluster = fill(up(nodes=4, transport="tcp"))
     status = cluster.status()
