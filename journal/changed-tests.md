@@ -23,3 +23,4 @@ Somebody who did not write these changes read each against what it replaced. One
 
 Three entries now remove a second defence along with the first, so their stories no longer show that the first is needed by itself:
 `Standby.R5_CallDoesNotWaitForTheDirectory*`, `Protection.JanitorWithoutTheDirectoryKeepsNoHome*` and `Protection.JanitorOffDutyLearns*`.
+So do `Duty.U2_JanitorThatIsCutOffDoesNotUndo*` and `TugOfWar.R9_LaterFailureOfTheSameMachine*`.

@@ -27,3 +27,7 @@ Restoring all mirrors of two nodes over 100 Mbit/s, beside sixteen traders, took
 
 **Tests.** `HoldUp.*` in `tests/sim/holdup_test.cc`. The stories of B2 and R16 were seen to fail without the fix. A client that stays cut off
 and never gets as far as copying was already kept from holding the turn, by the count of turns (R4), and now has a story too.
+
+**A second reading** found that the fix had brought a livelock. If only one region is spare, a rival gets it only by ending the epoch, which undoes the copy that is under way. Two clients with short round trips,
+each of which took 4 ms over a round of copying, did that to each other 92 times in 5 s, and the home never got its mirror. Now signs of life count in full, as before the fix, once a home has gone from one
+epoch with one copy to another. A repairer that stutters can then hold that home up for the length of its copy. `HoldUp.R16_SlowRepairers*` was seen to fail without this.

@@ -16,3 +16,10 @@ or without the directory until its wait ends. The roll call is a few writes to t
 
 **Tests.** `RepeatedFailover.R9_*`, of which the two that count epochs were seen to fail without the fix, and `test_a_client_that_is_cut_off_fails_no_home_over_twice`.
 `Epochs.R9_BackoffEndsWhenTheNodeMissesARollCall` used seven failovers to reach a long wait. It now reaches one at once, and has the same limit.
+
+**A second reading** found two ways in which the longer wait kept a client from a home that it could have used. Each story was seen to fail first.
+
+- A machine pauses, a home leaves it and comes back, and the machine dies within about half a second. A client that was never cut off then spared it, without the directory for a minute. The wait is now
+  250 ms, doubling, if the node has answered the client since the home left (`Epochs.R9_MachineThatDiesJustAfterAPause*`). In the simulator a janitor took 0.8 s or more to bring a home back, so the story moves it by hand.
+  A client that has not called the node since its pause cannot tell this from a cut, and relies on the janitors.
+- A home leaves the spared node, and its other region too. The client never looked for it again until its wait ended. It now surveys the nodes (`Epochs.R9_GatewayFindsAHome*`).

@@ -18,3 +18,5 @@ time since it last was. Homes on such a node fail over if their standby is withi
 
 **Tests.** `Routes.R18_*`. All but the one that bounds the visits were seen to fail without the fix. They start `Homes::follow_nodes` themselves. That `connect_engine` starts it was checked only with the real
 processes above.
+
+**A second reading** looked for a way from a survey to a stale, half-copied, superseded or fallback copy, and found none. A survey believes only what a refusal would: the key of an open copy, and a later route than the one that is known.

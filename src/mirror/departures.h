@@ -8,12 +8,14 @@
 //
 // Nothing waits until some home has come back. All is forgotten once the node has restarted, has
 // answered for a while, or has missed a roll call. The wait also has an end, each time a later one,
-// since all the others may be gone.
+// since all the others may be gone. It is short if the node has answered this client since the home
+// left: it may only have paused, and if it now dies, every client is in the same position.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "mirror/batcher.h"
 
@@ -42,15 +44,13 @@ class Departures {
     if (!troubles_.contains(site.node)) return;
     Trouble& trouble = trouble_of(site.node);
     const auto left = trouble.homes_that_left.find(home);
-    if (left == trouble.homes_that_left.end() || role > left->second || trouble.until != 0) return;
-    trouble.wait = std::clamp(4 * trouble.wait, tuning::kFirstFailoverBackoff,
-                              tuning::kLongestFailoverBackoff);
-    trouble.until = trouble.last_left_at + trouble.wait;
+    if (left == trouble.homes_that_left.end() || role > left->second) return;
+    if (!trouble.waits_since) trouble.waits_since = trouble.last_left_at;
   }
 
   // Whether this client must take no home off the node for now. Never, unless it suspects it.
   bool spares(NodeId node) {
-    return batcher_.suspected(node) && troubles_.contains(node) && trouble_of(node).until != 0;
+    return batcher_.suspected(node) && troubles_.contains(node) && trouble_of(node).waits_since;
   }
 
   void forget(NodeId node) { troubles_.erase(node); }
@@ -60,8 +60,9 @@ class Departures {
     Nanos since = 0;
     absl::flat_hash_map<HomeId, Role> homes_that_left;  // Since the last wait ended.
     Nanos last_left_at = 0;
-    Nanos wait = 0;
-    Nanos until = 0;  // Zero while there is no wait.
+    std::optional<Nanos> waits_since;
+    Nanos long_wait = tuning::kFirstFailoverBackoff;
+    Nanos short_wait = tuning::kFirstShortBackoff;
   };
 
   // Only the node's present trouble counts.
@@ -69,9 +70,14 @@ class Departures {
     Trouble& trouble = troubles_[node];
     const Nanos since = batcher_.troubled_since(node);
     if (trouble.since != since) trouble = {.since = since};
-    if (trouble.until != 0 && batcher_.scheduler().now() >= trouble.until) {
-      trouble = {.since = since, .wait = trouble.wait};
-    }
+    if (!trouble.waits_since) return trouble;
+    const bool has_answered = batcher_.heard_at(node) > *trouble.waits_since;
+    Nanos& wait = has_answered ? trouble.short_wait : trouble.long_wait;
+    if (batcher_.scheduler().now() - *trouble.waits_since < wait) return trouble;
+    wait = has_answered ? std::min(2 * wait, tuning::kLongestShortBackoff)
+                        : std::min(4 * wait, tuning::kLongestFailoverBackoff);
+    trouble.waits_since.reset();
+    trouble.homes_that_left.clear();
     return trouble;
   }
 

@@ -173,6 +173,69 @@ TEST(Epochs, R9_BackoffEndsWhenTheNodeMissesARollCall) {
   EXPECT_TRUE(world.timeline().run_until(has_left, 5 * kSecond));
 }
 
+Copy spare_of(World& world, NodeId node) {
+  RegionId region = 0;
+  while (!world.node({node, 0}).key(region).spare()) ++region;
+  return {{node, region}, world.node({node, 0}).key(region)};
+}
+
+// The gateway has heard from the machine since the home left, and so was not cut off from it.
+TEST(Epochs, R9_MachineThatDiesJustAfterAPauseIsNotSparedForLong) {
+  Story story({10}, three_machines(1));
+  World& world = story.world();
+  const HomeId home = head_of(story.list()).home();
+  const Site first = world.record(home).at.primary;
+  Caller& insider = story.new_puppet();
+  Caller& gateway = story.new_puppet();
+  world.set_state(story.machine(first), Node::kFrozen);
+  EXPECT_EQ(story.walk(gateway), Prices{10});
+  world.set_state(story.machine(first), Node::kUp);
+
+  story.run(insider, memory(insider).regions().inventory(memory(insider).homes().nodes()));
+  Failover& failover = memory(insider).failover();
+  ASSERT_TRUE(story.run(insider, failover.complete(home)));
+  const auto give_standby = [&](NodeId node) {
+    return story.run(insider, failover.replace_standby(world.record(home), spare_of(world, node)));
+  };
+  ASSERT_TRUE(give_standby(first.node));
+  const Route away = world.record(home);
+  const Copy standby = spare_of(world, away.at.primary.node);
+  ASSERT_TRUE(story.run(insider, failover.move_to_standby(away, away.at.primary, standby)));
+  EXPECT_EQ(story.walk(gateway), Prices{10});
+  ASSERT_FALSE(memory(gateway).batcher().suspected(first.node));
+
+  world.registry().down = true;
+  story.kill(first);
+  EXPECT_EQ(story.cancel(gateway, 20), "absent");
+}
+
+// Neither of the regions that the gateway knows can tell it where the home has gone.
+TEST(Epochs, R9_GatewayFindsAHomeThatHasLeftTheNodeWhichItSpares) {
+  Story story({10}, three_machines(1));
+  World& world = story.world();
+  const HomeId home = head_of(story.list()).home();
+  const size_t machine = story.machine(world.record(home).at.primary);
+  Caller& insider = story.new_puppet();
+  Caller& gateway = story.new_puppet();
+  gateway.process().mute = world.nodes_of(machine);
+  const auto move = [&](Site from, NodeId node) {
+    const Copy to = spare_of(world, node);
+    ASSERT_TRUE(story.run(insider, memory(insider).repair().move(home, from, to)));
+    world.words(from)[0] = FenceKey::free().word();
+  };
+  const Placement first = world.record(home).at;
+  EXPECT_EQ(story.walk(gateway), Prices{10});
+  story.run(insider, memory(insider).regions().inventory(memory(insider).homes().nodes()));
+  ASSERT_TRUE(story.run(insider, memory(insider).failover().complete(home)));
+  move(world.record(home).at.primary, first.primary.node);
+  EXPECT_EQ(story.cancel(gateway, 20), "unavailable");
+  ASSERT_TRUE(memory(gateway).homes().departures().spares(first.primary.node));
+
+  move(world.record(home).at.primary, first.standby.node);
+  move(first.mirror, first.mirror.node);
+  EXPECT_EQ(story.cancel(gateway, 20), "absent");
+}
+
 // Both are on duty. One gives the homes their standbys, and the other cannot reach those.
 TEST(Epochs, R9_RepeatedRenewalsBackOff) {
   Story story({10}, three_machines(1));
