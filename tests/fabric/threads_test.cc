@@ -15,6 +15,12 @@ TEST(RefusedThread, ANameIsNotResolvedButANumberIs) {
   EXPECT_TRUE(tcp::SocketAddress::resolve_soon("127.0.0.1:1").get());
 }
 
+// The endpoint of a node that is not known yet is empty.
+TEST(RefusedThread, WhatIsNoAddressNeedsNoThread) {
+  const RefusedThreads refused;
+  EXPECT_THAT(tcp::SocketAddress::resolve_soon("").get().error(), testing::HasSubstr("HOST:PORT"));
+}
+
 TEST(RefusedThread, ARelayLooksForItsNeighbourLater) {
   const auto asked = std::make_shared<std::atomic<bool>>();
   const auto locate = [asked](NodeId) -> Answer<Peer> {

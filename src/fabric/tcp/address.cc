@@ -38,7 +38,9 @@ Answer<SocketAddress> SocketAddress::resolve(const std::string& endpoint) {
 
 std::future<Answer<SocketAddress>> SocketAddress::resolve_soon(const std::string& endpoint) {
   Answer<SocketAddress> numeric = look_up(endpoint, AI_NUMERICHOST);
-  if (!numeric) return answer_soon([endpoint] { return resolve(endpoint); });
+  if (!numeric && HostPort::parse(endpoint)) {
+    return answer_soon([endpoint] { return resolve(endpoint); });
+  }
   std::promise<Answer<SocketAddress>> promise;
   promise.set_value(std::move(numeric));
   return promise.get_future();
