@@ -7,6 +7,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | --- | --- |
 | [open](open.md) | What is wrong, missed or not known now |
 | [promise-checks](promise-checks.md) | Each check against the list of promises, the failing ones too |
+| [changed-tests](changed-tests.md) | Tests that were changed beside the fixes, and whether they are as strict |
 | [baseline](baseline.md) | The first whole version, which later ones are measured against |
 | [first-design-figures](first-design-figures.md), [lanes-at-scale](lanes-at-scale.md) | What the first design did on one machine, with its rivals, and on up to 200 |
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
@@ -77,7 +78,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
+- [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
+- [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
@@ -95,6 +98,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
+- [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
@@ -115,6 +119,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
+- [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
