@@ -125,6 +125,35 @@ TEST(Paver, RivalsPartAndNothingIsLeftOnceTheHeatHasPassed) {
   rush.expect_all_orders();
 }
 
+// Here no fan comes free. One rush in forty then loses more CASes than it makes inserts, so this
+// takes several together. They lose about 0.46 for each insert.
+TEST(Paver, OneStockOfFansPartsTheRivalsOfMostRushes) {
+  constexpr int kRushes = 16;
+  const int first_seed = GTEST_FLAG_GET(random_seed) * kRushes;
+  uint64_t lost = 0;
+  uint64_t appended = 0;
+  for (int i = 0; i < kRushes; ++i) {
+    GTEST_FLAG_SET(random_seed, first_seed + i);  // GoogleTest restores it after the test.
+    Rush rush;
+    const auto losses = [&] {
+      uint64_t sum = 0;
+      for (const Caller* trader : rush.traders) sum += stats(*trader).failed_cas;
+      return sum;
+    };
+    uint64_t lost_before = 0;
+    rush.trade_until([&] {
+      if (rush.fans_laid() != 0) return rush.appended >= 1000;
+      lost_before = losses();
+      rush.appended = 0;
+      return false;
+    });
+    lost += losses() - lost_before;
+    appended += rush.appended;
+    EXPECT_EQ(rush.failed, 0U);
+  }
+  EXPECT_LT(lost, appended * 5 / 8);
+}
+
 TEST(Paver, LoneFastAppenderLaysFansAndLeavesNone) {
   Rush rush;
   rush.traders.resize(1);
