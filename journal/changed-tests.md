@@ -1,6 +1,6 @@
 # Are the changed tests as strict as before?
 
-Somebody who did not write these changes read each against what it replaced. One was narrower than it had to be, and is mended.
+Somebody who did not write these changes read each against what it replaced. One was narrower than it had to be, and is mended. One became looser.
 
 | change | outcome |
 | --- | --- |
@@ -11,6 +11,8 @@ Somebody who did not write these changes read each against what it replaced. One
 | The reuse monitor passes over a stale unproven copy (30e24f1) | As strict: it looked only at the dead pair before. So no schedule, then or now, accepts a stale copy. The monitor now also watches the era of an unproven home. |
 | Five system tests choose two nodes that share homes (7fe492d) | As strict. They keep every assertion, and the pair always has homes to lose. Stopping the janitors first also keeps them from saving homes between the two signals. |
 | `Upkeep.MachineThatStaysAwayDoesNotLimitGrowth` (5ee1553) | It demanded the bug. One of its successors demands the same growth once the machine is given up, and the other that none harms a machine that returns. Nothing ran the flag itself, which `test_two_machines_are_filled_once_*` now does. |
+| System tests draw their ports from `harness.free_ports` (f554c46) | As strict: no assertion, limit or workload has changed, and the tests that reuse an address still do. The test of a shell that slept now goes on if somebody else holds the dead node's port. Should that one let go at once, this node comes back at its old address, unnoticed. Before, the test ended there with an error of its own. |
+| `Paver.RivalsPart*` lets its fans come free once (c6fcb10) | **Looser.** See [below](#the-rush-that-may-have-its-fans-twice). A new story makes the old demand of 16 rushes together. |
 
 ## Entries that left `tests/sim/safeguards.py`
 
@@ -24,3 +26,18 @@ Somebody who did not write these changes read each against what it replaced. One
 Three entries now remove a second defence along with the first, so their stories no longer show that the first is needed by itself:
 `Standby.R5_CallDoesNotWaitForTheDirectory*`, `Protection.JanitorWithoutTheDirectoryKeepsNoHome*` and `Protection.JanitorOffDutyLearns*`.
 So do `Duty.U2_JanitorThatIsCutOffDoesNotUndo*` and `TugOfWar.R9_LaterFailureOfTheSameMachine*`.
+
+## The rush that may have its fans twice
+
+The story demanded that 1,000 appends lose fewer CASes than that, with the 32 fans that there are. Now a rush that uses them all up gets a pause and
+a second stock, so it may use 64. The limit on lost CASes is the same, and other rushes run as before. At f554c46:
+
+| | the old story fails | the new one fails | `Paver.OneStockOfFans*` fails |
+| --- | --- | --- | --- |
+| seeds 0 to 599, of which 36 use up the fans | 15, among them CI's seed 13 | 3 of those 15 | not run |
+| CI's 16 seeds, with three quarters of the fans | 4 | 1 | 1 |
+| CI's 16 seeds, with half of the fans, as if clients used twice as many | 2 | 0 | 5 |
+
+So the new story misses a waste of fans that the old one could see. That bears on speed alone. The old one could not stay, since it also failed with 9 of
+those 600 seeds before this round's fixes. `Paver.OneStockOfFans*` runs 16 such rushes with no second stock. Together they must lose fewer than
+5 CASes in 8 appends, and they lose 0.41 to 0.52 for each. That is stricter on the mean, but no longer bounds each rush that runs out of fans.

@@ -64,7 +64,7 @@ is not explained. None of them ran on the latest commits.
   21 round trips an insert.
 - Three inserts that meet by chance on a quiet list cost up to 7 fans. [The mend](carried-fans.md#a-quiet-list-that-was-never-rid-of-fans) that ends it there
   came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
-- `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about three in a hundred its rush uses up all fans, and the story then lets them come free once.
+- `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about six in a hundred its rush uses up all fans, and the story then lets them come free once.
 - `Small/HotSpot*OnePrice` and `KeyShapes*PriceOf1e8` each exceed their limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
 - A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
 - What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
