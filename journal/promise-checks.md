@@ -18,3 +18,23 @@ from other work. 22 scenarios passed, 58 promises held and three broke. No answe
 The reproductions of a superseded node's memory, of `retire` from a host that is cut off, of a dump with a lost home and of `first` behind a
 queue all passed at that commit. A reading of the admission and the allocator found [`full` from an old search](bugs/full-from-an-old-search.md) (P26) and
 [calls refused between ticks](bugs/calls-refused-between-ticks.md) (P25), and the disabled story showed [hoarded slots](bugs/hoarded-slots.md) (P80).
+
+## 5 January 2027, at f554c46, with seed 297103
+
+4,180,929 calls, of which 420,965 were walks and 390 ended `unknown`. Six scenarios ran at a time, on 32 cores with a load of 90 to 220.
+All 24 passed: 61 promises held, and none broke. Three more fixes had landed by the end. So six scenarios of pauses, crashes and superseded
+nodes also ran at e16505a, with seed 294794 and 847,497 calls, and passed. Nothing else was repeated there.
+
+At f554c46 the reproductions of three earlier breaks passed: a pause and then a crash on two machines, a janitor that cannot reach two machines,
+and homes that had moved before etcd stopped. The 64 scripts that reproduce the faults from reviews ran once each, beside the check. 63 passed.
+
+**One failed, and was not run again:** the one that compares the clients' waits when a lost machine holds no member of etcd, a follower, or the leader.
+It had not finished its six clusters after its limit of 88 s, so those waits were not judged. Its figures up to then were not kept, so a hang is
+not ruled out, but the crowding probably explains it:
+
+- Timed step by step at a load of about 210 (the script had 100 to 190), such a cluster took 10 to 15 s, and the limit allows 14.7 s for each. Before this round's fixes it took 9 to 14 s. Each range is of four.
+- Up to 7 s of that went to eight new clients. Beside one frozen node of four, 13 of 48 took 2 s to connect, and the others 0.1 to 0.3 s. Before the fixes 12 of 32 did.
+  That fits `greet` in `client/connect.cc`, which waits twice 1 s if the node that the client relays through is silent. On loopback that node is drawn from all. It was not traced.
+
+Two that passed are worth a note. With 384 walks open on three crowded cores, 58 ended in an error, which that script does not judge. And nobody called
+the stranger with slow certificates at a retired node's address, so its certificates were not put to the test.
