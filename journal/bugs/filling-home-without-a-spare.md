@@ -10,7 +10,11 @@ home went on alone. Since [rule R15](pause-then-crash.md) a filling home may not
 a new nonce. A rival's reservation for a copy is shared, since the rival may still commit it, and both write the words of the same sealed survivor.
 The nonce's lowest bit tells the two kinds apart.
 
-**Cost.** A nonce has 23 random bits and not 24. A repairer that pauses just before it takes a standby over may take it from a home that has
-been renewed meanwhile. That home then lacks a standby until a janitor's next run.
+**The first fix had a bug,** which a second reading and seed 209909787000030569 at e16505a both found. The directory may accept the standby just as it
+is taken over. It then looked gone, so the death of one copy left the home unproven. The new nonce is now the standby's own without its last bit.
+That fence key proves that the standby never served, and the home is repaired without an operator.
 
-**Test.** `Fallback.R15_FillingHomeUsesWhatWasBegunForIt`. Both seeds passed with the fix.
+**Cost.** A nonce has 23 random bits and not 24. After that race a home lacks a standby until a janitor's next run.
+
+**Tests.** `Fallback.R15_FillingHomeUsesWhatWasBegunForIt` and `Fallback.R15_StandbyThatWasTakenOver*`. All these seeds passed with the fix, as did
+1456981991000018843 and the narrow 1843220718000008919, which had failed in the same way.
