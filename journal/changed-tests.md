@@ -41,3 +41,8 @@ a second stock, so it may use 64. The limit on lost CASes is the same, and other
 So the new story misses a waste of fans that the old one could see. That bears on speed alone. The old one could not stay, since it also failed with 9 of
 those 600 seeds before this round's fixes. `Paver.OneStockOfFans*` runs 16 such rushes with no second stock. Together they must lose fewer than
 5 CASes in 8 appends, and they lose 0.41 to 0.52 for each. That is stricter on the mean, but no longer bounds each rush that runs out of fans.
+
+## A story that no longer needed its safeguard
+
+`Paver.LaysNoMoreOnceItSettles*` went on passing without `Paver::resign`, probably because the trader that it chose was no longer a paver by then.
+It now settles after 2 fans as before, and also after 5 and 8. The removal is noticed again.

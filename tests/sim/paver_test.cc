@@ -246,14 +246,15 @@ Task<bool> settle_of(Caller& client) {
   co_return true;
 }
 
-TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
+// The trader that has laid the most settles, once so many have been laid in all.
+void settle_in_a_rush(uint64_t fans) {
   Rush rush;
   Story::Outcome<bool> settled;
   uint64_t laid = 0;
   Nanos grace_until = 0;  // It may have been about to link some fans.
   rush.trade_until([&] {
     const Nanos now = rush.world().timeline().now();
-    if (!settled && rush.fans_laid() >= 2) {
+    if (!settled && rush.fans_laid() >= fans) {
       rush.leaving = *std::ranges::max_element(
           rush.traders, {}, [](const Caller* trader) { return stats(*trader).fans_laid; });
       settled = rush.start(*rush.leaving, settle_of(*rush.leaving));
@@ -265,6 +266,11 @@ TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
   const Stats& end = stats(*rush.leaving);
   EXPECT_EQ(end.fans_laid, laid);
   EXPECT_EQ(end.fans_lifted, end.fans_laid);
+}
+
+// The first fans may all be closed ones, which make nobody a paver.
+TEST(Paver, LaysNoMoreOnceItSettlesThoughTheOthersGoOnRacing) {
+  for (const uint64_t fans : {2, 5, 8}) settle_in_a_rush(fans);
 }
 
 // Once there is a fan, an order comes whose time is so far ahead. The others trade until they pass
