@@ -39,7 +39,7 @@ a second stock, so it may use 64. The limit on lost CASes is the same, and other
 | CI's 16 seeds, with half of the fans, as if clients used twice as many | 2 | 0 | 5 |
 
 So the new story misses a waste of fans that the old one could see. That bears on speed alone. The old one could not stay, since it also failed with 9 of
-those 600 seeds before this round's fixes. `Paver.OneStockOfFans*` runs 16 such rushes with no second stock. Together they must lose fewer than
+those 600 seeds at 0020fc8. `Paver.OneStockOfFans*` runs 16 such rushes with no second stock. Together they must lose fewer than
 5 CASes in 8 appends, and they lose 0.41 to 0.52 for each. That is stricter on the mean, but no longer bounds each rush that runs out of fans.
 
 ## A story that no longer needed its safeguard

@@ -5,18 +5,19 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 ## Where data can be lost
 
-No single failure is known to lose data or to give a wrong answer. These take two.
+No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
 
+- **A machine that is cloned while its node runs** can pass off the clone's end as the original's ([more](bugs/superseded-pair.md)).
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 
 One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
-is not explained. None of them ran on the latest commits.
+is not explained. None of them ran on the latest commits, and the 300 runs with random pauses that are due on these have not been made.
 
 ## Where progress can stall
 
-- Random schedules still find a stall now and then: four in one batch of 900,000, four in smaller batches, and one in the last 720,000. All are mended, but CI runs 550,000 from fresh seeds,
-  so it may find another. Most needed clients that are cut off for good and have clocks up to four times too fast.
+- Random schedules still find a stall now and then. While the latest bugs were being mended, a standing campaign found six failures of three kinds in 1.3 million,
+  and all are mended. Far fewer than the 3 million plain and 1 million narrow ones that are due have run since the last. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
@@ -30,6 +31,9 @@ is not explained. None of them ran on the latest commits.
   and inserts say `unavailable` meanwhile.
 - If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.
 - Storing the blank word in a home that is filling waits, and may end in an error.
+- A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
+- In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
+- Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
 
 ## Speed
 
@@ -82,6 +86,7 @@ is not explained. None of them ran on the latest commits.
 - The floor reports `lost` if a list is only `unavailable` three times during its final reading.
 - CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
+- `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - The check from outside has no appending trader, so its traders lay few fans.
 
 ## Left alone

@@ -32,9 +32,18 @@ and homes that had moved before etcd stopped. The 64 scripts that reproduce the 
 It had not finished its six clusters after its limit of 88 s, so those waits were not judged. Its figures up to then were not kept, so a hang is
 not ruled out, but the crowding probably explains it:
 
-- Timed step by step at a load of about 210 (the script had 100 to 190), such a cluster took 10 to 15 s, and the limit allows 14.7 s for each. Before this round's fixes it took 9 to 14 s. Each range is of four.
+- Timed step by step at a load of about 210 (the script had 100 to 190), such a cluster took 10 to 15 s, and the limit allows 14.7 s for each. At 0020fc8 it took 9 to 14 s. Each range is of four.
 - Up to 7 s of that went to eight new clients. Beside one frozen node of four, 13 of 48 took 2 s to connect, and the others 0.1 to 0.3 s. Before the fixes 12 of 32 did.
   That fits `greet` in `client/connect.cc`, which waits twice 1 s if the node that the client relays through is silent. On loopback that node is drawn from all. It was not traced.
 
 Two that passed are worth a note. With 384 walks open on three crowded cores, 58 ended in an error, which that script does not judge. And nobody called
 the stranger with slow certificates at a retired node's address, so its certificates were not put to the test.
+
+## 5 January 2027, at ae6bad8, with seed 412248
+
+This is after the last change of the code. 3,154,175 calls, nine scenarios at a time, with a load of about 140. 23 scenarios passed, and no answer was wrong.
+**P14, P25 and P61 broke in one.** A node had come back, and a janitor had just moved copies to it, which left several homes without a standby for a moment.
+etcd lost its majority in that moment, and the node was killed a second later. Calls on those homes were `unavailable` for 11 s, until etcd was back.
+
+That is the known issue of a home without a standby and without etcd, which `WithoutTheDirectory.DISABLED_*` shows. It is still open. A move that waited until it
+could give the home its next standby in the same renewal would have avoided this case, and has not been tried.
