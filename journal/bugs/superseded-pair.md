@@ -19,7 +19,7 @@ more field, so the layout version is 9.
 
 **What remains.** `retire` is taken on trust. Two nodes and a gateway that are cut off see just what they would if all else were down, and are
 promised to trade on then. So the others must wait, or somebody must vouch.
-A machine that is cloned while a node runs on it has a twin of that process, with its incarnation. The twin's end passes for the node's.
+A machine that is cloned while a node runs on it has a twin of that process, with its incarnation. The twin's end passed for the node's, [until later](twins.md).
 
 **A second reading** found four faults, each now with a test. A waiting heir raised the barrier ten times a second, which failed the
 proposals of a janitor 150 ms from etcd: in one run, four homes that could be repaired had no mirror after 25 s. `retire` took an heir's mark for an answer to its roll call. A

@@ -6,7 +6,8 @@
 // in /dev/shm, or in the folder of a cluster that is all on one host.
 //
 // Nothing else would do. Each network namespace has every address, and virtual machines that were
-// cloned share their boot id, and the numbers of their namespaces and processes.
+// cloned share their boot id, and the numbers of their namespaces and processes. They share the
+// lock too, so it speaks only of the process on this machine, which may be a twin (succession.h).
 #pragma once
 
 #include <filesystem>

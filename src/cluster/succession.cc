@@ -7,6 +7,7 @@
 #include "cluster/observer.h"
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
+#include "fabric/tcp/address.h"
 
 namespace farlist {
 namespace {
@@ -23,13 +24,19 @@ Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
 
 }  // namespace
 
+bool is_on_the_only_host(const Location& location, const NodeInfo& node) {
+  using fabric::tcp::SocketAddress;
+  return !location.folder().empty() ||
+         SocketAddress::resolve(node.endpoint).map(&SocketAddress::is_loopback).value_or(false);
+}
+
 Answer<void> Succession::check_not_running(NodeId id) {
   return last_record(directory_, id).and_then([this](const NodeInfo& last) {
     return check_silent(last);
   });
 }
 
-Answer<void> Succession::take_id(const Registration& self) {
+Answer<void> Succession::take_id(const Registration& self, fabric::Server& server) {
   const NodeId id = self.node.id;
   NodeInfo claimed;  // The record, as this process last announced itself in it.
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
@@ -37,7 +44,7 @@ Answer<void> Succession::take_id(const Registration& self) {
     disown_fallbacks();
     Answer<NodeInfo> last = last_record(directory_, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
-    if (last && !has_ended(*last)) {
+    if (last && !has_ended(*last, server)) {
       // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
         return failure("node {} is still running, at {}: it answers through the directory", id,
@@ -52,7 +59,7 @@ Answer<void> Succession::take_id(const Registration& self) {
         if (last && last->incarnation != asked) continue;
         if (last) claimed = *last;
       }
-      if (last && !has_ended(*last)) {
+      if (last && !has_ended(*last, server)) {
         last = check_not_needed(*last).map([&] { return *last; });
       }
     }
@@ -71,9 +78,10 @@ Answer<void> Succession::take_id(const Registration& self) {
 
 // A record without regions has only reserved the id. On shm the segment admits one server for each
 // node, which this process now is.
-bool Succession::has_ended(const NodeInfo& last) const {
-  return last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm ||
-         lock_.has_ended(last.incarnation);
+bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) const {
+  if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
+  return lock_.has_ended(last.incarnation) &&
+         (is_on_the_only_host(location_, last) || server.is_sought_here(last.incarnation));
 }
 
 // This asks over the network, since that process may be on any host.

@@ -7,6 +7,10 @@
 //
 // A home that is alone may have no other place for its mirror than the heir, so its fallback (R14)
 // cannot be drained. The heir *inherits* that: it copies the home into the fallback's region first.
+//
+// A machine that is cloned while a node runs has a *twin* of that process, whose end must not pass
+// for the node's. Nothing on the machine tells the two apart, but the network does: the node is the
+// one to which its address leads. So an end counts only where other hosts come in search of it.
 #pragma once
 
 #include <string>
@@ -15,15 +19,22 @@
 #include "cluster/life_lock.h"
 #include "cluster/node.h"
 #include "directory/cluster_directory.h"
+#include "directory/location.h"
+#include "fabric/server.h"
 
 namespace farlist {
 
+// Whether a node's process is in a cluster that has no other host. A clone of that is a cluster of
+// its own, in which the twin is the node.
+bool is_on_the_only_host(const Location& location, const NodeInfo& node);
+
 class Succession {
  public:
-  Succession(const NodeOptions& options, ClusterDirectory& directory,
+  Succession(const NodeOptions& options, const Location& location, ClusterDirectory& directory,
              const ClusterSettings& settings, const std::string& secret, LifeLock& lock,
              fabric::NodeMemory& memory)
       : options_(options),
+        location_(location),
         directory_(directory),
         settings_(settings),
         secret_(secret),
@@ -32,18 +43,19 @@ class Succession {
 
   // Fails if an earlier process still answers as node `id`.
   Answer<void> check_not_running(NodeId id);
-  // Registers `self`, which must be serving, and waits for as long as that takes. Fails on a stop
+  // Registers `self`, whose `server` runs, and waits for as long as that takes. Fails on a stop
   // signal, or if the last process turns out to be running.
-  Answer<void> take_id(const Registration& self);
+  Answer<void> take_id(const Registration& self, fabric::Server& server);
 
  private:
-  bool has_ended(const NodeInfo& last) const;
+  bool has_ended(const NodeInfo& last, fabric::Server& server) const;
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
   void disown_fallbacks();
 
   const NodeOptions& options_;
+  const Location& location_;
   ClusterDirectory& directory_;
   const ClusterSettings& settings_;
   const std::string& secret_;

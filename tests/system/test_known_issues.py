@@ -2,7 +2,6 @@
 
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
@@ -65,25 +64,6 @@ def test_retired_nodes_that_live_on_acknowledge_nothing_that_others_miss(cluster
     send(signal.SIGCONT, [etcd, last])
     if missed := [name for name in acknowledged if reader.ask(f"find {name} 1 0 0") == "absent"]:
         raise StillThere(f"{len(missed)} of {len(acknowledged)} acknowledged inserts are absent")
-
-
-@known_issue
-def test_the_end_of_a_nodes_twin_does_not_pass_for_its_own(up, tmp_path):
-    """No machine is cloned. The newcomer is shown what it would find on a clone whose node has died:
-    the same folder, with lock files of the same names that nobody holds."""
-    original = up(nodes=4, transport="tcp")
-    status = original.await_status(lambda status: status["nodes"][0]["homes"])
-    send(signal.SIGSTOP, status["janitors"] + status["nodes"][:1])
-    try:
-        locks = list(Path(original.address).rglob("farlist-node-*"))
-        assert len(locks) == 4
-        for lock in locks:
-            lock.unlink()
-            lock.touch(mode=0o600)
-        if not Newcomer(original, tmp_path, 0).waits():
-            raise StillThere("the id has passed, while the node lives and homes need it")
-    finally:
-        send(signal.SIGKILL, status["nodes"][:1])
 
 
 def within_ten_seconds(holds):

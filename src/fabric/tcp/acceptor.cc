@@ -132,6 +132,8 @@ void Acceptor::handle_event(Queue::iterator caller) {
     if (const std::optional<Refusal> refusal = caller->cipher->refusal()) {
       log_.refused("a connection from " + caller->address.host(), *refusal);
     }
+    const Incarnation wanted = caller->cipher->wanted();
+    if (wanted != 0 && wanted == looked_out_for_ && !caller->address.is_local()) sought_ = wanted;
     drop(caller);
   } else if (caller->cipher->established()) {
     admit(caller);

@@ -36,6 +36,12 @@ class Acceptor {
   const Descriptor& doorbell() const { return doorbell_; }
   std::vector<Admitted> take_admitted();
 
+  // As Server::is_sought_here.
+  bool is_sought_here(Incarnation other) {
+    looked_out_for_ = other;
+    return sought_ == other;
+  }
+
  private:
   struct Caller;
   using Queue = std::list<Caller>;  // The oldest first.
@@ -82,6 +88,9 @@ class Acceptor {
 
   std::mutex mutex_;
   std::vector<Admitted> admitted_;  // Guarded by `mutex_`.
+
+  std::atomic<Incarnation> looked_out_for_ = 0;
+  std::atomic<Incarnation> sought_ = 0;
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

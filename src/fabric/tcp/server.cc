@@ -53,6 +53,7 @@ class TcpServer final : public Server {
   }
 
   std::string endpoint() const override { return endpoint_; }
+  bool is_sought_here(Incarnation other) override { return acceptor_->is_sought_here(other); }
 
   Answer<void> start() {
     return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
