@@ -34,7 +34,7 @@ not ruled out, but the crowding probably explains it:
 
 - Timed step by step at a load of about 210 (the script had 100 to 190), such a cluster took 10 to 15 s, and the limit allows 14.7 s for each. At 0020fc8 it took 9 to 14 s. Each range is of four.
 - Up to 7 s of that went to eight new clients. Beside one frozen node of four, 13 of 48 took 2 s to connect, and the others 0.1 to 0.3 s. Before the fixes 12 of 32 did.
-  That fits `greet` in `client/connect.cc`, which waits twice 1 s if the node that the client relays through is silent. On loopback that node is drawn from all. It was not traced.
+  That fits `greet` in `client/connect.cc`, which waits twice 1 s if the node that the client relays through is silent. On loopback that node is drawn from all. It was [traced and mended later](bugs/frozen-entry.md).
 
 Two that passed are worth a note. With 384 walks open on three crowded cores, 58 ended in an error, which that script does not judge. And nobody called
 the stranger with slow certificates at a retired node's address, so its certificates were not put to the test.

@@ -52,7 +52,7 @@ std::unique_ptr<Transport> make_delayed(std::unique_ptr<Transport> inner, Nanos 
 
 // Sends each of `nodes` an empty message, which opens the connections to them, and returns how many
 // answered. Blocks for `timeout` if none does, or twice that through relays. Once half have, it
-// waits only briefly for silent ones. Nothing else may be in flight.
+// waits only briefly for silent ones, as it does for a silent relay. Nothing else may be in flight.
 size_t ping_all(Transport& transport, std::span<const NodeId> nodes, Nanos timeout);
 
 }  // namespace farlist::fabric

@@ -6,6 +6,8 @@ namespace farlist::fabric {
 namespace {
 
 constexpr Nanos kLeastWaitForStragglers = 100 * kMillisecond;
+// Of two, at least one is not the relay that all messages begin at.
+constexpr size_t kScouts = 2;
 
 class Ping final : private Receiver {
  public:
@@ -18,11 +20,12 @@ class Ping final : private Receiver {
 
   size_t run(Nanos timeout) {
     listen(timeout);
-    if (answered_ == 0) {
+    if (only_scouts_have_answered()) {
       // One silent relay can silence every node.
-      for (const NodeId node : awaited_) {
-        if (transport_.try_another_path(node)) to_ask_.push_back(node);
-      }
+      ask_directly(awaited_);
+      scouts_.emplace();
+      answered_scouts_ = 0;
+      began_ = transport_.now();
       if (!to_ask_.empty()) listen(timeout);
     }
     return answered_;
@@ -35,26 +38,49 @@ class Ping final : private Receiver {
         transport_.send(node, std::as_bytes(std::span(&kEmptyMessage, 1)));
       }
       transport_.flush();
-      transport_.wait(give_up_at(timeout) - transport_.now());
+      transport_.wait(std::min(give_up_at(timeout), scout_at()) - transport_.now());
       const Nanos looked_at = transport_.now();  // Before the poll, in case this process is paused.
       transport_.poll(*this);
       for (const NodeId node : awaited_) {
         progress_at_ = std::max(progress_at_, transport_.held_back_until(node));
       }
       if (looked_at >= give_up_at(timeout)) return;
+      if (looked_at >= scout_at()) {
+        const auto scouts = std::span(awaited_).first(std::min(kScouts, awaited_.size()));
+        scouts_.emplace(scouts.begin(), scouts.end());
+        std::erase_if(*scouts_, [this](NodeId node) { return !transport_.is_relayed(node); });
+        ask_directly(*scouts_);
+      }
     }
   }
+
+  void ask_directly(std::span<const NodeId> nodes) {
+    for (const NodeId node : nodes) {
+      if (transport_.try_another_path(node)) to_ask_.push_back(node);
+    }
+  }
+
+  // If nothing comes through the relays, a few nodes are asked directly: the *scouts*. Their
+  // answers tell a silent relay from a slow start, in which a handshake with each node would do
+  // harm.
+  Nanos scout_at() const {
+    return answered_ == 0 && !scouts_ ? progress_at_ + kLeastWaitForStragglers : INT64_MAX;
+  }
+  bool only_scouts_have_answered() const { return answered_ == answered_scouts_; }
 
   // One failed machine silences at most half of the nodes, and should not hold up every new client
   // for long. But when many clients start together, slow answers foretell more slow ones.
   Nanos give_up_at(Nanos timeout) const {
-    const bool only_stragglers = answered_ != 0 && 2 * awaited_.size() <= asked_;
+    const bool only_stragglers =
+        answered_ != 0 && (2 * awaited_.size() <= asked_ || only_scouts_have_answered());
     return progress_at_ +
            (only_stragglers ? std::max(kLeastWaitForStragglers, progress_at_ - began_) : timeout);
   }
 
   void on_reply(NodeId node, std::span<const uint64_t> /*reply*/) override {
-    answered_ += std::erase(awaited_, node);
+    const size_t news = std::erase(awaited_, node);
+    answered_ += news;
+    if (scouts_ && std::ranges::count(*scouts_, node) != 0) answered_scouts_ += news;
     progress_at_ = transport_.now();
   }
   void on_broken(NodeId node) override { std::erase(awaited_, node); }
@@ -64,9 +90,11 @@ class Ping final : private Receiver {
   std::vector<NodeId> awaited_;
   std::vector<NodeId> to_ask_;
   const size_t asked_;
-  const Nanos began_;
+  Nanos began_;
   Nanos progress_at_ = 0;  // The latest answer, or step of a handshake.
   size_t answered_ = 0;
+  std::optional<std::vector<NodeId>> scouts_;  // Once their time has come.
+  size_t answered_scouts_ = 0;
 };
 
 }  // namespace
