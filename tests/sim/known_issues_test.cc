@@ -108,6 +108,55 @@ TEST(FillingHome, DISABLED_TakesTheBlankWord) {
   EXPECT_EQ(end, "ok") << "the insert ended " << end;
 }
 
+// Ahead of a distant walker a stretch is added, once. So the walk would end, as a later one does.
+TEST(NewerEntries, DISABLED_WalkGetsPastThemHoweverLongItTakes) {
+  Story story({}, {.slots_per_home = 400, .pages_per_home = 0});
+  Caller& trader = story.new_puppet();
+  const auto add = [&](int64_t first, int64_t last) {
+    story.walk(trader);  // It learns the era.
+    for (int64_t price = last; price >= first; --price) {
+      ASSERT_TRUE(story.run(trader, trader.insert(story.list(), at(price), 0)));
+    }
+    story.run(trader, trader.process().client().settle());
+  };
+  Caller& reader = story.new_client({.latency = 10 * kMillisecond});
+  std::vector<Entry> entries;
+  const auto batch = [&](Key from) {
+    return story.run(reader, reader.process().client().scan(story.list(), from, SIZE_MAX, entries));
+  };
+  const auto finish = [&](Result<std::optional<Key>> from) {
+    while (from && *from) from = batch(**from);
+    return std::string(answer(from));
+  };
+  add(1, 100);
+  const Result<std::optional<Key>> from = batch(Key::min());
+  ASSERT_TRUE(from && *from);
+  reader.process().pause();  // Or it would forget the walk.
+  story.pass_eras(kLag + 1);
+  add(101, 650);
+  story.pass_eras(kLag + 1);
+  reader.process().resume();
+  const std::string end = finish(from);
+  ASSERT_EQ(finish(Key::min()), "ok");
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// The cluster has no pages, so a search can leave no waymark for the next.
+TEST(WithoutAnIndex, DISABLED_SearchThatIsMadeAgainGetsPastALongStretch) {
+  Prices prices(300);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  Story story(prices, {.slots_per_home = 200, .pages_per_home = 0});
+  story.pass_eras(kLag + 1);
+  const auto find_last = [&](Caller& client) {
+    return std::string(answer(story.run(client, client.find(story.list(), at(300)))));
+  };
+  ASSERT_EQ(find_last(story.new_puppet()), "ok");
+  Caller& far = story.new_client({.latency = 5 * kMillisecond});
+  std::string end;
+  for (int tries = 0; tries < 8 && end != "ok"; ++tries) end = find_last(far);
+  EXPECT_EQ(end, "ok") << "the search ended " << end;
+}
+
 // The list is long enough to have entries in every home.
 TEST(CutOffClient, DISABLED_IsServedByTheMachinesThatItReaches) {
   Prices prices(48);

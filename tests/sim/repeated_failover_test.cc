@@ -101,6 +101,13 @@ TEST_F(RepeatedFailover, B14_NodeThatStallsInBurstsIsFailedOverOnlyAtFirst) {
   EXPECT_EQ(sum_of_epochs(), before);
 }
 
+// A known issue. The simulator, like TCP, cannot see that a silent node only lacks a core.
+TEST_F(RepeatedFailover, DISABLED_FirstStallOfANodeFailsNoHomeOver) {
+  const uint64_t before = stats(gateway_).repairs;
+  stall(0, 300 * kMillisecond);
+  EXPECT_EQ(stats(gateway_).repairs, before) << "homes were failed over";
+}
+
 TEST_F(RepeatedFailover, B14_StallOfOneNodeDoesNotExcuseAnother) {
   stall(0, 300 * kMillisecond);
   EXPECT_LT(time_until_suspected(1), 100 * kMillisecond);
