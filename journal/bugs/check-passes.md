@@ -13,6 +13,9 @@ front of a list, it passed a key that was out of order further on, five times of
 After a flawed link, the list is taken up again at the entry with the next key. A flaw that has nothing to do with a link does not quote it.
 
 **Cost.** A sort of the entries of each list that has a flawed link. While a home has one copy, `check` now waits out its patience before it fails.
-A fan that nobody lifts is still not reported while its list has a flawed link, and under load the count of entries is not exact.
+Under load the count of entries is not exact.
+
+**One part was left at first,** as its author knew: a fan that nobody lifts was not reported while its list had a flawed link. Only a lost home excuses a fan now. The sweep lifts every fan
+of a busy list too, so none stays for all of the patience. Twelve checks beside a storm, at three latencies, all passed, in up to 5 s where it had been 3. The cost is that a list which is truly broken also has its fans reported, and `AuditTest.FindsAStoneOutOfOrder` now expects that.
 
 **Tests.** `AuditTest.*BeyondABreak`, `AuditTest.AFlawStaysTheSame*`, and `test_check_does_not_pass_*` in `tests/system/test_disasters.py`.

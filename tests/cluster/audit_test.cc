@@ -187,8 +187,8 @@ TEST_F(AuditTest, FollowsLinksThroughAFanAndFindsOnlyThatItStays) {
   EXPECT_EQ(entries(), 5U);
 }
 
-// A known issue. A busy list has such a break in nearly every image.
-TEST_F(AuditTest, DISABLED_FindsALeakedFanBeyondABreak) {
+// A busy list has such a break in nearly every image.
+TEST_F(AuditTest, FindsALeakedFanBeyondABreak) {
   lay_fan(entries_[2], entries_[3], 2);
   damage(entries_[1], Slot::kClaimWord, Claim().word());
   const std::set<std::string> flaws = new_flaws();
@@ -198,7 +198,9 @@ TEST_F(AuditTest, DISABLED_FindsALeakedFanBeyondABreak) {
 
 TEST_F(AuditTest, FindsAStoneOutOfOrder) {
   lay_fan(entries_[2], entries_[3], 3);
-  EXPECT_THAT(new_flaws(), ElementsAre(testing::AllOf(HasSubstr("stone"), HasSubstr("order"))));
+  EXPECT_THAT(new_flaws(),
+              UnorderedElementsAre(testing::AllOf(HasSubstr("stone"), HasSubstr("order")),
+                                   HasSubstr("nobody lifts it")));
 }
 
 TEST_F(AuditTest, FindsAMissingCopy) {
