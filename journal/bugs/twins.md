@@ -27,8 +27,23 @@ if it had crashed. A restart then waits as after a reboot, and so does one on an
 
 **What remains** is a twin that somebody reaches. Suppose that a clone is given the addresses of two nodes, while the originals are cut off with a gateway. Each side then
 sends and receives just what it would if the other did not exist, and each is promised to trade on: the one as a healthy cluster, the other as one that has lost etcd. So both acknowledge
-updates, before any process has ended, and no rule of succession can help. The same goes for a gateway that was cloned with the node, and calls the twin beside it. A twin
-also dials its neighbours among the relays, which believe it. The README lists that.
+updates, before any process has ended, and no rule of succession can help. The same goes for a gateway that was cloned with the node, and calls the twin beside it. So it does for
+a twin that was cloned in the moment between a knock and its call back, as below. The README lists that.
 
 **Tests.** `system/test_twins.py`. No machine is cloned: two real nodes are put in the place of twins, by routing their address elsewhere. Without the fix their ids pass, whether they are killed
 or stopped. It replaces a test that forged the lock files in a folder's cluster, where a clone would have had a directory of its own.
+
+## A twin linked itself to the relays
+
+**How it showed.** The author of the fix above found it by reading, and a test then showed it. A twin at another address dialled its neighbours, took the original's links, and answered
+the envelopes for it from stale memory.
+
+**Cause.** Only the end of a link that is dialled is known to be at the address in the directory. The other end was believed for its identity, which a twin has too.
+
+**Fix.** Invariant Y2 in `fabric/relay/relay.h`. The first connection is now only a *knock*. The link is the call back, so both ends have been reached at their addresses. Nobody knocks at a twin,
+and a twin's knock brings a call to the original. A knock beside a link that works is ignored. That also keeps a waiting heir from taking the links of the process before it.
+
+**Cost.** A link takes two handshakes and two looks at the directory, and not one of each. A new node's first knock may come before it is registered, and its links then come a second later.
+Clients go directly meanwhile. No message has changed its form.
+
+**Tests.** `RelayTest.Y2_*` failed without the fix. Two `RelayWire.*` now put their taps in the way of the call back.

@@ -22,6 +22,7 @@ std::optional<tcp::Connection> Connector::step(Nanos now, RefusalLog& log) {
     next_attempt_ = now + kAttemptPeriod;
   } else if (now >= next_attempt_) {
     connection_ = {};
+    ++attempts_;
     look_up();
   } else if (connection_.channel && !advance_handshake()) {
     if (const std::optional<Refusal> refusal = connection_.channel.refusal()) {

@@ -23,6 +23,7 @@ class Connector {
   NodeId neighbour() const { return neighbour_; }
   // Whether an attempt is under way, so that the next step should come soon.
   bool busy() const { return location_.valid() || connection_.channel; }
+  uint64_t attempts() const { return attempts_; }
   // Gives the connection once it is made. A further step starts on another.
   std::optional<tcp::Connection> step(Nanos now, RefusalLog& log);
 
@@ -44,6 +45,7 @@ class Connector {
   std::string endpoint_;  // Of the latest attempt.
   tcp::Connection connection_;
   Nanos next_attempt_ = 0;
+  uint64_t attempts_ = 0;
 };
 
 }  // namespace farlist::fabric::relay
