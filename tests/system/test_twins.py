@@ -108,7 +108,10 @@ def test_a_drained_node_records_its_end_though_nobody_calls_it(hosts):
 
 
 def test_a_node_that_others_call_records_its_end(hosts):
-    hosts.start("janitor")
+    log = hosts.folder / "janitor.log"
+    with open(log, "w") as output:
+        hosts.start("janitor", stderr=output)
+    eventually(log.read_text)  # It has connected, so a crowded machine cannot make it miss the node's last moments.
     hosts.nodes[0].terminate()
     while hosts.nodes[0].poll() is None:
         hosts.status()
