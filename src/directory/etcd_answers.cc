@@ -81,16 +81,17 @@ Answer<json> parse(const HttpAnswer& answer) {
   return reply;
 }
 
-Answer<std::vector<Record>> records_of(const json& range, const Keys& asked) {
+Answer<std::vector<Stored>> records_of(const json& range, const Keys& asked) {
   const json& pairs = member(range, "kvs");
   if (!range.is_object() || !(pairs.is_array() || pairs.is_null())) return garbled();
   const std::string wanted = asked.root + asked.key;
-  std::vector<Record> records;
+  std::vector<Stored> records;
   for (const json& pair : pairs) {
-    Record& record = records.emplace_back();
+    Stored& record = records.emplace_back();
     if (!decode_bytes(pair, "key", record.key) || !decode_bytes(pair, "value", record.value) ||
         !parse_decimal(text_of(pair, "version").value_or(""), record.version) ||
-        record.version == 0 ||
+        !parse_decimal(text_of(pair, "mod_revision").value_or(""), record.revision) ||
+        record.version == 0 || record.revision == 0 ||
         !(asked.is_prefix ? record.key.starts_with(wanted) : record.key == wanted)) {
       return garbled();
     }
@@ -111,32 +112,26 @@ Answer<std::string> decode_login(const HttpAnswer& answer) {
   return token;
 }
 
-Answer<std::vector<Record>> decode_range(const HttpAnswer& answer, const Keys& asked) {
-  const Answer<json> reply = parse(answer);
-  FARLIST_TRY(reply);
-  return records_of(*reply, asked);
-}
-
-Answer<std::vector<Record>> decode_transaction(const HttpAnswer& answer, const std::string& root,
-                                               std::span<const std::string> keys) {
-  const Answer<json> reply = parse(answer);
-  FARLIST_TRY(reply);
-  const json& steps = member(*reply, "responses");
-  if (!steps.is_array() || steps.size() != keys.size()) return garbled();
-  std::vector<Record> records;
+Answer<Reply> decode_transaction(const HttpAnswer& answer, std::span<const Keys> asked,
+                                 std::span<const Keys> otherwise) {
+  const Answer<json> parsed = parse(answer);
+  FARLIST_TRY(parsed);
+  Reply reply{.succeeded = member(*parsed, "succeeded") == true};
+  const std::span<const Keys> keys = reply.succeeded ? asked : otherwise;
+  const json& steps = member(*parsed, "responses");
+  if (!steps.is_array() || steps.size() != keys.size() ||
+      !parse_decimal(text_of(member(*parsed, "header"), "cluster_id").value_or(""),
+                     reply.etcd_id)) {
+    return garbled();
+  }
   for (size_t i = 0; i < keys.size(); ++i) {
     const json& inner = member(member(steps[i], "response_txn"), "responses");
     const json& read = inner.is_array() && !inner.empty() ? inner.back() : steps[i];
-    Answer<std::vector<Record>> found = records_of(member(read, "response_range"), {root, keys[i]});
+    Answer<std::vector<Stored>> found = records_of(member(read, "response_range"), keys[i]);
     FARLIST_TRY(found);
-    records.push_back(found->empty() ? Record{.key = keys[i]} : std::move(found->front()));
+    reply.reads.push_back(std::move(*found));
   }
-  return records;
-}
-
-bool is_declined(const HttpAnswer& answer) {
-  const Answer<json> reply = parse(answer);
-  return reply && member(*reply, "succeeded") != true && member(*reply, "responses").empty();
+  return reply;
 }
 
 }  // namespace farlist::etcd

@@ -18,15 +18,22 @@ struct Keys {
   bool is_prefix = false;
 };
 
+struct Stored : Record {
+  uint64_t revision = 0;  // Of all of etcd, when this was put.
+};
+
+// The answer to a transaction.
+struct Reply {
+  uint64_t etcd_id = 0;                    // Of the cluster of etcd that the member belongs to.
+  bool succeeded = false;                  // Whether the comparisons held.
+  std::vector<std::vector<Stored>> reads;  // For each step. Only what it asked for, and none twice.
+};
+
 // The token, which is fit for a header of HTTP.
 Answer<std::string> decode_login(const HttpAnswer& answer);
-// Gives only records that were asked for, and none twice.
-Answer<std::vector<Record>> decode_range(const HttpAnswer& answer, const Keys& asked);
-// For a transaction with a step for each key, which reads that key, or is itself a transaction that
-// ends so. Gives exactly one record for each key, in their order. An absent one has version zero.
-Answer<std::vector<Record>> decode_transaction(const HttpAnswer& answer, const std::string& root,
-                                               std::span<const std::string> keys);
-// Whether it is the answer to a transaction whose comparison failed, and which then did nothing.
-bool is_declined(const HttpAnswer& answer);
+// For a transaction whose steps are `asked` if its comparisons hold, and `otherwise` if not. Each
+// step reads its keys, or is itself a transaction that ends so.
+Answer<Reply> decode_transaction(const HttpAnswer& answer, std::span<const Keys> asked,
+                                 std::span<const Keys> otherwise);
 
 }  // namespace farlist::etcd

@@ -59,9 +59,10 @@ std::string make_embedded_store() {
   return path;
 }
 
+std::string make_etcd_url() { return Scratch::get().fresh_url(); }
+
 void BackendTest::SetUp() {
-  address_ =
-      GetParam() == DirectoryKind::kEtcd ? Scratch::get().fresh_url() : make_embedded_store();
+  address_ = GetParam() == DirectoryKind::kEtcd ? make_etcd_url() : make_embedded_store();
 }
 
 std::unique_ptr<Store> BackendTest::connect() const {

@@ -25,6 +25,8 @@ std::string name_backend(const testing::TestParamInfo<DirectoryKind>& info);
 
 // A fresh, empty store in a file that goes when the tests end.
 std::string make_embedded_store();
+// The URL of an empty store in an etcd of three members.
+std::string make_etcd_url();
 
 }  // namespace farlist
 

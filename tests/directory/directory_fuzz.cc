@@ -6,7 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/check.h"
-#include "directory/etcd_answers.h"
+#include "directory/etcd_history.h"
 #include "directory/records.h"
 #include "mirror/geometry.h"
 
@@ -44,15 +44,21 @@ void fuzz_record(const Record& record) {
 
 void fuzz_json(const HttpAnswer& answer) {
   FARLIST_CHECK(etcd::decode_login(answer).value_or("").find('\n') == std::string::npos);
-  if (const auto found = etcd::decode_range(answer, {"", "k"})) FARLIST_CHECK(found->size() <= 1);
-  if (const auto found = etcd::decode_range(answer, {"/", "", true}))
-    std::ranges::for_each(*found, fuzz_record);
-  for (std::vector<std::string> keys; const char* key : {"home/0", "node/0", "home/0"}) {
-    keys.emplace_back(key);
-    const auto found = etcd::decode_transaction(answer, "/", keys);
-    if (!found) continue;
-    FARLIST_CHECK(std::ranges::equal(*found, keys, {}, &Record::key));
-    std::ranges::for_each(*found, fuzz_record);
+  const etcd::Keys all{"/", "", true};
+  if (const auto reply = etcd::decode_transaction(answer, {&all, 1}, {&all, 1})) {
+    std::ranges::for_each(reply->reads.at(0), fuzz_record);
+    std::ignore = etcd::Sighting::decode(reply->etcd_id, reply->reads.at(0));
+  }
+  for (std::vector<etcd::Keys> keys; const char* key : {"home/0", "node/0", "home/0"}) {
+    keys.push_back({"/", key});
+    const auto reply = etcd::decode_transaction(answer, keys, keys);
+    if (!reply) continue;
+    FARLIST_CHECK(reply->reads.size() == keys.size());
+    for (size_t i = 0; i < keys.size(); ++i) {
+      const std::vector<etcd::Stored>& found = reply->reads[i];
+      FARLIST_CHECK(found.empty() || (found.size() == 1 && found.front().key == keys[i].key));
+      std::ranges::for_each(found, fuzz_record);
+    }
   }
 }
 
@@ -112,11 +118,16 @@ void fuzz(uint8_t choice, std::string_view input) {
     case 7:
       return in_answer(R"("responses":)", "");
     case 8:
-      return in_answer(R"("kvs":)", "");
+      return in_answer(R"("responses":[{"response_range":{"kvs":)", "}}]");
     case 9:
-      return in_answer(R"("kvs":[{"key":"L2hvbWUvMA==","version":"1",")", R"("}])");  // /home/0
+      return in_answer(
+          R"("responses":[{"response_range":{"kvs":[{"key":"L2hvbWUvMA==",)"  // /home/0
+          R"("version":"1","mod_revision":"1",")",
+          R"("}]}}])");
     case 10:
-      return in_answer(R"("responses":[{"response_range":{"kvs":[{"version":"1","key":)", "}]}}]");
+      return in_answer(
+          R"("responses":[{"response_range":{"kvs":[{"version":"1","mod_revision":"1","key":)",
+          "}]}}]");
     case 11:
       return fuzz_fields("home/0", records::encode(Placement{1, {0, 1}, {2, 3}, 4, {5, 6}}), input);
     case 12:

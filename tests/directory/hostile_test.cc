@@ -37,22 +37,37 @@ std::string with_header(std::string_view members) {
 }
 
 std::string pair(const std::string& key, std::string_view version = R"("1")") {
-  return fmt::format(R"({{"key": "{}", "version": {}}})", absl::Base64Escape(key), version);
+  return fmt::format(R"({{"key": "{}", "version": {}, "mod_revision": "1"}})",
+                     absl::Base64Escape(key), version);
 }
 
-std::string range_of(std::string_view pairs) {
-  return with_header(fmt::format(R"("kvs": [{}])", pairs));
+std::string read(std::string_view pairs) {
+  return fmt::format(R"({{"response_range": {{"kvs": [{}]}}}})", pairs);
+}
+
+std::string with_steps(std::string_view steps) {
+  return with_header(fmt::format(R"("succeeded": true, "responses": {})", steps));
+}
+
+// The answer to a transaction that has one read.
+std::string range_of(std::string_view pairs) { return with_steps("[" + read(pairs) + "]"); }
+
+Answer<std::vector<etcd::Stored>> decode_range(const HttpAnswer& answer, const etcd::Keys& asked) {
+  return etcd::decode_transaction(answer, {&asked, 1}, {}).map([](const etcd::Reply& reply) {
+    return reply.reads.at(0);
+  });
 }
 
 TEST(EtcdAnswers, AnAnswerOfAnotherShapeIsAnError) {
   ASSERT_EQ(decode_range({200, range_of(pair("/r/k"))}, kAsked).value().at(0).key, "k");
   for (const std::string& body : std::vector<std::string>{
-           "", "7", "[]", "{}", R"({"header": 1})", with_header(R"("kvs": 1)"), range_of("1"),
+           "", "7", "[]", "{}", R"({"header": 1})",
+           with_steps(R"([{"response_range": {"kvs": 1}}])"), range_of("1"),
            range_of(R"({"key": 1})"), range_of(pair("/r/k", "1")), range_of(pair("/r/k", R"("0")")),
            range_of(pair("/")), range_of(pair("/r/kk")),
            range_of(pair("/r/k") + "," + pair("/r/k")),
-           with_header(R"("deep": )" + repeated("[", 100) + repeated("]", 100)),
-           with_header(R"("wide": [)" + repeated("0,", 200'000) + "0]")}) {
+           with_steps("[" + read("") + R"(], "deep": )" + repeated("[", 100) + repeated("]", 100)),
+           with_steps("[" + read("") + R"(], "wide": [)" + repeated("0,", 200'000) + "0]")}) {
     EXPECT_FALSE(decode_range({200, body}, kAsked)) << body.substr(0, 100);
   }
   EXPECT_FALSE(etcd::decode_login({200, with_header(R"("token": 1)")}));
@@ -62,13 +77,9 @@ TEST(EtcdAnswers, AnAnswerOfAnotherShapeIsAnError) {
 }
 
 TEST(EtcdAnswers, ATransactionMustAnswerEachKeyInItsPlace) {
-  const std::vector<std::string> keys{"j", "k"};
+  const std::vector<etcd::Keys> keys{{"/r/", "j"}, {"/r/", "k"}};
   const auto decode = [&](std::string_view steps) {
-    const HttpAnswer answer{200, with_header(fmt::format(R"("responses": {})", steps))};
-    return etcd::decode_transaction(answer, "/r/", keys);
-  };
-  const auto read = [](std::string_view pairs) {
-    return fmt::format(R"({{"response_range": {{"kvs": [{}]}}}})", pairs);
+    return etcd::decode_transaction({200, with_steps(steps)}, keys, {});
   };
   const auto nested = [](std::string_view steps) {
     return fmt::format(R"({{"response_txn": {{"responses": {}}}}})", steps);
@@ -76,8 +87,8 @@ TEST(EtcdAnswers, ATransactionMustAnswerEachKeyInItsPlace) {
   const std::string absent = read("");
   const std::string k = read(pair("/r/k"));
   const auto sound = decode(fmt::format("[{},{}]", absent, nested("[{}," + k + "]"))).value();
-  EXPECT_EQ(sound.at(0).version, 0);
-  EXPECT_EQ(sound.at(1).version, 1);
+  EXPECT_TRUE(sound.reads.at(0).empty());
+  EXPECT_EQ(sound.reads.at(1).at(0).version, 1);
 
   for (const std::string& steps : std::vector<std::string>{
            "1", "[]", R"({"a": 1, "b": 2})", "[" + absent + "]", fmt::format("[{},{}]", k, absent),
@@ -95,12 +106,11 @@ TEST(EtcdAnswers, ATransactionMustAnswerEachKeyInItsPlace) {
 TEST(EtcdAnswers, TheLongestListingIsWithinTheLimits) {
   std::vector<std::string> pairs;
   for (size_t home = 0; home < kMaxHomes; ++home) {
-    pairs.push_back(
-        pair(fmt::format("/r/k{}", home),
-             R"("1", "create_revision": "1", "mod_revision": "1", "value": "", "lease": "0")"));
+    pairs.push_back(pair(fmt::format("/r/k{}", home),
+                         R"("1", "create_revision": "1", "value": "", "lease": "0")"));
   }
   const HttpAnswer answer{200, range_of(absl::StrJoin(pairs, ","))};
-  EXPECT_EQ(etcd::decode_range(answer, {"/r/", "k", true}).value().size(), kMaxHomes);
+  EXPECT_EQ(decode_range(answer, {"/r/", "k", true}).value().size(), kMaxHomes);
 }
 
 constexpr std::string_view kOk = "HTTP/1.1 200 OK\r\n";
@@ -218,11 +228,12 @@ TEST_F(TlsStrangerTest, AHandshakeThatPoursIsCutShort) {
 }
 
 TEST(EtcdStore, AMemberWhoseAnswerMakesNoSenseIsPassedOver) {
-  const Stranger member(fmt::format("{}\r\n{}", kOk, range_of(pair("/farlist/a/k"))));
+  const std::string sound = make_etcd_url();
+  ASSERT_TRUE(open_etcd_store(sound, {}).value()->put("k", "", 0));
   const Stranger empty(fmt::format("{}\r\n{{}}", kOk));
   const Stranger endless(fmt::format("{}\r\n", kOk), std::string(4096, '['));
-  const std::string url =
-      fmt::format("etcd://{},{},{}/a", empty.address(), endless.address(), member.address());
+  const std::string url = fmt::format("etcd://{},{},{}", empty.address(), endless.address(),
+                                      sound.substr(sound.rfind(',') + 1));
   for (int i = 0; i < 20; ++i) {  // Each store begins with a random member.
     EXPECT_EQ(open_etcd_store(url, {}).value()->get("k").value().version, 1);
   }

@@ -7,6 +7,7 @@ import pytest
 
 from apart import child_of, fail_if_namespaces_are_required, unshare_command
 from harness import eventually, send
+from test_etcd_disks import floor  # noqa: F401
 from test_founding import cluster  # noqa: F401
 from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
 
@@ -94,3 +95,17 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
+
+
+@known_issue
+@pytest.mark.long
+def test_a_new_process_that_nobody_has_warned_does_not_believe_an_old_etcd(floor):  # noqa: F811
+    old = floor(listed=1, running=1)
+    old.run("drain", "--node", 0, "--wait-s", 120)
+    old.keep_disk("old")
+    old.run("drain", "--node", 0, "--undo")
+    old.await_share(0)
+    send(signal.SIGSTOP, old.witnesses())
+    old.come_back(0, "old")
+    if old.start("drain", "--node", 0, "--wait-s", 0).wait() == 0:
+        raise StillThere("it says that a node with homes may be stopped")

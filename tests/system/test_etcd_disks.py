@@ -1,0 +1,214 @@
+"""Members of etcd that come back with an empty disk or an old one, and answer as if nothing were amiss."""
+
+import secrets
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import Cluster, eventually, free_address, inserts, send, walk_lines
+
+PRICES = range(500)
+NEW_CLIENTS = 20  # Each begins with a random member.
+
+
+class Floor(Cluster):
+    """A cluster that is founded by hand, on an etcd whose disks are folders that a test can swap."""
+
+    def __init__(self, folder, members):
+        self.folder, self.etcd, self.nodes = folder, {}, {}
+        self.members = [free_address() for _ in range(members)]
+        self.peers = [f"http://{free_address()}" for _ in range(members)]
+        super().__init__(f"etcd://{','.join(self.members)}/floor")
+
+    def start_member(self, member, disk, *options):
+        clients = f"http://{self.members[member]}"
+        line = f"""etcd --name=e{member} --data-dir={self.folder / disk} --listen-peer-urls={self.peers[member]}
+            --listen-client-urls={clients} --advertise-client-urls={clients}"""
+        self.etcd[member] = subprocess.Popen([*line.split(), *options], stderr=subprocess.DEVNULL)
+        self.children.append(self.etcd[member])
+
+    def start_etcd(self, members):
+        everybody = ",".join(f"e{member}={self.peers[member]}" for member in range(members))
+        for member in range(members):
+            options = f"--initial-cluster={everybody}", f"--initial-advertise-peer-urls={self.peers[member]}"
+            self.start_member(member, f"disk{member}", *options)
+        self.await_member(0)
+
+    def etcdctl(self, member, *words):
+        return subprocess.run(["etcdctl", f"--endpoints={self.members[member]}", *words], capture_output=True)
+
+    def await_member(self, member):
+        eventually(lambda: self.etcdctl(member, "get", "any").returncode == 0)
+
+    def end_member(self, member):
+        self.etcd[member].kill()
+        self.etcd[member].wait()
+
+    def come_back(self, member, disk):
+        """As the only member of an etcd, which is a new one if the disk is empty."""
+        if member in self.etcd:
+            self.end_member(member)
+        self.start_member(member, disk)
+        self.await_member(member)
+
+    def keep_disk(self, name):
+        self.end_member(0)
+        shutil.copytree(self.folder / "disk0", self.folder / name)
+        self.come_back(0, "disk0")
+
+    def start_node(self, node):
+        with open(self.folder / f"node{node}.log", "w") as log:
+            options = "--id", node, "--machine", f"m{node}", "--memory-mib", 4, "--listen", self.listen[node]
+            self.nodes[node] = self.start("node", *options, stderr=log)
+
+    def found(self, nodes):
+        self.listen = [free_address() for _ in range(nodes)]
+        for node in range(nodes):
+            self.start_node(node)
+        self.run("init", "--nodes", nodes, "--memory-mib", 4)
+        self.janitor = self.start("janitor")
+        self.perform(["create a", *inserts("a", PRICES)])
+
+    def renew_nodes(self):
+        """Afterwards the earlier records name no process that lives."""
+        for node, process in list(self.nodes.items()):
+            self.run("drain", "--node", node, "--wait-s", 120)
+            process.terminate()
+            process.wait()
+            self.run("drain", "--node", node, "--undo")
+            self.start_node(node)
+            self.await_share(node)
+
+    def witnesses(self):
+        return [{"pid": process.pid} for process in (*self.nodes.values(), self.janitor)]
+
+    def await_nodes_refusing(self):
+        for node, process in self.nodes.items():
+            eventually(lambda: process.poll() is not None or "back in time" in self.log_of(node))
+            assert process.poll() is None, self.log_of(node)
+
+    def log_of(self, node):
+        return (self.folder / f"node{node}.log").read_text()
+
+    def assert_new_clients_are_served(self):
+        for _ in range(NEW_CLIENTS):
+            assert self.script(["walk a"]) == walk_lines(PRICES)
+
+
+@pytest.fixture
+def floor(tmp_path, monkeypatch):
+    """Makes a floor with `listed` addresses of members, of which the first `running` are one etcd."""
+    (tmp_path / "secret").touch(0o600)
+    (tmp_path / "secret").write_text(secrets.token_hex())
+    monkeypatch.setenv("FARLIST_SECRET_FILE", str(tmp_path / "secret"))
+    made = []
+
+    def make(listed, running, nodes=3):
+        made.append(Floor(tmp_path, listed))
+        made[-1].start_etcd(running)
+        made[-1].found(nodes)
+        return made[-1]
+
+    yield make
+    for cluster in made:
+        cluster.end_children()
+
+
+def test_a_member_with_an_empty_disk_is_not_believed(floor):
+    cluster = floor(listed=3, running=3, nodes=2)
+    cluster.end_member(1)
+    drain = cluster.start("drain", "--node", 1, "--wait-s", 10)  # On two machines it can never finish.
+    eventually(lambda: drain.poll() is not None or cluster.status()["nodes"][1]["draining"])
+    drain.send_signal(signal.SIGSTOP)
+    cluster.come_back(1, "empty")
+    cluster.assert_new_clients_are_served()
+
+    for member in 0, 2:
+        cluster.end_member(member)
+    drain.send_signal(signal.SIGCONT)
+    assert drain.wait() == 2
+    assert "no trustworthy member" in cluster.run("init", "--nodes", 2, "--wait-s", 0, exits=2)
+
+
+@pytest.mark.long
+def test_a_drain_does_not_believe_its_only_member_once_that_has_an_empty_disk(floor):
+    cluster = floor(listed=1, running=1, nodes=2)
+    drain = cluster.start("drain", "--node", 1, "--wait-s", 10)
+    eventually(lambda: drain.poll() is not None or cluster.status()["nodes"][1]["draining"])
+    cluster.end_member(0)
+    shutil.rmtree(cluster.folder / "disk0")
+    cluster.start_etcd(1)  # With the same options, so that etcd has the same id.
+    assert drain.wait() == 2
+
+
+@pytest.mark.long
+def test_new_clients_pass_over_a_member_with_an_old_disk(floor):
+    cluster = floor(listed=2, running=1)
+    cluster.keep_disk("old")
+    cluster.renew_nodes()
+    cluster.come_back(1, "old")
+    cluster.assert_new_clients_are_served()
+
+
+def test_a_member_that_is_restored_from_a_snapshot_takes_no_writes_from_the_others(floor):
+    cluster = floor(listed=3, running=2)
+    original = Cluster(f"etcd://{cluster.members[0]}/floor")
+    snapshot = cluster.folder / "snapshot"
+    cluster.etcdctl(0, "snapshot", "save", snapshot).check_returncode()
+    cluster.etcdctl(0, "snapshot", "restore", snapshot, f"--data-dir={cluster.folder}/copy").check_returncode()
+    cluster.come_back(2, "copy")
+    for client in range(NEW_CLIENTS):
+        draining = client % 2 == 0
+        cluster.start("drain", "--node", 0, *(["--wait-s", 0] if draining else ["--undo"])).wait()
+        assert original.status()["nodes"][0]["draining"] == draining
+
+
+@pytest.mark.sanitized
+def test_nodes_outlive_an_etcd_that_goes_back_in_time_and_warn_new_processes(floor):
+    cluster = floor(listed=1, running=1)
+    cluster.keep_disk("old")
+    cluster.renew_nodes()
+    cluster.come_back(0, "old")
+    cluster.await_nodes_refusing()
+    eventually(lambda: cluster.etcdctl(0, "get", "/farlist/floor/history/behind").stdout)
+    assert "back in time" in cluster.run("status", exits=2)
+
+    cluster.come_back(0, "disk0")
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+    cluster.run("drain", "--node", 0, "--wait-s", 120)  # The janitor uses etcd again.
+
+
+@pytest.mark.long
+def test_nodes_do_not_believe_an_old_disk_that_has_overtaken_the_true_one(floor):
+    cluster = floor(listed=1, running=1)
+    cluster.keep_disk("old")
+    cluster.renew_nodes()
+    send(signal.SIGSTOP, cluster.witnesses())
+
+    def revision():
+        fields = cluster.etcdctl(0, "get", "any", "--write-out=fields").stdout.split()
+        return int(fields[fields.index(b'"Revision"') + 2])
+
+    reached = revision()
+    cluster.come_back(0, "old")
+    for _ in range(10):  # The versions of the nodes' records pass the true ones, too.
+        for node in cluster.nodes:
+            cluster.start("drain", "--node", node, "--wait-s", 0).wait()
+            cluster.run("drain", "--node", node, "--undo")
+    while revision() <= reached:
+        cluster.run("drain", "--node", 0, "--undo")
+    send(signal.SIGCONT, cluster.witnesses())
+    cluster.await_nodes_refusing()
+
+    cluster.come_back(0, "disk0")
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+
+
+def test_a_directory_that_has_gone_back_can_be_dumped_once_its_history_is_removed(floor, tmp_path):
+    cluster = floor(listed=1, running=1)
+    cluster.etcdctl(0, "put", "/farlist/floor/history/behind", "").check_returncode()
+    assert "history/behind" in cluster.run("dump", tmp_path / "dump", exits=2)
+    cluster.etcdctl(0, "del", "--prefix", "/farlist/floor/history/").check_returncode()
+    assert f"{len(PRICES)} entries" in cluster.run("dump", tmp_path / "dump")
