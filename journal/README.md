@@ -96,6 +96,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
+- [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)

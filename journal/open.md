@@ -26,7 +26,8 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - A search gets past a long stretch by [waymarks](deadlines.md#searches-that-began-again-for-ever), and most of those are hints. In a cluster without a single page for the list's index,
   unmarked entries that take more than a deadline to pass still stop every search, the sweep's too.
   On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
-- If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)).
+- If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)). Nor can the one home that is in the midst of a move
+  ([why](bugs/moves-without-a-standby.md#what-remains)).
 - A gateway that is cut off from one machine gets `unavailable` on that machine's homes for nearly all of the cut (R9).
 - If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
   and inserts say `unavailable` meanwhile.

@@ -45,5 +45,5 @@ This is after the last change of the code. 3,154,175 calls, nine scenarios at a 
 **P14, P25 and P61 broke in one.** A node had come back, and a janitor had just moved copies to it, which left several homes without a standby for a moment.
 etcd lost its majority in that moment, and the node was killed a second later. Calls on those homes were `unavailable` for 11 s, until etcd was back.
 
-That is the known issue of a home without a standby and without etcd, which `WithoutTheDirectory.DISABLED_*` shows. It is still open. A move that waited until it
-could give the home its next standby in the same renewal would have avoided this case, and has not been tried.
+That is the known issue of a home without a standby and without etcd, which `WithoutTheDirectory.DISABLED_*` shows. Moves have since been made to
+[keep their homes' standbys](bugs/moves-without-a-standby.md), which leaves only the home that is in the midst of one.

@@ -10,7 +10,7 @@ only when a home there did not serve it. Both times only the directory was left 
 learns every route. No node can vouch for a process (F4), so a client on etcd also rereads the nodes' records in the background. Both cases then refused nothing, and the slowest insert
 of the second took 114 ms.
 
-**Cost.** Each client that is polled lists the nodes' records every 2 s on average, and beyond 20 nodes every 0.1 s times their number. That is at most 500 listings a second for 1,000 clients. We did
+**Cost.** Each client that is polled lists the nodes' records every 2 s on average, and beyond 20 nodes every 0.1 s times their number. That is at most 500 listings a second for 1,000 clients ([now twice that](moves-without-a-standby.md)). We did
 not measure what that costs etcd. A listing tries one member for a second, and a repair's visit may wait behind it. A client surveys at most every 250 ms, or 100 µs for each region of the cluster.
 
 **What remains.** A node that started since the client last read the records is out of its reach until etcd is back. For a client that is not polled, such as a shell that waits for input, that is all the

@@ -11,7 +11,7 @@ and a new region is looked at once more after that has begun. We read every call
 What was missing were tests of the real `status`, and of a proposal that lands late.
 
 **What remains.** `status` knows nothing of a home that is being made. If both its machines die before the directory has accepted it, it is
-born lost. It is then empty, and no list needs it.
+born lost. It is then empty, and no list needs it. `NewHome.DISABLED_IsNotBornLost` shows that. To make it anew would take proof that it never served, and that died with its copies.
 
 **Cost.** `status` waits up to a second for homes that are being renewed.
 

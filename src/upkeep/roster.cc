@@ -1,7 +1,9 @@
 #include "upkeep/roster.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
+#include <utility>
 
 namespace farlist {
 namespace {
@@ -33,25 +35,39 @@ size_t room_on(const Machines& machines) {
 
 }  // namespace
 
-void Roster::note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered) {
+void Roster::note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered,
+                  Nanos now) {
+  const bool is_first = members_.empty();
+  noted_at_ = now;
   std::vector<bool> answers(Site::kNowhere + 1);
   for (const Inventory& node : answered) answers[node.node.id] = true;
   for (const NodeInfo& node : registered) {
     if (node.regions == 0) continue;  // It has reserved its id, and is about to join.
-    int& in_a_row = answers_[node.id];
-    in_a_row = answers[node.id] ? std::min(in_a_row + 1, kAnswersToTrust) : 0;
+    Member& member = members_[node.id];
+    member.answers = answers[node.id] ? std::min(member.answers + 1, kAnswersToTrust) : 0;
+    const bool is_new = std::exchange(member.incarnation, node.incarnation) != node.incarnation;
+    if (is_new && !is_first) member.joined_at = now;
   }
 }
 
 bool Roster::knows_all(const std::vector<NodeInfo>& registered) const {
   return std::ranges::all_of(registered, [this](const NodeInfo& node) {
-    return node.regions == 0 || answers_.contains(node.id);
+    const auto found = members_.find(node.id);
+    return node.regions == 0 ||
+           (found != members_.end() && found->second.incarnation == node.incarnation);
   });
 }
 
 bool Roster::trusts(NodeId node) const {
-  const auto found = answers_.find(node);
-  return found != answers_.end() && found->second >= kAnswersToTrust;
+  const auto found = members_.find(node);
+  return found != members_.end() && found->second.answers >= kAnswersToTrust;
+}
+
+Nanos Roster::age(NodeId node) const {
+  const auto found = members_.find(node);
+  if (found == members_.end()) return 0;
+  const std::optional<Nanos> joined_at = found->second.joined_at;
+  return joined_at ? noted_at_ - *joined_at : std::numeric_limits<Nanos>::max();
 }
 
 // More memory means more room, with one exception: two machines hold more homes than they do with a

@@ -23,8 +23,9 @@ class Standbys {
   Task<size_t> provide(std::vector<Inventory>& nodes, NodeFilter may_take, bool some_copy_is_alone);
   // A spare region for the standby of copies that are at `at`, on the emptiest node of a third
   // machine. The inventory then counts it as a standby.
+  enum class Margins : uint8_t { kKept, kUsed };  // The spare regions that nodes keep for repairs.
   std::optional<Copy> choose(std::vector<Inventory>& nodes, const Placement& at,
-                             const NodeFilter& may_take);
+                             const NodeFilter& may_take, Margins margins = Margins::kKept);
 
   // Whether the node is on neither of the machines of the copies at `at`.
   bool is_third_machine(const NodeInfo& node, const Placement& at) const;

@@ -52,11 +52,12 @@ class Bulk : public testing::Test {
       return world_.node(primary).key(primary.region).stage() == Stage::kStaying;
     });
   }
-  size_t reserved() {
+  size_t reserved() { return regions_that_are(FenceKey::kReserved); }
+  size_t regions_that_are(FenceKey::State state) {
     size_t count = 0;
     for (const Node& node : world_.network().nodes()) {
       for (RegionId id = 0; id < node.info.regions; ++id) {
-        count += node.key(id).state() == FenceKey::kReserved ? 1 : 0;
+        count += node.key(id).state() == state ? 1 : 0;
       }
     }
     return count;
@@ -129,6 +130,7 @@ TEST_F(Bulk, RenewalsStopOnceTheDirectoryIsSilent) {
   world_.registry().down = true;
   story_.finish(run);
   EXPECT_LE(staying(), Directory::kLargestBundle);
+  EXPECT_LE(regions_that_are(FenceKey::kStandby), with_standby() + Directory::kLargestBundle);
   world_.registry().down = false;
   expect_recovery();
 }

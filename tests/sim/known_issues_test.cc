@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "sim/story.h"
+#include "upkeep/balancer.h"
 
 namespace farlist::sim {
 namespace {
@@ -80,6 +81,59 @@ TEST(WithoutTheDirectory, DISABLED_HomeInARenewalServesAfterADeath) {
   story.kill(record.at.primary);
   const std::string end = end_of_a_walk(story, client);
   EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// The directory goes away as a move fails the home over. The new pair is full long before the
+// death.
+TEST(WithoutTheDirectory, DISABLED_HomeInAMoveServesAfterADeath) {
+  Story story({10}, kWithStandbys);
+  World& world = story.world();
+  const Route record = world.record(story.slot_of(10).home());
+  Caller& client = story.new_puppet();
+  Caller& janitor = story.new_puppet();
+  story.before(janitor, Story::rekeying_to(FenceKey::kPrimary), [&world] {
+    world.registry().down = true;
+    return Fate::kDelivered;
+  });
+  const Site from = record.at.primary;
+  story.start(janitor,
+              memory(janitor).failover().move_to_standby(record, from, spare_on(world, from)));
+  world.timeline().run_for(kSecond);
+  ASSERT_TRUE(world.route(record.home).filling());
+  ASSERT_EQ(end_of_a_walk(story, client), "ok");
+  story.kill(record.at.mirror);
+  const std::string end = end_of_a_walk(story, client);
+  EXPECT_EQ(end, "ok") << "the walk ended " << end;
+}
+
+// The proposal of the first new home takes a second to reach the directory. Meanwhile its machines
+// die, each while `status` shows every mirror.
+TEST(NewHome, DISABLED_IsNotBornLost) {
+  Story story({10}, {.machines = 4, .pages_per_home = 0, .standbys = true});
+  World& world = story.world();
+  world.network().deaths_are_heard = false;  // Or the directory would decline it (R12).
+  const HomeId home = world.homes();
+  const std::array newcomers{&world.add_node(4), &world.add_node(5)};
+  Caller& maker = story.new_puppet();
+  Balancer balancer(memory(maker));
+  story.before(maker, Story::rekeying_to(FenceKey::kReserved), [&world] {
+    world.registry().delay = kSecond;
+    return Fate::kDelivered;
+  });
+  const auto growth = story.start(maker, balancer.grow(/*needs_every_node=*/true));
+  story.await_cues();
+  world.timeline().run_for(kSecond / 2);
+  world.registry().delay = 0;
+  for (const Node* node : newcomers) {
+    ASSERT_TRUE(world.shows_all_mirrored());
+    world.set_state(node->machine, Node::kDead);
+  }
+  story.finish(growth);
+  for (const Node* node : newcomers) world.set_state(node->machine, Node::kUp);
+  new_janitor(story);
+  world.timeline().run_for(10 * kSecond);
+  ASSERT_GT(world.homes(), home);
+  EXPECT_FALSE(world.anything_lost()) << "a home was born lost";
 }
 
 // It takes millions of entries to exceed a home's share, so here the directory refuses any links.
