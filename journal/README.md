@@ -68,6 +68,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
+- [`check` passed a list that was broken for good, while other lists traded](bugs/check-and-a-reused-target.md)
 - [`check` called a damaged cluster sound](bugs/check-passes.md)
 - [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)

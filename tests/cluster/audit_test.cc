@@ -1,6 +1,8 @@
 // Damages a cluster's memory directly, and expects `farlist check` to report it.
 #include "cluster/audit.h"
 
+#include <future>
+
 #include <gmock/gmock.h>
 
 #include "base/files.h"
@@ -153,6 +155,18 @@ TEST_F(AuditTest, FindsALoop) {
 TEST_F(AuditTest, FindsALinkToAFreedSlot) {
   damage(entries_[2], Slot::kClaimWord, Claim().word());
   EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("not in use")));
+}
+
+// Other lists take that slot and free it again, so the images find it now one way, now the other.
+TEST_F(AuditTest, ALinkToAFreedSlotStaysAFlawWhateverBecomesOfThatSlot) {
+  damage(entries_[2], offsetof(Slot, owner) / kWordBytes, 0);
+  damage(entries_[2], Slot::kClaimWord, Claim().word());
+  auto report = std::async(std::launch::async, [this] { return audit(folder(), "", 3 * kSecond); });
+  for (bool taken = true; report.wait_for(std::chrono::seconds(1)) != std::future_status::ready;
+       taken = !taken) {
+    damage(entries_[2], Slot::kClaimWord, (taken ? Claim().taken_in(1) : Claim()).word());
+  }
+  EXPECT_THAT(report.get().value().flaws, Contains(HasSubstr("leads to a slot")));
 }
 
 // A busy list looks like this, with the first break at another place in each image.
