@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
+- [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
