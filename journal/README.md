@@ -109,6 +109,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
+- [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)

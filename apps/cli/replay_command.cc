@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <fstream>
 
 #include "cli/commands.h"
@@ -13,12 +14,26 @@ struct Arguments {
   Outputs outputs;
 };
 
+// Many programs write a file without the last newline. But a pipe that ends so has more likely lost
+// its writer, and nobody could look at it afterwards.
+Answer<void> check_last_row(const floor::Trace& trace, const std::string& path) {
+  if (!trace.open_line) return {};
+  const std::string doubt =
+      fmt::format("{}, line {}: no newline follows the value {}, so it may have been cut off", path,
+                  *trace.open_line, trace.rows.back().value);
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored)) return failure("{}", doubt);
+  fmt::print(stderr, "{}. It is taken as it stands.\n", doubt);
+  return {};
+}
+
 Answer<Exit> run(const Arguments& arguments) {
   if (!(arguments.options.speed >= 0)) return failure("--speed must be 0 or more");
   std::ifstream file(arguments.trace);
   if (!file) return system_failure("cannot read {}", arguments.trace);
   const Answer<floor::Trace> trace = floor::parse_trace(file, arguments.trace);
   FARLIST_TRY(trace);
+  FARLIST_TRY(check_last_row(*trace, arguments.trace));
   FARLIST_TRY(arguments.outputs.check());
   const Answer<floor::Results> results = floor::run_replay(*trace, arguments.options);
   FARLIST_TRY(results);

@@ -45,6 +45,20 @@ def test_a_bad_row_is_refused_before_anything_changes(up, tmp_path):
     assert cluster.script(["walk book"])[0].startswith("error no_such_list")
 
 
+def test_a_last_value_without_a_newline_is_refused_from_a_pipe_and_taken_from_a_file(up, tmp_path):
+    rows = HEADER + "0,0,book,insert,1,0,0,1\n1,0,book,insert,2,0,0,10"
+    cluster = up()
+    assert "line 3" in cluster.run("replay", "/dev/stdin", stdin=rows.encode(), exits=2)
+    assert cluster.script(["walk book"])[0].startswith("error no_such_list")
+
+    (tmp_path / "trace.csv").write_text(rows)
+    replay = cluster.start("replay", tmp_path / "trace.csv", stderr=subprocess.PIPE)
+    assert "line 3" in replay.communicate()[1] and replay.returncode == 0
+    more = HEADER + "0,0,book,insert,3,0,0,5\n1,0,book,cancel,1,0,0,"
+    cluster.run("replay", "/dev/stdin", stdin=more.encode())
+    assert cluster.script(["walk book"]) == ["entry 2 0 0 10", "entry 3 0 0 5", "end 2"]
+
+
 def test_a_lobster_file_leaves_the_book_that_it_describes(up, tmp_path):
     messages = tmp_path / "ACME_2012-06-21_message_1.csv"
     messages.write_text(

@@ -113,6 +113,7 @@ Answer<Trace> parse_trace(std::istream& text, const std::string& file_name) {
     if (const Answer<void> added = parser.add(line); !added) {
       return failure("{}, line {}: {}", file_name, number, added.error());
     }
+    if (text.eof() && trace.rows.back().update != Update::kCancel) trace.open_line = number;
   }
   if (text.bad()) return failure("cannot read all of {}", file_name);
   return trace;
