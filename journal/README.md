@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
+- [So did one of an earlier version, after an upgrade](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
 - [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)

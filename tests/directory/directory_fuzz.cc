@@ -49,7 +49,7 @@ void fuzz_json(const HttpAnswer& answer) {
     std::ranges::for_each(reply->reads.at(0), fuzz_record);
     std::ignore = etcd::Sighting::decode(reply->etcd_id, reply->reads.at(0));
   }
-  for (std::vector<etcd::Keys> keys; const char* key : {"home/0", "node/0", "home/0"}) {
+  for (std::vector<etcd::Keys> keys; const char* key : {"homes/0", "nodes/0", "homes/0"}) {
     keys.push_back({"/", key});
     const auto reply = etcd::decode_transaction(answer, keys, keys);
     if (!reply) continue;
@@ -121,7 +121,7 @@ void fuzz(uint8_t choice, std::string_view input) {
       return in_answer(R"("responses":[{"response_range":{"kvs":)", "}}]");
     case 9:
       return in_answer(
-          R"("responses":[{"response_range":{"kvs":[{"key":"L2hvbWUvMA==",)"  // /home/0
+          R"("responses":[{"response_range":{"kvs":[{"key":"L2hvbWVzLzA=",)"  // /homes/0
           R"("version":"1","mod_revision":"1",")",
           R"("}]}}])");
     case 10:
@@ -129,9 +129,10 @@ void fuzz(uint8_t choice, std::string_view input) {
           R"("responses":[{"response_range":{"kvs":[{"version":"1","mod_revision":"1","key":)",
           "}]}}]");
     case 11:
-      return fuzz_fields("home/0", records::encode(Placement{1, {0, 1}, {2, 3}, 4, {5, 6}}), input);
+      return fuzz_fields("homes/0", records::encode(Placement{1, {0, 1}, {2, 3}, 4, {5, 6}}),
+                         input);
     case 12:
-      return fuzz_fields("node/0", records::encode(Registration{{}, {"host", 1}}), input);
+      return fuzz_fields("nodes/0", records::encode(Registration{{}, {"host", 1}}), input);
     case 13:
       return fuzz_fields("settings",
                          records::encode(ClusterSettings{.region_bytes = kMinRegionBytes,
@@ -141,7 +142,7 @@ void fuzz(uint8_t choice, std::string_view input) {
       return in_answer(R"("responses":[{"response_range":{}},{"response_txn":{"responses":)",
                        "}}]");
     default:
-      return fuzz_record({"node/0", std::string(input), 1});
+      return fuzz_record({"nodes/0", std::string(input), 1});
   }
 }
 

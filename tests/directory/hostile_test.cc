@@ -253,7 +253,7 @@ const Placement kPlacement{1, {0, 1}, {2, 3}, 77, {4, 5}};
 const Registration kNode{{.machine = "m", .endpoint = "a:1", .regions = 8}, {"host", 1}};
 
 TEST(Records, APlacementBeyondTheLimitsIsDamaged) {
-  ASSERT_TRUE(records::decode_placement(changed("home/0", kPlacement, 0, "4094")));
+  ASSERT_TRUE(records::decode_placement(changed("homes/0", kPlacement, 0, "4094")));
   for (const auto& [field, value] : Changes{{0, "60000"},
                                             {0, "4095"},
                                             {0, "2"},
@@ -263,20 +263,20 @@ TEST(Records, APlacementBeyondTheLimitsIsDamaged) {
                                             {5, "60000"},
                                             {5, "0"},
                                             {6, "65535"}}) {
-    EXPECT_FALSE(records::decode_placement(changed("home/0", kPlacement, field, value))) << field;
+    EXPECT_FALSE(records::decode_placement(changed("homes/0", kPlacement, field, value))) << field;
   }
-  for (const char* key : {"", "node/1", "home/", "home/01", "home/16384"}) {
+  for (const char* key : {"", "nodes/1", "homes/", "homes/01", "homes/16384"}) {
     EXPECT_FALSE(records::decode_home({key})) << key;
   }
 }
 
 TEST(Records, ANodeBeyondTheLimitsIsDamaged) {
-  ASSERT_TRUE(records::decode_registration(changed("node/0", kNode, 3, "4096")));
+  ASSERT_TRUE(records::decode_registration(changed("nodes/0", kNode, 3, "4096")));
   for (const auto& [field, value] :
        Changes{{0, "\xff"}, {1, std::string(2000, 'a')}, {3, "4097"}, {5, "\n 1 1"}}) {
-    EXPECT_FALSE(records::decode_registration(changed("node/0", kNode, field, value))) << field;
+    EXPECT_FALSE(records::decode_registration(changed("nodes/0", kNode, field, value))) << field;
   }
-  for (const char* key : {"", "node/01", "node/4095"}) {
+  for (const char* key : {"", "nodes/01", "nodes/4095"}) {
     EXPECT_FALSE(records::decode_registration({key, records::encode(kNode), 1})) << key;
   }
 }

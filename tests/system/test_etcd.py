@@ -85,7 +85,7 @@ def test_a_standby_in_a_region_that_its_node_lacks_is_replaced(up):
     cluster = up(directory="etcd")
     cluster.await_status(lambda status: status["homes_without_standby"] == 0)
     etcdctl = ["etcdctl", "--endpoints", Path(cluster.address, "directory").read_text().split("/")[2]]
-    key = "/farlist/local/home/0"
+    key = "/farlist/local/homes/0"
 
     def fields():
         return subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).split()

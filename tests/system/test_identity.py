@@ -116,7 +116,7 @@ def test_a_janitor_does_not_take_the_directorys_word_that_a_process_has_ended(up
     cluster = filled(up(transport="tcp", directory="etcd"))
     node = cluster.status()["nodes"][0]
     members, name = Path(cluster.address, "directory").read_text().removeprefix("etcd://").split("/")
-    etcdctl, key = ["etcdctl", f"--endpoints={members}"], f"/farlist/{name}/node/0"
+    etcdctl, key = ["etcdctl", f"--endpoints={members}"], f"/farlist/{name}/nodes/0"
     record = subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).strip()
     fields = record.split("\t")
     fields[5] += "1"  # A process with the node's pid and another start time, which has thus ended.

@@ -156,7 +156,7 @@ def ask_etcd(cluster, key):  # noqa: F811
 def reboot_node_0(cluster):  # noqa: F811
     """As `found_and_kill_node_0`, but nothing is left to prove its end."""
     address = found_and_kill_node_0(cluster)
-    incarnation = int(base64.b64decode(ask_etcd(cluster, "node/0")["value"]).split(b"\t")[2])
+    incarnation = int(base64.b64decode(ask_etcd(cluster, "nodes/0")["value"]).split(b"\t")[2])
     [lock] = Path("/dev/shm").glob(f"farlist-node-{incarnation:016x}*")
     lock.unlink()
     return address
@@ -201,7 +201,7 @@ class FailsAtTheFirstPut(socketserver.BaseRequestHandler):
 
 def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(cluster, tmp_path):  # noqa: F811
     found_and_kill_node_0(cluster)
-    before = ask_etcd(cluster, "node/0")
+    before = ask_etcd(cluster, "nodes/0")
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FailsAtTheFirstPut) as way:
         way.etcd, way.failed, way.daemon_threads = cluster.etcd.removeprefix("http://").split(":"), False, True
         threading.Thread(target=way.serve_forever, daemon=True).start()
@@ -209,7 +209,7 @@ def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(
             "node", "--id", 0, "--machine", "m0", "--memory-mib", 4, exits=2
         )
         way.shutdown()
-    eventually(lambda: ask_etcd(cluster, "node/0") != before)
+    eventually(lambda: ask_etcd(cluster, "nodes/0") != before)
     assert not Newcomer(cluster, tmp_path, 0).waits()
 
 
