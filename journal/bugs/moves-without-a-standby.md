@@ -24,7 +24,7 @@ up to twice as often. A move within a machine copies its home twice. A home that
 **Tests.** `Machines/Balancing.*` and `BeforeAMove.*` in `tests/sim/move_test.cc`. `Standby.B11_HomeThatStaysIsNotShownAsProtected` cut its janitor off from the directory before the renewal, which now never begins. It
 makes the cut as the copies stay, and expects the same. `Routes.R18_ClientVisits*` bounds the cost that has doubled: it allowed 72 visits for a mean of 60, and now 128 for 120.
 
-The check's scenario passed once with its seed afterwards. So did seven rounds of only a return, the loss of the majority and a death, of which one in about seven had failed before. Those are few, and
+The check's scenario passed once with its seed afterwards. So did 14 rounds of only a return, the loss of the majority and a death, where one of eight had failed before. Those are few, and
 they pass in part because balancing now begins later than the check strikes.
 
 ## What remains
