@@ -29,6 +29,8 @@ struct Options {
   double seconds = 3;
   bool tcp = false;
   size_t hot_percent = 0;
+  // Gains nothing: it cut the crowd from 12.8M messages a second to 0.7M, and so is off. Turn it on
+  // only to see whether another kernel does the same (journal/waiting.md).
   bool sessions = false;
 };
 

@@ -21,6 +21,8 @@ struct Help {
   std::string summary;
   std::string example;  // What follows `farlist NAME`.
   // Whether it logs to stderr unless $FARLIST_LOG says otherwise, as a server does.
+  // It is off for the other commands, whose stderr is for their own errors. Set FARLIST_LOG=info to
+  // see the suspicions and failovers of such a command too. No figure applies (journal/log.md).
   bool logs = false;
 };
 

@@ -12,6 +12,9 @@ struct Arguments {
   std::string file;
   std::string cluster;
   Options options;
+  // Saves the lists that are whole though others cannot be read: in the case that led to it, one
+  // lost list had kept 26 or more from being saved. It is off so that no backup lacks lists
+  // unasked. Give it to rescue what is left after a loss (journal/operators.md).
   bool partial = false;
   std::string fill_from;
 };

@@ -129,6 +129,8 @@ void add_init(CLI::App& program) {
   add_number(command, "--relay-columns", arguments->relay_columns,
              "Of the grid in which nodes relay, to save packets; 0 for no relaying", 0,
              fabric::kMaxNodes);
+  // ClusterSettings::relay_always says what it gains, and why it is off
+  // (journal/relay-on-demand.md).
   command.add_flag("--relay-always", arguments->spec.relay_always,
                    "Relay even while a machine has packets to spare");
   add_number(command, "--wait-s", arguments->wait_s, "How long to wait for them", 0, UINT32_MAX)

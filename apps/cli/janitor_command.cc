@@ -29,6 +29,8 @@ void add_janitor(CLI::App& program) {
        "--cluster etcd://10.0.0.1:2379/floor --secret-file secret", /*logs=*/true},
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
+  // Off by default, like any client's Options::metrics_listen, which says why. Set it to watch this
+  // janitor's own repairs and suspicions. No gain was measured (journal/library.md).
   command.add_option("--metrics-listen", arguments->options.metrics_listen,
                      "HOST:PORT on which to tell Prometheus of its own repairs and sweeps");
   add_secret_option(command, arguments->options.secret_file);

@@ -14,6 +14,9 @@ struct Arguments {
   std::string file;
   std::string cluster;
   Options options;
+  // Adds to lists that have entries. It is off because an old dump, given by mistake, would bring
+  // cancelled orders back. Give it to finish a restore that was cut short, or to join two sets of
+  // entries on purpose. No gain was measured (journal/library.md).
   bool merge = false;
 };
 

@@ -55,6 +55,10 @@ void add_up(CLI::App& program) {
       .add_option("--latency-us", arguments->latency_us,
                   "Injected into each reply; on tcp, the first 2 are taken to be the kernel's own")
       ->capture_default_str();
+  // Between 8 machines relays halved the packets, and cut the median wait from 12.2 to 8.0 ms
+  // (journal/many-machines.md). Here they are off, since one machine has packets to spare and they
+  // would only add hops. No gain was measured on one machine. Turn them on to rehearse their
+  // faults.
   add_number(command, "--relay-columns", spec.relay_columns,
              "On tcp, relay as many busy machines would, in a grid this wide", 0,
              fabric::kMaxNodes);

@@ -13,6 +13,11 @@ namespace farlist {
 // with clients on other threads should instead be started with
 // GLIBC_TUNABLES=glibc.malloc.hugetlb=1. It has no effect with another allocator than glibc's, or
 // if transparent huge pages are off.
+//
+// Gateways that shared their cores did 3 to 8% more updates with it, in four pairs of four runs
+// (journal/cache-misses.md). Two other trials showed no gain beyond the noise (journal/hints.md,
+// journal/crowded-cores.md). It is off because malloc belongs to the program, and not to a library.
+// Call it in a process whose main job is a busy client.
 void prefer_huge_pages();
 
 }  // namespace farlist

@@ -29,6 +29,10 @@ using LogSink = std::function<void(const LogLine&)>;
 // Sends all of this process's lines of level `least` or higher to `sink`, or nowhere if that is
 // empty. Once this returns, the old sink is not running and is not called again. A forked child
 // keeps the sink.
+//
+// A client's failovers show in no other process's log, so set a sink in any program that is in
+// service. There is none by default, because only the program knows where its lines belong. Neither
+// gain nor cost was measured, since lines are rare (journal/log.md).
 void set_log_sink(LogSink sink, LogLevel least = LogLevel::kInfo);
 
 // Waits until the sink has had every line so far, but no longer than `limit`. Call it before exit.

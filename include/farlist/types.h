@@ -122,6 +122,9 @@ struct Options {
   // The file with the cluster's secret. Empty: $FARLIST_SECRET_FILE, or the cluster folder's own.
   std::string secret_file;
   // HOST:PORT on which a thread serves this client's waits and Stats to Prometheus. Empty: none.
+  // Only the client knows its waits, so this is how a dashboard gets them. It is off because it
+  // takes a port and a thread, and adds atomic counts to each call, whose cost was not measured.
+  // Set it for a client that is monitored (journal/library.md).
   std::string metrics_listen;
 };
 

@@ -13,6 +13,8 @@ namespace farlist {
 }  // namespace farlist
 
 // The same as FARLIST_CHECK below, for checks that are too dear for a release build.
+// They find a broken invariant where it breaks. Build the `debug`, `asan` or `tsan` preset to turn
+// them on when hunting a bug. Their cost was not measured, and no journal entry is about them.
 #ifdef NDEBUG
 #define FARLIST_DEBUG_CHECK(condition) void(sizeof(!(condition)))
 #else

@@ -30,6 +30,8 @@ def unshare_command():
 
 def fail_if_namespaces_are_required(complaint):
     """CI sets the variable, so that it never passes by testing less."""
+    # It is off so that the tests can run without root. Set it wherever namespaces are meant to work. No
+    # figure or journal entry is about it.
     if os.environ.get("FARLIST_REQUIRE_NAMESPACES"):
         pytest.fail(f"{complaint}, and FARLIST_REQUIRE_NAMESPACES is set")
 
