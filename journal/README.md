@@ -79,6 +79,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
+- [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
@@ -86,12 +87,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
+- [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
 - [A walk could not pass a price that was being appended to](bugs/growing-price.md)
 - [Janitors that were cut off kept the duty, or undid the work of a healthy one](bugs/hampered-janitor.md)
 - [A new list now and then missed its turn among the homes](bugs/head-in-the-wrong-home.md)
 - [A page that its parent lacked slowed every long walk](bugs/hidden-pages.md)
 - [Walks whose attempts expired never restored a hint](bugs/hints-never-restored.md)
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
+- [An idle client's first cancel ended `unknown` on a healthy cluster](bugs/idle-cancel.md)
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
@@ -99,7 +102,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
-- [So did one of an earlier version, after an upgrade](bugs/old-leftover.md)
+- [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
 - [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)
@@ -114,6 +117,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
+- [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
@@ -127,8 +131,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
-- [The end of a node's twin, on a cloned machine, passed for its own](bugs/twins.md)
-- [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
+- [The end of a node's twin passed for its own](bugs/twins.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)

@@ -41,6 +41,7 @@ class Calls {
   Task<Change> conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Change> step);
   Task<Result<bool>> was_linked(Attempt attempt, const Slot& entry);
   void publish(Attempt attempt, Position& at, const Slot& entry);
+  bool era_is_fresh() const;
   Task<Change> cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark);
   Task<Change> cancel_by_key(Attempt attempt, List list, const Key& key);
   Task<Change> mark_if(Attempt attempt, Position& at, std::optional<uint64_t> expected,

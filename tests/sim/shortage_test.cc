@@ -135,6 +135,55 @@ TEST(Shortage, A1_CallThatAsksForASlotLateTakesAFreshLook) {
   EXPECT_THAT(answer(story.finish(create)), testing::AnyOf("ok", "unavailable"));
 }
 
+// Fills memory, and lets a client whose deadline is shorter than a search of all of it hear so.
+// Then the slots of one home come free, which most samples miss. The client is away for a second,
+// from `searching` after the start of its next search, or else from that search's end.
+void expect_free_slots_to_be_found(HomeId emptied, std::optional<Nanos> searching) {
+  Story story({}, {.slots_per_home = 16, .pages_per_home = 0, .regions = 400});
+  Timeline& timeline = story.world().timeline();
+  Caller& hoarder = story.new_puppet();
+  Engine& engine = hoarder.process().engine();
+  std::vector<Held> slots;
+  story.run(hoarder, hoard(engine, SIZE_MAX, slots));
+  const Temperament hasty{.latency = kMillisecond, .deadline = 24 * kMillisecond};
+  Caller client(story.world(), story.world().add_process(hasty));  // A puppet.
+  story.run(client, client.process().engine().memory().homes().reload());
+  const auto first_definite_answer = [&] {
+    std::string_view said = "unavailable";
+    for (int i = 0; i < 100 && said == "unavailable"; ++i) said = story.insert(client, 10);
+    return said;
+  };
+  ASSERT_EQ(first_definite_answer(), "full");
+  timeline.run_for(kSecond / 5);
+  if (searching) {
+    story.insert(client, 10);
+    timeline.run_for(*searching);
+  }
+
+  client.process().pause();
+  for (const Held& slot : slots) {
+    if (slot.pointer.home() == emptied) engine.slots().retire(slot);
+  }
+  story.run(hoarder, engine.settle());
+  story.pass_eras(kLag + 2);
+  timeline.run_for(kSecond);
+  client.process().resume();
+  EXPECT_EQ(first_definite_answer(), "ok") << "with the free slots in home " << emptied;
+}
+
+TEST(Shortage, A1_OldSearchIsNotRevivedBySamplesThatMissTheFreeSlots) {
+  for (const HomeId emptied : {20, 120}) expect_free_slots_to_be_found(emptied, std::nullopt);
+}
+
+// A blocking client does nothing between its calls, so its search may end long after it began.
+TEST(Shortage, A1_SearchThatWasInterruptedIsAsOldAsItsBeginning) {
+  for (const HomeId emptied : {20, 120}) {
+    for (const Nanos searching : {10 * kMillisecond, 20 * kMillisecond, 30 * kMillisecond}) {
+      expect_free_slots_to_be_found(emptied, searching);
+    }
+  }
+}
+
 Task<> keep_using_up(Engine& engine, const bool& goes_on) {
   while (goes_on) {
     Operation operation = engine.memory().begin();

@@ -94,6 +94,24 @@ TEST(Shortcut, RememberedLinkIsChangedOnlyInTheEraOfTheInsert) {
   EXPECT_THAT(story.walk(), testing::Contains(price));
 }
 
+// The owner has heard of nothing since its insert: not of the eras, and not of the restart.
+TEST(Shortcut, ClientThatHasBeenIdleLooksBeforeItCancels) {
+  for (const Story::Side side : {Story::kMirror, Story::kPrimary}) {
+    Story story({10, 30});
+    Caller& owner = story.new_puppet();
+    const Handle handle = *story.run(owner, owner.insert(story.list(), at(20), 20));
+    story.world().timeline().run_for(20 * kMillisecond);
+    owner.process().pause();
+    const Placement copies = story.placement(slot_of(handle));
+    story.lose_and_mend(side == Story::kMirror ? copies.mirror : copies.primary);
+    story.pass_eras(kLag + 1);
+    story.world().timeline().run_for(kSecond);
+
+    owner.process().resume();
+    EXPECT_EQ(story.cancel(owner, 20), "ok");
+  }
+}
+
 // Cancels the entry at `price` by its key, or replaces it. The client pauses when it has the
 // answer, with the CAS that would unlink the entry from `pred` on its way out.
 void mark_and_pause(Story& story, Caller& client, int64_t price, Pointer pred, bool replaces) {

@@ -85,5 +85,41 @@ TEST(Walks, HolesAreReadSideBySideThroughMarkedEntries) {
   EXPECT_EQ(stats(reader).hops, 3U);
 }
 
+Task<bool> walk_into(AsyncClient& client, List list, size_t limit, std::vector<Entry>& out) {
+  for (std::optional<Key> from = Key::min(); from;) {
+    const Result<std::optional<Key>> next = co_await client.scan(list, *from, limit, out);
+    if (!next) co_return false;
+    from = *next;
+  }
+  co_return true;
+}
+
+// While a batch waits for memory, the caller's other walks append higher keys to the same vector.
+// The batch's attempt may then have grown too old.
+TEST(Walks, BatchTakesNoEntryOfASharedVectorForItsOwn) {
+  for (const bool expires : {false, true}) {
+    for (const size_t limit : {size_t{4}, SIZE_MAX}) {
+      Story story(prices_up_to(kEntries));
+      Caller& reader = story.new_puppet();
+      std::vector<Entry> out;
+      story.pause_before(reader, Story::read_of(story.slot_of(3)));
+      const auto walk =
+          story.start(reader, walk_into(reader.process().client(), story.list(), limit, out));
+      story.await_cues();
+      constexpr int64_t kOfOthers = 10;
+      for (int64_t i = 0; i < kOfOthers; ++i) out.push_back({at(1000 + i), 0});
+      if (expires) story.pass_eras(kLag + 1);
+      reader.process().resume();
+
+      ASSERT_TRUE(story.finish(walk));
+      Prices own;
+      for (const Entry& entry : out) {
+        if (entry.key.price < 1000) own.push_back(entry.key.price);
+      }
+      EXPECT_EQ(own, prices_up_to(kEntries)) << "expires: " << expires << ", limit: " << limit;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace farlist::sim
