@@ -16,6 +16,13 @@ def pytest_terminal_summary(terminalreporter):
         terminalreporter.line(f"Run them as root, or allow user namespaces: {NO_PID_NAMESPACES}.")
 
 
+@pytest.fixture(autouse=True)
+def no_process_stays_stopped():
+    """`down` does not know of a node whose id has passed to another, and a stopped one cannot exit by itself."""
+    yield
+    harness.end_stopped_processes()
+
+
 @pytest.fixture
 def up(tmp_path):
     """Starts clusters, and stops them however the test ends. apart.py explains `apart`."""
