@@ -30,8 +30,28 @@ sends and receives just what it would if the other did not exist, and each is pr
 updates, before any process has ended, and no rule of succession can help. The same goes for a gateway that was cloned with the node, and calls the twin beside it. So it does for
 a twin that was cloned in the moment between a knock and its call back, as below. The README lists that.
 
+**A container passes for another host,** as a tester of the fix showed. All that a node sees of a caller is an address that is not its own. A janitor in a bridged container is cloned along,
+and if the clone has kept the node's address, it calls the twin and vouches for it. So does the clone itself, for a twin in a container. The twin's end then passes for the node's, as before the fix.
+Only the boot id would tell such a caller, and no hello carries it. It was not added, because it is wrong both ways. Containers on one host share it, as do machines that
+were all started from one snapshot, and their nodes would never come back from a double crash without `retire`. And a caller in a virtual machine or behind a proxy would still pass.
+`test_a_container_on_a_clone_*` is expected to fail.
+
 **Tests.** `system/test_twins.py`. No machine is cloned: two real nodes are put in the place of twins, by routing their address elsewhere. Without the fix their ids pass, whether they are killed
 or stopped. It replaces a test that forged the lock files in a folder's cluster, where a clone would have had a directory of its own.
+
+## Two usual settings of a host defeated the fix
+
+**How it showed.** A tester of the fix found both. With `ip_nonlocal_bind`, as beside keepalived, no end ever counted: after a pause and a crash on two machines, the
+crashed node never served again. And for a node that listened on `0.0.0.0` and advertised its host's name on Debian, every end counted, so that two twins lost homes.
+
+**Cause.** An address was taken for the host's own if it could be bound, which that setting allows for all. For the same reason, a client on such a host took any node for its
+local relay. In the second case the node looked up its own name, got `127.0.1.1`, and concluded that the cluster had no other host.
+
+**Fix.** `SocketAddress::is_local` asks the routes. A name stands for loopback only if it is `localhost`, or if the node listens at it.
+
+**Cost.** A cluster on one host whose nodes advertise such a name, and listen on `0.0.0.0`, now waits like any that does not use loopback.
+
+**Tests.** `test_the_end_of_a_nodes_twin_*` runs with each setting, and all four cases failed without the fix. `Addresses.OnlyAHostsOwnAreOnThisMachine` covers the client's choice, and IPv6.
 
 ## A twin linked itself to the relays
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/host_port.h"
 #include "base/log.h"
 #include "cluster/observer.h"
 #include "cluster/stop_signals.h"
@@ -24,10 +25,19 @@ Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
 
 }  // namespace
 
-bool is_on_the_only_host(const Location& location, const NodeInfo& node) {
+// A name may mean loopback here, as a host's own does on Debian, and yet bring other hosts to this
+// one. So it is looked up only if it means the same everywhere, or if the node listens there.
+bool Succession::is_on_the_only_host(const NodeInfo& node) const {
   using fabric::tcp::SocketAddress;
-  return !location.folder().empty() ||
-         SocketAddress::resolve(node.endpoint).map(&SocketAddress::is_loopback).value_or(false);
+  if (!location_.folder().empty()) return true;
+  const auto host_of = [](const std::string& endpoint) {
+    return HostPort::parse(endpoint).value_or(HostPort()).host;
+  };
+  const std::string host = host_of(node.endpoint);
+  const Answer<SocketAddress> address = host == "localhost" || host == host_of(options_.listen)
+                                            ? SocketAddress::resolve(node.endpoint)
+                                            : SocketAddress::parse(node.endpoint);
+  return address && address->is_loopback();
 }
 
 Answer<void> Succession::check_not_running(NodeId id) {
@@ -81,7 +91,7 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
 bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) const {
   if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
   return lock_.has_ended(last.incarnation) &&
-         (is_on_the_only_host(location_, last) || server.is_sought_here(last.incarnation));
+         (is_on_the_only_host(last) || server.is_sought_here(last.incarnation));
 }
 
 // This asks over the network, since that process may be on any host.

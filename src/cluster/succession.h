@@ -24,10 +24,6 @@
 
 namespace farlist {
 
-// Whether a node's process is in a cluster that has no other host. A clone of that is a cluster of
-// its own, in which the twin is the node.
-bool is_on_the_only_host(const Location& location, const NodeInfo& node);
-
 class Succession {
  public:
   Succession(const NodeOptions& options, const Location& location, ClusterDirectory& directory,
@@ -46,6 +42,9 @@ class Succession {
   // Registers `self`, whose `server` runs, and waits for as long as that takes. Fails on a stop
   // signal, or if the last process turns out to be running.
   Answer<void> take_id(const Registration& self, fabric::Server& server);
+  // Whether a process of this node is in a cluster that has no other host. A clone of that is a
+  // cluster of its own, in which the twin is the node.
+  bool is_on_the_only_host(const NodeInfo& node) const;
 
  private:
   bool has_ended(const NodeInfo& last, fabric::Server& server) const;

@@ -1,6 +1,7 @@
 """The README's known issues that take real processes. Only `StillThere` counts as the expected failure."""
 
 import signal
+import subprocess
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from harness import eventually, send
 from test_etcd_disks import floor  # noqa: F401
 from test_founding import cluster  # noqa: F401
 from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
+from test_twins import FAR, host, hosts, ip  # noqa: F401
 
 
 class StillThere(Exception):
@@ -109,3 +111,23 @@ def test_a_new_process_that_nobody_has_warned_does_not_believe_an_old_etcd(floor
     old.come_back(0, "old")
     if old.start("drain", "--node", 0, "--wait-s", 0).wait() == 0:
         raise StillThere("it says that a node with homes may be stopped")
+
+
+@known_issue
+def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts):  # noqa: F811
+    hosts.lead_to_far_host(False)
+    hosts.nodes[0].kill()
+    hosts.nodes[0].wait()
+    newcomer = hosts.start_far_node(0)
+    assert newcomer.waits()
+    with host() as (container, pid):
+        ip(hosts.far, f"link add bridged type veth peer name bridged netns {pid}",
+           "address add 203.0.113.1/24 dev bridged", "link set bridged up")
+        ip(container, "address add 203.0.113.2/24 dev bridged", "link set bridged up", "route add default via 203.0.113.1")
+        ip(hosts.near, f"route add 203.0.113.2 via {FAR}")
+        subprocess.run([*hosts.far, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True)
+        for _ in range(30):
+            hosts.start("status", through=container, stdout=subprocess.DEVNULL).wait()
+            time.sleep(0.5)
+            if newcomer.has_served():
+                raise StillThere

@@ -36,12 +36,18 @@ def ip(on, *orders):
     subprocess.run([*on, "ip", "-batch", "-"], input="\n".join(orders), text=True, check=True)
 
 
+def naming_far_host(address, file):
+    """The command that runs a program for which the name far-host stands for `address`."""
+    file.write_text(f"127.0.0.1 localhost\n{address} far-host\n")
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', str(file)]
+
+
 class TwoHosts(Cluster):
     """Nodes 0 and 1 are on the far host. That reaches all else from another address than theirs, as through NAT."""
 
-    def __init__(self, near, far, folder):
+    def __init__(self, near, far, folder, by_name):
         super().__init__(f"etcd://{NEAR}:2379/floor")
-        self.near, self.far, self.folder = near, far, folder
+        self.near, self.far, self.folder, self.by_name = near, far, folder, by_name
 
     def found(self):
         line = f"etcd --data-dir={self.folder}/etcd --listen-client-urls={ETCD} --advertise-client-urls={ETCD}"
@@ -52,7 +58,8 @@ class TwoHosts(Cluster):
         self.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)  # So no node calls another.
 
     def start_far_node(self, number):
-        return Newcomer(self, self.folder, number, "--listen", f"{FAR_NODES}:{7400 + number}", through=self.far)
+        host, *options = ["0.0.0.0", "--advertise", "far-host"] if self.by_name else [FAR_NODES]
+        return Newcomer(self, self.folder, number, "--listen", f"{host}:{7400 + number}", *options, through=self.far)
 
     def lead_to_far_host(self, it_does):
         ip(self.near, f"route replace {FAR_NODES} " + (f"via {FAR}" if it_does else "dev void"))
@@ -62,14 +69,20 @@ class TwoHosts(Cluster):
 
 
 @pytest.fixture
-def hosts(tmp_path, monkeypatch):
+def hosts(tmp_path, monkeypatch, request):
+    quirk = getattr(request, "param", None)
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
     with host() as (near, _), host() as (far, far_pid):
         ip(near, f"link add wire type veth peer name wire netns {far_pid}", f"address add {NEAR}/24 dev wire",
            "link add void type veth peer name beyond", *(f"link set {link} up" for link in ("wire", "void", "beyond")))
         ip(far, f"address add {FAR}/24 dev wire", f"address add {FAR_NODES}/32 dev lo", "link set wire up")
+        if quirk == "binds any address":  # As beside keepalived.
+            subprocess.run([*far, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind"], check=True)
+        if by_name := quirk == "own name is loopback":  # As on Debian.
+            near = near + naming_far_host(FAR_NODES, tmp_path / "near-hosts")
+            far = far + naming_far_host("127.0.1.1", tmp_path / "far-hosts")
         monkeypatch.setattr(harness, "WRAPPER", near)
-        cluster = TwoHosts(near, far, tmp_path)
+        cluster = TwoHosts(near, far, tmp_path, by_name)
         try:
             cluster.lead_to_far_host(True)
             cluster.found()
@@ -78,6 +91,7 @@ def hosts(tmp_path, monkeypatch):
             cluster.end_children()
 
 
+@pytest.mark.parametrize("hosts", ["plain", "binds any address", "own name is loopback"], indirect=True)
 @pytest.mark.parametrize("end", ["kill", "terminate"])
 def test_the_end_of_a_nodes_twin_does_not_pass_for_its_own(hosts, end):
     hosts.lead_to_far_host(False)

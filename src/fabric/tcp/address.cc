@@ -4,6 +4,7 @@
 #include <netdb.h>
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 #include <memory>
 
@@ -36,8 +37,12 @@ Answer<SocketAddress> SocketAddress::resolve(const std::string& endpoint) {
   return look_up(endpoint, 0);
 }
 
+Answer<SocketAddress> SocketAddress::parse(const std::string& endpoint) {
+  return look_up(endpoint, AI_NUMERICHOST);
+}
+
 std::future<Answer<SocketAddress>> SocketAddress::resolve_soon(const std::string& endpoint) {
-  Answer<SocketAddress> numeric = look_up(endpoint, AI_NUMERICHOST);
+  Answer<SocketAddress> numeric = parse(endpoint);
   if (!numeric && HostPort::parse(endpoint)) {
     return answer_soon([endpoint] { return resolve(endpoint); });
   }
@@ -69,11 +74,19 @@ bool SocketAddress::is_wildcard() const {
   return is_v4() ? v4_.sin_addr.s_addr == INADDR_ANY : IN6_IS_ADDR_UNSPECIFIED(&v6_.sin6_addr);
 }
 
+// Asks the routes, by connecting a datagram socket, which sends nothing. To bind is no proof, since
+// hosts with floating addresses let that succeed for any address (ip_nonlocal_bind). But IPv4 finds
+// no route from a foreign address, and IPv6 calls each of its own addresses from that very one.
 bool SocketAddress::is_local() const {
   SocketAddress any_port = *this;
   (is_v4() ? any_port.v4_.sin_port : any_port.v6_.sin6_port) = 0;
   const Descriptor trial(socket(family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return trial && bind(trial.get(), any_port.get(), size()) == 0;
+  if (!trial) return errno != EAFNOSUPPORT;
+  const auto connects = [&] { return connect(trial.get(), get(), size()) == 0; };
+  if (is_v4() || IN6_IS_ADDR_V4MAPPED(&v6_.sin6_addr)) {
+    return bind(trial.get(), any_port.get(), size()) == 0 && connects();
+  }
+  return connects() && of_socket(trial.get()).map(&SocketAddress::host) == host();
 }
 
 std::string make_endpoint(const std::string& host, uint16_t port) {

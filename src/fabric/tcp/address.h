@@ -18,6 +18,8 @@ class SocketAddress {
   // Blocks to look up a name. Of several addresses it takes the first of IPv4, so that both ends of
   // "localhost" agree.
   static Answer<SocketAddress> resolve(const std::string& endpoint);
+  // Takes only a numeric address.
+  static Answer<SocketAddress> parse(const std::string& endpoint);
   // Never blocks: a numeric address is ready at once, and a name is left to another thread.
   static std::future<Answer<SocketAddress>> resolve_soon(const std::string& endpoint);
   // Where a socket is bound.
@@ -30,7 +32,7 @@ class SocketAddress {
   std::string host() const;
   bool is_loopback() const;
   bool is_wildcard() const;
-  // Whether it is one of this machine's own.
+  // Whether it is one of this machine's own. Says yes if it has no descriptor left to find out.
   bool is_local() const;
 
  private:
