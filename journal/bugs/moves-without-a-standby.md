@@ -27,6 +27,19 @@ makes the cut as the copies stay, and expects the same. `Routes.R18_ClientVisits
 The check's scenario passed once with its seed afterwards. So did 14 rounds of only a return, the loss of the majority and a death, where one of eight had failed before. Those are few, and
 they pass in part because balancing now begins later than the check strikes.
 
+## The fix stopped the balancing of full nodes
+
+**How it showed.** A developer who reran `test_a_new_node_listens_at_the_address_of_one_that_is_gone` saw it fail. Of four machines one was gone, and a second had been away. Copies then had
+every region of the other two, and the second machine's nodes never got their share back.
+
+**Cause.** Each move waited for a region for the next standby. That could only be on the node that the copy was to leave, where nothing but a move would free one.
+
+**Fix.** The first move of a run goes ahead without a standby if no margin has one and some home lacks a standby already. That gives the node a margin again, from which the later moves borrow.
+
+**Cost.** In a cluster that is short of standbys, each full node costs one more home its standby. If every home has one, a full node still waits.
+
+**Test.** `CrowdedBalancing.B15_*` failed without the fix.
+
 ## What remains
 
 Each has a test among `WithoutTheDirectory.DISABLED_*`. None can give a wrong answer.

@@ -128,6 +128,26 @@ TEST_P(Balancing, B16_NothingMovesJustAfterEveryHomeHasAStandbyAgain) {
 INSTANTIATE_TEST_SUITE_P(Machines, Balancing, testing::Values(3, 4, 5),
                          testing::PrintToStringParamName());
 
+// One of four machines is gone for good, so not every home can have a standby. While a second is
+// away, copies take every region of the other two.
+using CrowdedBalancing = Balancing;
+
+TEST_P(CrowdedBalancing, B15_FullNodesDoNotWaitForRoomThatOnlyAMoveCanMake) {
+  for (const size_t machine : {3, 0}) {
+    world_.set_state(machine, Node::kDead);
+    world_.timeline().run_for(10 * kSecond);
+  }
+  ASSERT_EQ(copies_on(1) + copies_on(2), 2 * kRegions);
+  world_.set_state(0, Node::kUp);
+  world_.timeline().run_for(3 * kSecond);
+  const NodeId second = world_.add_node(0, kRegions).info.id;
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_GE(copies_on(second), 2 * world_.homes() / 4);
+  EXPECT_LT(std::max(copies_on(1), copies_on(2)), kRegions);
+}
+
+INSTANTIATE_TEST_SUITE_P(FourMachines, CrowdedBalancing, testing::Values(4));
+
 // The directory goes away while the janitor prepares the next standby, on a new machine.
 class BeforeAMove : public testing::Test {
  protected:
