@@ -96,6 +96,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
 - [An idle client's first cancel ended `unknown` on a healthy cluster](bugs/idle-cancel.md)
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
+- [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)

@@ -17,7 +17,8 @@ Answer<ClusterSettings> propose_settings(ClusterDirectory& directory,
                                          const ClusterSettings& wanted);
 
 // The second step. Makes the first homes on the nodes that have joined, and lets clients in. Fails
-// if a node has another secret. May be repeated.
+// if a node has another secret. May be repeated, and then remakes the homes that have suffered
+// since. Of two that run at once, the later goes on.
 Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file);
 
 enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };

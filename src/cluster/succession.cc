@@ -116,6 +116,11 @@ Answer<void> Succession::check_silent(const NodeInfo& last) {
 }
 
 Answer<void> Succession::check_not_needed(const NodeInfo& last) {
+  // Until the founding, homes are empty and no janitor would move them. The founder remakes those
+  // of a node that has an heir (R19).
+  const Answer<ClusterSettings> settings = directory_.required_settings();
+  FARLIST_TRY(settings);
+  if (!settings->bootstrapped) return {};
   const Answer<std::vector<Placement>> placements = directory_.placements();
   FARLIST_TRY(placements);
   auto homes =

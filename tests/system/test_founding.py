@@ -67,6 +67,83 @@ def test_init_refuses_while_a_node_has_the_wrong_secret(cluster, tmp_path, monke
     assert "FARLIST_SECRET_FILE" in cluster.run("shell", exits=2)
 
 
+def records(cluster, prefix):
+    """The values under some keys of the directory, by key."""
+    lines = etcdctl(cluster, "get", "--prefix", f"/farlist/floor/{prefix}").splitlines()
+    return dict(zip(lines[::2], lines[1::2]))
+
+
+def etcdctl(cluster, *words):
+    return subprocess.check_output(["etcdctl", "--endpoints", cluster.etcd, *words], text=True)
+
+
+def replace_node(cluster, nodes, number, memory_mib, how=signal.SIGTERM):
+    """Ends a node with a signal, and waits until its next process has registered."""
+
+    def incarnations():
+        values = records(cluster, "nodes/").values()
+        return {value.split("\t")[2] for value in values if value.startswith(f"m{number}\t")}
+
+    before = incarnations()
+    nodes[number].send_signal(how)
+    if how != signal.SIGSTOP:
+        nodes[number].wait()
+    nodes[number] = start_node(cluster, number, memory_mib=memory_mib)
+    eventually(incarnations, lambda now: now != before)
+
+
+def assert_whole(cluster):
+    status = cluster.status()
+    assert status["homes_lost"] == status["homes_without_mirror"] == 0
+    cluster.perform([f"create book{number}" for number in range(40)])
+    cluster.perform([f"insert book{number} 1 0 0 1" for number in range(40)])
+
+
+def test_init_remakes_the_homes_of_an_init_that_had_too_little_memory(cluster):
+    nodes = [start_node(cluster, number, memory_mib=4) for number in range(3)]
+    assert "too little memory" in cluster.run("init", "--nodes", 3, "--memory-mib", 64, exits=2)
+    for number in range(3):
+        replace_node(cluster, nodes, number, 64)
+    assert "serving" in cluster.run("init", "--nodes", 3)
+    assert_whole(cluster)
+
+
+def found_all_but_the_mark(cluster, count):
+    """Leaves what an `init` leaves that ends just before it lets clients in. Gives the nodes."""
+    nodes = [start_node(cluster, number) for number in range(count)]
+    cluster.run("init", "--nodes", count, "--memory-mib", 4)
+    [(key, settings)] = records(cluster, "settings").items()
+    etcdctl(cluster, "put", key, "false".join(settings.rsplit("true", 1)))
+    assert "not founded" in cluster.run("status", exits=2)
+    return nodes
+
+
+# A frozen node stands for one whose machine has rebooted: nobody can know that it has ended.
+@pytest.mark.parametrize(
+    "count, restarted, how",
+    [(2, 2, signal.SIGTERM), (3, 2, signal.SIGKILL), (3, 3, signal.SIGSTOP), (5, 3, signal.SIGKILL)],
+)
+def test_init_remakes_the_homes_of_nodes_that_restarted_after_an_init_ended_early(cluster, count, restarted, how):
+    nodes = found_all_but_the_mark(cluster, count)
+    for number in range(restarted):
+        replace_node(cluster, nodes, number, 4, how)
+    assert "serving" in cluster.run("init", "--nodes", count)
+    assert_whole(cluster)
+
+
+def test_init_lets_no_client_in_while_the_first_homes_cannot_be_remade(cluster):
+    nodes = found_all_but_the_mark(cluster, 3)
+    for node in nodes[:2]:
+        node.terminate()
+        node.wait()
+    assert "Bring the others back" in cluster.run("init", "--nodes", 3, exits=2)
+    assert "not founded" in cluster.run("status", exits=2)
+    for number in range(2):
+        replace_node(cluster, nodes, number, 4)
+    assert "serving" in cluster.run("init", "--nodes", 3)
+    assert_whole(cluster)
+
+
 def test_the_unit_passes_further_options_and_a_node_cannot_shrink(cluster):
     def start_unit(**environment):
         """Expands the unit's command line as systemd does."""
