@@ -103,6 +103,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
+- [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
