@@ -177,6 +177,18 @@ TEST(EmbeddedStore, AFullFileSystemFailsAPutUntilThereIsRoomAgain) {
   EXPECT_EQ(status, 0);
 }
 
+// A known issue. Only the latest value of the key is needed, as with the transcripts of a home.
+TEST(EmbeddedStore, DISABLED_TakesLongRecordsForAsLongAsTheyReplaceEachOther) {
+  const std::string path = make_embedded_store();
+  const auto store = open_embedded_store(path).value();
+  std::filesystem::remove(path);
+  Record record{.key = "transcript", .value = std::string(size_t{8} << 20, 'x')};
+  for (; record.version < 65; ++record.version) {
+    const Answer<std::vector<Record>> put = store->put_each(std::span(&record, 1), {});
+    ASSERT_TRUE(put) << put.error();
+  }
+}
+
 TEST(EmbeddedStore, RefusesAFileThatIsNotOne) {
   const std::string path = make_embedded_store();
   ASSERT_TRUE(write_private_file(path, "something else"));
