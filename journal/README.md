@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
+- [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
@@ -134,6 +135,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
+- [The end of a node's twin, on a cloned machine, passed for its own](bugs/twins.md)
+- [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
+- [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)

@@ -36,6 +36,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
+- A list that an accepted last copy has damaged is [closed](bugs/lost-list-eats-memory.md) only for clients that have met the damage, unless some home is lost too.
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
 
 ## Speed

@@ -32,6 +32,9 @@ class PlainDirectory final : public Directory {
   Answer<std::string> transcript(HomeId /*home*/, const Placement& /*alone*/) override {
     return {};
   }
+  Answer<bool> may_revoke(HomeId /*home*/, uint32_t /*nonce*/, Site /*site*/) override {
+    return false;
+  }
 
  private:
   Cluster& cluster_;

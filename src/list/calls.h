@@ -18,7 +18,8 @@ class Calls {
         search_(search),
         list_(list),
         paver_(paver),
-        unlinker_(memory, slots, index, search, list) {}
+        closer_(memory, search),
+        unlinker_(memory, slots, index, search, list, closer_) {}
 
   // No chain that links the entry is newer than `latest`.
   Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry,
@@ -27,6 +28,8 @@ class Calls {
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
+
+  Closer& closer() { return closer_; }
 
   // What a client knows of one list among thousands is seldom in the processor's cache.
   void prefetch(List list, const Key& key) {
@@ -56,6 +59,7 @@ class Calls {
   Paver& paver_;
   RecentInserts recent_;
   uint32_t inserts_from_stock_ = 0;  // Still to come, since one found no slot near its leaf.
+  Closer closer_;
   Unlinker unlinker_;
 };
 

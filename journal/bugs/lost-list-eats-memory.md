@@ -1,0 +1,18 @@
+# A list that had lost a part used up the memory of all others
+
+**How it showed.** A queue had some entries in a lost home, and its head and tail in sound ones. Its inserts and cancels went on answering `ok`, but once the cancels had
+passed the lost stretch no slot came back. In the end every list answered `full`, for good. A tester of the core found it.
+
+**Cause.** A cancel finds its entry by a hint, but the unlink needs an unmarked predecessor. For the first entry behind the stretch that is lost, and each later one has only
+marked entries between it and the loss. Inserts at the tail have a predecessor, and kept taking slots.
+
+**Fix.** The unlinker or the sweep, when it meets the loss, *closes* the list by a bit in its head (H8, `list/closer.h`). Inserts and replaces then answer `lost`. Cancels, finds and walks go on.
+The bit is shared, since the client that inserts need not be one that cancels. The stranded slots are not retired: an entry without a hint may still lead to them.
+
+**Cost.** The layout version is 11. A closed list refuses entries even where it could hold them, and never opens again. The slots that it has stranded stay under `awaiting_reuse`.
+In a cluster with a lost home, a client's first update in a list and every 65th take a round trip more. Elsewhere nothing changes.
+
+**What remains.** A client takes up to 64 slots before it looks again, and does not look before it has heard of the loss, as it does at the latest when it seeks room in that home.
+If a list is only damaged by an accepted last copy (H5) and no home is lost, only clients that have met damage look.
+
+**Test.** `LostList.H8_*`.

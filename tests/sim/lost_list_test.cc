@@ -1,0 +1,128 @@
+// A list that has lost a part must not use up the memory of the others (H8).
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+// A queue with an index. Its first entries were in a home that is lost. Its head, its index and
+// its other entries are in sound ones.
+class LostList : public testing::Test {
+ protected:
+  static constexpr int64_t kLength = 100;
+
+  LostList() {
+    world_.found();
+    Process& founder = new_client();
+    run(founder, founder.engine().join());
+    queue_ = run(founder, founder.client().create("queue")).value();
+    other_ = run(founder, founder.client().create("other")).value();
+    while (tail_ < kLength) {
+      EXPECT_EQ(insert(founder), "ok");
+      world_.timeline().run_for(kMillisecond);
+    }
+    run(founder, founder.client().settle());
+    founder.crash();
+    lose_the_front();
+  }
+  ~LostList() override { EXPECT_EQ(world_.timeline().failure().value_or(""), ""); }
+
+  Process& new_client() {
+    Process& process = world_.add_process({.latency = Story::kLatency});
+    run(process, process.engine().memory().homes().reload());
+    return process;
+  }
+  template <typename T>
+  T run(Process& process, Task<T> task) {
+    std::optional<T> outcome;
+    process.spawn(store(std::move(task), outcome));
+    world_.timeline().run_until([&] { return outcome.has_value(); }, 30 * kSecond);
+    return outcome.value();
+  }
+  void run(Process& process, Task<> task) { run(process, finishing(std::move(task))); }
+
+  std::string_view insert(Process& process) {
+    const Result<Handle> handle = run(process, process.client().insert(queue_, at(tail_), 0));
+    if (handle) handles_[tail_++] = *handle;
+    return answer(handle);
+  }
+  std::string_view cancel(Process& process) {
+    return answer(run(process, process.client().cancel(handles_.at(front_++))));
+  }
+
+  World world_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
+               {.slots_per_home = 128, .pages_per_home = 16},
+               false};
+  List queue_;
+  List other_;
+  int64_t front_ = 0;
+  int64_t tail_ = 0;
+  std::map<int64_t, Handle> handles_;
+
+ private:
+  // Adds a home that is lost, and makes the head lead there.
+  void lose_the_front() {
+    const auto home = static_cast<HomeId>(world_.homes());
+    world_.registry().visit(
+        0, [&](Directory& directory) { ASSERT_TRUE(directory.advance(home, {.epoch = 1})); });
+    const Pointer gone(home, world_.geometry().slots().first, 1);
+    const Pointer head = head_of(queue_);
+    world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(gone).word());
+  }
+  template <typename T>
+  static Task<> store(Task<T> task, std::optional<T>& outcome) {
+    outcome = co_await task;
+  }
+  static Task<bool> finishing(Task<> task) {
+    co_await task;
+    co_return true;
+  }
+};
+
+// The client that inserts never unlinks, so it has to learn from the other.
+TEST_F(LostList, H8_QueueStopsTakingSlotsAndOtherListsCarryOn) {
+  Process& inserter = new_client();
+  Process& canceller = new_client();
+  std::string_view last = insert(inserter);
+  ASSERT_EQ(last, "ok");
+  for (; last == "ok"; last = insert(inserter)) ASSERT_EQ(cancel(canceller), "ok");
+  EXPECT_EQ(last, "lost");
+  EXPECT_LT(tail_, 2 * kLength);
+  for (int64_t price = 0; price < kLength; ++price) {
+    ASSERT_EQ(answer(run(inserter, inserter.client().insert(other_, at(price), 0))), "ok");
+  }
+  while (front_ < tail_) ASSERT_EQ(cancel(canceller), "ok");
+}
+
+TEST_F(LostList, H8_NewClientTakesNoSlotForAClosedList) {
+  Process& canceller = new_client();
+  ASSERT_EQ(cancel(canceller), "ok");
+  run(canceller, canceller.client().settle());
+  EXPECT_EQ(insert(new_client()), "lost");
+  Process& client = new_client();
+  EXPECT_EQ(answer(run(client, client.client().replace(queue_, at(kLength - 1), 0, 1))), "lost");
+  EXPECT_EQ(run(client, client.client().find(queue_, at(kLength - 1))), 0U);
+}
+
+// As if the client that marked the entry had died.
+TEST_F(LostList, H8_SweepClosesTheList) {
+  const Link link = world_.on_mirror(slot_of(handles_[0]))->link;
+  world_.forge(link_of(slot_of(handles_[0])),
+               link.pointing_to(link.target(), Link::kAnonymous).word());
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_EQ(insert(new_client()), "lost");
+}
+
+TEST_F(LostList, H8_ListStaysOpenWhileEveryCancelledSlotComesBack) {
+  Process& client = new_client();
+  for (front_ = kLength / 2; tail_ < 2 * kLength;) {
+    ASSERT_EQ(insert(client), "ok");
+    ASSERT_EQ(cancel(client), "ok");
+    world_.timeline().run_for(kMillisecond);
+  }
+}
+
+}  // namespace
+}  // namespace farlist::sim
