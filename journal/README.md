@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
+- [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)

@@ -25,7 +25,7 @@ using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
 constexpr uint32_t kPriceWord = offsetof(Slot, key) / kWordBytes;
-constexpr uint32_t kValueWord = offsetof(Slot, value) / kWordBytes;
+constexpr uint32_t kValueWord = Slot::kValueWord;
 
 // Three nodes in this process, with one list of five entries, and no janitor to put anything right.
 class AuditTest : public testing::Test {
@@ -167,6 +167,20 @@ TEST_F(AuditTest, ALinkToAFreedSlotStaysAFlawWhateverBecomesOfThatSlot) {
     damage(entries_[2], Slot::kClaimWord, (taken ? Claim().taken_in(1) : Claim()).word());
   }
   EXPECT_THAT(report.get().value().flaws, Contains(HasSubstr("leads to a slot")));
+}
+
+// In a busy list the entries among stones come and go, so there is often a break just there.
+TEST_F(AuditTest, StatusNamesAListWhoseStonesLeadToALostHomeBeyondABreak) {
+  const auto directory = open_directory(folder()).value();
+  const auto lost = static_cast<HomeId>(directory->placements()->size());
+  ASSERT_TRUE(directory->advance(lost, {.epoch = 1}));
+  lay_fan(entries_[4], Pointer(lost, entries_[4].index(), 1), 9);
+  const auto affected = [this] {
+    return StatusReader::connect(folder(), "")->read(StatusDepth::kFull)->lists_affected;
+  };
+  ASSERT_THAT(affected(), ElementsAre("asks"));
+  damage(entries_[4], Slot::kClaimWord, Claim().word());
+  EXPECT_THAT(affected(), ElementsAre("asks"));
 }
 
 // A busy list looks like this, with the first break at another place in each image.
