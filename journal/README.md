@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
+- [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
@@ -136,8 +137,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
-- [The end of a node's twin, on a cloned machine, passed for its own](bugs/twins.md)
-- [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)

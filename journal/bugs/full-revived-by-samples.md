@@ -9,9 +9,12 @@ homes, so the samples missed them. It struck only if a search outlasts three qua
 **Fix.** A search serves only the calls that ask within three times its own length of its beginning (A1). While calls keep coming the next search has ended
 by then, so they are still told `full`. A first version counted from the search's end. But a blocking client does nothing between its calls, so its search can end hours after it began.
 
-**Cost.** A client that inserts only now and then into full memory, with a deadline shorter than a search, gets `unavailable` and not `full`.
+**Cost.** A client that inserts only now and then into full memory, with a deadline shorter than a search, gets `unavailable` and never `full`. A tester saw 50 of 50 such
+calls end so. That is a known issue, with `LongSearch.DISABLED_*`. Such a client cannot know which it is, and `unavailable` is the answer that is never wrong.
 
 **What remains.** No search sees all memory at one instant. One that lasts longer than slots await their reuse can miss some that come free behind it.
 
-**Test.** `Shortage.A1_Old*` was told `full` without the fix, and `Shortage.A1_SearchThatWasInterrupted*` with its first version. The fix also covers what three older stories
-show, so `safeguards.py` now takes it out together with each of their safeguards, which are no longer missed alone.
+**Tests.** `FreedHome.A1_Old*` was told `full` without the fix, and `FreedHome.A1_SearchThatWasInterrupted*` with its first version. The fix also covers the three older stories
+of A1, so that their safeguards were no longer missed. `LongSearch.A1_*` now show each of those just after a search.
+
+**A tester** repeated the case, and none of six gateways was told `full`.

@@ -11,3 +11,5 @@ client no time had passed. One half of its CAS went to the dead process, and the
 **Cost.** While eras are long or stand still, some such cancels take two round trips and not one.
 
 **Test.** `Shortcut.ClientThatHasBeenIdleLooksBeforeItCancels` was told `unknown` without the fix.
+
+**A tester** repeated the case. All 18 shells were told `ok`, and so were 120 first calls of other kinds.

@@ -11,3 +11,5 @@ appended, it took that one's entries for a short batch of its own, and went on b
 **Cost.** One addition for each entry.
 
 **Test.** `Walks.BatchTakesNoEntryOfASharedVectorForItsOwn` got 2 of 24 entries without the fix.
+
+**A tester** repeated the case. None of 2,234 rounds was wrong, against 204 of 1,985 before.

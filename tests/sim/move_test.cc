@@ -99,6 +99,19 @@ TEST_P(Balancing, B15_HomesFailOverIfTheDirectoryGoesAwayAfterManyMoves) {
   expect_service_after(12);
 }
 
+// The first move cannot be helped, since only a write shows that the directory takes none.
+TEST_P(Balancing, B15_OnlyOneHomeIsMovedWhileTheDirectoryTakesNoWrites) {
+  world_.add_node(0, kRegions);
+  world_.timeline().run_for(4 * kSecond);
+  ASSERT_EQ(homes_that_cannot_fail_over(), 0U);
+  world_.registry().refuses_proposals = true;
+  world_.timeline().run_for(15 * kSecond);
+  EXPECT_LE(homes_that_cannot_fail_over(), 1U);
+  world_.registry().refuses_proposals = false;
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_GT(moves_, 1);
+}
+
 // The directory goes away soon after `status` shows every standby, and then another machine dies.
 TEST_P(Balancing, B16_ClientsKnowAMachineThatHasReturnedOnceItHasStandbys) {
   std::array<Caller*, 8> clients{};

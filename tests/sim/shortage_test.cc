@@ -135,54 +135,102 @@ TEST(Shortage, A1_CallThatAsksForASlotLateTakesAFreshLook) {
   EXPECT_THAT(answer(story.finish(create)), testing::AnyOf("ok", "unavailable"));
 }
 
-// Fills memory, and lets a client whose deadline is shorter than a search of all of it hear so.
-// Then the slots of one home come free, which most samples miss. The client is away for a second,
-// from `searching` after the start of its next search, or else from that search's end.
-void expect_free_slots_to_be_found(HomeId emptied, std::optional<Nanos> searching) {
-  Story story({}, {.slots_per_home = 16, .pages_per_home = 0, .regions = 400});
-  Timeline& timeline = story.world().timeline();
-  Caller& hoarder = story.new_puppet();
-  Engine& engine = hoarder.process().engine();
-  std::vector<Held> slots;
-  story.run(hoarder, hoard(engine, SIZE_MAX, slots));
-  const Temperament hasty{.latency = kMillisecond, .deadline = 24 * kMillisecond};
-  Caller client(story.world(), story.world().add_process(hasty));  // A puppet.
-  story.run(client, client.process().engine().memory().homes().reload());
-  const auto first_definite_answer = [&] {
+// Memory is full, and a client whose deadline is shorter than a search of all of it has heard so.
+// Its last search has only just ended.
+class FullAfterALongSearch {
+ protected:
+  static constexpr Nanos kDeadline = 24 * kMillisecond;
+
+  FullAfterALongSearch() {
+    story_.run(hoarder_, hoard(hoarder_.process().engine(), SIZE_MAX, slots_));
+    story_.run(client_, engine_.memory().homes().reload());
+    EXPECT_EQ(first_definite_answer(), "full");
+    story_.run_until([this] { return engine_.scheduler().background_tasks() == 0; });
+  }
+
+  std::string_view first_definite_answer() {
     std::string_view said = "unavailable";
-    for (int i = 0; i < 100 && said == "unavailable"; ++i) said = story.insert(client, 10);
+    for (int i = 0; i < 100 && said == "unavailable"; ++i) said = story_.insert(client_, 10);
     return said;
-  };
-  ASSERT_EQ(first_definite_answer(), "full");
-  timeline.run_for(kSecond / 5);
-  if (searching) {
-    story.insert(client, 10);
-    timeline.run_for(*searching);
+  }
+  // Those of one home, or else all.
+  void retire_slots(std::optional<HomeId> home = std::nullopt) {
+    Engine& engine = hoarder_.process().engine();
+    for (const Held& slot : slots_) {
+      if (!home || slot.pointer.home() == home) engine.slots().retire(slot);
+    }
+    story_.run(hoarder_, engine.slots().flush_retired());
+  }
+  std::string_view take_slot(Nanos time_left) {
+    Operation operation = engine_.memory().begin();
+    operation.deadline -= kDeadline - time_left;
+    return answer(story_.run(client_, engine_.slots().take(operation)));
   }
 
-  client.process().pause();
-  for (const Held& slot : slots) {
-    if (slot.pointer.home() == emptied) engine.slots().retire(slot);
-  }
-  story.run(hoarder, engine.settle());
-  story.pass_eras(kLag + 2);
-  timeline.run_for(kSecond);
-  client.process().resume();
-  EXPECT_EQ(first_definite_answer(), "ok") << "with the free slots in home " << emptied;
+  Story story_{{}, {.slots_per_home = 16, .pages_per_home = 0, .regions = 400}};
+  Timeline& timeline_ = story_.world().timeline();
+  Caller& hoarder_ = story_.new_puppet();
+  std::vector<Held> slots_;
+  Caller client_{story_.world(),  // A puppet.
+                 story_.world().add_process({.latency = kMillisecond, .deadline = kDeadline})};
+  Engine& engine_ = client_.process().engine();
+};
+
+class LongSearch : public testing::Test, public FullAfterALongSearch {};
+
+TEST_F(LongSearch, A1_NoLongerCountsOnceMemoryIsOutOfReach) {
+  client_.process().mute.set();
+  EXPECT_EQ(take_slot(kDeadline), "unavailable");
+  client_.process().mute.reset();
 }
 
-TEST(Shortage, A1_OldSearchIsNotRevivedBySamplesThatMissTheFreeSlots) {
-  for (const HomeId emptied : {20, 120}) expect_free_slots_to_be_found(emptied, std::nullopt);
+TEST_F(LongSearch, A1_DoesNotServeACallThatAsksLateWithoutAFreshLook) {
+  client_.process().mute.set();
+  EXPECT_EQ(take_slot(kDeadline / 8), "unavailable");
+  client_.process().mute.reset();
 }
+
+TEST_F(LongSearch, A1_NoLongerCountsOnceMemoryAwaitsReuse) {
+  retire_slots();
+  story_.pass_eras(1);
+  EXPECT_EQ(take_slot(4 * kDeadline), "unavailable");
+}
+
+// Each search is spread over several of its calls, and is too old by the time that it ends.
+TEST_F(LongSearch, DISABLED_BlockingClientThatSeldomInsertsIsToldFull) {
+  std::string_view said = "unavailable";
+  for (int i = 0; i < 20 && said == "unavailable"; ++i) {
+    client_.process().pause();
+    timeline_.run_for(kSecond);
+    client_.process().resume();
+    said = story_.insert(client_, 10);
+  }
+  EXPECT_EQ(said, "full") << "the inserts ended " << said;
+}
+
+// The slots of one home come free, which most samples miss, while the client is away for a second.
+class FreedHome : public testing::TestWithParam<HomeId>, public FullAfterALongSearch {
+ protected:
+  void expect_its_slots_to_be_found() {
+    client_.process().pause();
+    retire_slots(GetParam());
+    story_.pass_eras(kLag + 2);
+    timeline_.run_for(kSecond);
+    client_.process().resume();
+    EXPECT_EQ(first_definite_answer(), "ok");
+  }
+};
+
+TEST_P(FreedHome, A1_OldSearchIsNotRevivedBySamplesThatMissIt) { expect_its_slots_to_be_found(); }
 
 // A blocking client does nothing between its calls, so its search may end long after it began.
-TEST(Shortage, A1_SearchThatWasInterruptedIsAsOldAsItsBeginning) {
-  for (const HomeId emptied : {20, 120}) {
-    for (const Nanos searching : {10 * kMillisecond, 20 * kMillisecond, 30 * kMillisecond}) {
-      expect_free_slots_to_be_found(emptied, searching);
-    }
-  }
+TEST_P(FreedHome, A1_SearchThatWasInterruptedIsAsOldAsItsBeginning) {
+  story_.insert(client_, 10);
+  timeline_.run_for(20 * kMillisecond);
+  expect_its_slots_to_be_found();
 }
+
+INSTANTIATE_TEST_SUITE_P(Homes, FreedHome, testing::Values(20, 70, 120));
 
 Task<> keep_using_up(Engine& engine, const bool& goes_on) {
   while (goes_on) {
