@@ -8,7 +8,7 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
 
 - **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If a container on the clone does, the twin's end also passes for the node's ([more](bugs/twins.md)).
-- **A process that has just started believes an etcd that has gone back in time,** if it reaches no better member and nobody has marked that one ([more](bugs/etcd-old-or-empty-disk.md)).
+- **A process that has just started believes an etcd that has gone back in time,** if it reaches no better member ([more](bugs/etcd-old-or-empty-disk.md)).
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 

@@ -11,18 +11,18 @@
 
 **Fix.** It is in the store, so it holds for every reader and writer ([etcd_history.h](../../src/directory/etcd_history.h)). Each write leaves a trace
 under a random key, and names it in a head, which each transaction reads. A transaction does nothing unless the latest trace that its process has seen is there. A process
-that starts asks all members. Whoever finds a member behind marks it, for those who have seen nothing.
+that starts asks all members.
 
 To compare etcd's revisions, or the versions of records, would have been less work. But those go on rising in the state that has gone back, and
 soon pass the true ones: roll calls alone raise a node's record. And a write would have landed before its answer was refused.
 
-**Cost.** Every read is a transaction with two more comparisons and one more key, and every write puts two more keys. Traces stay, at most 65,536 small keys.
+**Cost.** Every read is a transaction with one more comparison and one more key, and every write puts two more keys. Traces stay, at most 65,536 small keys.
 A process connects to every member when it starts, and waits a second for each that is silent. Founding needs half of the members in the URL.
 Once etcd has gone back, even by a write that did not matter, the cluster is as without etcd until the true disks return, or it is dumped.
 A process does not follow its directory into another etcd.
 
-**What is left.** A process that has seen nothing cannot tell, if it reaches only members that have gone back and nobody has marked them yet.
-The nodes do that at their next look, unless they are served by a sound member. And a writer in the state that has gone back draws the trace that
+**What is left.** A process that has seen nothing cannot tell, if it reaches only members that have gone back.
+A mark that warned it [did more harm than good](etcd-rebuilt-member.md). And a writer in the state that has gone back draws the trace that
 a process is looking for with a chance of one in 65,536.
 
-**Tests.** `system/test_etcd_disks.py`. All of them fail without the fix. `test_a_new_process_that_nobody_has_warned_*` shows what is left.
+**Tests.** `system/test_etcd_disks.py`. All of them fail without the fix. `test_a_new_process_does_not_believe_an_old_etcd` shows what is left.

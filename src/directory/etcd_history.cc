@@ -28,6 +28,12 @@ struct Memory {
     return *memory;
   }
 
+  Sighting& latest_like(const std::string& url, const Sighting& sighting) {
+    const auto [known, is_new] = by_origin.try_emplace(sighting.origin, sighting);
+    if (is_new || !origins.contains(url)) origins[url] = sighting.origin;
+    return known->second;
+  }
+
   std::mutex mutex;
   std::map<uint64_t, Sighting> by_origin;
   std::map<std::string, uint64_t> origins;  // By URL.
@@ -37,6 +43,8 @@ struct Memory {
 
 std::string trace_key(uint32_t trace) { return fmt::format("{}trace/{}", kHistoryPrefix, trace); }
 
+std::string trace_value(uint64_t count) { return fmt::format("{:020}", count); }
+
 uint32_t draw_trace() { return draw() % kTraces; }
 
 Answer<Sighting> Sighting::decode(uint64_t etcd_id, std::span<const Stored> head) {
@@ -44,17 +52,23 @@ Answer<Sighting> Sighting::decode(uint64_t etcd_id, std::span<const Stored> head
   if (head.empty()) return sighting;
   sighting.revision = head.front().revision;
   const std::vector<std::string> fields = absl::StrSplit(head.front().value, '\t');
-  if (fields.size() < 3 || !parse_decimal(fields[0], sighting.origin) ||
-      !parse_decimal(fields[1], sighting.written_in) || !parse_decimal(fields[2], sighting.trace)) {
+  if (fields.size() < 4 || !parse_decimal(fields[0], sighting.origin) ||
+      !parse_decimal(fields[1], sighting.written_in) || !parse_decimal(fields[2], sighting.trace) ||
+      !parse_decimal(fields[3], sighting.count)) {
     return failure("the directory's record {} is damaged", kHeadKey);
   }
   return sighting;
 }
 
-std::string Sighting::head() const { return fmt::format("{}\t{}\t{}", origin, written_in, trace); }
+std::string Sighting::head() const {
+  return fmt::format("{}\t{}\t{}\t{}", origin, written_in, trace, count);
+}
 
-Sighting Sighting::followed_by(uint32_t own_trace) const {
-  return {.origin = is_empty() ? draw() : origin, .written_in = etcd_id, .trace = own_trace};
+Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count) const {
+  return {.origin = is_empty() ? draw() : origin,
+          .written_in = etcd_id,
+          .trace = own_trace,
+          .count = own_count};
 }
 
 std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) {
@@ -62,7 +76,7 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) 
     return std::ranges::count(answers, one.etcd_id, &Sighting::etcd_id);
   };
   const auto best = std::ranges::max_element(answers, {}, [&](const Sighting& one) {
-    return std::tuple(one.is_native(), votes(one), one.revision);
+    return std::tuple(one.is_native(), votes(one), std::ranges::count(answers, one), one.revision);
   });
   if (best == answers.end() || (!best->is_native() && 2 * votes(*best) < members)) {
     return std::nullopt;
@@ -70,15 +84,21 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) 
   return best - answers.begin();
 }
 
-Sighting share(const std::string& url, const Sighting& sighting) {
+Sighting latest_like(const std::string& url, const Sighting& sighting) {
   if (sighting.is_empty()) return sighting;
   Memory& memory = Memory::get();
   const std::scoped_lock lock(memory.mutex);
-  const auto [known, is_new] = memory.by_origin.try_emplace(sighting.origin, sighting);
-  if (is_new || !memory.origins.contains(url)) memory.origins[url] = sighting.origin;
-  Sighting& latest = known->second;
-  if (sighting.etcd_id == latest.etcd_id && sighting.revision > latest.revision) latest = sighting;
-  return latest;
+  return memory.latest_like(url, sighting);
+}
+
+// Revisions only order what two stores have read at the same time.
+void share(const std::string& url, const Sighting& sighting, const Sighting& before) {
+  if (sighting.is_empty()) return;
+  Memory& memory = Memory::get();
+  const std::scoped_lock lock(memory.mutex);
+  Sighting& latest = memory.latest_like(url, sighting);
+  if (sighting.etcd_id != latest.etcd_id) return;
+  if (latest == before || sighting.revision > latest.revision) latest = sighting;
 }
 
 std::optional<Sighting> recall(const std::string& url) {

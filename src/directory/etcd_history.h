@@ -3,16 +3,17 @@
 // leader. Both then answer as if nothing were amiss. Their revisions prove nothing, since those go
 // on rising, so each write leaves a trace of its own:
 //
-//   history/trace/N   nothing; N is drawn by the writer, and kept while its writes are answered
-//   history/head      the history's origin, etcd's id and the N of the latest write
-//   history/behind    nothing; somebody has seen more of this history than this member has
+//   history/trace/N   the highest count that was written with N. N is drawn by the writer, and kept
+//                     while its writes are answered. A count is above all that its writer has seen.
+//   history/head      the history's origin, etcd's id, and the N and the count of the latest write
 //
 // J1: Every transaction reads the head. A *sighting* is the latest head that a process has read.
-// J2: A transaction does nothing unless the sighting's trace is there, and no older than that head.
+// J2: A transaction does nothing unless the sighting's trace is there, with at least its count.
 //     A state that has lost the write can get such a trace only from a writer that has drawn the
 //     same N by chance: the one that wrote it has sighted it, or has drawn another.
 // J3: No answer is taken from an etcd with another id than the sighting's.
-// J4: Nobody uses a state that is marked as behind. So those who have seen warn those who have not.
+// J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
+//     has replayed the log on top of a backup has the same records under higher revisions.
 #pragma once
 
 #include <cstdint>
@@ -27,9 +28,9 @@ namespace farlist::etcd {
 
 constexpr std::string_view kHistoryPrefix = "history/";
 constexpr std::string_view kHeadKey = "history/head";
-constexpr std::string_view kBehindKey = "history/behind";
 
 std::string trace_key(uint32_t trace);
+std::string trace_value(uint64_t count);  // Its bytes sort as the counts do.
 uint32_t draw_trace();
 
 struct Sighting {
@@ -38,32 +39,31 @@ struct Sighting {
   uint64_t origin = 0;      // Drawn by the first write. It differs if a name is used again.
   uint64_t written_in = 0;  // The id of the etcd that took the latest write.
   uint32_t trace = 0;
+  uint64_t count = 0;
+
+  bool operator==(const Sighting&) const = default;
 
   // `head` has the head's record, or nothing.
   static Answer<Sighting> decode(uint64_t etcd_id, std::span<const Stored> head);
   std::string head() const;
-  // What a write that leaves `own_trace` makes of it, but for the revision.
-  Sighting followed_by(uint32_t own_trace) const;
+  // What a write that leaves this trace makes of it, but for the revision.
+  Sighting followed_by(uint32_t own_trace, uint64_t own_count) const;
 
   bool is_empty() const { return revision == 0; }
   // Otherwise the state is empty, or has been copied from another etcd by way of a snapshot.
   bool is_native() const { return !is_empty() && written_in == etcd_id; }
-  // Whether this is a shorter piece of the history of `seen`. A process that has believed a copy
-  // does not get to say so of the original.
-  bool is_behind(const Sighting& seen) const {
-    return !is_empty() && origin == seen.origin && revision < seen.revision &&
-           (etcd_id == seen.etcd_id || !is_native());
-  }
 };
 
 // Which of the members' answers a process goes by that has seen nothing, if they suffice. It
-// prefers a native state, then the etcd with the most members, and then the latest head. An empty
-// state or a copy needs half of all `members`.
+// prefers a native state, then the etcd with the most members, then the head that most of them
+// give, and then the latest. An empty state or a copy needs half of all `members`.
 std::optional<size_t> choose(std::span<const Sighting> answers, size_t members);
 
-// The sightings of all of a process's stores are shared. This adds one, and gives the latest of
-// that history.
-Sighting share(const std::string& url, const Sighting& sighting);
+// The sightings of all of a process's stores are shared. This gives the latest of the history of
+// `sighting`, which is that one if the history is new.
+Sighting latest_like(const std::string& url, const Sighting& sighting);
+// Adds a sighting from a state that has the write of `before`.
+void share(const std::string& url, const Sighting& sighting, const Sighting& before);
 // The latest sighting of the latest history that this process has found at `url`.
 std::optional<Sighting> recall(const std::string& url);
 

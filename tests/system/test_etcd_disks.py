@@ -1,5 +1,6 @@
 """Members of etcd that come back with an empty disk or an old one, and answer as if nothing were amiss."""
 
+import json
 import secrets
 import shutil
 import signal
@@ -29,11 +30,13 @@ class Floor(Cluster):
         self.etcd[member] = subprocess.Popen([*line.split(), *options], stderr=subprocess.DEVNULL)
         self.children.append(self.etcd[member])
 
+    def founding_options(self, member, members):
+        everybody = ",".join(f"e{other}={self.peers[other]}" for other in range(members))
+        return f"--initial-cluster={everybody}", f"--initial-advertise-peer-urls={self.peers[member]}"
+
     def start_etcd(self, members):
-        everybody = ",".join(f"e{member}={self.peers[member]}" for member in range(members))
         for member in range(members):
-            options = f"--initial-cluster={everybody}", f"--initial-advertise-peer-urls={self.peers[member]}"
-            self.start_member(member, f"disk{member}", *options)
+            self.start_member(member, f"disk{member}", *self.founding_options(member, members))
         self.await_member(0)
 
     def etcdctl(self, member, *words):
@@ -165,15 +168,45 @@ def test_a_member_that_is_restored_from_a_snapshot_takes_no_writes_from_the_othe
         assert original.status()["nodes"][0]["draining"] == draining
 
 
+def test_a_member_that_rejoins_from_a_backup_with_higher_revisions_does_not_shut_out_the_others(floor):
+    cluster = floor(listed=3, running=3)
+
+    def revision(member):
+        return json.loads(cluster.etcdctl(member, "get", "any", "--write-out=json").stdout)["header"]["revision"]
+
+    for _ in range(10):  # Another program's writes, which the member will make a second time.
+        cluster.etcdctl(0, "put", "other", "").check_returncode()
+    snapshot = cluster.folder / "snapshot"
+    cluster.etcdctl(0, "snapshot", "save", snapshot).check_returncode()
+    *sound, rebuilt = range(3)
+    for member in range(3):  # Only a new leader sends its log from the beginning.
+        cluster.end_member(member)
+    for member in sound:
+        cluster.start_member(member, f"disk{member}")
+    cluster.await_member(sound[0])
+    options = f"--name=e{rebuilt}", f"--data-dir={cluster.folder}/rebuilt", *cluster.founding_options(rebuilt, 3)
+    cluster.etcdctl(sound[0], "snapshot", "restore", snapshot, *options).check_returncode()
+    cluster.start_member(rebuilt, "rebuilt")
+    cluster.await_member(rebuilt)
+    assert revision(rebuilt) > revision(sound[0])
+
+    def through(*members):
+        return Cluster(f"etcd://{','.join(cluster.members[member] for member in members)}/floor")
+
+    for draining, writer in enumerate([cluster, through(rebuilt)]):
+        writer.start("drain", "--node", 0, *(["--wait-s", 0] if draining else ["--undo"])).wait()
+        assert through(*sound).status()["nodes"][0]["draining"] == bool(draining)
+    cluster.end_member(rebuilt)
+    cluster.assert_new_clients_are_served()
+
+
 @pytest.mark.sanitized
-def test_nodes_outlive_an_etcd_that_goes_back_in_time_and_warn_new_processes(floor):
+def test_nodes_outlive_an_etcd_that_goes_back_in_time(floor):
     cluster = floor(listed=1, running=1)
     cluster.keep_disk("old")
     cluster.renew_nodes()
     cluster.come_back(0, "old")
     cluster.await_nodes_refusing()
-    eventually(lambda: cluster.etcdctl(0, "get", "/farlist/floor/history/behind").stdout)
-    assert "back in time" in cluster.run("status", exits=2)
 
     cluster.come_back(0, "disk0")
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
@@ -204,11 +237,3 @@ def test_nodes_do_not_believe_an_old_disk_that_has_overtaken_the_true_one(floor)
 
     cluster.come_back(0, "disk0")
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
-
-
-def test_a_directory_that_has_gone_back_can_be_dumped_once_its_history_is_removed(floor, tmp_path):
-    cluster = floor(listed=1, running=1)
-    cluster.etcdctl(0, "put", "/farlist/floor/history/behind", "").check_returncode()
-    assert "history/behind" in cluster.run("dump", tmp_path / "dump", exits=2)
-    cluster.etcdctl(0, "del", "--prefix", "/farlist/floor/history/").check_returncode()
-    assert f"{len(PRICES)} entries" in cluster.run("dump", tmp_path / "dump")

@@ -101,13 +101,12 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
 
 @known_issue
 @pytest.mark.long
-def test_a_new_process_that_nobody_has_warned_does_not_believe_an_old_etcd(floor):  # noqa: F811
+def test_a_new_process_does_not_believe_an_old_etcd(floor):  # noqa: F811
     old = floor(listed=1, running=1)
     old.run("drain", "--node", 0, "--wait-s", 120)
     old.keep_disk("old")
     old.run("drain", "--node", 0, "--undo")
     old.await_share(0)
-    send(signal.SIGSTOP, old.witnesses())
     old.come_back(0, "old")
     if old.start("drain", "--node", 0, "--wait-s", 0).wait() == 0:
         raise StillThere("it says that a node with homes may be stopped")
