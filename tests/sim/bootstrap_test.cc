@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <set>
 
 #include "sim/story.h"
@@ -35,6 +36,21 @@ TEST(Bootstrap, GoesOnForAsLongAsItsTriesMakeHomes) {
   ASSERT_TRUE(world.timeline().run_until([&] { return outcome.has_value(); }, 60 * kSecond));
   EXPECT_EQ(answer(*outcome), "ok");
   EXPECT_GT(hindered.size(), 11U);  // More than ten tries have failed.
+}
+
+TEST(Bootstrap, GoesOnAfterARivalHasMadeAHome) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    World world(seed, {.regions = 60}, /*traced=*/false);
+    for (size_t machine = 0; machine < 3; ++machine) world.add_node(machine);
+    std::array<std::optional<Result<void>>, 2> outcomes;
+    for (auto& outcome : outcomes) {
+      Process& founder = world.add_process({.latency = Story::kLatency});
+      founder.spawn(found_cluster(founder.engine(), outcome));
+    }
+    const auto ended = [&] { return outcomes[0].has_value() && outcomes[1].has_value(); };
+    ASSERT_TRUE(world.timeline().run_until(ended, 60 * kSecond));
+    for (const auto& outcome : outcomes) EXPECT_EQ(answer(*outcome), "ok") << seed;
+  }
 }
 
 TEST(Catalogue, ListsThatAreMadeOneAfterAnotherLiveInDifferentHomes) {
