@@ -15,4 +15,11 @@ To remake a home that is in use would lose its entries. So a founder's writes ar
 **Cost.** One more write to the directory, and three more readings of the nodes' fence keys, in each `init` and `up`. Each look waits up to 2 s for a silent node.
 Of two `init`s at once, the earlier now fails. The barrier's record has a value, which older programs keep and ignore.
 
+**Two faults of that fix,** both found by a tester of it.
+
+- Of two `init`s at once, mostly both failed, one with "too little memory". The balancer said that it was done as soon as a rival had won one home. Now it says that it has
+  stopped short, and the bootstrap goes round again, which costs it 0.3 s. `Bootstrap.GoesOnAfterARivalHasMadeAHome` tests that.
+- On uneven machines with a small one down, `init` refused for good. It counted all regions of a large machine as room for standbys, and the first standbys then took the
+  room of the last mirrors. Now a machine counts for at most one region of each home.
+
 **Tests.** `test_init_remakes_*` and `test_init_lets_no_client_in_*` in `tests/system/test_founding.py`, and `DirectoryTest.R19_*`.

@@ -1,6 +1,7 @@
 #include "cluster/first_homes.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/log.h"
 
@@ -118,7 +119,7 @@ std::vector<FirstHomes::Plan> FirstHomes::plan(std::span<const HomeId> homes) {
     double emptiness() const { return static_cast<double>(spares.size()) / node->regions; }
   };
   std::vector<Giver> givers;
-  size_t regions = 0;
+  std::map<std::string_view, size_t> by_machine;
   for (const Inventory& node : nodes_) {
     Giver& giver = givers.emplace_back(Giver{&node.node});
     for (size_t region = 0; region < node.keys.size(); ++region) {
@@ -126,8 +127,10 @@ std::vector<FirstHomes::Plan> FirstHomes::plan(std::span<const HomeId> homes) {
       if (copy.key.spare()) giver.spares.push_back(copy);
     }
     giver.kept = giver.spares.size() / 2;
-    regions += node.keys.size();
+    by_machine[node.node.machine] += node.keys.size();
   }
+  size_t regions = 0;  // However large a machine is, it can give each home only one.
+  for (const auto& [machine, all] : by_machine) regions += std::min(all, memory_.homes().count());
   const bool with_standbys = regions >= kRegionsOfAHome * memory_.homes().count();
 
   std::vector<Plan> plans;

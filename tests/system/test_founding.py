@@ -108,10 +108,11 @@ def test_init_remakes_the_homes_of_an_init_that_had_too_little_memory(cluster):
     assert_whole(cluster)
 
 
-def found_all_but_the_mark(cluster, count):
+def found_all_but_the_mark(cluster, count, sizes=None):
     """Leaves what an `init` leaves that ends just before it lets clients in. Gives the nodes."""
-    nodes = [start_node(cluster, number) for number in range(count)]
-    cluster.run("init", "--nodes", count, "--memory-mib", 4)
+    sizes = sizes or [4] * count
+    nodes = [start_node(cluster, number, memory_mib=sizes[number]) for number in range(count)]
+    cluster.run("init", "--nodes", count, "--memory-mib", min(sizes))
     [(key, settings)] = records(cluster, "settings").items()
     etcdctl(cluster, "put", key, "false".join(settings.rsplit("true", 1)))
     assert "not founded" in cluster.run("status", exits=2)
@@ -128,6 +129,17 @@ def test_init_remakes_the_homes_of_nodes_that_restarted_after_an_init_ended_earl
     for number in range(restarted):
         replace_node(cluster, nodes, number, 4, how)
     assert "serving" in cluster.run("init", "--nodes", count)
+    assert_whole(cluster)
+
+
+def test_init_remakes_homes_without_standbys_if_only_one_large_machine_has_room_for_those(cluster):
+    sizes = [16, 8, 8, 8, 64]
+    nodes = found_all_but_the_mark(cluster, 5, sizes)
+    for number in range(4):
+        replace_node(cluster, nodes, number, sizes[number])
+    nodes[1].terminate()
+    nodes[1].wait()
+    assert "serving" in cluster.run("init", "--nodes", 5)
     assert_whole(cluster)
 
 
