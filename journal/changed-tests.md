@@ -46,3 +46,15 @@ those 600 seeds at 0020fc8. `Paver.OneStockOfFans*` runs 16 such rushes with no 
 
 `Paver.LaysNoMoreOnceItSettles*` went on passing without `Paver::resign`, probably because the trader that it chose was no longer a paver by then.
 It now settles after 2 fans as before, and also after 5 and 8. The removal is noticed again.
+
+## Changes of 6 January 2027
+
+Each was checked by a tester who did not write it.
+
+| change | outcome |
+| --- | --- |
+| `test_twins.py` replaces `test_the_end_of_a_nodes_twin_*` (b30ad37) | Stricter, since it has a kill and a stop. It no longer forges a lock in a folder's cluster, where that still counts by design. |
+| `AuditTest.FindsAStoneOutOfOrder` (98c0e0b), and two `RelayWire.*` (10fa1d3) | As strict. |
+| `Standby.B11_HomeThatStays*` and `Bulk.RenewalsStop*` (3d3ed1a) | As strict, and stricter. Both still fail without their safeguards. |
+| `Routes.R18_ClientVisits*` (3d3ed1a) | **Looser:** 128 visits and not 72, since the fix doubles the rate on purpose. The slack over the mean fell from 20% to 7%. |
+| Three entries of `safeguards.py` for A1 (94a90fe) | **Weaker,** since each took out two safeguards. `LongSearch.A1_*` now miss each alone. |

@@ -18,7 +18,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 ## Where progress can stall
 
 - Random schedules still find a stall now and then. While the latest bugs were being mended, a standing campaign found six failures of three kinds in 1.3 million,
-  and all are mended. Far fewer than the 3 million plain and 1 million narrow ones that are due have run since the last. CI runs 550,000 from fresh seeds, so it may find another.
+  and all are mended. Since the last, 2.0 million plain and 655,000 narrow ones passed at ae6bad8, and 150,000 and 50,000 at 94a90fe. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
@@ -91,7 +91,18 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
+- `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
+  whose linked bit had not been written, which the sweep cannot judge. That is neither confirmed nor mended.
 - The check from outside has no appending trader, so its traders lay few fans.
+
+## Leads that testers had no time for
+
+- The call that vouches for a node's end is not authenticated, so a stranger who knows the incarnation could vouch for a twin. A living twin that answers roll calls might send the real node's successor away.
+- A proxy on a node's own host makes every caller look local, so that the node's end never counts.
+- A janitor that has just started counts every node as old, and so skips B16's wait.
+- On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
+- Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
+- Beside an overloaded storm, `check` called slots leaked in 3 of about 260 runs. Gateways were probably holding them. With no janitor and deadlines of 1 to 10 ms it once reported 49,859 flaws, of which only the last were kept. Those were leaks.
 
 ## Left alone
 

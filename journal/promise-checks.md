@@ -47,3 +47,25 @@ etcd lost its majority in that moment, and the node was killed a second later. C
 
 That is the known issue of a home without a standby and without etcd, which `WithoutTheDirectory.DISABLED_*` shows. Moves have since been made to
 [keep their homes' standbys](bugs/moves-without-a-standby.md), which leaves only the home that is in the midst of one.
+
+## 6 January 2027, at 7119158, with seed 359428
+
+4,773,414 calls, at a load of 130 to 250. All 24 scenarios passed: 61 promises held, and none broke. The tester then added calls of the `AsyncClient`, with handles,
+`first` and `names`, and the faults behind the known bugs. Eight more runs made 14.8 million calls. Two scenarios of one run were set up wrongly, and the judge ran out of time on one of another.
+No new bug showed, but **each known issue that was staged broke promises:**
+
+| known issue | broken | what happened |
+| --- | --- | --- |
+| Two living nodes are retired | P1, P6, P18, P19 | After `accept --last-copy`, 280 entries were skipped, 26 were stale and 404 answers had no order. Clients that were never cut off saw that too. |
+| A clone's lock files, simulated | the same | 34, 5 and 66. [Mended since](bugs/twins.md), but for a clone that somebody reaches. |
+| No standby, and no etcd | P14, P25, P61 | Lists took no update for 11 s. [Narrowed since](bugs/moves-without-a-standby.md). |
+| No janitor, and idle clients | P45, P62, P99 | 14 of 19 homes were on one copy 15 s after a death. |
+| Clients cut off from one node | P58 | Up to 4 homes had no mirror. |
+| The blank word | P25, P29 | 5 of 10 inserts were `unavailable` while homes filled. |
+| Two of six machines are silent | P11, P14 | After about 110 s every insert failed, while 60,696 slots awaited reuse. This ran once, with no control. |
+
+Of the 64 scripts that reproduce earlier faults, 61 passed at once. Two ran out of time on the crowded host, and one missed its rate without having met its stranger. Each of
+those three passed when it was repeated, one only at the third try, so the scripts have still not all passed in one run.
+
+Three other testers had the core, the clients and the operator's tools, each with a checker of their own. Under load they judged about 65 million calls, and found nothing wrong.
+By reading, and then on the real programs, they found eight bugs. Testers of the fixes found eight more, five of which the fixes had caused. Each file in `bugs/` says who found its bug.
