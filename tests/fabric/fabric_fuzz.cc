@@ -172,7 +172,7 @@ class FarEnd {
     std::array<int, 2> ends{};
     FARLIST_CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) == 0);
     connection_.channel = {Descriptor(ends[0]), std::make_unique<NoCipher>()};
-    relay.adopt({{Descriptor(ends[1]), std::make_unique<NoCipher>()}}, neighbour);
+    relay.add_link({{Descriptor(ends[1]), std::make_unique<NoCipher>()}}, neighbour);
   }
 
   void send(Bytes bytes, bool as_frame) {
