@@ -6,7 +6,7 @@
 // there, so a queue would go on taking slots at its tail and stranding them at its front.
 //
 // So whoever fails to unlink for that reason *closes* the list, by a bit in its head. A closed list
-// answers `lost` to whatever would take a slot. Only clients that know of a loss look at the bit.
+// answers `lost` to whatever would take a slot. Only clients that suspect a loss look at the bit.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,7 +23,8 @@ class Closer {
   void close(List list);
 
   bool may_be_closed(List list) const {
-    return (memory_.homes().any_lost() || search_.has_found_damage()) && !is_catalogue(list);
+    return (memory_.homes().some_may_be_lost() || search_.has_found_damage()) &&
+           !is_catalogue(list);
   }
   // For an update that takes a slot. Reads the head before the first such, and then now and again.
   Task<> fail_if_closed(Attempt attempt, List list);

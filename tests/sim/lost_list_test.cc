@@ -22,6 +22,7 @@ class LostList : public testing::Test {
     }
     run(founder, founder.client().settle());
     founder.crash();
+    veteran_ = &new_client();
     lose_the_front();
   }
   ~LostList() override { EXPECT_EQ(world_.timeline().failure().value_or(""), ""); }
@@ -52,6 +53,7 @@ class LostList : public testing::Test {
   World world_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
                {.slots_per_home = 128, .pages_per_home = 16},
                false};
+  Process* veteran_ = nullptr;  // A client from before the loss.
   List queue_;
   List other_;
   int64_t front_ = 0;
@@ -101,6 +103,17 @@ TEST_F(LostList, H8_NewClientTakesNoSlotForAClosedList) {
   Process& client = new_client();
   EXPECT_EQ(answer(run(client, client.client().replace(queue_, at(kLength - 1), 0, 1))), "lost");
   EXPECT_EQ(run(client, client.client().find(queue_, at(kLength - 1))), 0U);
+}
+
+// The veteran hears only that a node has been retired, and never touches the lost home.
+TEST_F(LostList, H8_ClientFromBeforeTheLossTakesNoSlotForAClosedList) {
+  Process& canceller = new_client();
+  ASSERT_EQ(cancel(canceller), "ok");
+  run(canceller, canceller.client().settle());
+  world_.add_node(world_.machines()).info.ended = true;
+  veteran_->spawn(veteran_->engine().memory().homes().follow_nodes());
+  world_.timeline().run_for(2 * kSecond);
+  EXPECT_EQ(insert(*veteran_), "lost");
 }
 
 // As if the client that marked the entry had died.
