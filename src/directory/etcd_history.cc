@@ -76,7 +76,7 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) 
     return std::ranges::count(answers, one.etcd_id, &Sighting::etcd_id);
   };
   const auto best = std::ranges::max_element(answers, {}, [&](const Sighting& one) {
-    return std::tuple(one.is_native(), votes(one), std::ranges::count(answers, one), one.revision);
+    return std::tuple(one.is_native(), votes(one), one.revision);
   });
   if (best == answers.end() || (!best->is_native() && 2 * votes(*best) < members)) {
     return std::nullopt;

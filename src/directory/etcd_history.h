@@ -55,8 +55,9 @@ struct Sighting {
 };
 
 // Which of the members' answers a process goes by that has seen nothing, if they suffice. It
-// prefers a native state, then the etcd with the most members, then the head that most of them
-// give, and then the latest. An empty state or a copy needs half of all `members`.
+// prefers a native state, then the etcd with the most members, and then the highest revision.
+// Members that agree count for no more, since old ones can only answer as a majority. A rebuilt
+// member may win, and serves as well (J4). An empty state or a copy needs half of all `members`.
 std::optional<size_t> choose(std::span<const Sighting> answers, size_t members);
 
 // The sightings of all of a process's stores are shared. This gives the latest of the history of

@@ -188,14 +188,14 @@ def test_a_member_that_rejoins_from_a_backup_with_higher_revisions_does_not_shut
     cluster.etcdctl(sound[0], "snapshot", "restore", snapshot, *options).check_returncode()
     cluster.start_member(rebuilt, "rebuilt")
     cluster.await_member(rebuilt)
-    assert revision(rebuilt) > revision(sound[0])
+    assert revision(sound[0]) < revision(rebuilt)  # In this order, a write in between cannot close the gap.
 
     def through(*members):
         return Cluster(f"etcd://{','.join(cluster.members[member] for member in members)}/floor")
 
-    for draining, writer in enumerate([cluster, through(rebuilt)]):
+    for draining, writer in (True, cluster), (False, through(rebuilt)):
         writer.start("drain", "--node", 0, *(["--wait-s", 0] if draining else ["--undo"])).wait()
-        assert through(*sound).status()["nodes"][0]["draining"] == bool(draining)
+        assert through(*sound).status()["nodes"][0]["draining"] == draining
     cluster.end_member(rebuilt)
     cluster.assert_new_clients_are_served()
 
