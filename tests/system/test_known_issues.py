@@ -113,6 +113,31 @@ def test_a_new_process_does_not_believe_an_old_etcd(floor):  # noqa: F811
 
 
 @known_issue
+@pytest.mark.long
+def test_an_idle_gateway_does_not_believe_an_old_etcd(floor):  # noqa: F811
+    """About a quarter of the homes are given up, and which is chance. So five gateways each get a disk of their time."""
+    old = floor(listed=1, running=1)
+    names = [f"list{n}" for n in range(200)]
+    old.perform(f"create {name}" for name in names)
+    gateways = {}
+    for disk in (f"old{n}" for n in range(5)):
+        gateway = gateways[disk] = old.shell(deadline_ms=400)
+        for name in names:
+            eventually(lambda: gateway.ask(f"find {name} 1 0 0") == "absent")
+        gateway.process.send_signal(signal.SIGSTOP)
+        old.keep_disk(disk)
+        for node in old.nodes:  # So the homes leave the regions that the disk names.
+            old.run("drain", "--node", node, "--wait-s", 120)
+            old.run("drain", "--node", node, "--undo")
+            old.await_share(node)
+    for disk, gateway in gateways.items():
+        old.come_back(0, disk)
+        gateway.process.send_signal(signal.SIGCONT)
+        if any(gateway.ask(f"find {name} 1 0 0").startswith("error lost") for name in names):
+            raise StillThere("it says that a sound list is lost")
+
+
+@known_issue
 def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts):  # noqa: F811
     hosts.lead_to_far_host(False)
     hosts.nodes[0].kill()
