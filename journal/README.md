@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
+- [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)

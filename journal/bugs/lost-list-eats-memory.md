@@ -16,6 +16,7 @@ While a cluster has a lost home, or a node that has ended and has no successor, 
 If a list is only damaged by an accepted last copy (H5) and no home is lost, only clients that have met damage look.
 
 **A tester of the fix** found that a gateway from before the loss stranded up to 24,000 slots in a closed list. It looked only once it had heard of the loss, and it kept away
-from the homes of the retired nodes, so it never did. It now also looks while it knows of a node that has ended.
+from the homes of the retired nodes, so it never did. It now also looks while it knows of a node that has ended. To learn of that, clients now
+reread the nodes' records from the embedded directory too, as they did from etcd.
 
 **Test.** `LostList.H8_*`.

@@ -43,6 +43,11 @@ class NewEntry {
   // Takes the steps that are still needed for that. False if it finds no slot.
   Task<bool> write(HomeId near, Pointer next);
 
+  // Takes in the results of the last round, which must have been served.
+  void absorb() {
+    if (sampled_ != 0 || stage_ == Stage::kProposed || stage_ == Stage::kCommitting)
+      absorb_results();
+  }
   // Gives up its slot, to which no link may ever lead. `served` is whether its last round was.
   void discard(Allocator& slots, bool served);
 
@@ -58,11 +63,6 @@ class NewEntry {
     kClaimed,
   };
 
-  // Takes in the results of the last round.
-  void absorb() {
-    if (sampled_ != 0 || stage_ == Stage::kProposed || stage_ == Stage::kCommitting)
-      absorb_results();
-  }
   void absorb_results();
   void adopt(const Held& block);
   void sample(Round& round, HomeId home);

@@ -116,6 +116,30 @@ TEST_F(LostList, H8_ClientFromBeforeTheLossTakesNoSlotForAClosedList) {
   EXPECT_EQ(insert(*veteran_), "lost");
 }
 
+// Their successor would be in the lost home. The sweep could not judge a slot that they had
+// written.
+TEST_F(LostList, H8_InsertsThatAnswerLostLeaveNoWrittenSlotBehind) {
+  const auto written_slots = [this] {
+    size_t count = 0;
+    const BlockRange& range = world_.geometry().slots();
+    for (HomeId home = 0; home + 1U < world_.homes(); ++home) {
+      for (uint32_t block = range.first; block < range.end; ++block) {
+        const Slot slot = *world_.on_mirror(Pointer(home, block, 0));
+        count += static_cast<size_t>(slot.claim.held() && slot.owner.list() == queue_ &&
+                                     slot.key.price < 0);
+      }
+    }
+    return count;
+  };
+  Process& client = new_client();
+  for (int64_t price = -1; price > -kLength; --price) {
+    ASSERT_EQ(answer(run(client, client.client().insert(queue_, at(price), 0))), "lost");
+    ASSERT_EQ(answer(run(client, client.client().insert(other_, at(price), 0))), "ok");
+  }
+  run(client, client.client().settle());
+  EXPECT_EQ(written_slots(), 0U);
+}
+
 // As if the client that marked the entry had died.
 TEST_F(LostList, H8_SweepClosesTheList) {
   const Link link = world_.on_mirror(slot_of(handles_[0]))->link;
