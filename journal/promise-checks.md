@@ -68,4 +68,9 @@ Of the 64 scripts that reproduce earlier faults, 61 passed at once. Two ran out 
 those three passed when it was repeated, one only at the third try, so the scripts have still not all passed in one run.
 
 Three other testers had the core, the clients and the operator's tools, each with a checker of their own. Under load they judged about 65 million calls, and found nothing wrong.
-By reading, and then on the real programs, they found eight bugs. Testers of the fixes found eight more, five of which the fixes had caused. Each file in `bugs/` says who found its bug.
+By reading, and then on the real programs, they found eight bugs. Testers of the fixes found more, several of which the fixes had caused. Each file in `bugs/` says who found its bug.
+
+## 6 January 2027, at 7b87255
+
+2,736,313 calls, of which 309,117 were walks and 267 ended `unknown`, with seed 408808. All 24 scenarios passed: 61 promises held, and none broke.
+Three fixes came later: two for lists with a lost part, and one in the choice of a member of etcd.

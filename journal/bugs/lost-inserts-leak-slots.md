@@ -10,4 +10,4 @@ found a written entry, could not search for it either, and so never retired it.
 
 **Cost.** None. **What remains** is a slot of an insert that crashes in such a list, or that is the one to discover the loss.
 
-**Test.** `LostList.H8_InsertsThatAnswerLostLeaveNoWrittenSlotBehind` fails without the fix.
+**Test.** `LostList.H8_InsertsThatAnswerLostLeaveNoWrittenSlotBehind` fails without the fix. The tester's case was repeated twice, and the free slots no longer fell.

@@ -9,4 +9,4 @@
 
 **Cost.** Balancing waits for such homes. **What remains** is the first move, which is the known issue of a home in the midst of a move.
 
-**Test.** `Balancing.B15_OnlyOneHomeIsMovedWhileTheDirectoryTakesNoWrites` fails without the fix.
+**Test.** `Balancing.B15_OnlyOneHomeIsMovedWhileTheDirectoryTakesNoWrites` fails without the fix. A tester repeated the case three times, and all 60 lists answered.
