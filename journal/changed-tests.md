@@ -62,3 +62,4 @@ Each was checked by a tester who did not write it.
 | Eight threads for the narrow schedules (ccb7897), and the hostile answers of etcd (aec8c09) | As strict. |
 | Tests of etcd's disks lose their assertions about the mark, and one is deleted (c5ecadd) | They follow from the mark's removal. The salvage by `dump --partial` from an etcd that has gone back is now untested. |
 | `test_a_member_that_rejoins_from_a_backup_*` (7536b37) | Made stricter, as a tester had asked. |
+| The fuzzer gives its relay links by `add_link` (78653c0) | As strict as before 10fa1d3. It does not reach the knock. |

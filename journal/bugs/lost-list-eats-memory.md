@@ -10,7 +10,7 @@ marked entries between it and the loss. Inserts at the tail have a predecessor, 
 The bit is shared, since the client that inserts need not be one that cancels. The stranded slots are not retired: an entry without a hint may still lead to them.
 
 **Cost.** The layout version is 11. A closed list refuses entries even where it could hold them, and never opens again. The slots that it has stranded stay under `awaiting_reuse`.
-While a cluster has a lost home, or a node that has ended and has no successor, a client's first update in a list and every 65th take a round trip more. Elsewhere nothing changes.
+While a cluster has a lost home, or a node that has ended and has no successor, a client's first update in a list and every 65th take a round trip more. If the head's home is silent they wait a timeout, which can use up a deadline of 20 ms. Elsewhere nothing changes.
 
 **What remains.** A client takes up to 64 slots before it looks again. A list in which no cancel succeeds is never closed, and grows like any other.
 If a list is only damaged by an accepted last copy (H5) and no home is lost, only clients that have met damage look.

@@ -87,6 +87,16 @@ class SlowLink : public testing::Test {
     return sizes;
   }
 
+  // A quick fill may leave a few entries in a row without hints, which a later walk restores.
+  void restore_hints(List list) {
+    story_.pass_eras(kLag + 1);
+    Caller& walker = story_.new_puppet();
+    Cost cost;
+    walk(walker, list, cost);
+    story_.run(walker, walker.process().client().settle());
+    walker.process().crash();
+  }
+
   // Ends the trading, and returns how long the clients then take to finish calls and unlinks.
   Nanos finish(const std::vector<Caller*>& clients) {
     const Nanos began = now();
@@ -221,6 +231,7 @@ TEST_P(SlowMassCancel, KeepsItsPaceAndHoldsUpNoOtherList) {
   const auto [order, in_flight, least_per_round_trip] = GetParam();
   const List doomed = fill("doomed", kEntries);
   Book quiet{fill("quiet", kRestingOrders)};
+  restore_hints(quiet.list);
   Prices prices(kEntries);
   std::iota(prices.begin(), prices.end(), 0);
   if (order == Order::kAscending) std::ranges::reverse(prices);
