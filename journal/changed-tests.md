@@ -63,3 +63,4 @@ Each was checked by a tester who did not write it.
 | Tests of etcd's disks lose their assertions about the mark, and one is deleted (c5ecadd) | They follow from the mark's removal. The salvage by `dump --partial` from an etcd that has gone back is now untested. |
 | `test_a_member_that_rejoins_from_a_backup_*` (7536b37) | Made stricter, as a tester had asked. |
 | The fuzzer gives its relay links by `add_link` (78653c0) | As strict as before 10fa1d3. It does not reach the knock. |
+| `SlowMassCancel.*` restores the quiet list's hints first (39f25c8) | As strict. [The test was wrong](bugs/gaps-in-a-quiet-list.md). |

@@ -76,5 +76,10 @@ By reading, and then on the real programs, they found eight bugs. Testers of the
 Three fixes came later: two for lists with a lost part, and one in the choice of a member of etcd.
 
 Five scenarios with the `AsyncClient` passed too, with seed 337008 and 1,460,418 calls. Of the 64 scripts 59 passed, in one run at a load of 85 to 235. One reads the key `home/0` from etcd,
-which [has moved](bugs/old-leftover.md), and passes with the new key. One ran out of time, and three missed a rate. 7119158 did likewise in three of those four cases, so the load is the likely cause.
-That is least certain for the script that times inserts beside empty lists, which failed 3 of 5 times, against 1 of 5.
+which [has moved](bugs/old-leftover.md), and passes with the new key. One ran out of time, and three missed a rate. 7119158 did likewise in three of those four cases.
+The script that times inserts beside empty lists failed 3 of 5 times, against 1 of 5.
+
+## 6 January 2027, at 39f25c8, with seed 403365
+
+3,613,433 calls on a quiet machine. All 24 scenarios passed: 61 promises held, and none broke. The four scripts that had missed a limit then ran once more, and three passed.
+**The one with a stranger who pours HelloRequests failed again,** so the load does not explain it: a trader fell from 8,399 updates a second to 1,759, and its longest wait was 36 ms.
