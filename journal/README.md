@@ -75,6 +75,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
+- [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)

@@ -61,12 +61,12 @@ void report_gaps(const PartialDump& partial) {
   }
 }
 
-Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient& client) {
+Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client) {
   const Answer<Dump> earlier =
       arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from);
   FARLIST_TRY(earlier);
   Answer<PartialDump> partial =
-      take_partial_dump(client, arguments.cluster, arguments.options.secret_file);
+      take_partial_dump(std::move(client), arguments.cluster, arguments.options);
   FARLIST_TRY(partial);
   if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
 
@@ -94,8 +94,8 @@ Answer<Exit> write_dump(const Arguments& arguments) {
   }
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
-  if (arguments.partial) return write_partial_dump(arguments, *client);
-  const Answer<Dump> dump = take_dump(*client);
+  if (arguments.partial) return write_partial_dump(arguments, std::move(*client));
+  const Answer<Dump> dump = take_dump(std::move(*client), arguments.cluster, arguments.options);
   if (!dump) {
     return failure("{}. Nothing was written; --partial saves the lists that are whole",
                    dump.error());

@@ -33,8 +33,9 @@ struct Dump {
 
 // Walks every list once. Under load the result is not a snapshot: it has every entry that was
 // present from its start to its end, and may have any that came or went meanwhile. Fails unless it
-// can read all.
-Answer<Dump> take_dump(AsyncClient& client);
+// can read all. `client` was made with `cluster` and `options`, from which more may have to be
+// made.
+Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Options& options);
 
 // What can be saved of a cluster in which some homes are lost or out of reach.
 struct PartialDump {
@@ -49,9 +50,9 @@ struct PartialDump {
   std::optional<Error> names_unreadable;
 };
 
-// Like `take_dump`, but goes on past what it cannot read. `client` is a client of `cluster`.
-Answer<PartialDump> take_partial_dump(AsyncClient& client, const std::string& cluster,
-                                      const std::string& secret_file);
+// Like `take_dump`, but goes on past what it cannot read.
+Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& cluster,
+                                      const Options& options);
 
 std::string encode_dump(const Dump& dump);
 // Refuses anything but a whole, undamaged file.

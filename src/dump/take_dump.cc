@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <functional>
 
+#include "base/check.h"
 #include "base/for_each_concurrently.h"
 #include "dump/dump.h"
 #include "dump/survivors.h"
@@ -11,26 +13,93 @@ constexpr size_t kListsAtOnce = 16;
 // A partial dump reads more, since each list that is out of reach takes a deadline.
 constexpr size_t kListsAtOnceIfPartial = 128;
 
-// Reads a list through its head if that is known, and otherwise by its name.
-Task<Result<void>> read_list(AsyncClient& client, std::optional<List> head, DumpedList& dumped) {
-  Result<List> list = head.value_or(List());
-  if (!head) list = co_await client.open(dumped.name);
-  Result<std::optional<Key>> from = list.map([](List) { return std::optional(Key::min()); });
-  while (from && *from) from = co_await client.scan(*list, **from, SIZE_MAX, dumped.entries);
-  co_return from.map([](const std::optional<Key>&) {});
-}
+// Many walks at once can clog a narrow link until some of them get nothing within a deadline. Those
+// go on in another pass, which reads so many times fewer lists at once.
+constexpr size_t kFewerInEachPass = 8;
 
-Task<Result<void>> read_or_fail(AsyncClient& client, DumpedList& dumped, std::string& unreadable) {
-  const Result<void> read = co_await read_list(client, std::nullopt, dumped);
-  if (!read) unreadable = dumped.name;
-  co_return read;
-}
+// A list on its way into the dump.
+struct Reading {
+  bool is_whole() const { return !from; }
+  bool may_go_on() const { return from && error == Error::kUnavailable; }
 
-Task<Result<void>> read_or_note(AsyncClient& client, std::optional<List> head, DumpedList& dumped,
-                                std::map<std::string, Error>& unreadable) {
-  const Result<void> read = co_await read_list(client, head, dumped);
-  if (!read) unreadable[dumped.name] = read.error();
-  co_return Result<void>();
+  DumpedList dumped;
+  std::optional<List> head{};            // If it is not known, the list is opened by its name.
+  std::optional<Key> from = Key::min();  // What is left to read.
+  Error error = Error::kUnavailable;     // Why that is left.
+};
+
+// Takes some readings further, side by side.
+struct Pass {
+  enum Kind : uint8_t {
+    kUntilAnError,  // Begins no other list after one has failed.
+    kPastErrors,
+    kOneEntryOfEach,  // Hardly loads the link, and so tells which lists really are out of reach.
+  };
+
+  Task<Result<void>> read(Reading& reading) {
+    bool had_company = ++open > 1;  // When the latest call began.
+    Result<List> list = reading.head.value_or(List());
+    if (!reading.head) list = co_await client.open(reading.dumped.name);
+    Result<std::optional<Key>> next = list.map([&](List) { return reading.from; });
+    const size_t limit = kind == kOneEntryOfEach ? 1 : SIZE_MAX;
+    for (bool goes_on = next.has_value(); goes_on;) {
+      had_company = open > 1;
+      std::vector<Entry>& entries = reading.dumped.entries;
+      const size_t before = entries.size();
+      next = co_await client.scan(*list, *reading.from, limit, entries);
+      if (next) reading.from = *next;
+      if (!next) entries.resize(before);  // A later pass would read those again.
+      goes_on = next && reading.from && kind != kOneEntryOfEach;
+    }
+    --open;
+    if (next) co_return Result<void>();
+    reading.error = next.error();
+    failed.push_back(&reading);
+    may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
+    co_return kind == kUntilAnError ? tl::unexpected(reading.error) : Result<void>();
+  }
+
+  void run(const std::vector<Reading*>& readings, size_t at_once) {
+    std::ignore = for_each_concurrently(client, readings.size(), at_once,
+                                        [&](size_t i) { return read(*readings[i]); });
+  }
+
+  AsyncClient& client;
+  Kind kind;
+  size_t open = 0;
+  std::vector<Reading*> failed{};
+  bool may_be_clogged = false;
+};
+
+// Reads all that it can, and gives a reading that failed in the last pass, or null.
+const Reading* read_lists(AsyncClient client, const std::string& cluster, const Options& options,
+                          std::vector<Reading>& readings, Pass::Kind kind) {
+  std::vector<Reading*> left;
+  for (Reading& reading : readings) left.push_back(&reading);
+  for (size_t at_once = kind == Pass::kPastErrors ? kListsAtOnceIfPartial : kListsAtOnce;;) {
+    Pass pass{.client = client, .kind = kind};
+    pass.run(left, at_once);
+    const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
+    if (kind == Pass::kUntilAnError && lost != pass.failed.end()) return *lost;
+    const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
+    if (!pass.may_be_clogged || at_once == 1) return failed;
+
+    // The replies that are still on their way end with the old client's connections.
+    std::ignore = AsyncClient(std::move(client));
+    Answer<AsyncClient> fresh = AsyncClient::connect(cluster, options);
+    if (!fresh) return failed;
+    client = std::move(*fresh);
+
+    at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
+    std::erase_if(left, std::not_fn(&Reading::may_go_on));
+    if (kind == Pass::kPastErrors) {
+      Pass probe{.client = client, .kind = Pass::kOneEntryOfEach};
+      probe.run(left, kListsAtOnceIfPartial);
+      std::erase_if(left, [&](Reading* reading) {
+        return reading->is_whole() || std::ranges::count(probe.failed, reading) != 0;
+      });
+    }
+  }
 }
 
 }  // namespace
@@ -40,42 +109,46 @@ const DumpedList* Dump::find(const std::string& name) const {
   return found != lists.end() && found->name == name ? &*found : nullptr;
 }
 
-Answer<Dump> take_dump(AsyncClient& client) {
+Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Options& options) {
   const Result<std::vector<std::string>> names = client.run(client.names());
   if (!names) return failure("cannot read the names of the lists: {}", explain(names.error()));
-  Dump dump;
-  for (const std::string& name : *names) dump.lists.push_back({.name = name});
+  std::vector<Reading> readings;
+  for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
 
-  std::string unreadable;
-  const Result<void> read = for_each_concurrently(
-      client, dump.lists.size(), kListsAtOnce,
-      [&](size_t i) { return read_or_fail(client, dump.lists[i], unreadable); });
-  if (!read) return failure("cannot read the list {}: {}", unreadable, explain(read.error()));
+  if (const Reading* failed =
+          read_lists(std::move(client), cluster, options, readings, Pass::kUntilAnError)) {
+    return failure("cannot read the list {}: {}", failed->dumped.name, explain(failed->error));
+  }
+  Dump dump;
+  for (Reading& reading : readings) {
+    FARLIST_CHECK(reading.is_whole());
+    dump.lists.push_back(std::move(reading.dumped));
+  }
   return dump;
 }
 
-Answer<PartialDump> take_partial_dump(AsyncClient& client, const std::string& cluster,
-                                      const std::string& secret_file) {
+Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& cluster,
+                                      const Options& options) {
   PartialDump partial;
-  std::vector<DumpedList>& lists = partial.whole.lists;
-  std::vector<std::optional<List>> heads;
+  std::vector<Reading> readings;
   if (const Result<std::vector<std::string>> names = client.run(client.names())) {
-    for (const std::string& name : *names) lists.push_back({.name = name});
-    heads.resize(lists.size());
+    for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
   } else {
     partial.names_unreadable = names.error();
-    const auto survivors = find_surviving_lists(cluster, secret_file);
+    const auto survivors = find_surviving_lists(cluster, options.secret_file);
     FARLIST_TRY(survivors);
     for (const auto& [name, head] : *survivors) {
-      lists.push_back({.name = name});
-      heads.emplace_back(head);
+      readings.push_back({.dumped = {.name = name}, .head = head});
     }
   }
-  FARLIST_TRY(with_message(for_each_concurrently(
-      client, lists.size(), kListsAtOnceIfPartial,
-      [&](size_t i) { return read_or_note(client, heads[i], lists[i], partial.unreadable); })));
-  std::erase_if(lists,
-                [&](const DumpedList& list) { return partial.unreadable.contains(list.name); });
+  read_lists(std::move(client), cluster, options, readings, Pass::kPastErrors);
+  for (Reading& reading : readings) {
+    if (reading.is_whole()) {
+      partial.whole.lists.push_back(std::move(reading.dumped));
+    } else {
+      partial.unreadable[reading.dumped.name] = reading.error;
+    }
+  }
   return partial;
 }
 

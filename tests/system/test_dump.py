@@ -1,6 +1,7 @@
 """`farlist dump` and `restore`."""
 
 import hashlib
+import secrets
 import signal
 import struct
 import subprocess
@@ -8,7 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import cancels, inserts, send, walk_lines
+import harness
+from harness import Cluster, cancels, eventually, inserts, send, walk_lines
+from test_etcd import private_file
+from test_twins import ETCD, FAR, NEAR, host, ip
 
 EXTREMES = [
     f"{-2**63} 0 0 0",
@@ -135,3 +139,34 @@ def test_a_dump_under_load_has_all_that_stayed(up, tmp_path):
     new.run("restore", tmp_path / "dump")
     prices = {price for price, *_ in new.shell().walk("a")[0]}
     assert set(staying) <= prices <= set(range(400))
+
+
+@pytest.mark.long
+def test_a_dump_over_a_narrow_link_is_whole(tmp_path, monkeypatch):
+    """The link needs several deadlines for the batches that a dump first asks for."""
+    monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
+    whole = forged(*((b"list%02d" % n, 2000, range(2000)) for n in range(32)))
+    (tmp_path / "whole").write_bytes(whole)
+    with host() as (floor, _), host() as (office, office_pid):
+        ip(floor, f"link add wire type veth peer name wire netns {office_pid}", f"address add {NEAR}/24 dev wire",
+           "link set wire up")
+        ip(office, f"address add {FAR}/24 dev wire", "link set wire up")
+        monkeypatch.setattr(harness, "WRAPPER", floor)
+        cluster = Cluster(f"etcd://{NEAR}:2379/floor")
+        try:
+            line = f"etcd --data-dir={tmp_path}/etcd --listen-client-urls={ETCD} --advertise-client-urls={ETCD}"
+            cluster.children.append(subprocess.Popen([*floor, *line.split()], stderr=subprocess.DEVNULL))
+            eventually(lambda: "no such cluster" in cluster.start("status", stderr=subprocess.PIPE).stderr.read())
+            for n in range(3):
+                cluster.start("node", "--id", n, "--machine", f"m{n}", "--memory-mib", 16, "--listen", f"{NEAR}:{7400 + n}")
+            cluster.run("init", "--nodes", 3, "--memory-mib", 16)
+            cluster.start("janitor")
+            cluster.run("restore", tmp_path / "whole")
+
+            subprocess.run([*floor, *"tc qdisc add dev wire root tbf rate 15mbit burst 64k latency 100ms".split()], check=True)
+            monkeypatch.setattr(harness, "WRAPPER", office)
+            for options in [], ["--partial"]:
+                cluster.run("dump", tmp_path / "dump", *options)
+                assert (tmp_path / "dump").read_bytes() == whole
+        finally:
+            cluster.end_children()

@@ -1,0 +1,16 @@
+# A dump over a narrow link failed, or left out sound lists
+
+**How it showed.** A tester of the operator's tools dumped an idle and healthy cluster of 128 lists from behind a link of 20 to 100 Mbit/s. `dump` failed, and `dump --partial`
+saved as few as 34 lists and called the others out of reach. A shell on the same link could walk them all.
+
+**Cause.** A dump walks 16 lists at once, or 128 if it is partial. Their batches were more than such a link carries in a deadline, so some walks got nothing, and the first
+`unavailable` was final.
+
+**Fix.** If a walk was `unavailable` while others were open, the unfinished lists go on from where they were, eight times fewer at once, and in the end one by one. Each such pass has a new
+client, which rids the link of the replies that were still to come. A partial dump first asks each of those lists for one entry, so that the ones which really are out of reach do not each take a deadline.
+
+**Cost.** Where several lists really are out of reach, a dump takes a few deadlines and connections longer to say so.
+
+**What remains.** A program of one's own that keeps many long scans open on such a link gets `unavailable` for some, and has to ask again.
+
+**Test.** `test_a_dump_over_a_narrow_link_is_whole`. Without the fix 7 of 32 lists were missing.
