@@ -74,6 +74,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
+- [A client that is far from the cluster is not served (open)](bugs/distant-client.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)

@@ -211,6 +211,20 @@ TEST_F(SlowLink, WalkOfABusyListGetsHundredsOfEntriesInARoundTrip) {
   EXPECT_LT(walk(far, busy.list, cost).size(), near.size());
 }
 
+// A known issue: the janitor's link alone sets the length of an era.
+TEST_F(SlowLink, DISABLED_ClientFarFromTheJanitorIsServed) {
+  Book book{fill("quiet", 60)};
+  Caller& near = new_client();
+  start(near, keep_trading(near, book, 10 * kRoundTrip, 0));
+  Caller& far = story_.new_client({.latency = 80 * kMillisecond});
+  int served = 0;
+  for (int64_t price = 100; price < 110; ++price) {
+    served += answer(story_.run(far, far.insert(book.list, at(price), 0))) == "ok" ? 1 : 0;
+  }
+  finish({&near});
+  EXPECT_GE(served, 9) << "the inserts ended unavailable";
+}
+
 enum class Order : uint8_t { kAscending, kDescending, kRandom };
 
 struct MassCancel {
