@@ -142,6 +142,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
+- [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)

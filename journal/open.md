@@ -7,7 +7,7 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
 
-- **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If a container on the clone does, the twin's end also passes for the node's ([more](bugs/twins.md)).
+- **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If two machines are cloned together and reach each other, the twin's end also passes for the node's ([more](bugs/twins.md)).
 - **A process that has just started believes an etcd that has gone back in time,** if it reaches no better member ([more](bugs/etcd-old-or-empty-disk.md)), or perhaps if that state has
   [overtaken](bugs/etcd-rebuilt-member.md) the true one. So does a process that has not read the directory since that disk was current, as an idle gateway, even beside a true member.
   It may answer `lost` for sound lists until it is started again. Not tried yet: to ask all members before a home is given up.
@@ -99,8 +99,6 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- The call that vouches for a node's end is not authenticated, so a stranger who knows the incarnation could vouch for a twin. A living twin that answers roll calls might send the real node's successor away.
-- A proxy on a node's own host makes every caller look local, so that the node's end never counts.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

@@ -30,11 +30,7 @@ sends and receives just what it would if the other did not exist, and each is pr
 updates, before any process has ended, and no rule of succession can help. The same goes for a gateway that was cloned with the node, and calls the twin beside it. So it does for
 a twin that was cloned in the moment between a knock and its call back, as below. The README lists that.
 
-**A container passes for another host,** as a tester of the fix showed. All that a node sees of a caller is an address that is not its own. A janitor in a bridged container is cloned along,
-and if the clone has kept the node's address, it calls the twin and vouches for it. So does the clone itself, for a twin in a container. The twin's end then passes for the node's, as before the fix.
-Only the boot id would tell such a caller, and no hello carries it. It was not added, because it is wrong both ways. Containers on one host share it, as do machines that
-were all started from one snapshot, and their nodes would never come back from a double crash without `retire`. And a caller in a virtual machine or behind a proxy would still pass.
-`test_a_container_on_a_clone_*` is expected to fail.
+A container on the clone passed for another host, so the caller must now be a [sponsor](sponsors.md). That has replaced the call described here, and its cost.
 
 **Tests.** `system/test_twins.py`. No machine is cloned: two real nodes are put in the place of twins, by routing their address elsewhere. Without the fix their ids pass, whether they are killed
 or stopped. It replaces a test that forged the lock files in a folder's cluster, where a clone would have had a directory of its own.

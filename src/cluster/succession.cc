@@ -55,8 +55,18 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
     Answer<NodeInfo> last = last_record(directory_, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
     if (last && !has_ended(*last, server)) {
-      // Nothing but that process itself takes an heir out of its record.
+      server.take_errands_for(last->incarnation);
+      sponsorship_.run_errands(directory_, server);
+      // Nothing but that process itself takes an heir out of its record, or a twin of it. If it has
+      // ended here, a sponsor can tell which of the two that was.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
+        if (lock_.has_ended(last->incarnation)) {
+          log::warn(limit,
+                    "Waiting: the last process of node {} has ended here, yet answers through the "
+                    "directory. So a machine was cloned, and this one may be the clone.",
+                    id);
+          continue;
+        }
         return failure("node {} is still running, at {}: it answers through the directory", id,
                        last->endpoint);
       }
@@ -88,10 +98,10 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
 
 // A record without regions has only reserved the id. On shm the segment admits one server for each
 // node, which this process now is.
-bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) const {
+bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) {
   if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
   return lock_.has_ended(last.incarnation) &&
-         (is_on_the_only_host(last) || server.is_sought_here(last.incarnation));
+         (is_on_the_only_host(last) || sponsorship_.is_sponsored(last, directory_, server));
 }
 
 // This asks over the network, since that process may be on any host.

@@ -10,7 +10,8 @@
 //
 // A machine that is cloned while a node runs has a *twin* of that process, whose end must not pass
 // for the node's. Nothing on the machine tells the two apart, but the network does: the node is the
-// one to which its address leads. So an end counts only where other hosts come in search of it.
+// one to which its address leads. So an end counts only where a sponsor has shown that
+// (sponsorship.h).
 #pragma once
 
 #include <string>
@@ -18,6 +19,7 @@
 
 #include "cluster/life_lock.h"
 #include "cluster/node.h"
+#include "cluster/sponsorship.h"
 #include "directory/cluster_directory.h"
 #include "directory/location.h"
 #include "fabric/server.h"
@@ -28,13 +30,14 @@ class Succession {
  public:
   Succession(const NodeOptions& options, const Location& location, ClusterDirectory& directory,
              const ClusterSettings& settings, const std::string& secret, LifeLock& lock,
-             fabric::NodeMemory& memory)
+             Sponsorship& sponsorship, fabric::NodeMemory& memory)
       : options_(options),
         location_(location),
         directory_(directory),
         settings_(settings),
         secret_(secret),
         lock_(lock),
+        sponsorship_(sponsorship),
         memory_(memory) {}
 
   // Fails if an earlier process still answers as node `id`.
@@ -47,7 +50,7 @@ class Succession {
   bool is_on_the_only_host(const NodeInfo& node) const;
 
  private:
-  bool has_ended(const NodeInfo& last, fabric::Server& server) const;
+  bool has_ended(const NodeInfo& last, fabric::Server& server);
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
@@ -59,6 +62,7 @@ class Succession {
   const ClusterSettings& settings_;
   const std::string& secret_;
   LifeLock& lock_;
+  Sponsorship& sponsorship_;
   fabric::NodeMemory& memory_;  // No client reaches it before the id has passed.
   std::vector<RegionId> inherited_;
   fabric::Incarnation silent_ = 0;  // The process that was last found not to answer.

@@ -11,7 +11,7 @@ from harness import eventually, send
 from test_etcd_disks import floor  # noqa: F401
 from test_founding import cluster  # noqa: F401
 from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
-from test_twins import FAR, host, hosts, ip  # noqa: F401
+from test_twins import CONTAINER, hosts  # noqa: F401
 
 
 class StillThere(Exception):
@@ -138,20 +138,11 @@ def test_an_idle_gateway_does_not_believe_an_old_etcd(floor):  # noqa: F811
 
 
 @known_issue
-def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts):  # noqa: F811
-    hosts.lead_to_far_host(False)
-    hosts.nodes[0].kill()
-    hosts.nodes[0].wait()
-    newcomer = hosts.start_far_node(0)
-    assert newcomer.waits()
-    with host() as (container, pid):
-        ip(hosts.far, f"link add bridged type veth peer name bridged netns {pid}",
-           "address add 203.0.113.1/24 dev bridged", "link set bridged up")
-        ip(container, "address add 203.0.113.2/24 dev bridged", "link set bridged up", "route add default via 203.0.113.1")
-        ip(hosts.near, f"route add 203.0.113.2 via {FAR}")
-        subprocess.run([*hosts.far, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True)
-        for _ in range(30):
-            hosts.start("status", through=container, stdout=subprocess.DEVNULL).wait()
+def test_machines_that_were_cloned_together_do_not_vouch_for_each_other(hosts):  # noqa: F811
+    newcomer = hosts.restart_twin()
+    with hosts.container() as inside:  # It stands for a second clone, in one network with the first.
+        eventually(Newcomer(hosts, hosts.folder, 3, "--listen", f"{CONTAINER}:7400", through=inside).has_served)
+        for _ in range(120):
             time.sleep(0.5)
             if newcomer.has_served():
                 raise StillThere

@@ -34,9 +34,9 @@ def is_whole(cluster):
 
 
 class Newcomer:
-    def __init__(self, cluster, folder, number, *options, **how):
+    def __init__(self, cluster, folder, number, *options, machine=None, **how):
         self.log = Path(folder, f"newcomer-{len(cluster.children)}.log")
-        words = ["--id", number, "--machine", f"m{number}", "--memory-mib", 4, *options]
+        words = ["--id", number, "--machine", machine or f"m{number}", "--memory-mib", 4, *options]
         with open(self.log, "w") as output:
             self.process = cluster.start("node", *words, stderr=output, **how)
 

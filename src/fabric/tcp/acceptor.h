@@ -2,7 +2,8 @@
 // meets a caller who has not proved itself. A caller is *unauthenticated* until it has sent a
 // ClientHello that was made with the secret.
 //
-// A1: Such a caller costs constant time, and no cryptography unless it can name this process.
+// A1: Such a caller costs constant time, and no cryptography unless it can name this process,
+//     or the one whose errands this takes.
 // A2: They displace only each other, the oldest first, and never take the last descriptors.
 // A3: Every caller has a few seconds to finish.
 #pragma once
@@ -10,6 +11,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <unordered_map>
 #include <vector>
@@ -36,11 +38,9 @@ class Acceptor {
   const Descriptor& doorbell() const { return doorbell_; }
   std::vector<Admitted> take_admitted();
 
-  // As Server::is_sought_here.
-  bool is_sought_here(Incarnation other) {
-    looked_out_for_ = other;
-    return sought_ == other;
-  }
+  // As in `Server`.
+  std::set<Errand> take_errands();
+  void take_errands_for(Incarnation earlier) { earlier_ = earlier; }
 
  private:
   struct Caller;
@@ -88,9 +88,9 @@ class Acceptor {
 
   std::mutex mutex_;
   std::vector<Admitted> admitted_;  // Guarded by `mutex_`.
+  std::set<Errand> errands_;        // Likewise.
 
-  std::atomic<Incarnation> looked_out_for_ = 0;
-  std::atomic<Incarnation> sought_ = 0;
+  std::atomic<Incarnation> earlier_ = 0;
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

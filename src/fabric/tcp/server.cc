@@ -53,7 +53,8 @@ class TcpServer final : public Server {
   }
 
   std::string endpoint() const override { return endpoint_; }
-  bool is_sought_here(Incarnation other) override { return acceptor_->is_sought_here(other); }
+  std::set<Errand> take_errands() override { return acceptor_->take_errands(); }
+  void take_errands_for(Incarnation earlier) override { acceptor_->take_errands_for(earlier); }
 
   Answer<void> start() {
     return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
