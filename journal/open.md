@@ -8,9 +8,8 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
 
 - **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If two machines are cloned together and reach each other, the twin's end also passes for the node's ([more](bugs/twins.md)).
-- **A process that has just started believes an etcd that has gone back in time,** if it reaches no better member ([more](bugs/etcd-old-or-empty-disk.md)), or perhaps if that state has
-  [overtaken](bugs/etcd-rebuilt-member.md) the true one. So does a process that has not read the directory since that disk was current, as an idle gateway, even beside a true member.
-  It may answer `lost` for sound lists until it is started again. Not tried yet: to ask all members before a home is given up.
+- **A process that has just started, or has been idle, believes an etcd that has gone back in time.** The nodes' fence keys keep it from harming a home, unless it reaches neither of that
+  home's present copies ([more](bugs/old-etcd-believed.md#what-is-left)).
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 

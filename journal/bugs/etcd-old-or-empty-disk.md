@@ -27,5 +27,6 @@ a process is looking for with a chance of one in 65,536.
 
 Nor can a process tell that has not read the directory since the old disk was current. A tester of this fix found that idle gateways stayed with an old member beside a true one,
 and answered `lost` for sound lists, for some even after etcd was mended. By reading, they find the regions of the old records reused, and give the homes up.
+[A later fix](old-etcd-believed.md) keeps both kinds of process from acting on such records.
 
-**Tests.** `system/test_etcd_disks.py`. All of them fail without the fix. `test_a_new_process_does_not_believe_an_old_etcd` and `test_an_idle_gateway_*` show what is left.
+**Tests.** `system/test_etcd_disks.py`. All of them fail without the fix.

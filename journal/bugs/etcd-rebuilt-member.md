@@ -22,7 +22,7 @@ A write has one more comparison, and every transaction one fewer.
 **What is left.** If a member's *records* differed, a process that fails over to it could make a write that only it takes, and would then refuse the others
 until it is started again. No way to bring that about is known, short of damage to etcd's files.
 
-The same tester left a lead, which nobody has tried. Gateways that have been idle accept the old state, and write to it. If the true state is only slightly ahead, the old one
+The same tester left a lead, which [proved true](old-etcd-believed.md). Gateways that have been idle accept the old state, and write to it. If the true state is only slightly ahead, the old one
 could overtake it in revisions, and a process that starts would then choose the old one although it reaches the true member.
 
 **Tests.** `test_a_member_that_rejoins_from_a_backup_*` in `system/test_etcd_disks.py`, and `ChoiceOfAMember.TwoThatHaveGoneBackDoNotOutvoteTheTrueOne`.

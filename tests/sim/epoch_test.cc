@@ -80,6 +80,60 @@ TEST(Epochs, R7_DirectoryThatHasGoneBackIsNotActedOn) {
   EXPECT_EQ(story.walk(), Prices{10});
 }
 
+// The home of the list's first entry has left both regions that a backup of the directory names.
+class OldDirectory : public testing::Test {
+ protected:
+  OldDirectory() {
+    for (const Site from : {backup_.primary, backup_.mirror}) {
+      const NodeInfo spare_node = world_.add_node(world_.machines()).info;
+      EXPECT_TRUE(story_.run(story_.janitor(), memory(story_.janitor()).homes().reload()));
+      const Copy spare{{spare_node.id, 0}, FenceKey()};
+      EXPECT_TRUE(
+          story_.run(story_.janitor(), memory(story_.janitor()).repair().move(home_, from, spare)));
+    }
+    EXPECT_EQ(story_.cancel(story_.new_puppet(), 10), "ok");
+  }
+
+  void free_region(Site site) { world_.words(site)[0] = FenceKey::free().word(); }
+
+  // A new client finds the home all the same, and leaves its record alone.
+  void expect_no_harm() {
+    const Placement latest = world_.record(home_).at;
+    world_.registry().forge(home_, backup_);
+    EXPECT_EQ(story_.cancel(story_.new_puppet(), 10), "absent");
+    EXPECT_EQ(world_.record(home_).at, backup_);
+    world_.registry().forge(home_, latest);
+  }
+
+  Story story_{{10}};
+  World& world_ = story_.world();
+  HomeId home_ = story_.slot_of(10).home();
+  Placement backup_ = world_.record(home_).at;
+};
+
+TEST_F(OldDirectory, R20_HomeThatHasMovedOnIsNotDeclaredLost) {
+  free_region(backup_.primary);
+  free_region(backup_.mirror);
+  expect_no_harm();
+}
+
+TEST_F(OldDirectory, R20_CopyThatWasLeftBehindDoesNotServeAgain) {
+  free_region(backup_.mirror);
+  expect_no_harm();
+}
+
+// A known issue. To the client this is just like a true directory and a mirror that has restarted.
+TEST_F(OldDirectory, DISABLED_CopyThatWasLeftBehindDoesNotServeWhileTheLaterOnesAreOutOfReach) {
+  const Placement latest = world_.record(home_).at;
+  free_region(backup_.mirror);
+  world_.registry().forge(home_, backup_);
+  Caller& client = story_.new_puppet();
+  client.process().mute = world_.nodes_of(story_.machine(latest.primary));
+  client.process().mute |= world_.nodes_of(story_.machine(latest.mirror));
+  EXPECT_EQ(story_.cancel(client, 10), "unavailable");
+  world_.registry().forge(home_, latest);
+}
+
 Task<> keep_walking(Caller& client, List list) {
   for (;;) {
     co_await client.walk(list);

@@ -5,6 +5,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -237,3 +238,88 @@ def test_nodes_do_not_believe_an_old_disk_that_has_overtaken_the_true_one(floor)
 
     cluster.come_back(0, "disk0")
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
+
+
+@pytest.mark.long
+def test_a_new_process_does_not_believe_an_old_etcd(floor):
+    old = floor(listed=1, running=1)
+    old.run("drain", "--node", 0, "--wait-s", 120)
+    old.keep_disk("old")
+    old.run("drain", "--node", 0, "--undo")
+    old.await_share(0)
+    old.come_back(0, "old")
+    assert "gone back in time" in old.run("drain", "--node", 0, "--wait-s", 0, exits=2)
+
+
+@pytest.mark.long
+def test_an_idle_gateway_does_not_believe_an_old_etcd(floor):
+    """About a quarter of the homes look lost, and which is chance. So five gateways each get a disk of their time."""
+    old = floor(listed=1, running=1)
+    names = [f"list{n}" for n in range(200)]
+    old.perform(f"create {name}" for name in names)
+    gateways = {}
+    for disk in (f"old{n}" for n in range(5)):
+        gateway = gateways[disk] = old.shell(deadline_ms=400)
+        for name in names:
+            eventually(lambda: gateway.ask(f"find {name} 1 0 0") == "absent")
+        gateway.process.send_signal(signal.SIGSTOP)
+        old.keep_disk(disk)
+        for node in old.nodes:  # So the homes leave the regions that the disk names.
+            old.run("drain", "--node", node, "--wait-s", 120)
+            old.run("drain", "--node", node, "--undo")
+            old.await_share(node)
+    for disk, gateway in gateways.items():
+        old.come_back(0, disk)
+        gateway.process.send_signal(signal.SIGCONT)
+        assert not any(gateway.ask(f"find {name} 1 0 0").startswith("error lost") for name in names)
+
+
+@pytest.mark.long
+def test_a_drain_does_not_believe_an_old_etcd_that_knows_none_of_the_running_nodes(floor):
+    old = floor(listed=1, running=1)
+    old.run("drain", "--node", 0, "--wait-s", 120)
+    old.keep_disk("old")
+    old.renew_nodes()
+    old.come_back(0, "old")
+    assert old.start("drain", "--node", 0, "--wait-s", 0).wait() == 2
+
+
+@pytest.mark.long
+def test_a_drain_does_not_believe_an_old_member_that_has_overtaken_a_true_one(floor):
+    cluster = floor(listed=2, running=1)
+    cluster.run("drain", "--node", 0, "--wait-s", 120)
+    cluster.keep_disk("old")
+    cluster.run("drain", "--node", 0, "--undo")
+    cluster.await_share(0)
+    cluster.janitor.kill()
+    cluster.janitor.wait()
+    cluster.come_back(1, "old")
+
+    def revision(member):
+        return json.loads(cluster.etcdctl(member, "get", "any", "--write-out=json").stdout)["header"]["revision"]
+
+    while revision(1) <= revision(0) + 10:
+        Cluster(f"etcd://{cluster.members[1]}/floor").run("drain", "--node", 1, "--undo")
+    assert cluster.start("drain", "--node", 0, "--wait-s", 0).wait() == 2
+    cluster.assert_new_clients_are_served()
+
+
+@pytest.mark.long
+def test_homes_that_have_moved_to_nodes_which_an_old_etcd_lacks_are_not_given_up(floor):
+    """The first nodes run on with nothing but free regions, so no fence key tells of what has happened."""
+    old = floor(listed=1, running=1)
+    old.keep_disk("old")
+    for node in range(3, 6):
+        old.listen.append(free_address())
+        old.start_node(node)
+        eventually(lambda: len(old.status()["nodes"]) > node)
+        old.run("drain", "--node", node - 3, "--wait-s", 120)
+    assert old.status()["homes_lost"] == 0
+    time.sleep(3)  # For the janitor to free the last regions. Any that is left makes it easier.
+    old.come_back(0, "old")
+    gateway = old.shell(deadline_ms=3000)
+    assert gateway.ask("find a 1 0 0").startswith("error unavailable")
+    assert old.status()["homes_lost"] == 0
+
+    old.come_back(0, "disk0")
+    assert old.script(["walk a"]) == walk_lines(PRICES)

@@ -8,7 +8,6 @@ import pytest
 
 from apart import child_of, fail_if_namespaces_are_required, unshare_command
 from harness import eventually, send
-from test_etcd_disks import floor  # noqa: F401
 from test_founding import cluster  # noqa: F401
 from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
 from test_twins import CONTAINER, hosts  # noqa: F401
@@ -97,44 +96,6 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
-
-
-@known_issue
-@pytest.mark.long
-def test_a_new_process_does_not_believe_an_old_etcd(floor):  # noqa: F811
-    old = floor(listed=1, running=1)
-    old.run("drain", "--node", 0, "--wait-s", 120)
-    old.keep_disk("old")
-    old.run("drain", "--node", 0, "--undo")
-    old.await_share(0)
-    old.come_back(0, "old")
-    if old.start("drain", "--node", 0, "--wait-s", 0).wait() == 0:
-        raise StillThere("it says that a node with homes may be stopped")
-
-
-@known_issue
-@pytest.mark.long
-def test_an_idle_gateway_does_not_believe_an_old_etcd(floor):  # noqa: F811
-    """About a quarter of the homes are given up, and which is chance. So five gateways each get a disk of their time."""
-    old = floor(listed=1, running=1)
-    names = [f"list{n}" for n in range(200)]
-    old.perform(f"create {name}" for name in names)
-    gateways = {}
-    for disk in (f"old{n}" for n in range(5)):
-        gateway = gateways[disk] = old.shell(deadline_ms=400)
-        for name in names:
-            eventually(lambda: gateway.ask(f"find {name} 1 0 0") == "absent")
-        gateway.process.send_signal(signal.SIGSTOP)
-        old.keep_disk(disk)
-        for node in old.nodes:  # So the homes leave the regions that the disk names.
-            old.run("drain", "--node", node, "--wait-s", 120)
-            old.run("drain", "--node", node, "--undo")
-            old.await_share(node)
-    for disk, gateway in gateways.items():
-        old.come_back(0, disk)
-        gateway.process.send_signal(signal.SIGCONT)
-        if any(gateway.ask(f"find {name} 1 0 0").startswith("error lost") for name in names):
-            raise StillThere("it says that a sound list is lost")
 
 
 @known_issue
