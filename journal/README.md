@@ -68,6 +68,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
+- [A call was charged for what its task had done before it](bugs/charged-for-earlier-work.md)
 - [`check` passed a list that was broken for good, while other lists traded](bugs/check-and-a-reused-target.md)
 - [`check` called a damaged cluster sound](bugs/check-passes.md)
 - [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
@@ -133,6 +134,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
 - [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
+- [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
@@ -143,7 +145,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
-- [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)

@@ -22,7 +22,8 @@ size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 }  // namespace
 
 void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
-  queue_.push({waiter, &ticket.refused, scheduler_.active_time(), ticket.key}, ticket.is_insert);
+  const Nanos since = scheduler_.exact_active_time();
+  queue_.push({waiter, &ticket.refused, since, ticket.key}, ticket.is_insert);
   awaits_turn_ = true;
 }
 

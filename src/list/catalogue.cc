@@ -142,7 +142,7 @@ Task<Result<std::vector<std::string>>> Catalogue::names() {
 
 // No one deadline would suit catalogues of every size, so it grows with what has been read.
 Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& names) {
-  const Nanos deadline = memory_.begin().deadline;
+  const Nanos deadline = memory_.scheduler().exact_active_time() + memory_.deadline();
   std::vector<Entry> entries;
   for (std::optional<Key> from = Key::min(); from && names; entries.clear()) {
     const auto earned = static_cast<Nanos>(names->size() / kNamesInADeadline);

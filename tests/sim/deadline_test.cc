@@ -44,6 +44,27 @@ TEST(Deadline, D2_FirstEndsBehindAQueueOfRisingPrices) {
   ask_for_the_first_of_a_queue([](uint64_t i) { return at(static_cast<int64_t>(i)); });
 }
 
+Task<int> work_before_each_call(Process& process, List list, Nanos duration) {
+  AsyncClient& client = process.client();
+  std::vector<Entry> entries;
+  co_await client.sleep(std::chrono::milliseconds(1));  // From here on it runs within turns.
+  process.work(duration);
+  const bool opened = (co_await client.open("book")).has_value();
+  process.work(duration);
+  const bool walked = (co_await client.scan(list, Key::min(), SIZE_MAX, entries)).has_value();
+  process.work(duration);
+  const bool named = (co_await client.names()).has_value();
+  co_return int{opened} + int{walked} + int{named};
+}
+
+TEST(Deadline, D1_CallIsNotChargedForWhatItsTaskDidBefore) {
+  for (const Nanos duration : {80 * kMillisecond, 5 * kSecond}) {
+    Story story({1, 2, 3});
+    Caller& caller = story.new_client({.latency = Story::kLatency, .deadline = 50 * kMillisecond});
+    EXPECT_EQ(story.run(caller, work_before_each_call(caller.process(), story.list(), duration)), 3);
+  }
+}
+
 TEST(Deadline, D1_InsertEndsThoughTheSearchOfFullMemoryTakesLonger) {
   Story story({}, {.machines = 2, .slots_per_home = 1, .pages_per_home = 0, .regions = 600});
   Caller& fast = story.new_puppet();
