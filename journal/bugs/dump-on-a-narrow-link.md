@@ -7,10 +7,14 @@ saved as few as 34 lists and called the others out of reach. A shell on the same
 `unavailable` was final.
 
 **Fix.** If a walk was `unavailable` while others were open, the unfinished lists go on from where they were, eight times fewer at once, and in the end one by one. Each such pass has a new
-client, which rids the link of the replies that were still to come. A partial dump first asks each of those lists for one entry, so that the ones which really are out of reach do not each take a deadline.
+client, which rids the link of the replies that were still to come. A partial dump first probes each of those lists, to tell the ones that really are out of reach.
 
-**Cost.** Where several lists really are out of reach, a dump takes a few deadlines and connections longer to say so.
+**Cost.** Where several lists really are out of reach, a dump takes up to a dozen deadlines and three connections longer to say so.
 
 **What remains.** A program of one's own that keeps many long scans open on such a link gets `unavailable` for some, and has to ask again.
 
 **Test.** `test_a_dump_over_a_narrow_link_is_whole`. Without the fix 7 of 32 lists were missing.
+
+**A tester of the fix** found that a partial dump then took 2.5 s for each long list that really was out of reach, since its next entry could be read. So a narrow pass now ends once its failures
+outnumber its successes by as many as it reads at once. The probe reads 64 entries, and only puts the lists that fail it last. `test_lists_that_are_out_of_reach_*` failed without that.
+If many lists are out of reach *and* the link is narrow, some sound ones can still be left out.

@@ -16,6 +16,7 @@ constexpr size_t kListsAtOnceIfPartial = 128;
 // Many walks at once can clog a narrow link until some of them get nothing within a deadline. Those
 // go on in another pass, which reads so many times fewer lists at once.
 constexpr size_t kFewerInEachPass = 8;
+constexpr size_t kEntriesOfAProbe = 64;
 
 // A list on its way into the dump.
 struct Reading {
@@ -30,57 +31,68 @@ struct Reading {
 
 // Takes some readings further, side by side.
 struct Pass {
-  enum Kind : uint8_t {
-    kUntilAnError,  // Begins no other list after one has failed.
-    kPastErrors,
-    kOneEntryOfEach,  // Hardly loads the link, and so tells which lists really are out of reach.
-  };
-
   Task<Result<void>> read(Reading& reading) {
     bool had_company = ++open > 1;  // When the latest call began.
     Result<List> list = reading.head.value_or(List());
     if (!reading.head) list = co_await client.open(reading.dumped.name);
     Result<std::optional<Key>> next = list.map([&](List) { return reading.from; });
-    const size_t limit = kind == kOneEntryOfEach ? 1 : SIZE_MAX;
     for (bool goes_on = next.has_value(); goes_on;) {
       had_company = open > 1;
       std::vector<Entry>& entries = reading.dumped.entries;
       const size_t before = entries.size();
-      next = co_await client.scan(*list, *reading.from, limit, entries);
+      next = co_await client.scan(*list, *reading.from, only_entries.value_or(SIZE_MAX), entries);
       if (next) reading.from = *next;
       if (!next) entries.resize(before);  // A later pass would read those again.
-      goes_on = next && reading.from && kind != kOneEntryOfEach;
+      goes_on = next && reading.from && !only_entries;
     }
     --open;
-    if (next) co_return Result<void>();
+    if (next) {
+      ++succeeded;
+      co_return Result<void>();
+    }
     reading.error = next.error();
     failed.push_back(&reading);
     may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
-    co_return kind == kUntilAnError ? tl::unexpected(reading.error) : Result<void>();
+    const bool gives_up = !spare_failures || failed.size() > succeeded + *spare_failures;
+    co_return gives_up ? tl::unexpected(reading.error) : Result<void>();
   }
 
-  void run(const std::vector<Reading*>& readings, size_t at_once) {
-    std::ignore = for_each_concurrently(client, readings.size(), at_once,
-                                        [&](size_t i) { return read(*readings[i]); });
+  // Leaves in `left` those that may go on, and the ones that have just failed at its end.
+  void run(std::vector<Reading*>& left, size_t at_once) {
+    std::ignore = for_each_concurrently(client, left.size(), at_once,
+                                        [&](size_t i) { return read(*left[i]); });
+    const std::set<Reading*> last(failed.begin(), failed.end());
+    std::ranges::stable_partition(left, [&](Reading* reading) { return !last.contains(reading); });
+    std::erase_if(left, std::not_fn(&Reading::may_go_on));
   }
 
   AsyncClient& client;
-  Kind kind;
+  // No other list is begun once so many more have failed than succeeded. If none, once any has.
+  std::optional<size_t> spare_failures;
+  std::optional<size_t> only_entries{};  // To read no more of each list.
   size_t open = 0;
+  size_t succeeded = 0;
   std::vector<Reading*> failed{};
   bool may_be_clogged = false;
 };
 
+enum class Aim : uint8_t { kAllOrNothing, kPartial };
+
 // Reads all that it can, and gives a reading that failed in the last pass, or null.
 const Reading* read_lists(AsyncClient client, const std::string& cluster, const Options& options,
-                          std::vector<Reading>& readings, Pass::Kind kind) {
+                          std::vector<Reading>& readings, Aim aim) {
+  const bool partial = aim == Aim::kPartial;
   std::vector<Reading*> left;
+  left.reserve(readings.size());
   for (Reading& reading : readings) left.push_back(&reading);
-  for (size_t at_once = kind == Pass::kPastErrors ? kListsAtOnceIfPartial : kListsAtOnce;;) {
-    Pass pass{.client = client, .kind = kind};
+  size_t at_once = partial ? kListsAtOnceIfPartial : kListsAtOnce;
+  for (bool is_first = true;; is_first = false) {
+    // Each list that really is out of reach takes a deadline, so a narrow pass cannot try them all.
+    Pass pass{.client = client, .spare_failures = std::nullopt};
+    if (partial) pass.spare_failures = is_first ? left.size() : at_once;
     pass.run(left, at_once);
     const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
-    if (kind == Pass::kUntilAnError && lost != pass.failed.end()) return *lost;
+    if (!partial && lost != pass.failed.end()) return *lost;
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
     if (!pass.may_be_clogged || at_once == 1) return failed;
 
@@ -90,15 +102,12 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, const 
     if (!fresh) return failed;
     client = std::move(*fresh);
 
-    at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
-    std::erase_if(left, std::not_fn(&Reading::may_go_on));
-    if (kind == Pass::kPastErrors) {
-      Pass probe{.client = client, .kind = Pass::kOneEntryOfEach};
-      probe.run(left, kListsAtOnceIfPartial);
-      std::erase_if(left, [&](Reading* reading) {
-        return reading->is_whole() || std::ranges::count(probe.failed, reading) != 0;
-      });
+    // This hardly loads the link, and puts most of those that really are out of reach at the end.
+    if (partial && is_first) {
+      Pass{.client = client, .spare_failures = left.size(), .only_entries = kEntriesOfAProbe}.run(
+          left, at_once);
     }
+    at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
   }
 }
 
@@ -116,7 +125,7 @@ Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Opt
   for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
 
   if (const Reading* failed =
-          read_lists(std::move(client), cluster, options, readings, Pass::kUntilAnError)) {
+          read_lists(std::move(client), cluster, options, readings, Aim::kAllOrNothing)) {
     return failure("cannot read the list {}: {}", failed->dumped.name, explain(failed->error));
   }
   Dump dump;
@@ -141,7 +150,7 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& clu
       readings.push_back({.dumped = {.name = name}, .head = head});
     }
   }
-  read_lists(std::move(client), cluster, options, readings, Pass::kPastErrors);
+  read_lists(std::move(client), cluster, options, readings, Aim::kPartial);
   for (Reading& reading : readings) {
     if (reading.is_whole()) {
       partial.whole.lists.push_back(std::move(reading.dumped));

@@ -61,7 +61,8 @@ TEST(Deadline, D1_CallIsNotChargedForWhatItsTaskDidBefore) {
   for (const Nanos duration : {80 * kMillisecond, 5 * kSecond}) {
     Story story({1, 2, 3});
     Caller& caller = story.new_client({.latency = Story::kLatency, .deadline = 50 * kMillisecond});
-    EXPECT_EQ(story.run(caller, work_before_each_call(caller.process(), story.list(), duration)), 3);
+    EXPECT_EQ(story.run(caller, work_before_each_call(caller.process(), story.list(), duration)),
+              3);
   }
 }
 
