@@ -38,3 +38,7 @@ After a reboot there is no lock, and a living twin still sends the successor awa
 **Tests.** In `system/test_twins.py`, these failed without the fix: `test_a_container_on_a_clone_*` for a member and for a stranger, the cases "behind a proxy", and `test_a_living_twin_*`.
 Two more check that nodes come back beside a paused one, and after all have crashed. `HandshakeTest.*Errand*` cover forgery and replay.
 `test_a_drained_node_records_*` now also cuts the way to the node, since a sponsor would otherwise call it.
+
+**A tester of the fix** overheard the calls back to two paused originals, and passed them on to clones at other addresses, without the secret. Both ids passed, and lists were lost.
+A newcomer now heeds a call back only if it announces the very address of the last process, so one that spells it differently waits as after a reboot.
+`test_a_call_back_that_a_stranger_passes_on_*` failed without that. Whoever passes calls on to a clone that has *kept* the address has moved the address there, which is the README's known issue.

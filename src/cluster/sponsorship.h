@@ -10,8 +10,9 @@
 //                 sends it to nodes of other machines, at their addresses     Errand::kRequest
 //   a sponsor     sends it back, to the address in the directory              Errand::kCallBack
 //
-// Both errands need the secret, and the word is new, so a stranger can neither forge nor replay
-// one. A process that waits for its id is a sponsor too, so nodes that have all crashed come back.
+// Both errands need the secret, and the word is new, so a stranger can neither forge one nor use an
+// old one. He can pass one on, as any router does: the address then leads where he sends it.
+// A process that waits for its id is a sponsor too, so nodes that have all crashed come back.
 #pragma once
 
 #include <future>

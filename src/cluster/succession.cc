@@ -100,8 +100,10 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
 // node, which this process now is.
 bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) {
   if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
-  return lock_.has_ended(last.incarnation) &&
-         (is_on_the_only_host(last) || sponsorship_.is_sponsored(last, directory_, server));
+  if (!lock_.has_ended(last.incarnation)) return false;
+  if (is_on_the_only_host(last)) return true;
+  // No sponsor calls any other address, so a call that came there would have been passed on.
+  return server.endpoint() == last.endpoint && sponsorship_.is_sponsored(last, directory_, server);
 }
 
 // This asks over the network, since that process may be on any host.

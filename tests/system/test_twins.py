@@ -165,6 +165,16 @@ def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts, caller):
         eventually(newcomer.has_served)
 
 
+def test_a_call_back_that_a_stranger_passes_on_vouches_for_nobody_at_another_address(hosts):
+    hosts.nodes[0].kill()
+    hosts.nodes[0].wait()
+    hosts.children.append(subprocess.Popen([*hosts.far, sys.executable, "-c", PROXY, FAR_NODES, "7400"], stderr=subprocess.DEVNULL))
+    elsewhere = Newcomer(hosts, hosts.folder, 0, "--listen", "127.0.0.1:7400", "--advertise", FAR, through=hosts.far)
+    assert elsewhere.waits()
+    time.sleep(3)
+    assert not elsewhere.has_served()
+
+
 def test_a_living_twin_does_not_send_the_successor_of_a_crashed_node_away(hosts):
     """Node 0 lives on as the twin. Its address goes to a third host, and its lock is replaced by a free one."""
     twin = hosts.nodes[0]
