@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
+- [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 

@@ -44,6 +44,26 @@ TEST_F(BesideAnUnprovenHome, B12_ReuseGoesOn) { expect_safe_era_to_rise(world_.h
 
 TEST_F(BesideAnUnprovenHome, B12_ReuseGoesOnThoughThatHomeHasTheEra) { expect_safe_era_to_rise(0); }
 
+TEST_F(BesideAnUnprovenHome, B12_NodesThatHaveComeBackGetTheirShare) {
+  const HomeId unproven = world_.homes() - 1;
+  const Placement at = world_.record(unproven).at;
+  const auto copies_on = [&](NodeId node) {
+    size_t copies = 0;
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      const Placement now = world_.record(home).at;
+      copies += world_.sound(home) && (now.primary.node == node || now.mirror.node == node) ? 1 : 0;
+    }
+    return copies;
+  };
+  const size_t share = copies_on(at.mirror.node);
+  leave_unproven(unproven);
+  story_.new_client().process().engine().become_janitor();
+  world_.timeline().run_for(30 * kSecond);
+  EXPECT_EQ(world_.shown_protection(unproven), Protection::kUnproven);
+  for (const Site site : {at.mirror, at.standby})
+    EXPECT_GE(4 * copies_on(site.node), 3 * share - 3);
+}
+
 // A known issue. They might be serving that home, so its minimum era cannot be passed over.
 TEST_F(BesideAnUnprovenHome, DISABLED_ReuseGoesOnWhileTwoMachinesAreOnlySilent) {
   story_.new_client().process().engine().become_janitor();
