@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
+- [Some broken lists were never closed, and a whole one could be](bugs/lost-list-never-closed.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)

@@ -58,7 +58,7 @@ Each was checked by a tester who did not write it.
 | `Standby.B11_HomeThatStays*` and `Bulk.RenewalsStop*` (3d3ed1a) | As strict, and stricter. Both still fail without their safeguards. |
 | `Routes.R18_ClientVisits*` (3d3ed1a) | **Looser:** 128 visits and not 72, since the fix doubles the rate on purpose. The slack over the mean fell from 20% to 7%. |
 | Three entries of `safeguards.py` for A1 (94a90fe) | **Weaker,** since each took out two safeguards. `LongSearch.A1_*` now miss each alone. |
-| The audit lets the closed bit of a head differ between copies (962df80) | Looser by that one bit, with reason. No test checks that a closed list deserved it. |
+| The audit lets the closed bit of a head differ between copies (962df80) | Looser by that one bit, with reason. The monitor has since come to check that a closed list deserved it. |
 | Eight threads for the narrow schedules (ccb7897), and the hostile answers of etcd (aec8c09) | As strict. |
 | Tests of etcd's disks lose their assertions about the mark, and one is deleted (c5ecadd) | They follow from the mark's removal. The salvage by `dump --partial` from an etcd that has gone back is now untested. |
 | `test_a_member_that_rejoins_from_a_backup_*` (7536b37) | Made stricter, as a tester had asked. |

@@ -37,7 +37,8 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
-- A list that an accepted last copy has damaged is [closed](bugs/lost-list-eats-memory.md) only for clients that have met the damage, unless some home is lost too.
+- A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
+- A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
 
 ## Speed
@@ -93,7 +94,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
-  whose linked bit had not been written, which the sweep cannot judge. That is neither confirmed nor mended.
+  whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
 - The check from outside has no appending trader, so its traders lay few fans.
 
 ## Leads that testers had no time for

@@ -12,8 +12,7 @@ The bit is shared, since the client that inserts need not be one that cancels. T
 **Cost.** The layout version is 11. A closed list refuses entries even where it could hold them, and never opens again. The slots that it has stranded stay under `awaiting_reuse`.
 While a cluster has a lost home, or a node that has ended and has no successor, a client's first update in a list and every 65th take a round trip more. If the head's home is silent they wait a timeout, which can use up a deadline of 20 ms. Elsewhere nothing changes.
 
-**What remains.** A client takes up to 64 slots before it looks again. A list in which no cancel succeeds is never closed, and grows like any other.
-If a list is only damaged by an accepted last copy (H5) and no home is lost, only clients that have met damage look.
+**What remains.** A client takes up to 64 slots before it looks again. Lists that were never closed, and clients that never looked, were [mended later](lost-list-never-closed.md).
 
 **A tester of the fix** found that a gateway from before the loss stranded up to 24,000 slots in a closed list. It looked only once it had heard of the loss, and it kept away
 from the homes of the retired nodes, so it never did. It now also looks while it knows of a node that has ended. To learn of that, clients now

@@ -18,7 +18,7 @@ class Calls {
         search_(search),
         list_(list),
         paver_(paver),
-        closer_(memory, search),
+        closer_(memory, search, list),
         unlinker_(memory, slots, index, search, list, closer_) {}
 
   // No chain that links the entry is newer than `latest`.

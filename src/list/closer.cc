@@ -14,21 +14,9 @@ Task<Slot> read_head(Attempt attempt, List list) {
   co_return head;
 }
 
-}  // namespace
-
-void Closer::close(List list) {
-  if (is_catalogue(list) || !could_be_list(memory_, list)) return;
-  Knowledge& known = lists_[list.id];
-  known.closed = true;
-  const Era era = memory_.homes().era();
-  if (std::exchange(known.told_in, era) == era) return;
-  memory_.try_in_background(Urgency::kNow, era,
-                            [list](Attempt attempt) { return close_head(attempt, list); });
-}
-
 // A head that has entries is never reused, and all who write this word write the same. No answer
 // rests on the bit being on both copies, and if a failover loses it, the sweep sets it again.
-Task<> Closer::close_head(Attempt attempt, List list) {
+Task<> close_head(Attempt attempt, List list) {
   const Slot head = co_await read_head(attempt, list);
   if (!head.is_head_of(list) || head.is_closed()) co_return;
   const uint64_t value = head.value | Slot::kClosed;
@@ -37,6 +25,55 @@ Task<> Closer::close_head(Attempt attempt, List list) {
   co_await round.run();
   static log::RateLimit limit;
   log::error(limit, "The list {} takes no more entries, since a part of it is lost.", list.id);
+}
+
+// The search notes a head that is closed.
+Task<> show_head(Attempt attempt, Search& search, List list) {
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  read_slot(round, head);
+  co_await round.run();
+  co_await search.take_head(round, list, head);
+}
+
+}  // namespace
+
+void Closer::close_if_broken(List list, const Key& key) {
+  if (is_catalogue(list) || !could_be_list(memory_, list)) return;
+  Knowledge& known = lists_[list.id];
+  if (known.closing || (known.closed && known.told_in == memory_.homes().era())) return;
+  known.closing = true;
+  known.told_in = memory_.homes().era();
+  memory_.scheduler().spawn_background(close(list, key));
+}
+
+Task<> Closer::close(List list, Key key) {
+  const auto body = [&](Attempt attempt) { return try_to_close(attempt, list, key); };
+  std::ignore = co_await memory_.retry(memory_.begin(), body);
+  lists_[list.id].closing = false;
+}
+
+// The caller's `lost` proves nothing: it may have read its way before the loss, and the list may
+// have left that home in between. So this searches afresh, and believes only a search that knew of
+// the loss when it began.
+Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key) {
+  const uint64_t news = memory_.homes().news();
+  Position at(list, key, Position::Goal::kGap);
+  const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
+  if (found) co_return Result<void>();
+  if (found.error().fatal != Error::kLost) co_await attempt.interrupt(found.error());
+  if (memory_.homes().news() != news) co_await attempt.interrupt();
+  lists_[list.id].closed = true;
+  co_await close_head(attempt, list);
+  co_return Result<void>();
+}
+
+void Closer::glance_at(List list) {
+  updates_until_glance_ = tuning::kUpdatesBetweenGlancesAtAHead;
+  if (is_catalogue(list)) return;
+  memory_.try_in_background(Urgency::kSoon, memory_.homes().era(), [this, list](Attempt attempt) {
+    return show_head(attempt, search_, list);
+  });
 }
 
 Task<> Closer::fail_if_closed(Attempt attempt, List list) {

@@ -5,41 +5,57 @@
 // never comes back. Nor do those of the entries that are marked right behind it. Hints still lead
 // there, so a queue would go on taking slots at its tail and stranding them at its front.
 //
-// So whoever fails to unlink for that reason *closes* the list, by a bit in its head. A closed list
-// answers `lost` to whatever would take a slot. Only clients that suspect a loss look at the bit.
+// So whoever fails to unlink or to cancel for that reason *closes* the list, by a bit in its head.
+// A closed list answers `lost` to whatever would take a slot. Clients that suspect a loss look at
+// the bit often, and others seldom.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "list/search.h"
+#include "list/harris.h"
 
 namespace farlist {
 
 class Closer {
  public:
-  Closer(Memory& memory, const Search& search) : memory_(memory), search_(search) {}
+  Closer(Memory& memory, Search& search, HarrisList& list)
+      : memory_(memory), search_(search), list_(list) {}
 
-  // The head is changed in the background. If that fails, the sweep comes here again.
-  void close(List list);
+  // For one whose search for `key` has ended with `lost`. It works in the background. If it fails,
+  // the next cancel or the sweep comes here again.
+  void close_if_broken(List list, const Key& key);
 
   bool may_be_closed(List list) const {
-    return (memory_.homes().some_may_be_lost() || search_.has_found_damage()) &&
+    return (memory_.homes().some_may_be_lost() || search_.has_found_damage() ||
+            search_.has_seen_a_closed_list()) &&
            !is_catalogue(list);
   }
   // For an update that takes a slot. Reads the head before the first such, and then now and again.
   Task<> fail_if_closed(Attempt attempt, List list);
+  // For such an update if the list is not thought to be closed. Now and again it reads the head in
+  // the background, since a client need never hear of a loss, nor meet the damage.
+  void note_update(List list) {
+    if (--updates_until_glance_ == 0) [[unlikely]] {
+      glance_at(list);
+    }
+  }
 
  private:
   struct Knowledge {
     bool closed = false;
+    bool closing = false;
     Era told_in = 0;  // When this client last set out to change the head.
     uint32_t updates_until_look = 0;
   };
 
-  static Task<> close_head(Attempt attempt, List list);
+  Task<> close(List list, Key key);
+  Task<Result<void>> try_to_close(Attempt attempt, List list, Key key);
+  void glance_at(List list);
 
   Memory& memory_;
-  const Search& search_;
+  Search& search_;
+  HarrisList& list_;
+  uint32_t updates_until_glance_ = tuning::kUpdatesBetweenGlancesAtAHead;
   absl::flat_hash_map<uint32_t, Knowledge> lists_;
 };
 

@@ -1,5 +1,7 @@
 #include "sim/link_monitor.h"
 
+#include <set>
+
 #include "slots/fan.h"
 
 namespace farlist::sim {
@@ -7,10 +9,59 @@ namespace {
 
 constexpr size_t kMostLinksFollowed = 1024;
 
+// H8. A list that is being closed cannot be followed to its end. Or else it could not a moment ago,
+// and an unlink has since taken it past all that was lost, which no closer can foresee.
+class ClosingWatcher {
+ public:
+  explicit ClosingWatcher(World& world) : world_(world) {}
+
+  void operator()(const Effect& effect) {
+    const Access& access = effect.access;
+    if (access.fills() || !(access.on_mirror() || access.on_primary())) return;
+    const Geometry& geometry = world_.geometry();
+    const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
+    if (access.is_cas() && access.at_link(geometry) && world_.anything_lost() &&
+        passes_the_unseen(Link(access.expected).target(), Link(access.desired).target())) {
+      const Pointer node = access.at_stone(geometry) ? access.stone() : slot;
+      mended_.insert(world_.slot({effect.node, access.region}, node).owner.list().id);
+    }
+    const bool may_close = access.writes() && (access.desired & Slot::kClosed) != 0 &&
+                           access.at_slot_word(geometry, Slot::kValueWord);
+    if (may_close && access.on_mirror() && world_.is_current(effect)) check(effect.process, slot);
+  }
+
+ private:
+  // Whether the marked nodes between the two go through a home that is not sound.
+  bool passes_the_unseen(Pointer from, Pointer to) {
+    for (size_t links = 0; from && from != to && links < kMostLinksFollowed; ++links) {
+      const std::optional<Slot> node = world_.on_mirror(from);
+      if (!node) return true;
+      if (!node->link.marked()) break;
+      from = node->link.target();
+    }
+    return false;
+  }
+
+  void check(ProcessId closer, Pointer head) {
+    std::optional<Slot> node = world_.on_mirror(head);
+    if (!node || !node->is_closed() || !node->owner.written_under(node->claim)) return;
+    if (mended_.contains(node->owner.list().id)) return;
+    for (size_t links = 0; node && links < kMostLinksFollowed; ++links) {
+      const Pointer next = node->link.target();
+      if (!next) return world_.timeline().fail("p{} closed a list that is whole", closer);
+      node = world_.on_mirror(next);
+    }
+  }
+
+  World& world_;
+  std::set<uint32_t> mended_;  // Lists.
+};
+
 }  // namespace
 
 LinkMonitor::LinkMonitor(World& world) : world_(world) {
   world.network().watchers.emplace_back([this](const Effect& effect) { on_effect(effect); });
+  world.network().watchers.emplace_back(ClosingWatcher(world));
 }
 
 // The current mirror picks the winner of every change.

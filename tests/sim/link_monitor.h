@@ -1,5 +1,6 @@
 // The monitor's part for links. It asserts what must hold at the moment when a link changes: that
-// keys still rise (S1), and that a new entry or fan is ready to be reached (E3, S2).
+// keys still rise (S1), and that a new entry or fan is ready to be reached (E3, S2). It also
+// asserts that only a list that a loss has broken is closed (H8).
 #pragma once
 
 #include "sim/world.h"

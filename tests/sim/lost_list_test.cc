@@ -23,6 +23,8 @@ class LostList : public testing::Test {
     run(founder, founder.client().settle());
     founder.crash();
     veteran_ = &new_client();
+    // It learns where the index is, and so has no more need of the head.
+    EXPECT_EQ(run(*veteran_, veteran_->client().find(queue_, at(kLength - 1))), 0U);
     lose_the_front();
   }
   ~LostList() override { EXPECT_EQ(world_.timeline().failure().value_or(""), ""); }
@@ -49,6 +51,14 @@ class LostList : public testing::Test {
   std::string_view cancel(Process& process) {
     return answer(run(process, process.client().cancel(handles_.at(front_++))));
   }
+  // Its entry was in the lost home.
+  std::string_view cancel_a_lost_entry(Process& process) {
+    return answer(run(process, process.client().cancel(queue_, at(-1))));
+  }
+  void lead_the_head_to(Pointer first) {
+    const Pointer head = head_of(queue_);
+    world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(first).word());
+  }
 
   World world_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
                {.slots_per_home = 128, .pages_per_home = 16},
@@ -66,9 +76,7 @@ class LostList : public testing::Test {
     const auto home = static_cast<HomeId>(world_.homes());
     world_.registry().visit(
         0, [&](Directory& directory) { ASSERT_TRUE(directory.advance(home, {.epoch = 1})); });
-    const Pointer gone(home, world_.geometry().slots().first, 1);
-    const Pointer head = head_of(queue_);
-    world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(gone).word());
+    lead_the_head_to(Pointer(home, world_.geometry().slots().first, 1));
   }
   template <typename T>
   static Task<> store(Task<T> task, std::optional<T>& outcome) {
@@ -150,6 +158,75 @@ TEST_F(LostList, H8_SweepClosesTheList) {
   run(janitor, janitor.engine().join());
   world_.timeline().run_for(10 * kSecond);
   EXPECT_EQ(insert(new_client()), "lost");
+}
+
+// Nothing is marked, so there is nothing that anybody could fail to unlink.
+TEST_F(LostList, H8_QueueWhoseCancelsAllAnswerLostStopsTakingSlots) {
+  Process& inserter = new_client();
+  Process& canceller = new_client();
+  std::string_view last = insert(inserter);
+  ASSERT_EQ(last, "ok");
+  for (; last == "ok"; last = insert(inserter)) ASSERT_EQ(cancel_a_lost_entry(canceller), "lost");
+  EXPECT_EQ(last, "lost");
+  EXPECT_LT(tail_, 2 * kLength);
+}
+
+// The lost entry was marked, and whoever marked it unlinks it just after the cancel has come by.
+TEST_F(LostList, H8_ListThatIsWholeAgainIsNotClosed) {
+  Process& client = new_client();
+  ASSERT_EQ(cancel_a_lost_entry(client), "lost");
+  lead_the_head_to(slot_of(handles_[0]));
+  run(client, client.client().settle());
+  EXPECT_EQ(insert(client), "ok");
+  EXPECT_EQ(insert(new_client()), "ok");
+}
+
+// A known issue. The same, but the unlink comes after the list has been closed.
+TEST_F(LostList, DISABLED_ListThatIsWholeAgainIsOpened) {
+  Process& client = new_client();
+  ASSERT_EQ(cancel_a_lost_entry(client), "lost");
+  run(client, client.client().settle());
+  lead_the_head_to(slot_of(handles_[0]));
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  world_.timeline().run_for(10 * kSecond);
+  const std::string_view end = insert(new_client());
+  EXPECT_EQ(end, "ok") << "the insert ended " << end;
+}
+
+// No node has ended, and the veteran never touches the lost home.
+TEST_F(LostList, H8_ClientThatSuspectsNothingStopsInTheEnd) {
+  Process& canceller = new_client();
+  ASSERT_EQ(cancel(canceller), "ok");
+  run(canceller, canceller.client().settle());
+  // Refused inserts count too, and leave memory for the rest.
+  std::string_view last = "exists";
+  for (uint32_t i = 0; last == "exists" && i < 2 * tuning::kUpdatesBetweenGlancesAtAHead; ++i) {
+    last = answer(run(*veteran_, veteran_->client().insert(queue_, at(kLength - 1), 0)));
+  }
+  EXPECT_EQ(last, "lost");
+}
+
+// As after a stale copy was accepted: the list is damaged, and the client knows of no lost home.
+TEST_F(LostList, H8_ClientThatReadsTheHeadAnywayTakesNoSlotForAClosedList) {
+  const Pointer head = head_of(other_);
+  world_.forge(slot_word(head, Slot::kValueWord), world_.on_mirror(head)->value | Slot::kClosed);
+  EXPECT_EQ(answer(run(*veteran_, veteran_->client().insert(other_, at(0), 0))), "lost");
+}
+
+// A known issue. The first entry behind the loss lacks its linked bit. Memory would look the same
+// if its insert had never linked it.
+TEST_F(LostList, DISABLED_SlotThatWasBeingLinkedIsAccountedFor) {
+  const Pointer slot = slot_of(handles_[0]);
+  const Owner without_bit(queue_, Owner::kEntry, world_.on_mirror(slot)->claim);
+  world_.forge(slot_word(slot, Slot::kOwnerWord), without_bit.word());
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  world_.timeline().run_for(10 * kSecond);
+  const Slot now = *world_.on_mirror(slot);
+  EXPECT_TRUE(now.owner.linked() || !now.claim.held()) << "the slot is neither live nor retired";
 }
 
 TEST_F(LostList, H8_ListStaysOpenWhileEveryCancelledSlotComesBack) {

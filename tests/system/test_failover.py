@@ -106,6 +106,8 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
     cluster = up(apart=apart, nodes=4, memory_mib=16)
     names, prices = [f"list{n}" for n in range(200)], range(5)
     cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
+    # A slot that the loss catches without its linked bit is a known issue, with a story of its own.
+    cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
     with cluster.two_nodes_that_homes_need() as doomed:
         send(signal.SIGSTOP, doomed)
     send(signal.SIGKILL, doomed)
