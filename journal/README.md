@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Some broken lists were never closed, and a whole one could be](bugs/lost-list-never-closed.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
+- [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)

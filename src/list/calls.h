@@ -30,6 +30,7 @@ class Calls {
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
 
   Closer& closer() { return closer_; }
+  Unlinker& unlinker() { return unlinker_; }
 
   // What a client knows of one list among thousands is seldom in the processor's cache.
   void prefetch(List list, const Key& key) {
