@@ -150,6 +150,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
+- [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 

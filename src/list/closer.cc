@@ -27,6 +27,20 @@ Task<> close_head(Attempt attempt, List list) {
   log::error(limit, "The list {} takes no more entries, since a part of it is lost.", list.id);
 }
 
+// As for closing, no answer rests on this note. If it overwrites the bit of a rival who has just
+// closed the list, the sweep sets that again.
+Task<> block_head(Attempt attempt, List list, Blockage blockage) {
+  const Slot head = co_await read_head(attempt, list);
+  if (!head.is_head_of(list) || head.is_closed() || Blockage(head.value) == blockage) co_return;
+  const uint64_t value = blockage.put_into(head.value);
+  Round round(attempt);
+  round.write(slot_word(head.self, Slot::kValueWord), std::span(&value, 1));
+  co_await round.run();
+  static log::RateLimit limit;
+  log::error(limit, "The list {} takes no entries while home {} is unproven.", list.id,
+             blockage.home());
+}
+
 // The search notes a head that is closed.
 Task<> show_head(Attempt attempt, Search& search, List list) {
   Slot head{.self = head_of(list)};
@@ -41,10 +55,19 @@ Task<> show_head(Attempt attempt, Search& search, List list) {
 void Closer::close_if_broken(List list, const Key& key) {
   if (is_catalogue(list) || !could_be_list(memory_, list)) return;
   Knowledge& known = lists_[list.id];
-  if (known.closing || (known.closed && known.told_in == memory_.homes().era())) return;
+  const bool has_told = known.closed || known.blockage != Blockage();
+  if (known.closing || (has_told && known.told_in == memory_.homes().era())) return;
   known.closing = true;
   known.told_in = memory_.homes().era();
   memory_.scheduler().spawn_background(close(list, key));
+}
+
+bool Closer::knows_unproven_home() const {
+  const Homes& homes = memory_.homes();
+  for (size_t home = 0; home < homes.count(); ++home) {
+    if (homes.route(home).at.unproven) return true;
+  }
+  return false;
 }
 
 Task<> Closer::close(List list, Key key) {
@@ -61,7 +84,17 @@ Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key) {
   Position at(list, key, Position::Goal::kGap);
   const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
   if (found) co_return Result<void>();
-  if (found.error().fatal != Error::kLost) co_await attempt.interrupt(found.error());
+  if (found.error().fatal != Error::kLost) {
+    for (const HomeId home : std::span(found.error().homes).first(found.error().home_count)) {
+      const Placement placement = memory_.homes().route(home).at;
+      if (!placement.unproven) continue;
+      const Blockage blockage(home, placement.epoch);
+      lists_[list.id].blockage = blockage;
+      co_await block_head(attempt, list, blockage);
+      co_return Result<void>();
+    }
+    co_await attempt.interrupt(found.error());
+  }
   if (memory_.homes().news() != news) co_await attempt.interrupt();
   lists_[list.id].closed = true;
   co_await close_head(attempt, list);
@@ -86,8 +119,22 @@ Task<> Closer::fail_if_closed(Attempt attempt, List list) {
     if (!head && head.error().home_count == 0) lists_[list.id].updates_until_look = 0;
     if (!head) co_await attempt.interrupt(head.error());
     if (head->is_head_of(list) && head->is_closed()) lists_[list.id].closed = true;
+    const Blockage noted(head->value);
+    if (head->is_head_of(list) && noted != Blockage()) lists_[list.id].blockage = noted;
   }
   if (lists_[list.id].closed) co_await attempt.fail(Error::kLost);
+  if (lists_[list.id].blockage != Blockage()) co_await await_blocking_home(attempt, list);
+}
+
+// Reads a word of that home, which interrupts the attempt unless the home serves again. So the
+// client learns of the operator's decision just as it would if it needed the home.
+Task<> Closer::await_blocking_home(Attempt attempt, List list) {
+  const Blockage blockage = lists_[list.id].blockage;
+  const HomeId home = blockage.home();
+  if (!memory_.homes().lost(home) && blockage.may_hold_in(memory_.homes().route(home).at.epoch)) {
+    co_await memory_.read(attempt, {home, header::kSafeEra});
+  }
+  lists_[list.id].blockage = Blockage();
 }
 
 }  // namespace farlist

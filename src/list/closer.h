@@ -8,6 +8,9 @@
 // So whoever fails to unlink or to cancel for that reason *closes* the list, by a bit in its head.
 // A closed list answers `lost` to whatever would take a slot. Clients that suspect a loss look at
 // the bit often, and others seldom.
+//
+// An unproven home strands slots in the same way, but only until an operator decides. So it only
+// *blocks* the list, whose inserts and replaces are `unavailable` for as long as that home is (H9).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,9 +24,11 @@ class Closer {
   Closer(Memory& memory, Search& search, HarrisList& list)
       : memory_(memory), search_(search), list_(list) {}
 
-  // For one whose search for `key` has ended with `lost`. It works in the background. If it fails,
-  // the next cancel or the sweep comes here again.
+  // For one whose search for `key` has ended with `lost`, or whose unlink has failed while some
+  // home is unproven. It works in the background. If it fails, the next cancel or the sweep comes
+  // here again.
   void close_if_broken(List list, const Key& key);
+  bool knows_unproven_home() const;
 
   bool may_be_closed(List list) const {
     return (memory_.homes().some_may_be_lost() || search_.has_found_damage() ||
@@ -44,6 +49,7 @@ class Closer {
   struct Knowledge {
     bool closed = false;
     bool closing = false;
+    Blockage blockage;
     Era told_in = 0;  // When this client last set out to change the head.
     uint32_t updates_until_look = 0;
   };
@@ -51,6 +57,7 @@ class Closer {
   Task<> close(List list, Key key);
   Task<Result<void>> try_to_close(Attempt attempt, List list, Key key);
   void glance_at(List list);
+  Task<> await_blocking_home(Attempt attempt, List list);
 
   Memory& memory_;
   Search& search_;

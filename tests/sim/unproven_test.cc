@@ -98,5 +98,140 @@ TEST_F(BesideAnUnprovenHome, HomesAreRepairedWhileTheEraStands) {
       [&] { return std::ranges::all_of(struck, [&](HomeId home) { return world_.sound(home); }); });
 }
 
+// A queue with an index. Its first entry is in a home that is unproven, so nothing behind that
+// can be unlinked. Its head, its index and its other entries are in a home that serves.
+class BlockedList : public testing::Test {
+ protected:
+  static constexpr int64_t kLength = 100;
+
+  BlockedList() {
+    Caller& filler = story_.new_puppet();
+    other_ = story_.run(filler, filler.create("other")).value();
+    while (tail_ < kLength) {
+      EXPECT_EQ(insert(filler), "ok");
+      world_.timeline().run_for(kMillisecond);
+    }
+    story_.run(filler, filler.process().client().settle());
+    while (!spares(story_.list()) || !spares(other_)) ++home_;
+    put_an_entry_in_front();
+    const Placement at = world_.record(home_).at;
+    for (const Site site : {at.mirror, at.standby}) story_.kill(site);
+    for (const Site site : {at.mirror, at.standby})
+      world_.set_state(story_.machine(site), Node::kUp);
+    Process& janitor = story_.new_client().process();
+    janitor.engine().become_janitor();
+    world_.timeline().run_for(5 * kSecond);
+    EXPECT_TRUE(world_.record(home_).at.unproven);
+    janitor.crash();
+  }
+  ~BlockedList() override {
+    for (Process& process : world_.processes()) process.crash();
+    world_.timeline().run_for(kMillisecond);
+  }
+
+  // These calls are too many for the history.
+  std::string_view insert(Caller& caller) {
+    const Result<Handle> handle =
+        story_.run(caller, caller.process().client().insert(story_.list(), at(tail_), 0));
+    if (handle) handles_[tail_++] = *handle;
+    return answer(handle);
+  }
+  std::string_view cancel(Caller& caller) {
+    return answer(story_.run(caller, caller.process().client().cancel(handles_.at(front_++))));
+  }
+  // Gives the answer of the last insert.
+  std::string_view trade(Caller& inserter, Caller& canceller) {
+    std::string_view last = insert(inserter);
+    for (; last == "ok" && tail_ < 10 * kLength; last = insert(inserter)) {
+      EXPECT_EQ(cancel(canceller), "ok");
+      world_.timeline().run_for(5 * kMillisecond);
+    }
+    return last;
+  }
+  void accept_last_copies() {
+    Caller& admin = story_.new_puppet();
+    Repair& repair = admin.process().engine().memory().repair();
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      if (!world_.record(home).at.unproven) continue;
+      EXPECT_TRUE(story_.run(admin, repair.decide_unproven(home, Repair::Verdict::kKeepLastCopy)));
+    }
+    let_a_janitor_work();
+  }
+  void let_a_janitor_work() {
+    story_.new_client().process().engine().become_janitor();
+    world_.timeline().run_for(10 * kSecond);
+  }
+
+  Story story_{{},
+               {.machines = 9,
+                .slots_per_home = 1200,
+                .pages_per_home = 40,
+                .regions = 36,
+                .standbys = true}};
+  World& world_ = story_.world();
+  List other_;
+  int64_t front_ = 0;
+  int64_t tail_ = 0;
+  std::map<int64_t, Handle> handles_;
+
+ private:
+  // Whether the head's home outlives the machines whose deaths leave `home_` unproven.
+  bool spares(List list) {
+    const Placement doomed = world_.record(home_).at;
+    const Placement at = story_.placement(head_of(list));
+    return std::ranges::count_if(std::array{at.primary, at.mirror, at.standby}, [&](Site site) {
+             return site.node == doomed.mirror.node || site.node == doomed.standby.node;
+           }) < 2;
+  }
+  void put_an_entry_in_front() {
+    const Pointer head = head_of(story_.list());
+    const Link link = story_.on_primary(head).link;
+    Slot entry = story_.on_primary(link.target());
+    entry.link = entry.link.pointing_to(entry.self);
+    entry.key = at(-1);
+    entry.extra = 0;
+    entry.self = Pointer(home_, world_.geometry().slots().end - 1, entry.claim.generation());
+    const std::span<const uint64_t> words = user_words(entry);
+    for (uint32_t i = 0; i < words.size(); ++i) story_.forge(slot_word(entry.self, i), words[i]);
+    story_.forge(slot_word(entry.self, Slot::kClaimWord), entry.claim.word());
+    story_.forge(link_of(head), link.pointing_to(entry.self).word());
+  }
+
+  HomeId home_ = 1;
+};
+
+// The client that inserts never unlinks, so it has to learn from the other.
+TEST_F(BlockedList, H9_QueueTakesNoSlotsUntilTheLastCopyIsAccepted) {
+  Caller& inserter = story_.new_puppet();
+  ASSERT_EQ(trade(inserter, story_.new_puppet()), "unavailable");
+  EXPECT_LT(tail_, 4 * kLength);
+  EXPECT_EQ(insert(story_.new_puppet()), "unavailable");
+  EXPECT_EQ(answer(story_.run(inserter, inserter.process().client().insert(other_, at(0), 0))),
+            "ok");
+
+  accept_last_copies();
+  EXPECT_EQ(insert(inserter), "ok");
+  EXPECT_EQ(insert(story_.new_puppet()), "ok");
+  for (int64_t price = 0; price < front_; ++price) {
+    EXPECT_NE(story_.on_primary(slot_of(handles_[price])).claim, Claim(handles_[price].claim));
+  }
+}
+
+// As if the client that marked the entry had died.
+TEST_F(BlockedList, H9_SweepBlocksIt) {
+  const Link link = story_.on_primary(slot_of(handles_[0])).link;
+  story_.forge(link_of(slot_of(handles_[0])),
+               link.pointing_to(link.target(), Link::kAnonymous).word());
+  EXPECT_EQ(insert(story_.new_puppet()), "ok");
+  let_a_janitor_work();
+  EXPECT_EQ(insert(story_.new_puppet()), "unavailable");
+}
+
+TEST_F(BlockedList, H9_QueueCarriesOnWhileEveryCancelledSlotComesBack) {
+  front_ = kLength / 2;
+  Caller& trader = story_.new_puppet();
+  EXPECT_EQ(trade(trader, trader), "ok");
+}
+
 }  // namespace
 }  // namespace farlist::sim
