@@ -176,7 +176,7 @@ def test_a_dump_over_a_narrow_link_is_whole(tmp_path, monkeypatch):
 @pytest.mark.long
 def test_lists_that_are_out_of_reach_do_not_each_take_a_deadline(up, tmp_path):
     """Each list spans many homes, so its beginning can be read, and its end cannot."""
-    cluster = up(nodes=8, memory_mib=16, transport="tcp")
+    cluster = up(nodes=5, memory_mib=32, transport="tcp")
     (tmp_path / "whole").write_bytes(forged(*((b"list%02d" % n, 2000, range(2000)) for n in range(80))))
     cluster.run("restore", tmp_path / "whole")
     with cluster.two_nodes_that_homes_need() as paused:
