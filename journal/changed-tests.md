@@ -64,3 +64,5 @@ Each was checked by a tester who did not write it.
 | `test_a_member_that_rejoins_from_a_backup_*` (7536b37) | Made stricter, as a tester had asked. |
 | The fuzzer gives its relay links by `add_link` (78653c0) | As strict as before 10fa1d3. It does not reach the knock. |
 | `SlowMassCancel.*` restores the quiet list's hints first (39f25c8) | As strict. [The test was wrong](bugs/gaps-in-a-quiet-list.md). |
+| `test_a_drained_node_records_*` also cuts the way to the node, and `test_succession.py` gains a parameter (98500cd) | As strict. |
+| `test_a_container_on_a_clone_*` is no longer expected to fail (98500cd) | It had come to watch the newcomer for 4 calls and not 30. The 30 are restored. |

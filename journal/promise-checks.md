@@ -83,3 +83,9 @@ The script that times inserts beside empty lists failed 3 of 5 times, against 1 
 
 3,613,433 calls on a quiet machine. All 24 scenarios passed: 61 promises held, and none broke. The four scripts that had missed a limit then ran once more, and three passed.
 **The one with a stranger who pours HelloRequests failed again,** so the load does not explain it: a trader fell from 8,399 updates a second to 1,759, and its longest wait was 36 ms.
+
+Later it passed on a quiet machine at 358967f, twice, with 10,300 and 9,892 updates a second against 9,486 and 10,527. No commit in between bears on it.
+
+A tester then ran the check again at 39f25c8, with seed 930744 and at a load of 58 to 238: 1,609,229 calls, of which 202,633 were walks and 227 ended `unknown`. All 24 scenarios passed, and 61 promises held.
+The tester's own checker judged 9,406,719 calls in 54 runs, and found no new bug. The known issues that were staged broke P1, P6, P18 and P19 (`retire`), P27 (an old etcd),
+and P11, P14, P25, P29, P45, P58, P61, P62 and P99. The core's tester found nothing in 8.7 million updates. Those of the clients and of the operator's tools found six bugs, none of which lost data.

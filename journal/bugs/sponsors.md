@@ -42,3 +42,6 @@ Two more check that nodes come back beside a paused one, and after all have cras
 **A tester of the fix** overheard the calls back to two paused originals, and passed them on to clones at other addresses, without the secret. Both ids passed, and lists were lost.
 A newcomer now heeds a call back only if it announces the very address of the last process, so one that spells it differently waits as after a reboot.
 `test_a_call_back_that_a_stranger_passes_on_*` failed without that. Whoever passes calls on to a clone that has *kept* the address has moved the address there, which is the README's known issue.
+
+The same tester found that the fix made a second process of a living node wait for ever, if it had another address and the lock was free, as on a clone. It used to exit as "still running",
+and does so again, since no sponsor would call it. `test_a_living_node_sends_a_newcomer_*` failed without that.

@@ -58,9 +58,9 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
       server.take_errands_for(last->incarnation);
       sponsorship_.run_errands(directory_, server);
       // Nothing but that process itself takes an heir out of its record, or a twin of it. If it has
-      // ended here, a sponsor can tell which of the two that was.
+      // ended here, a sponsor can tell which of the two that was, but calls no other address.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
-        if (lock_.has_ended(last->incarnation)) {
+        if (lock_.has_ended(last->incarnation) && server.endpoint() == last->endpoint) {
           log::warn(limit,
                     "Waiting: the last process of node {} has ended here, yet answers through the "
                     "directory. So a machine was cloned, and this one may be the clone.",

@@ -55,6 +55,14 @@ def naming_far_host(address, file):
     return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', str(file)]
 
 
+def free_lock_of(node):
+    """Replaces the lock of a running node by one that nobody holds, as on a clone where its twin has ended."""
+    files = (link.resolve() for link in Path(f"/proc/{node.pid}/fd").iterdir())
+    [lock] = {file for file in files if file.name.startswith("farlist-node-")}
+    lock.unlink()
+    lock.touch(0o600)
+
+
 class TwoHosts(Cluster):
     """Nodes 0 and 1 are on the far host. That reaches all else from another address than theirs, as through NAT."""
 
@@ -157,7 +165,7 @@ def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts, caller):
         eventually(Newcomer(hosts, hosts.folder, 3, "--listen", f"{CONTAINER}:7400", machine="m0", through=inside).has_served)
         if caller == "a stranger":
             inside += ["env", f"FARLIST_SECRET_FILE={private_file(hosts.folder / 'guess', secrets.token_hex())}"]
-        for _ in range(4):
+        for _ in range(30):
             hosts.start("status", through=inside, stdout=subprocess.DEVNULL).wait()
             time.sleep(0.5)
         assert not newcomer.has_served()
@@ -178,10 +186,7 @@ def test_a_call_back_that_a_stranger_passes_on_vouches_for_nobody_at_another_add
 def test_a_living_twin_does_not_send_the_successor_of_a_crashed_node_away(hosts):
     """Node 0 lives on as the twin. Its address goes to a third host, and its lock is replaced by a free one."""
     twin = hosts.nodes[0]
-    files = (link.resolve() for link in Path(f"/proc/{twin.pid}/fd").iterdir())
-    [lock] = {file for file in files if file.name.startswith("farlist-node-")}
-    lock.unlink()
-    lock.touch(0o600)
+    free_lock_of(twin)
     with host() as (original, pid):
         ip(hosts.near, f"link add third type veth peer name third netns {pid}", "link set third up",
            f"route replace {FAR_NODES} dev third src {NEAR}")
@@ -195,6 +200,16 @@ def test_a_living_twin_does_not_send_the_successor_of_a_crashed_node_away(hosts)
         eventually(lambda: successor.has_served() or successor.process.poll() is not None)
         assert successor.has_served()
         assert twin.wait() != 0
+
+
+def test_a_living_node_sends_a_newcomer_at_another_address_away_whatever_its_lock_says(hosts):
+    """No sponsor would ever call that newcomer, so it has nothing to wait for."""
+    free_lock_of(hosts.nodes[0])
+    hosts.lead_to_far_host(False)
+    newcomer = Newcomer(hosts, hosts.folder, 0, "--listen", f"{NEAR}:7410")
+    eventually(lambda: newcomer.process.poll() is not None)
+    assert "is still running" in newcomer.log.read_text()
+    assert hosts.nodes[0].poll() is None
 
 
 def test_a_crashed_node_comes_back_beside_a_paused_one_though_no_client_calls(hosts):
