@@ -112,6 +112,26 @@ TEST(Shortcut, ClientThatHasBeenIdleLooksBeforeItCancels) {
   }
 }
 
+// The era that the client remembers is just the minimum era, and that rises between the two halves
+// of its CAS.
+TEST(Shortcut, ClientThatHasRestedSendsNoCasInItsLastEra) {
+  for (const Story::Side late : {Story::kMirror, Story::kPrimary}) {
+    Story story({10, 20, 30});
+    story.pass_eras(kLag);
+    Caller& client = story.new_puppet();
+    story.walk(client);
+    story.pass_eras(kLag);
+    story.pause_before(client,
+                       late == Story::kMirror ? story.link_on_mirror() : story.link_on_primary());
+    const auto cancelled = story.start(client, client.cancel(story.list(), at(20)));
+    story.await_cues();
+    story.world().timeline().run_for(kMillisecond);
+    story.pass_eras(1);
+    client.process().resume();
+    EXPECT_EQ(answer(story.finish(cancelled)), "ok");
+  }
+}
+
 // Cancels the entry at `price` by its key, or replaces it. The client pauses when it has the
 // answer, with the CAS that would unlink the entry from `pred` on its way out.
 void mark_and_pause(Story& story, Caller& client, int64_t price, Pointer pred, bool replaces) {
