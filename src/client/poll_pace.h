@@ -26,10 +26,10 @@ class PollPace {
   Nanos arrive(Nanos now) {
     const Nanos away = now - std::exchange(left_at_, now);
     if (away < kShortestAbsence) {
-      if (now - arrived_at_ > kShortestAbsence) latest_ = usual_ = 0;
+      if (now - arrived_at_ > kPresenceThatEndsAHabit) latest_ = usual_ = 0;
       return 0;
     }
-    if (now - away - arrived_at_ > kShortestAbsence) latest_ = usual_ = 0;
+    if (now - away - arrived_at_ > kPresenceThatEndsAHabit) latest_ = usual_ = 0;
     arrived_at_ = now;
     if (left_calls_open_) usual_ = std::min(away, std::exchange(latest_, away));
     stays_ = usual_ != 0;
@@ -49,7 +49,9 @@ class PollPace {
   Nanos usual_absence() const { return left_calls_open_ ? usual_ : 0; }
 
  private:
-  static constexpr Nanos kShortestAbsence = 50 * kMillisecond;
+  // A caller that is quicker gets 20 round trips into an attempt. A `create` needs up to 14.
+  static constexpr Nanos kShortestAbsence = 15 * kMillisecond;
+  static constexpr Nanos kPresenceThatEndsAHabit = 50 * kMillisecond;
   static constexpr Nanos kAbsenceForEachStay = 10;
   static constexpr Nanos kLongestStay = 20 * kMillisecond;
 

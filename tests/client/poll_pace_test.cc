@@ -37,6 +37,13 @@ TEST_F(PollPaceTest, TheSecondAbsenceInARowIsAHabit) {
   EXPECT_EQ(poll_after(3600 * kSecond), 20 * kMillisecond);
 }
 
+// Otherwise an attempt would have fewer round trips than a `create` needs.
+TEST_F(PollPaceTest, ALoopOfThirtyTicksASecondGetsLongerTurnsToo) {
+  open_a_call();
+  poll_after(33 * kMillisecond);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(poll_after(30 * kMillisecond), 3 * kMillisecond);
+}
+
 TEST_F(PollPaceTest, PollingForAWhileEndsTheHabit) {
   open_a_call();
   for (int i = 0; i < 3; ++i) poll_after(kAbsence);
