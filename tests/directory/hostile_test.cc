@@ -3,10 +3,13 @@
 #include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
+#include <atomic>
 #include <thread>
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
@@ -151,18 +154,34 @@ TEST(HttpReader, NoPartOfAnAnswerIsEndless) {
   }
 }
 
+// On a free port of loopback.
+class Listener {
+ public:
+  Listener() {
+    sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    auto* const any = reinterpret_cast<sockaddr*>(&address);
+    FARLIST_CHECK(bind(socket_.get(), any, size) == 0 && listen(socket_.get(), 8) == 0 &&
+                  getsockname(socket_.get(), any, &size) == 0);
+    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+  }
+
+  const std::string& address() const { return address_; }
+  // Gives no descriptor once it is closed.
+  Descriptor accept() const { return Descriptor(::accept(socket_.get(), nullptr, nullptr)); }
+  void close() const { shutdown(socket_.get(), SHUT_RDWR); }
+
+ private:
+  const Descriptor socket_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  std::string address_;
+};
+
 // A server that sends each caller `start`, and then `more` until the caller hangs up.
 class Stranger {
  public:
   explicit Stranger(std::string start, std::string more = "", Nanos pause = 0) {
-    sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
-    socklen_t size = sizeof address;
-    auto* const any = reinterpret_cast<sockaddr*>(&address);
-    FARLIST_CHECK(bind(listener_.get(), any, size) == 0 && listen(listener_.get(), 8) == 0 &&
-                  getsockname(listener_.get(), any, &size) == 0);
-    address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
     thread_ = std::jthread([=, this] {
-      while (const Descriptor caller{accept(listener_.get(), nullptr, nullptr)}) {
+      while (const Descriptor caller = listener_.accept()) {
         std::array<char, 4096> request{};
         recv(caller.get(), request.data(), request.size(), 0);
         send(caller.get(), start.data(), start.size(), MSG_NOSIGNAL);
@@ -172,13 +191,12 @@ class Stranger {
       }
     });
   }
-  ~Stranger() { shutdown(listener_.get(), SHUT_RDWR); }
+  ~Stranger() { listener_.close(); }
 
-  const std::string& address() const { return address_; }
+  const std::string& address() const { return listener_.address(); }
 
  private:
-  const Descriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  std::string address_;
+  Listener listener_;
   std::jthread thread_;
 };
 
@@ -237,6 +255,80 @@ TEST(EtcdStore, AMemberWhoseAnswerMakesNoSenseIsPassedOver) {
   for (int i = 0; i < 20; ++i) {  // Each store begins with a random member.
     EXPECT_EQ(open_etcd_store(url, {}).value()->get("k").value().version, 1);
   }
+}
+
+// A member of an etcd that wants a password. It takes one request on each connection.
+class GuardedMember {
+ public:
+  GuardedMember() {
+    thread_ = std::jthread([this] {
+      while (const Descriptor caller = listener_.accept()) {
+        std::string request;
+        for (std::array<char, 4096> bytes{}; !request.ends_with('}');) {
+          const ssize_t size = recv(caller.get(), bytes.data(), bytes.size(), 0);
+          if (size <= 0) break;
+          request.append(bytes.data(), static_cast<size_t>(size));
+        }
+        const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
+        logins += is_login ? 1 : 0;
+        if (is_login) std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
+        const std::string answer =
+            fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}",
+                        is_login ? 200 : status.load(), with_header(R"("token": "t")"));
+        if (is_login || status != 0) send(caller.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+      }
+    });
+  }
+  ~GuardedMember() { listener_.close(); }
+
+  const std::string& address() const { return listener_.address(); }
+
+  std::atomic<int> logins = 0;
+  std::atomic<Nanos> time_of_a_login = 0;
+  std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
+
+ private:
+  Listener listener_;
+  std::jthread thread_;
+};
+
+class EtcdLogin : public testing::Test {
+ protected:
+  EtcdClient connect(std::vector<std::string> members) const {
+    FARLIST_CHECK(fchmod(file_.get(), 0600) == 0 && write(file_.get(), "u:p", 3) == 3);
+    const EtcdAccess access{.credentials_file = fmt::format("/proc/self/fd/{}", file_.get())};
+    return EtcdClient::make(std::move(members), access).value();
+  }
+  static bool ask(EtcdClient& client, Nanos timeout = 30 * kSecond) {
+    const auto accept = [](const HttpAnswer& answer) -> Answer<void> {
+      if (answer.status == 200) return {};
+      return failure("refused");
+    };
+    return client.call_once({timeout, 4096, [] { return "{}"; }, accept}).has_value();
+  }
+
+  const Descriptor file_{memfd_create("credentials", 0)};
+  GuardedMember member_;
+};
+
+TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
+  EtcdClient client = connect({member_.address(), member_.address()});
+  for (const int status : {200, 0, 503, 200, 401}) {
+    member_.status = status;
+    EXPECT_EQ(ask(client), status == 200);
+  }
+  EXPECT_EQ(member_.logins, 1);
+  member_.status = 200;
+  EXPECT_TRUE(ask(client));
+  EXPECT_EQ(member_.logins, 2);
+}
+
+TEST_F(EtcdLogin, GetsMoreTimeEachTimeThatItRunsOut) {
+  member_.time_of_a_login = 200 * kMillisecond;
+  EtcdClient client = connect({member_.address()});
+  int tries = 1;
+  while (tries < 10 && !ask(client, 100 * kMillisecond)) ++tries;
+  EXPECT_LT(tries, 10);
 }
 
 // The record of `sound`, with one field changed.

@@ -1,0 +1,14 @@
+# With a password on etcd, the restart of a member began a storm of logins
+
+**How it showed.** A tester of the operator's tools ran 400 quiet clients against three members of one core each, and restarted one. All three then stayed saturated for the four minutes that were watched.
+`status` failed, and mirrors were not rebuilt after a death. Without a password nothing happened.
+
+**Cause.** A client dropped its token after any failure, and on any change of member. A login costs etcd a slow hash, which it finishes even if the caller has hung up. Clients gave it one second, so
+the logins ran out of time, and starved the reads of the others, who then dropped their tokens too.
+
+**Fix.** A token is kept until etcd refuses it. A login that runs out of time gets twice as long the next time, up to a minute, which also spaces the logins out.
+
+**Cost.** A member that has been set back in time may never answer a token from its future. So a token is also dropped after 30 s without an answer, and a client needs that long to notice such an etcd.
+While logins keep running out, a silent member can hold a client's visits to the directory up for a minute, and not for 8 s.
+
+**Tests.** `EtcdLogin.*` failed without the fix. They use a stand-in for etcd, and do not cover the 30 s.
