@@ -85,6 +85,8 @@ Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key) {
   const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
   if (found) co_return Result<void>();
   if (found.error().fatal != Error::kLost) {
+    // So far it may be only the index that needs such a home. The next attempt follows the links.
+    if (!attempt.operation().has_met_unproven_home) co_await attempt.interrupt(found.error());
     for (const HomeId home : std::span(found.error().homes).first(found.error().home_count)) {
       const Placement placement = memory_.homes().route(home).at;
       if (!placement.unproven) continue;

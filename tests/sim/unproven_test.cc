@@ -104,7 +104,9 @@ class BlockedList : public testing::Test {
  protected:
   static constexpr int64_t kLength = 100;
 
-  BlockedList() {
+  enum Part : uint8_t { kEntry, kIndex };
+
+  explicit BlockedList(Part unproven = kEntry) {
     Caller& filler = story_.new_puppet();
     other_ = story_.run(filler, filler.create("other")).value();
     while (tail_ < kLength) {
@@ -113,7 +115,7 @@ class BlockedList : public testing::Test {
     }
     story_.run(filler, filler.process().client().settle());
     while (!spares(story_.list()) || !spares(other_)) ++home_;
-    put_an_entry_in_front();
+    unproven == kEntry ? put_an_entry_in_front() : put_the_root_there();
     const Placement at = world_.record(home_).at;
     for (const Site site : {at.mirror, at.standby}) story_.kill(site);
     for (const Site site : {at.mirror, at.standby})
@@ -196,6 +198,11 @@ class BlockedList : public testing::Test {
     story_.forge(slot_word(entry.self, Slot::kClaimWord), entry.claim.word());
     story_.forge(link_of(head), link.pointing_to(entry.self).word());
   }
+  void put_the_root_there() {
+    const Pointer page(home_, world_.geometry().pages().first, 0);
+    story_.forge(slot_word(head_of(story_.list()), Slot::kRootWord),
+                 Root().changed_to(page, 0).word());
+  }
 
   HomeId home_ = 1;
 };
@@ -225,6 +232,33 @@ TEST_F(BlockedList, H9_SweepBlocksIt) {
   EXPECT_EQ(insert(story_.new_puppet()), "ok");
   let_a_janitor_work();
   EXPECT_EQ(insert(story_.new_puppet()), "unavailable");
+}
+
+// The same queue, of which only the index needs the unproven home.
+class ListWithAnUnprovenIndex : public BlockedList {
+ protected:
+  ListWithAnUnprovenIndex() : BlockedList(kIndex) {}
+};
+
+TEST_F(ListWithAnUnprovenIndex, B12_IsWalked) {
+  Caller& reader = story_.new_puppet();
+  std::vector<Entry> entries;
+  for (std::optional<Key> from = Key::min(); from;) {
+    const auto next =
+        story_.run(reader, reader.process().client().scan(story_.list(), *from, SIZE_MAX, entries));
+    ASSERT_EQ(answer(next), "ok");
+    from = *next;
+  }
+  EXPECT_EQ(entries.size(), kLength);
+}
+
+TEST_F(ListWithAnUnprovenIndex, H9_IsNotBlocked) {
+  const Link link = story_.on_primary(slot_of(handles_[kLength / 2])).link;
+  story_.forge(link_of(slot_of(handles_[kLength / 2])),
+               link.pointing_to(link.target(), Link::kAnonymous).word());
+  let_a_janitor_work();
+  EXPECT_EQ(Blockage(story_.on_primary(head_of(story_.list())).value), Blockage());
+  EXPECT_EQ(insert(story_.new_puppet()), "ok");
 }
 
 TEST_F(BlockedList, H9_QueueCarriesOnWhileEveryCancelledSlotComesBack) {
