@@ -10,3 +10,6 @@ and the drain of a healthy node moved no copy, until the operator had accepted.
 **Cost.** Moves may use up room that such a home needs once it is accepted. The balancer then makes room, as for any other.
 
 **Test.** `BesideAnUnprovenHome.B12_NodesThatHaveComeBackGetTheirShare`. Without the fix they got no copy.
+
+**A tester of the fix** saw that a node which holds such a last copy still keeps it until `accept`, which is right, while `drain` blamed the janitors and the room.
+It now names the reason, as `test_a_drain_that_waits_for_accept_says_so` demands.

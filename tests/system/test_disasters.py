@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import cancels, inserts, long, send, walk_lines
+from harness import cancels, eventually, inserts, long, send, walk_lines
 
 GROUP = 54321  # The firewall knows the operator's host by this group.
 ON_OPERATORS_HOST = ["setpriv", f"--regid={GROUP}", "--clear-groups"]
@@ -160,3 +160,19 @@ def test_two_machines_are_filled_once_the_third_is_given_up_for_good(up):
     assert cluster.await_mirrors()["homes"] <= regions_of_the_third
     cluster.run("retire", "--node", 2, "--for-good")
     cluster.await_status(lambda status: status["homes"] > regions_of_the_third)
+
+
+def test_a_drain_that_waits_for_accept_says_so(up):
+    cluster = up(nodes=5, memory_mib=32)
+    with cluster.two_nodes_that_homes_need() as doomed:
+        send(signal.SIGSTOP, doomed)
+        send(signal.SIGKILL, doomed)
+    others = [node["id"] for node in cluster.status()["nodes"] if node["id"] not in {one["id"] for one in doomed}]
+
+    def complaint(node):
+        drain = cluster.start("drain", "--node", node, "--wait-s", 0, stderr=subprocess.PIPE)
+        said = drain.communicate()[1]
+        cluster.run("drain", "--node", node, "--undo")
+        return said
+
+    eventually(lambda: any("farlist accept" in complaint(node) for node in others))
