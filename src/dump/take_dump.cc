@@ -53,7 +53,8 @@ struct Pass {
     reading.error = next.error();
     failed.push_back(&reading);
     may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
-    const bool gives_up = !spare_failures || failed.size() > succeeded + *spare_failures;
+    unavailable += reading.may_go_on() ? 1 : 0;
+    const bool gives_up = !spare_failures || unavailable > succeeded + *spare_failures;
     co_return gives_up ? tl::unexpected(reading.error) : Result<void>();
   }
 
@@ -67,11 +68,14 @@ struct Pass {
   }
 
   AsyncClient& client;
-  // No other list is begun once so many more have failed than succeeded. If none, once any has.
+  // No other list is begun once so many more were unavailable than succeeded. A list that is lost
+  // takes no deadline, and does not count. If none are spare, the first failure of any kind ends
+  // it.
   std::optional<size_t> spare_failures;
   std::optional<size_t> only_entries{};  // To read no more of each list.
   size_t open = 0;
   size_t succeeded = 0;
+  size_t unavailable = 0;
   std::vector<Reading*> failed{};
   bool may_be_clogged = false;
 };

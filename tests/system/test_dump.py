@@ -6,6 +6,8 @@ import signal
 import struct
 import subprocess
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -142,35 +144,80 @@ def test_a_dump_under_load_has_all_that_stayed(up, tmp_path):
     assert set(staying) <= prices <= set(range(400))
 
 
-@pytest.mark.long
-def test_a_dump_over_a_narrow_link_is_whole(tmp_path, monkeypatch):
-    """The link needs several deadlines for the batches that a dump first asks for."""
+class FarFromTheOffice(Cluster):
+    """A cluster on etcd whose commands run beside it, until the operator moves to the far end of a narrow link."""
+
+    def __init__(self, floor, office, folder, monkeypatch):
+        super().__init__(f"etcd://{NEAR}:2379/floor")
+        self.floor, self.office, self.folder, self.monkeypatch = floor, office, folder, monkeypatch
+
+    def found(self, nodes, dump):
+        line = f"etcd --data-dir={self.folder}/etcd --listen-client-urls={ETCD} --advertise-client-urls={ETCD}"
+        self.children.append(subprocess.Popen([*self.floor, *line.split()], stderr=subprocess.DEVNULL))
+        eventually(lambda: "no such cluster" in self.start("status", stderr=subprocess.PIPE).stderr.read())
+        self.nodes = [
+            self.start("node", "--id", n, "--machine", f"m{n}", "--memory-mib", 16, "--listen", f"{NEAR}:{7400 + n}")
+            for n in range(nodes)
+        ]
+        self.run("init", "--nodes", nodes, "--memory-mib", 16)
+        self.janitor = self.start("janitor")
+        (self.folder / "whole").write_bytes(dump)
+        self.run("restore", self.folder / "whole")
+
+    def move_to_the_office(self, rate):
+        subprocess.run([*self.floor, *f"tc qdisc add dev wire root tbf rate {rate} burst 64k latency 100ms".split()], check=True)
+        self.monkeypatch.setattr(harness, "WRAPPER", self.office)
+
+
+@pytest.fixture
+def distant(tmp_path, monkeypatch):
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
-    whole = forged(*((b"list%02d" % n, 2000, range(2000)) for n in range(32)))
-    (tmp_path / "whole").write_bytes(whole)
     with host() as (floor, _), host() as (office, office_pid):
         ip(floor, f"link add wire type veth peer name wire netns {office_pid}", f"address add {NEAR}/24 dev wire",
            "link set wire up")
         ip(office, f"address add {FAR}/24 dev wire", "link set wire up")
         monkeypatch.setattr(harness, "WRAPPER", floor)
-        cluster = Cluster(f"etcd://{NEAR}:2379/floor")
+        cluster = FarFromTheOffice(floor, office, tmp_path, monkeypatch)
         try:
-            line = f"etcd --data-dir={tmp_path}/etcd --listen-client-urls={ETCD} --advertise-client-urls={ETCD}"
-            cluster.children.append(subprocess.Popen([*floor, *line.split()], stderr=subprocess.DEVNULL))
-            eventually(lambda: "no such cluster" in cluster.start("status", stderr=subprocess.PIPE).stderr.read())
-            for n in range(3):
-                cluster.start("node", "--id", n, "--machine", f"m{n}", "--memory-mib", 16, "--listen", f"{NEAR}:{7400 + n}")
-            cluster.run("init", "--nodes", 3, "--memory-mib", 16)
-            cluster.start("janitor")
-            cluster.run("restore", tmp_path / "whole")
-
-            subprocess.run([*floor, *"tc qdisc add dev wire root tbf rate 15mbit burst 64k latency 100ms".split()], check=True)
-            monkeypatch.setattr(harness, "WRAPPER", office)
-            for options in [], ["--partial"]:
-                cluster.run("dump", tmp_path / "dump", *options)
-                assert (tmp_path / "dump").read_bytes() == whole
+            yield cluster
         finally:
             cluster.end_children()
+
+
+@pytest.mark.long
+def test_a_dump_over_a_narrow_link_is_whole(distant, tmp_path):
+    """The link needs several deadlines for the batches that a dump first asks for."""
+    whole = forged(*((b"list%02d" % n, 2000, range(2000)) for n in range(32)))
+    distant.found(nodes=3, dump=whole)
+    distant.move_to_the_office("15mbit")
+    for options in [], ["--partial"]:
+        distant.run("dump", tmp_path / "dump", *options)
+        assert (tmp_path / "dump").read_bytes() == whole
+
+
+@pytest.mark.long
+def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(distant, tmp_path):
+    """Each list spans so many homes that the loss of one or two breaks most lists."""
+    distant.found(nodes=8, dump=forged(*((b"list%03d" % n, 1500, range(1500)) for n in range(128))))
+    distant.await_status(lambda status: not status["homes_without_standby"])
+    distant.janitor.send_signal(signal.SIGSTOP)
+    line = f"etcdctl --endpoints={ETCD} get --prefix /farlist/floor/homes/ --print-value-only"
+    records = subprocess.run([*distant.floor, *line.split()], capture_output=True, text=True, check=True).stdout
+    shared = Counter(frozenset(map(int, record.split()[0:3:2])) for record in records.splitlines() if record)
+    doomed = min(shared, key=shared.get)
+    for node in doomed:
+        distant.nodes[node].kill()
+    distant.janitor.send_signal(signal.SIGCONT)
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(lambda node: distant.run("retire", "--node", node), doomed))
+    distant.await_status(lambda status: not status["homes_out_of_reach"])
+    distant.run("accept", "--last-copy")
+    distant.await_mirrors()
+
+    distant.run("dump", tmp_path / "near", "--partial", exits=1)
+    distant.move_to_the_office("5mbit")
+    distant.run("dump", tmp_path / "far", "--partial", exits=1)
+    assert (tmp_path / "far").stat().st_size == (tmp_path / "near").stat().st_size
 
 
 @pytest.mark.long
