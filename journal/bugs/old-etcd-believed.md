@@ -39,3 +39,12 @@ And if every home that the old state lacks is out of reach, its number could be 
 A process that has read or made a write in the old state refuses the true one until it is started again. A home that was moved in the old state cannot be repaired in the true one.
 
 **Tests.** `OldDirectory.R20_*`, and the last five of `system/test_etcd_disks.py`. `OldDirectory.DISABLED_*` shows what is left.
+
+## What a tester of the fix found
+
+- **A fallback was not recalled while the restarted node was cut off from etcd,** in 19 of 112 homes. The first homes got their mirrors in regions that the records of the others still named, and those
+  then waited for that node's roll call. A recall goes on from a copy, as other repairs do, so it no longer waits for one. It still heeds the keys of all homes.
+  That puts a recall among the repairs that are [left](#what-is-left). `Fallback.R14_RecallDoesNotWait*` failed before, and the tester's case now takes 1.3 s.
+- **A new janitor moved 15 of 47 homes in the old state,** for a drain, although it could see that other homes were ahead. Now it moves nothing while any key is ahead, unless some home waits for its second copy.
+  So a cluster that has a home ahead for good is no longer balanced. `Epochs.R20_JanitorNeitherBalances*` fails without that.
+- By reading, a repairer that pauses between its check and its proposal, while a rival moves the home and etcd then goes back, can record a second placement for the same epoch. That was not staged.

@@ -130,8 +130,30 @@ TEST_F(OldDirectory, DISABLED_CopyThatWasLeftBehindDoesNotServeWhileTheLaterOnes
   Caller& client = story_.new_puppet();
   client.process().mute = world_.nodes_of(story_.machine(latest.primary));
   client.process().mute |= world_.nodes_of(story_.machine(latest.mirror));
-  EXPECT_EQ(story_.cancel(client, 10), "unavailable");
+  EXPECT_EQ(story_.cancel(client, 10), "unavailable") << "a stale copy has answered";
   world_.registry().forge(home_, latest);
+}
+
+// One fence key shows that the directory has gone back. The true one would lack all that is done.
+TEST(Epochs, R20_JanitorNeitherBalancesNorMakesHomesInAnOldDirectory) {
+  Story story({10});
+  World& world = story.world();
+  const auto copies = [&] {
+    std::vector<std::pair<Site, Site>> sites;
+    for (const Placement& at : world.registry().placements())
+      sites.emplace_back(at.primary, at.mirror);
+    return sites;
+  };
+  const auto before = copies();
+  for (size_t machine = 1; machine < world.machines(); ++machine) world.add_node(machine);
+  uint64_t& key = world.words({world.add_node(0).info.id, 0})[0];
+  key = FenceKey::sealed(0, world.record(0).at.epoch + 100).word();
+  story.new_client().process().engine().become_janitor();
+  world.timeline().run_for(20 * kSecond);
+  EXPECT_TRUE(copies() == before);
+
+  key = FenceKey::free().word();
+  story.run_until([&] { return world.homes() > before.size(); });
 }
 
 Task<> keep_walking(Caller& client, List list) {
