@@ -84,7 +84,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
-- [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
@@ -102,19 +101,21 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
 - [An idle client's first cancel ended `unknown` on a healthy cluster](bugs/idle-cancel.md)
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
+- [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
+- [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
 - [Some broken lists were never closed, and a whole one could be](bugs/lost-list-never-closed.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
-- [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
+- [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
@@ -141,16 +142,19 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
+- [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
+- [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
-- [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
+- [A client that had rested for a third of a second was told `unknown`](bugs/unknown-after-a-rest.md)
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
+- [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 

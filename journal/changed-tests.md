@@ -66,3 +66,6 @@ Each was checked by a tester who did not write it.
 | `SlowMassCancel.*` restores the quiet list's hints first (39f25c8) | As strict. [The test was wrong](bugs/gaps-in-a-quiet-list.md). |
 | `test_a_drained_node_records_*` also cuts the way to the node, and `test_succession.py` gains a parameter (98500cd) | As strict. |
 | `test_a_container_on_a_clone_*` is no longer expected to fail (98500cd) | It had come to watch the newcomer for 4 calls and not 30. The 30 are restored. |
+| The audit and `check` let 32 bits of a head's value differ between copies (358967f) | Looser by those bits, with reason. Only stories check that a blocked list deserved it. |
+| `test_when_both_copies_are_gone_*` lets the sweep finish before its kills (8903323) | Looser in its scene, with the same assertions. The leak that it avoids has a story that is expected to fail. |
+| Two tests of an old etcd are no longer expected to fail, and have moved (f979f76) | As strict, and stricter. |
