@@ -150,7 +150,10 @@ class TcpServer final : public Server {
     if (held < kMaxConnections && held + kSpareDescriptors < descriptor_limit()) return;
     const auto victim = std::ranges::min_element(
         connections_, {}, [](const auto& entry) { return entry.second.heard_at; });
-    if (victim != connections_.end()) connections_.erase(victim);
+    const bool has_victim = victim != connections_.end();
+    const Nanos heard_at = has_victim ? victim->second.heard_at : INT64_MAX;
+    if (extension_ && extension_->close_client_silent_since(heard_at)) return;
+    if (has_victim) connections_.erase(victim);
   }
 
   const std::string endpoint_;

@@ -25,6 +25,9 @@ class Extension {
   virtual void adopt(Connection connection, std::optional<NodeId> neighbour) = 0;
   // How many it holds. They count towards the server's limit.
   virtual size_t connections() const = 0;
+  // Closes that of the client which has been silent longest, unless it was heard at `time` or
+  // later.
+  virtual bool close_client_silent_since(Nanos time) = 0;
   virtual void handle_event(uint64_t tag) = 0;
   // Called after each round of events. Returns the latest time for the next call.
   virtual Nanos tick(Nanos now) = 0;
