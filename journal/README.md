@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Walks whose attempts expired never restored a hint](bugs/hints-never-restored.md)
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
 - [An idle client's first cancel ended `unknown` on a healthy cluster](bugs/idle-cancel.md)
+- [Idle clients could use up a node's descriptors](bugs/idle-relay-links.md)
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
@@ -133,6 +134,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
+- [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)

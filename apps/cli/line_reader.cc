@@ -30,6 +30,7 @@ void LineReader::read_more(int timeout_ms) {
   std::array<char, 16384> buffer;
   const ssize_t bytes = read(file_, buffer.data(), buffer.size());
   if (bytes < 0 && (errno == EINTR || errno == EAGAIN)) return;
+  if (bytes < 0) outcome_ = system_failure("cannot read the commands");
   if (bytes <= 0) {
     ended_ = true;
     if (!unfinished_.empty()) lines_.push_back({.text = unfinished_, .is_cut = true});

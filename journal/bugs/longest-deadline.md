@@ -14,3 +14,5 @@ overflow. A deadline of less than 1 ms is refused, as it already was by the shel
 
 **A second reading** looked at every span that is derived from the deadline, and found two that did harm when it was long: [a walk's wait for its core](walk-waits-for-its-core.md), and
 [the window of calls](burst-with-a-long-deadline.md).
+
+A tester of the clients later saw that Python refused a deadline of over 49 days, although the documents count any beyond ten years as ten. It no longer does (`test_a_deadline_may_be_longer_*`).

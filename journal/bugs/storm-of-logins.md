@@ -11,4 +11,4 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 **Cost.** A member that has been set back in time may never answer a token from its future. So a token is also dropped after 30 s without an answer, and a client needs that long to notice such an etcd.
 While logins keep running out, a silent member can hold a client's visits to the directory up for a minute, and not for 8 s.
 
-**Tests.** `EtcdLogin.*` failed without the fix. They use a stand-in for etcd, and do not cover the 30 s.
+**Tests.** `EtcdLogin.*` failed without the fix. They use a stand-in for etcd, and do not cover the 30 s. In the tester's case etcd then stayed at a quarter of a core, and the mirrors were rebuilt.

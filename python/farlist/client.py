@@ -17,7 +17,7 @@ ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value",
 _ENTRY = struct.Struct("=qQQQ")
 _SIGNED = range(-(2**63), 2**63)
 _UNSIGNED = range(2**64)
-_DEADLINES_MS = range(1, 2**32)
+_DEADLINES_MS = range(1, 2**63)
 # Batches begin small, so that a walk which stops near the best price reads little that it does not
 # use. They grow until the library finds them long enough for the network.
 _FIRST_BATCH = 64
