@@ -21,7 +21,8 @@ taking turns until no call is open, for at most a tenth of the time since the la
 Longer eras for such a client would let one reader hold up reuse for all. A thread of the library's own would have to resume the caller's tasks, or copy their requests.
 
 **Cost.** For such a caller, and no other, `poll` is busy for up to 20 ms. It does not sleep, but it spends that time even if a node is silent. The first call still waits for two polls.
-A call must get through in a few such stays, so it can still fail on a link of several milliseconds that is polled only once a second. That was not tried.
+A call must get through in a few such stays, so it can still fail on a link of several milliseconds that is polled only once a second. A tester later saw that through relays, on a crowded host:
+3 of 53 creates failed at ticks of 100 ms, and 12 of 15 at 1 s. It is the [distant client](distant-client.md) in another form.
 
 **Tests.** `ClientTest.ACallerThatPollsRarely*`, and `tests/client/poll_pace_test.cc`. The simulator cannot show it, since its clock stands still during a poll.
 
