@@ -12,3 +12,5 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 While logins keep running out, a silent member can hold a client's visits to the directory up for a minute, and not for 8 s.
 
 **Tests.** `EtcdLogin.*` failed without the fix. They use a stand-in for etcd, and do not cover the 30 s. In the tester's case etcd then stayed at a quarter of a core, and the mirrors were rebuilt.
+
+The same tester saw that after a change of the password, running processes went on trying the old one. Each login now reads the file again (`EtcdLogin.TakesAPassword*`).

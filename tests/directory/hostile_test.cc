@@ -272,6 +272,8 @@ class GuardedMember {
         const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
         logins += is_login ? 1 : 0;
         if (is_login) std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
+        if (is_login && !absl::StrContains(request, fmt::format(R"("{}")", password.load())))
+          continue;
         const std::string answer =
             fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}",
                         is_login ? 200 : status.load(), with_header(R"("token": "t")"));
@@ -283,6 +285,7 @@ class GuardedMember {
 
   const std::string& address() const { return listener_.address(); }
 
+  std::atomic<const char*> password = "p";
   std::atomic<int> logins = 0;
   std::atomic<Nanos> time_of_a_login = 0;
   std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
@@ -321,6 +324,13 @@ TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
   member_.status = 200;
   EXPECT_TRUE(ask(client));
   EXPECT_EQ(member_.logins, 2);
+}
+
+TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
+  EtcdClient client = connect({member_.address()});
+  ASSERT_EQ(write(file_.get(), "2", 1), 1);
+  member_.password = "p2";
+  EXPECT_TRUE(ask(client));
 }
 
 TEST_F(EtcdLogin, GetsMoreTimeEachTimeThatItRunsOut) {
