@@ -1,6 +1,7 @@
 #include "cluster/status.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/memory_image.h"
 
@@ -34,6 +35,7 @@ class StatusBuilder {
   }
 
   Task<bool> visit(HomeId home) {
+    unread_.insert(home);
     const Copies copies = observer_.copies(home);
     const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
     const uint32_t first = observer_.range().first + observer_.random().below(step_);
@@ -45,6 +47,7 @@ class StatusBuilder {
     pages_.in_use += *pages_in_use;
     const uint64_t live_before = slots_.live;
     count(*sample, step_, slots_);
+    unread_.erase(home);
     live_by_node_[copy.site.node] += slots_.live - live_before;
     co_return true;
   }
@@ -63,11 +66,15 @@ class StatusBuilder {
         ++status.homes_lost;
         continue;
       }
-      const Protection protection = observer_.protection(home);
+      // Its fence keys may have come through where its slots did not.
+      const bool is_unread = unread_.contains(home);
+      Protection protection = observer_.protection(home);
+      if (is_unread) protection = std::max(protection, Protection::kUnmirrored);
       status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
       status.homes_without_mirror += static_cast<uint32_t>(protection >= Protection::kUnmirrored);
       status.homes_filling += static_cast<uint32_t>(homes.route(home).filling());
-      status.homes_out_of_reach += static_cast<uint32_t>(!copies.primary && !copies.mirror);
+      status.homes_out_of_reach +=
+          static_cast<uint32_t>(is_unread || (!copies.primary && !copies.mirror));
       status.homes_unproven += static_cast<uint32_t>(protection == Protection::kUnproven);
     }
     for (const Registration& one : observer_.nodes()) {
@@ -81,6 +88,7 @@ class StatusBuilder {
  private:
   Observer& observer_;
   uint32_t step_ = 1;
+  std::set<HomeId> unread_;  // Their last visit failed.
   SlotCounts slots_;
   PageCounts pages_;
   std::vector<uint64_t> live_by_node_;

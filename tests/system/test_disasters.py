@@ -65,6 +65,19 @@ def test_retire_refuses_a_node_that_misses_the_roll_call_and_still_serves(nft, u
     assert "janitors still use" in operate(cluster, "retire", "--node", 0, exits=2)
 
 
+@pytest.mark.long
+def test_status_does_not_pass_over_homes_that_it_cannot_read(nft, up):
+    """Long packets vanish, as on a path with a wrong MTU. So the nodes answer, but give none of their slots."""
+    cluster = up(nodes=3, memory_mib=4, transport="tcp")
+    status = cluster.await_mirrors()
+    send(signal.SIGSTOP, status["janitors"])
+    nft("add table inet t; add chain inet t in { type filter hook input priority 0; }")
+    nft("add rule inet t in meta length > 2000 drop")
+    status = cluster.status()
+    assert status["slots"]["total"] == 0
+    assert status["homes_out_of_reach"] == status["homes"]
+
+
 def test_while_two_machines_are_paused_nothing_is_given_up(up, tmp_path):
     cluster = up(nodes=4, memory_mib=16)
     fill(cluster, range(3))
