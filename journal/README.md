@@ -105,6 +105,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
+- [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)

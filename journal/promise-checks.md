@@ -89,3 +89,14 @@ Later it passed on a quiet machine at 358967f, twice, with 10,300 and 9,892 upda
 A tester then ran the check again at 39f25c8, with seed 930744 and at a load of 58 to 238: 1,609,229 calls, of which 202,633 were walks and 227 ended `unknown`. All 24 scenarios passed, and 61 promises held.
 The tester's own checker judged 9,406,719 calls in 54 runs, and found no new bug. The known issues that were staged broke P1, P6, P18 and P19 (`retire`), P27 (an old etcd),
 and P11, P14, P25, P29, P45, P58, P61, P62 and P99. The core's tester found nothing in 8.7 million updates. Those of the clients and of the operator's tools found six bugs, none of which lost data.
+
+## 6 January 2027, at 358967f, with seed 118114
+
+Ten of the 24 scenarios, one at a time, at a load of about 100: 2,563,189 calls, of which 325,184 were walks and 106 ended `unknown`. 52 promises held, none broke, and 35 were not exercised.
+The tester's own checker judged 34.4 million calls through 186 rounds of faults, and the clients' tester 5.2 million. No answer was wrong.
+The known issues that were staged still broke P1, P45, P55 and P62.
+
+By reading, and then on the real programs, three testers found seven new bugs, which broke P8, P14, P25, P32, P45, P46, P57, P59, P60 and P66. Two testers of fixes found four more. None lost data in a cluster,
+but one made `dump --partial` leave out sound lists. Each has its file in `bugs/`.
+
+CI at that commit ran beside those testers, and failed. One new test could not set its scene, and has been mended. Under the thread sanitizer three groups of stories ran into ctest's limit of 25 minutes.

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "base/for_each_concurrently.h"
+#include "cluster/status.h"
 #include "dump/dump.h"
 #include "dump/survivors.h"
 
@@ -17,6 +18,8 @@ constexpr size_t kListsAtOnceIfPartial = 128;
 // go on in another pass, which reads so many times fewer lists at once.
 constexpr size_t kFewerInEachPass = 8;
 constexpr size_t kEntriesOfAProbe = 64;
+// Nobody can unlink there, so a walk has to pass a whole run of marked entries in one batch.
+constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
 
 // A list on its way into the dump.
 struct Reading {
@@ -80,10 +83,20 @@ struct Pass {
   bool may_be_clogged = false;
 };
 
+// Whether every home is in reach, and none takes writes.
+bool only_last_copies_serve(const std::string& cluster, const Options& options) {
+  const Answer<ClusterStatus> status =
+      StatusReader::connect(cluster, options.secret_file).and_then([](StatusReader reader) {
+        return reader.read(StatusDepth::kSampled);
+      });
+  return status && status->homes_without_mirror + status->homes_lost == status->homes &&
+         status->homes_filling + status->homes_out_of_reach + status->homes_unproven == 0;
+}
+
 enum class Aim : uint8_t { kAllOrNothing, kPartial };
 
 // Reads all that it can, and gives a reading that failed in the last pass, or null.
-const Reading* read_lists(AsyncClient client, const std::string& cluster, const Options& options,
+const Reading* read_lists(AsyncClient client, const std::string& cluster, Options options,
                           std::vector<Reading>& readings, Aim aim) {
   const bool partial = aim == Aim::kPartial;
   std::vector<Reading*> left;
@@ -98,7 +111,13 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, const 
     const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
     if (!partial && lost != pass.failed.end()) return *lost;
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
-    if (!pass.may_be_clogged || at_once == 1) return failed;
+    const bool narrows = pass.may_be_clogged && at_once > 1;
+    const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
+    if (!left.empty() && !has_been_patient && only_last_copies_serve(cluster, options)) {
+      options.deadline = kDeadlineOnTheLastMachine;
+    } else if (!narrows) {
+      return failed;
+    }
 
     // The replies that are still on their way end with the old client's connections.
     std::ignore = AsyncClient(std::move(client));

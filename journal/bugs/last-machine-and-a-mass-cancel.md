@@ -1,0 +1,15 @@
+# After a mass cancel, the last machine could not dump a list
+
+**How it showed.** A tester of the core killed one of two machines, and a gateway that was halfway through cancelling a queue of 60,000, at round trips of 1 ms. Walks of that list, and finds behind the
+cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell with a deadline of 20 s walked it in 6 s.
+
+**Cause.** On the last machine nobody can unlink, or erase a hint. So the run stays, a search inside it goes left through all its leaves, and a batch has to pass all of it within one deadline (D2).
+
+**Fix, for `dump` alone.** If a list was `unavailable` although every home answers and none takes writes, the dump goes on with a deadline of two minutes. Nothing can outrun its walks there.
+
+**Cost.** A dump that fails also reads the cluster's status. On the last machine it may take minutes to give up.
+
+**What remains.** Other walks and finds fail as before, unless their client has a longer deadline. They would need an index that is read a branch at a time in both directions, which would only
+move the limit. That has not been built.
+
+**Test.** `DumpOnTheLastMachine.GetsPastWhatAMassCancelLeftBehind` failed without the fix. The tester's dump then took 4.7 s.
