@@ -2,6 +2,7 @@
 // algorithm (harris.h) a position to start from, and afterwards tells the index and the unlinker.
 #pragma once
 
+#include "list/clearer.h"
 #include "list/paver.h"
 #include "list/unlinker.h"
 
@@ -19,7 +20,8 @@ class Calls {
         list_(list),
         paver_(paver),
         closer_(memory, search, list),
-        unlinker_(memory, slots, index, search, list, closer_) {}
+        unlinker_(memory, slots, index, search, list, closer_),
+        clearer_(memory, index, unlinker_) {}
 
   // No chain that links the entry is newer than `latest`.
   Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry,
@@ -62,6 +64,7 @@ class Calls {
   uint32_t inserts_from_stock_ = 0;  // Still to come, since one found no slot near its leaf.
   Closer closer_;
   Unlinker unlinker_;
+  Clearer clearer_;
 };
 
 }  // namespace farlist
