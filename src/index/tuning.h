@@ -27,6 +27,7 @@ constexpr uint8_t kHighestRootInOneHome = 1;
 
 constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
 constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
+constexpr int kLeavesPassedOneByOne = 4;  // Then by branches.
 constexpr size_t kMostRestoring = 8;      // Batches of hints, side by side.
 constexpr uint64_t kMovesLeftBeforeTellingParent = 8;
 constexpr int kPutTries = 10;

@@ -42,7 +42,7 @@ Task<bool> Clearer::gather_by_hints(Clearing& clearing) {
   for (std::optional<Key> from = clearing.key; from && !clearing.start;) {
     std::vector<Pointer> slots;
     const auto list_hints = [&](Attempt attempt) {
-      return index_.hints_of_branch(attempt, clearing.list, *from, slots);
+      return read_hints(attempt, clearing.list, *from, slots);
     };
     const Result<std::optional<Key>> low = co_await memory_.retry(memory_.begin(), list_hints);
     if (!low) co_return false;
@@ -54,6 +54,17 @@ Task<bool> Clearer::gather_by_hints(Clearing& clearing) {
   std::erase_if(clearing.victims,
                 [&](const Unlinker::Victim& victim) { return victim.slot.key < clearing.start; });
   co_return true;
+}
+
+// As Index::read_leaves, but gives the slots to which their hints lead.
+Task<Result<std::optional<Key>>> Clearer::read_hints(Attempt attempt, List list, Key key,
+                                                     std::vector<Pointer>& slots) {
+  std::vector<Page> leaves;
+  const std::optional<Key> low = co_await index_.read_leaves(attempt, list, key, leaves);
+  for (const Page& leaf : leaves) {
+    for_each_bit(leaf.occupied(), [&](uint32_t i) { slots.push_back(leaf.hint(i).slot()); });
+  }
+  co_return low;
 }
 
 // An entry without a hint would part the run, and each part costs a search. So the links that lead

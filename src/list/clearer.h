@@ -36,6 +36,8 @@ class Clearer {
   void clear_if_held_up(Attempt attempt, const Query& query);
   Task<> clear(List list, Key key);
   Task<bool> gather_by_hints(Clearing& clearing);
+  Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
+                                              std::vector<Pointer>& slots);
   Task<> gather_by_links(Clearing& clearing);
   Task<bool> gather(Clearing& clearing, std::vector<Pointer> slots);
   static Task<Result<void>> read(Attempt attempt, Clearing& clearing,
