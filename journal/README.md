@@ -108,6 +108,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
+- [A gateway died in a mass cancel, and calls behind its marked entries were unavailable](bugs/marked-run-blocks-inserts.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)

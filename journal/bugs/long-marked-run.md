@@ -11,6 +11,6 @@ once more, put together into runs, and unlinked from the lowest key up. That is 
 One search frees a whole run, and the run's hints are erased.
 
 **Cost.** None while no search is that long. Marked entries that each take a long search for another reason, as in a long list without an index, are now freed one after another, and not 32 at once.
-Until the sweep has come by, a search in the run still reads all that lies below its key.
+Until the sweep had come by, a search in the run still read all that lay below its key, which was [a bug of its own](marked-run-blocks-inserts.md).
 
 **Tests.** `HintedRun.*`.

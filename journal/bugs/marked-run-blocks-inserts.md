@@ -1,0 +1,29 @@
+# A gateway died in a mass cancel, and calls behind its marked entries were unavailable
+
+**How it showed.** A tester of the core killed a gateway halfway through cancelling a price level of 60,000, newest first, with a round trip of 1 ms. Other clients' inserts at that
+price were then `unavailable` for 15 to 105 s, and finds of absent keys for 15 s. All nodes and janitors were healthy. No answer was wrong.
+
+**Causes.**
+
+1. The marked entries still had their hints. A search for a key behind them went left through the index for an unmarked entry, at two round trips a leaf, until its attempt was refused for its
+   age. It left nothing behind, so the next attempt and the next call did the same. All waited for the sweep.
+2. Each such attempt of an insert left a written slot. The sweep searched for that slot's key until its deadline, home after home, and came to [the run](long-marked-run.md) only at the end of its pass.
+
+**Fix.**
+
+- Such a search starts a *clearing* ([clearer.h](../../src/list/clearer.h)), which outlives the call. It gathers the run's entries by their hints, a thousand in a round trip, and hands them
+  to `Unlinker::take_over`, as the sweep does. So one CAS unlinks the run, on the proof that was there already.
+- After four leaves a lookup reads a branch's leaves at once. A client remembers for a second how far left its lookups have come, and the next ones go on from there. The clearing alone was not
+  enough: it leaves hundreds of empty leaves, whose merges defeat each other. A distant client was still passing those three deadlines later.
+- No search holds up the sweep's pass for more than 32 round trips. A slot that needs more is checked beside the next passes.
+
+Erasing the run's hints on the way would have left its entries to be passed one in a round trip, which is 30 s for this run.
+
+With the tester's script, the first answer now came after 1.6 s, where we had seen none in 72 s. In its other settings it came after 0.5 to 1.8 s, and once after 2.6 s and one `unavailable`.
+
+**Cost.** None for a search that finds a start within four leaves. The first call behind such a run still takes as long as it takes to read the run, which may be more than a deadline. Each client that is
+held up reads the run for itself, and keeps some tens of MB at most meanwhile. For a second, a lookup may miss a start in a stretch that it has passed, and then follows more links.
+
+**What remains.** On the last machine nobody can unlink, so each search for a gap behind the run must pass all of it within one call. `HintedRunOnTheLastMachine.DISABLED_SearchGetsPastIt` shows that.
+
+**Tests.** `HintedRun.Call*` and `SlowCheck.*`.
