@@ -21,9 +21,11 @@ Erasing the run's hints on the way would have left its entries to be passed one 
 
 With the tester's script, the first answer now came after 1.6 s, where we had seen none in 72 s. In its other settings it came after 0.5 to 1.8 s, and once after 2.6 s and one `unavailable`.
 
-**Cost.** None for a search that finds a start within four leaves. The first call behind such a run still takes as long as it takes to read the run, which may be more than a deadline. Each client that is
+**Cost.** None for a search that finds a start within four leaves. Each client that is
 held up reads the run for itself, and keeps some tens of MB at most meanwhile. For a second, a lookup may miss a start in a stretch that it has passed, and then follows more links.
 
-**What remains.** On the last machine nobody can unlink, so each search for a gap behind the run must pass all of it within one call. `HintedRunOnTheLastMachine.DISABLED_SearchGetsPastIt` shows that.
+**What remains.** Somebody has to read the whole run before a key behind it can be linked, and that may take more than a deadline. In the simulator, with 40,000 entries and a round trip of 8 ms,
+the fifth or sixth call was the first to succeed. On the last machine nobody can unlink, so each search must pass all of the run within one call. That client got past 8,000 entries there, but never past 40,000.
+The two `VeryLongRun*.DISABLED_*` show both.
 
-**Tests.** `HintedRun.Call*` and `SlowCheck.*`.
+**Tests.** `HintedRun.Call*`, `VeryLongRun.InsertThatIsMadeAgainGetsPastIt` and `SlowCheck.*`.
