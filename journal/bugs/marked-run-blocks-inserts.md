@@ -19,7 +19,7 @@ price were then `unavailable` for 15 to 105 s, and finds of absent keys for 15 s
 
 Erasing the run's hints on the way would have left its entries to be passed one in a round trip, which is 30 s for this run.
 
-With the tester's script, the first answer now came after 1.6 s, where we had seen none in 72 s. In its other settings it came after 0.5 to 1.8 s, and once after 2.6 s and one `unavailable`.
+With the tester's script, the first answer now came after 1.6 s, and in a second run after 2.2 s and one `unavailable`, where we had seen none in 72 s. In its other settings it came after 0.5 to 1.8 s, and once after 2.6 s and one `unavailable`.
 
 **Cost.** None for a search that finds a start within four leaves. Each client that is
 held up reads the run for itself, and keeps some tens of MB at most meanwhile. For a second, a lookup may miss a start in a stretch that it has passed, and then follows more links.
