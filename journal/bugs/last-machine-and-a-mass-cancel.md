@@ -9,7 +9,6 @@ cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell w
 
 **Cost.** A dump that fails also reads the cluster's status. On the last machine it may take minutes to give up.
 
-**What remains.** Other walks and finds fail as before, unless their client has a longer deadline. They would need an index that is read a branch at a time in both directions, which would only
-move the limit. That has not been built.
+**What remains.** Other walks and finds can still fail, unless their client has a longer deadline. [A quicker lookup](marked-run-blocks-inserts.md) has since moved that limit, but has not removed it.
 
 **Test.** `DumpOnTheLastMachine.GetsPastWhatAMassCancelLeftBehind` failed without the fix. The tester's dump then took 4.7 s.
