@@ -315,7 +315,7 @@ class EtcdLogin : public testing::Test {
 };
 
 TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
-  EtcdClient client = connect({member_.address(), member_.address()});
+  EtcdClient client = connect({member_.address()});
   for (const int status : {200, 0, 503, 200, 401}) {
     member_.status = status;
     EXPECT_EQ(ask(client), status == 200);
@@ -324,6 +324,18 @@ TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
   member_.status = 200;
   EXPECT_TRUE(ask(client));
   EXPECT_EQ(member_.logins, 2);
+}
+
+// A member that has parted from the others gives out tokens which those never answer.
+TEST_F(EtcdLogin, IsMadeOnceAtEachMember) {
+  const GuardedMember other;
+  EtcdClient client = connect({member_.address(), other.address()});
+  for (const size_t member : {0, 1, 0, 1}) {
+    client.turn_to(member);
+    EXPECT_TRUE(ask(client));
+  }
+  EXPECT_EQ(member_.logins, 1);
+  EXPECT_EQ(other.logins, 1);
 }
 
 TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
