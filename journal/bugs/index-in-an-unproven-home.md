@@ -12,3 +12,6 @@ To treat such a home as lost for the index was not done. Clients would then eras
 **Cost.** None without an unproven home. With one, such a call first waits for that home, and then takes a round trip for each entry before its key. So in a long list it can still be `unavailable`.
 
 **Tests.** `ListWithAnUnprovenIndex.*` failed without the fix. In the tester's case 17 of 30 lists could then be walked, and all ten that were tried of the others had indeed lost entries.
+
+**A tester of the fix** found that a list with 30,000 entries before the unproven home was then never blocked, and stranded 16,000 slots in 30 s. A list is now also blocked if following its links takes
+more than a deadline, since unlinks then fail just as well. So a long list can be blocked though it is whole. `H9_IsBlockedIfItsLinksTakeTooLong*` failed without that.

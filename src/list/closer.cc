@@ -71,29 +71,38 @@ bool Closer::knows_unproven_home() const {
 }
 
 Task<> Closer::close(List list, Key key) {
-  const auto body = [&](Attempt attempt) { return try_to_close(attempt, list, key); };
-  std::ignore = co_await memory_.retry(memory_.begin(), body);
+  Blockage met;
+  const auto body = [&](Attempt attempt) { return try_to_close(attempt, list, key, met); };
+  const Result<void> done = co_await memory_.retry(memory_.begin(), body);
+  // The list may be whole, but too long to be searched without its index. That strands slots too.
+  if (!done && met != Blockage()) {
+    const auto give_up = [&](Attempt attempt) { return block(attempt, list, met); };
+    std::ignore = co_await memory_.retry(memory_.begin(), give_up);
+  }
   lists_[list.id].closing = false;
+}
+
+Task<Result<void>> Closer::block(Attempt attempt, List list, Blockage blockage) {
+  lists_[list.id].blockage = blockage;
+  co_await block_head(attempt, list, blockage);
+  co_return Result<void>();
 }
 
 // The caller's `lost` proves nothing: it may have read its way before the loss, and the list may
 // have left that home in between. So this searches afresh, and believes only a search that knew of
-// the loss when it began.
-Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key) {
+// the loss when it began. It notes in `met` an unproven home that it comes to.
+Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key, Blockage& met) {
   const uint64_t news = memory_.homes().news();
   Position at(list, key, Position::Goal::kGap);
   const Step<bool> found = co_await attempt.run(list_.find(attempt, at));
   if (found) co_return Result<void>();
   if (found.error().fatal != Error::kLost) {
-    // So far it may be only the index that needs such a home. The next attempt follows the links.
-    if (!attempt.operation().has_met_unproven_home) co_await attempt.interrupt(found.error());
     for (const HomeId home : std::span(found.error().homes).first(found.error().home_count)) {
       const Placement placement = memory_.homes().route(home).at;
       if (!placement.unproven) continue;
-      const Blockage blockage(home, placement.epoch);
-      lists_[list.id].blockage = blockage;
-      co_await block_head(attempt, list, blockage);
-      co_return Result<void>();
+      met = Blockage(home, placement.epoch);
+      // At first it may be only the index that needs the home. The next attempt follows the links.
+      if (attempt.operation().has_met_unproven_home) co_return co_await block(attempt, list, met);
     }
     co_await attempt.interrupt(found.error());
   }

@@ -55,7 +55,8 @@ class Closer {
   };
 
   Task<> close(List list, Key key);
-  Task<Result<void>> try_to_close(Attempt attempt, List list, Key key);
+  Task<Result<void>> try_to_close(Attempt attempt, List list, Key key, Blockage& met);
+  Task<Result<void>> block(Attempt attempt, List list, Blockage blockage);
   void glance_at(List list);
   Task<> await_blocking_home(Attempt attempt, List list);
 

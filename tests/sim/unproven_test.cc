@@ -261,6 +261,15 @@ TEST_F(ListWithAnUnprovenIndex, H9_IsNotBlocked) {
   EXPECT_EQ(insert(story_.new_puppet()), "ok");
 }
 
+// To this client the list is as long as a far longer one is to others.
+TEST_F(ListWithAnUnprovenIndex, H9_IsBlockedIfItsLinksTakeTooLongToFollow) {
+  Caller client(world_, world_.add_process({.latency = 10 * kMillisecond, .deadline = kSecond}));
+  front_ = kLength - 2;
+  EXPECT_EQ(cancel(client), "ok");
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_EQ(insert(story_.new_puppet()), "unavailable");
+}
+
 TEST_F(BlockedList, H9_QueueCarriesOnWhileEveryCancelledSlotComesBack) {
   front_ = kLength / 2;
   Caller& trader = story_.new_puppet();
