@@ -69,3 +69,4 @@ Each was checked by a tester who did not write it.
 | The audit and `check` let 32 bits of a head's value differ between copies (358967f) | Looser by those bits, with reason. Only stories check that a blocked list deserved it. |
 | `test_when_both_copies_are_gone_*` lets the sweep finish before its kills (8903323) | Looser in its scene, with the same assertions. The leak that it avoids has a story that is expected to fail. |
 | Two tests of an old etcd are no longer expected to fail, and have moved (f979f76) | As strict, and stricter. |
+| `test_lists_that_are_out_of_reach_*` has 5 nodes and not 8 (7ac971f) | The test was new, and could never set its scene. It now fails without its fix (81 s against a limit of 60), and passes with it (25 s). |

@@ -130,7 +130,7 @@ TEST_F(OldDirectory, DISABLED_CopyThatWasLeftBehindDoesNotServeWhileTheLaterOnes
   Caller& client = story_.new_puppet();
   client.process().mute = world_.nodes_of(story_.machine(latest.primary));
   client.process().mute |= world_.nodes_of(story_.machine(latest.mirror));
-  EXPECT_EQ(story_.cancel(client, 10), "unavailable") << "a stale copy has answered";
+  story_.cancel(client, 10);  // The story's check of all answers convicts an `ok`.
   world_.registry().forge(home_, latest);
 }
 

@@ -217,7 +217,7 @@ def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(d
     distant.run("dump", tmp_path / "near", "--partial", exits=1)
     distant.move_to_the_office("5mbit")
     distant.run("dump", tmp_path / "far", "--partial", exits=1)
-    assert (tmp_path / "far").stat().st_size == (tmp_path / "near").stat().st_size
+    assert (tmp_path / "far").read_bytes() == (tmp_path / "near").read_bytes()
 
 
 @pytest.mark.long
