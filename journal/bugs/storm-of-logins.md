@@ -16,5 +16,6 @@ While logins keep running out, a silent member can hold a client's visits to the
 The same tester saw that after a change of the password, running processes went on trying the old one. Each login now reads the file again (`EtcdLogin.TakesAPassword*`).
 
 **A tester of the fix** found that it gave a wrong answer, since at first one token served for all members. A member that had parted from the others gave out tokens which those never answered.
-So 5 of 18 new `status` commands heard only that member, and showed its old state. A client now keeps a token for each member, as `EtcdLogin.IsMadeOnceAtEachMember` demands.
-The clients of a member that fails must therefore log in at the next, unless they have used it within a token's life.
+So 5 of 18 new `status` commands heard only that member, and showed its old state.
+A token for each member mended that, but brought the storm back. Now a process that asks all members logs in at each, and a token is dropped with any answer that is not believed.
+`EtcdLogin.IsMadeAtEachMember*` and `IsRepeatedAfter*` failed without that.

@@ -302,20 +302,24 @@ class EtcdLogin : public testing::Test {
     const EtcdAccess access{.credentials_file = fmt::format("/proc/self/fd/{}", file_.get())};
     return EtcdClient::make(std::move(members), access).value();
   }
-  static bool ask(EtcdClient& client, Nanos timeout = 30 * kSecond) {
-    const auto accept = [](const HttpAnswer& answer) -> Answer<void> {
-      if (answer.status == 200) return {};
+  EtcdClient::Request request(Nanos timeout = 30 * kSecond) const {
+    const auto accept = [this](const HttpAnswer& answer) -> Answer<void> {
+      if (answer.status == 200 && believes_) return {};
       return failure("refused");
     };
-    return client.call_once({timeout, 4096, [] { return "{}"; }, accept}).has_value();
+    return {timeout, 4096, [] { return "{}"; }, accept};
+  }
+  bool ask(EtcdClient& client, Nanos timeout = 30 * kSecond) const {
+    return client.call_once(request(timeout)).has_value();
   }
 
   const Descriptor file_{memfd_create("credentials", 0)};
   GuardedMember member_;
+  bool believes_ = true;
 };
 
 TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
-  EtcdClient client = connect({member_.address()});
+  EtcdClient client = connect({member_.address(), member_.address()});
   for (const int status : {200, 0, 503, 200, 401}) {
     member_.status = status;
     EXPECT_EQ(ask(client), status == 200);
@@ -327,15 +331,22 @@ TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
 }
 
 // A member that has parted from the others gives out tokens which those never answer.
-TEST_F(EtcdLogin, IsMadeOnceAtEachMember) {
+TEST_F(EtcdLogin, IsMadeAtEachMemberWhenAllAreAsked) {
+  member_.status = 0;
   const GuardedMember other;
-  EtcdClient client = connect({member_.address(), other.address()});
-  for (const size_t member : {0, 1, 0, 1}) {
-    client.turn_to(member);
-    EXPECT_TRUE(ask(client));
-  }
-  EXPECT_EQ(member_.logins, 1);
-  EXPECT_EQ(other.logins, 1);
+  EtcdClient client = connect({member_.address(), other.address(), other.address()});
+  client.turn_to(0);
+  EXPECT_TRUE(client.call_all(request(), [] { return true; }));
+  EXPECT_EQ(other.logins, 2);
+}
+
+TEST_F(EtcdLogin, IsRepeatedAfterAnAnswerThatIsNotBelieved) {
+  EtcdClient client = connect({member_.address()});
+  believes_ = false;
+  EXPECT_FALSE(ask(client));
+  believes_ = true;
+  EXPECT_TRUE(ask(client));
+  EXPECT_EQ(member_.logins, 2);
 }
 
 TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
