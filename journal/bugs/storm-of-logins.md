@@ -19,3 +19,7 @@ The same tester saw that after a change of the password, running processes went 
 So 5 of 18 new `status` commands heard only that member, and showed its old state.
 A token for each member mended that, but brought the storm back. Now a process that asks all members logs in at each, and a token is dropped with any answer that is not believed.
 `EtcdLogin.IsMadeAtEachMember*` and `IsRepeatedAfter*` failed without that.
+
+etcd's simple tokens expire on the members where they are not used, so in a cluster of some age a failure still makes a third of the clients log in. With a life of 15 s for tokens,
+etcd was still saturated a minute later, and mirrors took 28 s. A member that calls a token invalid is alive, so the client now logs in right there, and waits up to a minute for that.
+The same case was then over in 20 s. `EtcdLogin.IsWaitedFor*` failed without that.

@@ -274,9 +274,11 @@ class GuardedMember {
         if (is_login) std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
         if (is_login && !absl::StrContains(request, fmt::format(R"("{}")", password.load())))
           continue;
+        if (is_login) knows_token = true;
+        const int code = knows_token ? status.load() : 401;
         const std::string answer =
-            fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}",
-                        is_login ? 200 : status.load(), with_header(R"("token": "t")"));
+            fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}", is_login ? 200 : code,
+                        with_header(R"("token": "t")"));
         if (is_login || status != 0) send(caller.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
       }
     });
@@ -286,6 +288,7 @@ class GuardedMember {
   const std::string& address() const { return listener_.address(); }
 
   std::atomic<const char*> password = "p";
+  std::atomic<bool> knows_token = false;
   std::atomic<int> logins = 0;
   std::atomic<Nanos> time_of_a_login = 0;
   std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
@@ -320,13 +323,23 @@ class EtcdLogin : public testing::Test {
 
 TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
   EtcdClient client = connect({member_.address(), member_.address()});
-  for (const int status : {200, 0, 503, 200, 401}) {
+  for (const int status : {200, 0, 503, 200, 403}) {
     member_.status = status;
     EXPECT_EQ(ask(client), status == 200);
   }
   EXPECT_EQ(member_.logins, 1);
   member_.status = 200;
   EXPECT_TRUE(ask(client));
+  EXPECT_EQ(member_.logins, 2);
+}
+
+// All the clients of a member that has failed come to the next with tokens that have expired there.
+TEST_F(EtcdLogin, IsWaitedForAtAMemberThatCallsTheTokenInvalid) {
+  EtcdClient client = connect({member_.address()});
+  EXPECT_TRUE(ask(client));
+  member_.knows_token = false;
+  member_.time_of_a_login = 4 * kSecond;
+  EXPECT_TRUE(ask(client, 3 * kSecond));
   EXPECT_EQ(member_.logins, 2);
 }
 
