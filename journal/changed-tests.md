@@ -70,3 +70,5 @@ Each was checked by a tester who did not write it.
 | `test_when_both_copies_are_gone_*` lets the sweep finish before its kills (8903323) | Looser in its scene, with the same assertions. The leak that it avoids has a story that is expected to fail. |
 | Two tests of an old etcd are no longer expected to fail, and have moved (f979f76) | As strict, and stricter. |
 | `test_lists_that_are_out_of_reach_*` has 5 nodes and not 8 (7ac971f) | The test was new, and could never set its scene. It now fails without its fix (81 s against a limit of 60), and passes with it (25 s). |
+| The entry of `safeguards.py` for `HintedRun.Sweep*` (3738eb8) | **Weaker:** it takes out the clearing too, which would otherwise do the sweep's work. `SlowCheck.*` needs the sweep's limit alone. |
+| `test_dump.py` shares a fixture, and `hostile_test.cc` a listener | As strict. |

@@ -37,6 +37,8 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
+- A machine that is [exchanged in the wrong order](bugs/exchanged-machine.md) leaves the cluster short of room for good.
+- Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
 - A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
 - A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
@@ -99,6 +101,11 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
+- A dump that a signal ends can leave a `.draft-*` file behind. When every home is lost, `restore` may say only "room for 0".
+- A dump waits longer for a marked run only if no home at all takes writes.
+- With no fault, a mass cancel with 4,000 calls open had 7 to 15 of them end `unavailable`, on a crowded host. After a gateway's death in one, its slots took 9 to 16 s to come back, and not 5.
+- With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
+- After a change of etcd's password, clients whose file is not yet changed try the old one without a pause that grows.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

@@ -173,7 +173,7 @@ class Client:
     ) -> None:
         self._connection = _native.Connection(
             os.fspath(cluster),
-            _number("the deadline in ms", math.ceil(deadline_s * 1000), _DEADLINES_MS),
+            _number("the deadline in ms", math.ceil(min(deadline_s * 1000, 2**62)), _DEADLINES_MS),
             _number("cache_bytes", cache_bytes),
             os.fspath(secret_file),
             metrics_listen,
