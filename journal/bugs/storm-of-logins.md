@@ -6,20 +6,26 @@
 **Cause.** A client dropped its token after any failure, and on any change of member. A login costs etcd a slow hash, which it finishes even if the caller has hung up. Clients gave it one second, so
 the logins ran out of time, and starved the reads of the others, who then dropped their tokens too.
 
-**Fix.** A token is kept until etcd refuses it. A login that runs out of time gets twice as long the next time, up to a minute, which also spaces the logins out.
+**Fix.**
 
-**Cost.** A member that has been set back in time may never answer a token from its future. So a token is also dropped after 30 s without an answer, and a client needs that long to notice such an etcd.
-While logins keep running out, a silent member can hold a client's visits to the directory up for a minute, and not for 8 s.
+- A call that fails takes its token to the next member. It is dropped if etcd refuses it, if the answer is not believed, or after 30 s without any answer.
+- A client whose token has expired logs in at the member that says so.
+- A login is waited for up to a minute, as long as its member answers a probe that costs no hash.
+- Each login reads the password's file again. The tester had seen running processes go on with an old one.
 
-**Tests.** `EtcdLogin.*` failed without the fix. They use a stand-in for etcd, and do not cover the 30 s. In the tester's case etcd then stayed at a quarter of a core, and the mirrors were rebuilt.
+**Earlier forms of the fix** each fell to a tester.
 
-The same tester saw that after a change of the password, running processes went on trying the old one. Each login now reads the file again (`EtcdLogin.TakesAPassword*`).
+| form | what went wrong |
+| --- | --- |
+| One token for all members, always | A member that had parted from the others gave out tokens which those never answered. 5 of 18 new `status` commands heard only that member, and showed its old state. So a process that asks all members logs in at each. |
+| A token for each member | The storm came back. And a node spent its tries on stale tokens, so that `retire` took it for dead. |
+| A minute for a login, without probes | A member that was paused in a login kept a node from etcd for that minute, and `retire` took it for dead. |
 
-**A tester of the fix** found that it gave a wrong answer, since at first one token served for all members. A member that had parted from the others gave out tokens which those never answered.
-So 5 of 18 new `status` commands heard only that member, and showed its old state.
-A token for each member mended that, but brought the storm back. Now a process that asks all members logs in at each, and a token is dropped with any answer that is not believed.
-`EtcdLogin.IsMadeAtEachMember*` and `IsRepeatedAfter*` failed without that.
+The last of those testers also found [a bug that was there before](slow-logins-and-an-old-member.md).
 
-etcd's simple tokens expire on the members where they are not used, so in a cluster of some age a failure still makes a third of the clients log in. With a life of 15 s for tokens,
-etcd was still saturated a minute later, and mirrors took 28 s. A member that calls a token invalid is alive, so the client now logs in right there, and waits up to a minute for that.
-The same case was then over in 20 s. `EtcdLogin.IsWaitedFor*` failed without that.
+**Cost.** A member that has been set back in time may never answer a token from its future, so a client can need 30 s to notice such an etcd. A member that falls silent in a login costs 4 s, and not 1.
+
+**What remains.** etcd's simple tokens expire on the members where they are not used, so in a cluster of some age a third of the clients must still log in when a member fails. With tokens that live for 15 s, and not the
+usual 300, the tester's etcd was still busy a minute later. `status` took up to 16 s then, but never failed, and mirrors were rebuilt in 2 s. With fresh tokens etcd stayed at a quarter of a core.
+
+**Tests.** `EtcdLogin.*`, each of which failed without its part. They use a stand-in for etcd, and do not cover the 30 s.

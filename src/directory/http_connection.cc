@@ -94,8 +94,10 @@ Answer<HttpConnection> HttpConnection::open(const std::string& server, const Tls
 
 Answer<HttpAnswer> HttpConnection::post(std::string_view path, std::string_view authorization,
                                         std::string_view body, size_t most_answer_bytes,
-                                        Nanos timeout) {
+                                        Nanos timeout, std::function<bool()> is_worth_waiting) {
   deadline_ = monotonic_now() + timeout;
+  timeout_ = timeout;
+  is_worth_waiting_ = std::move(is_worth_waiting);
   FARLIST_TRY(write(
       fmt::format("POST {} HTTP/1.1\r\nHost: {}\r\n{}Content-Type: application/json\r\n"
                   "Content-Length: {}\r\n\r\n{}",
@@ -199,9 +201,13 @@ Answer<void> HttpConnection::send(std::string_view bytes) const {
   return {};
 }
 
-Answer<std::string> HttpConnection::receive() const {
+Answer<std::string> HttpConnection::receive() {
   for (std::string piece(kPieceBytes, '\0');;) {
-    FARLIST_TRY(await(socket_, POLLIN, deadline_));
+    if (const Answer<void> ready = await(socket_, POLLIN, deadline_); !ready) {
+      if (!is_worth_waiting_ || !is_worth_waiting_()) return tl::unexpected(ready.error());
+      deadline_ = monotonic_now() + timeout_;
+      continue;
+    }
     const ssize_t count = recv(socket_.get(), piece.data(), piece.size(), 0);
     if (count < 0 && errno == EAGAIN) continue;
     if (count < 0) return system_failure("cannot read from it");

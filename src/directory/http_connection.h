@@ -2,6 +2,7 @@
 // server sends, and however slowly, each call ends in its time. No call raises SIGPIPE.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -27,9 +28,11 @@ class HttpConnection {
   // host's addresses has half a second, and its name as long as the system's resolver takes.
   static Answer<HttpConnection> open(const std::string& server, const TlsFiles& tls, Nanos timeout);
 
-  // Posts JSON. `authorization` may be empty.
+  // Posts JSON. `authorization` may be empty. Each time that the answer is overdue,
+  // `is_worth_waiting` may allow it another timeout.
   Answer<HttpAnswer> post(std::string_view path, std::string_view authorization,
-                          std::string_view body, size_t most_answer_bytes, Nanos timeout);
+                          std::string_view body, size_t most_answer_bytes, Nanos timeout,
+                          std::function<bool()> is_worth_waiting = nullptr);
   // False if the server has closed the connection, or has said that it will.
   bool reusable() const;
 
@@ -46,12 +49,15 @@ class HttpConnection {
   Answer<std::string> read();
   // These two do not.
   Answer<void> send(std::string_view bytes) const;
-  Answer<std::string> receive() const;
+  Answer<std::string> receive();
 
   std::string server_;
   Descriptor socket_;
   std::unique_ptr<SSL, FreeSsl> ssl_;
-  Nanos deadline_ = 0;  // Of the call that is under way.
+  // These three are of the call that is under way.
+  Nanos deadline_ = 0;
+  Nanos timeout_ = 0;
+  std::function<bool()> is_worth_waiting_;
   bool keep_alive_ = true;
 };
 

@@ -262,24 +262,9 @@ class GuardedMember {
  public:
   GuardedMember() {
     thread_ = std::jthread([this] {
-      while (const Descriptor caller = listener_.accept()) {
-        std::string request;
-        for (std::array<char, 4096> bytes{}; !request.ends_with('}');) {
-          const ssize_t size = recv(caller.get(), bytes.data(), bytes.size(), 0);
-          if (size <= 0) break;
-          request.append(bytes.data(), static_cast<size_t>(size));
-        }
-        const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
-        logins += is_login ? 1 : 0;
-        if (is_login) std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
-        if (is_login && !absl::StrContains(request, fmt::format(R"("{}")", password.load())))
-          continue;
-        if (is_login) knows_token = true;
-        const int code = knows_token ? status.load() : 401;
-        const std::string answer =
-            fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}", is_login ? 200 : code,
-                        with_header(R"("token": "t")"));
-        if (is_login || status != 0) send(caller.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+      std::vector<std::jthread> servers;
+      while (Descriptor caller = listener_.accept()) {
+        servers.emplace_back([this, caller = std::move(caller)] { serve(caller); });
       }
     });
   }
@@ -291,9 +276,35 @@ class GuardedMember {
   std::atomic<bool> knows_token = false;
   std::atomic<int> logins = 0;
   std::atomic<Nanos> time_of_a_login = 0;
+  std::atomic<bool> freezes_in_a_login = false;
   std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
 
  private:
+  void serve(const Descriptor& caller) {
+    std::string request;
+    std::array<char, 4096> bytes{};
+    while (!request.ends_with('}')) {
+      const ssize_t size = recv(caller.get(), bytes.data(), bytes.size(), 0);
+      if (size <= 0) return;
+      request.append(bytes.data(), static_cast<size_t>(size));
+    }
+    const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
+    if (is_login && freezes_in_a_login) is_frozen_ = true;
+    while (is_frozen_ && recv(caller.get(), bytes.data(), bytes.size(), 0) > 0) continue;
+    if (is_frozen_) return;
+    if (is_login) {
+      ++logins;
+      std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
+      if (!absl::StrContains(request, fmt::format(R"("{}")", password.load()))) return;
+      knows_token = true;
+    }
+    const int code = is_login ? 200 : knows_token ? status.load() : 401;
+    const std::string answer = fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}", code,
+                                           with_header(R"("token": "t")"));
+    if (code != 0) send(caller.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+  }
+
+  std::atomic<bool> is_frozen_ = false;
   Listener listener_;
   std::jthread thread_;
 };
@@ -305,20 +316,22 @@ class EtcdLogin : public testing::Test {
     const EtcdAccess access{.credentials_file = fmt::format("/proc/self/fd/{}", file_.get())};
     return EtcdClient::make(std::move(members), access).value();
   }
-  EtcdClient::Request request(Nanos timeout = 30 * kSecond) const {
+  EtcdClient::Request request(Nanos timeout = 30 * kSecond) {
     const auto accept = [this](const HttpAnswer& answer) -> Answer<void> {
-      if (answer.status == 200 && believes_) return {};
-      return failure("refused");
+      if (answer.status != 200 || !believes_) return failure("refused");
+      ++accepted_;
+      return {};
     };
     return {timeout, 4096, [] { return "{}"; }, accept};
   }
-  bool ask(EtcdClient& client, Nanos timeout = 30 * kSecond) const {
+  bool ask(EtcdClient& client, Nanos timeout = 30 * kSecond) {
     return client.call_once(request(timeout)).has_value();
   }
 
   const Descriptor file_{memfd_create("credentials", 0)};
   GuardedMember member_;
   bool believes_ = true;
+  int accepted_ = 0;
 };
 
 TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
@@ -341,6 +354,26 @@ TEST_F(EtcdLogin, IsWaitedForAtAMemberThatCallsTheTokenInvalid) {
   member_.time_of_a_login = 4 * kSecond;
   EXPECT_TRUE(ask(client, 3 * kSecond));
   EXPECT_EQ(member_.logins, 2);
+}
+
+TEST_F(EtcdLogin, IsGivenUpIfTheMemberFallsSilent) {
+  EtcdClient client = connect({member_.address()});
+  EXPECT_TRUE(ask(client));
+  member_.knows_token = false;
+  member_.freezes_in_a_login = true;
+  const Nanos began = monotonic_now();
+  EXPECT_FALSE(ask(client, kSecond));
+  EXPECT_LT(monotonic_now() - began, 30 * kSecond);
+}
+
+// The one that answers might have parted from the others.
+TEST_F(EtcdLogin, SlowMajorityIsHeardWhenAllAreAsked) {
+  GuardedMember slow;
+  slow.time_of_a_login = 2 * kSecond;
+  EtcdClient client = connect({member_.address(), slow.address(), slow.address()});
+  client.turn_to(0);
+  EXPECT_TRUE(client.call_all(request(kSecond), [] { return true; }));
+  EXPECT_GE(accepted_, 2);
 }
 
 // A member that has parted from the others gives out tokens which those never answer.
@@ -369,7 +402,7 @@ TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
   EXPECT_TRUE(ask(client));
 }
 
-TEST_F(EtcdLogin, GetsMoreTimeEachTimeThatItRunsOut) {
+TEST_F(EtcdLogin, SucceedsThoughItTakesLongerThanATimeout) {
   member_.time_of_a_login = 200 * kMillisecond;
   EtcdClient client = connect({member_.address()});
   int tries = 1;
