@@ -108,12 +108,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
-- [A gateway died in a mass cancel, and calls behind its marked entries were unavailable](bugs/marked-run-blocks-inserts.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
 - [A list that had lost a part used up the memory of all others](bugs/lost-list-eats-memory.md)
 - [Some broken lists were never closed, and a whole one could be](bugs/lost-list-never-closed.md)
 - [`floor` kept nothing of a run that failed](bugs/lost-report.md)
+- [A gateway died in a mass cancel, and calls behind its marked entries were unavailable](bugs/marked-run-blocks-inserts.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
@@ -141,6 +141,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
+- [Processes that started together believed an old member of etcd](bugs/slow-logins-and-an-old-member.md)
 - [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
 - [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
@@ -152,6 +153,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
+- [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)

@@ -9,4 +9,6 @@ the CAS won on one copy and was refused on the other.
 
 **Cost.** Such a call makes its reads twice. At first calls that were only slow did so too. With one seed of five, 400 gateways then took too long to recover in `Harlow/Overload`.
 
+**What remains.** A client that has rested, and then takes over 150 ms to come to its CAS, can still be told `unknown`. That takes a [distant client](distant-client.md).
+
 **Test.** `Shortcut.ClientThatHasRestedSendsNoCasInItsLastEra` was told `unknown` without the fix. The tester's case then had no error in 45,410 calls.

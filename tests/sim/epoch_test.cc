@@ -130,7 +130,9 @@ TEST_F(OldDirectory, DISABLED_CopyThatWasLeftBehindDoesNotServeWhileTheLaterOnes
   Caller& client = story_.new_puppet();
   client.process().mute = world_.nodes_of(story_.machine(latest.primary));
   client.process().mute |= world_.nodes_of(story_.machine(latest.mirror));
-  story_.cancel(client, 10);  // The story's check of all answers convicts an `ok`.
+  const std::string_view said = story_.cancel(client, 10);
+  EXPECT_TRUE(said == "unavailable" ||
+              said == "ok");  // The check of all answers convicts the latter.
   world_.registry().forge(home_, latest);
 }
 

@@ -136,11 +136,14 @@ TEST(WalkMemory, BatchThatDropsItsCopiesKeepsItsPlace) {
   Story story({}, kRoomy);
   fill_with_marked_entries(story);
   Caller& reader = story.new_client({.latency = kMillisecond});
+  const Nanos began = story.world().timeline().now();
   std::vector<Entry> entries;
   const auto next = story.run(
       reader, reader.process().client().scan(story.list(), Key::min(), SIZE_MAX, entries));
   EXPECT_EQ(answer(next), "ok");
   EXPECT_TRUE(entries.empty());
+  // To search for its place again would take about twice as long as this.
+  EXPECT_LT(story.world().timeline().now() - began, 500 * kMillisecond);
 }
 
 }  // namespace
