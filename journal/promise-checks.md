@@ -101,6 +101,6 @@ but one made `dump --partial` leave out sound lists. Each has its file in `bugs/
 
 CI at that commit ran beside those testers, and failed. One new test could not set its scene, and has been mended. Under the thread sanitizer three groups of stories ran into ctest's limit of 25 minutes.
 
-Testers of that day's fixes found eight more bugs, six of which the fixes had caused. Two gave a wrong answer, both by an old member of an etcd with a password.
+Testers of that day's fixes found seven more bugs, five of which the fixes had caused. Two gave a wrong answer, both by an old member of an etcd with a password.
 
 Random schedules found nothing: 2 million plain ones at 358967f, and 1 million plain and 500,000 narrow ones at 19b56b9. The sweep and the index have changed since.
