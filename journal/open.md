@@ -19,7 +19,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 ## Where progress can stall
 
 - Random schedules still find a stall now and then. While the latest bugs were being mended, a standing campaign found six failures of three kinds in 1.3 million,
-  and all are mended. Since the last, 2.0 million plain and 655,000 narrow ones passed at ae6bad8, and 150,000 and 50,000 at 94a90fe. CI runs 550,000 from fresh seeds, so it may find another.
+  and all are mended. Since the last, 2.0 million plain and 655,000 narrow ones passed at ae6bad8, 2 million plain ones at 358967f, and 1 million and 500,000 at 19b56b9. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).

@@ -104,3 +104,8 @@ CI at that commit ran beside those testers, and failed. One new test could not s
 Testers of that day's fixes found seven more bugs, five of which the fixes had caused. Two gave a wrong answer, both by an old member of an etcd with a password.
 
 Random schedules found nothing: 2 million plain ones at 358967f, and 1 million plain and 500,000 narrow ones at 19b56b9. The sweep and the index have changed since.
+
+## 6 January 2027, with seed 741253
+
+After all of that day's fixes but the last, which makes `retire` call longer if etcd wants a password. All 24 scenarios passed, at a load of up to 200: 61 promises held, and none broke.
+4,566,442 calls, of which 484,017 were walks and 231 ended `unknown`. The check uses no password. The same tester found the bug behind that last fix.

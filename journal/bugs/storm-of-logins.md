@@ -20,12 +20,14 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 | One token for all members, always | A member that had parted from the others gave out tokens which those never answered. 5 of 18 new `status` commands heard only that member, and showed its old state. So a process that asks all members logs in at each. |
 | A token for each member | The storm came back. And a node spent its tries on stale tokens, so that `retire` took it for dead. |
 | A minute for a login, without probes | A member that was paused in a login kept a node from etcd for that minute, and `retire` took it for dead. |
+| Probes | A login that was lost with etcd's leader kept a node away for 12 s, and `retire` took it for dead. So with a password `retire` now calls four times as long (`test_with_a_password_retire_outwaits_*`). Nobody has attacked that. |
 
-The last of those testers also found [a bug that was there before](slow-logins-and-an-old-member.md).
+One of those testers also found [a bug that was there before](slow-logins-and-an-old-member.md).
 
-**Cost.** A member that has been set back in time may never answer a token from its future, so a client can need 30 s to notice such an etcd. A member that falls silent in a login costs 4 s, and not 1.
+**Cost.** A member that has been set back in time may never answer a token from its future, so a client can need 30 s to notice such an etcd. A member that falls silent in a login costs 4 s, and not 1, so a janitor may call a node absent meanwhile. With a password, `retire` takes half a minute.
 
 **What remains.** etcd's simple tokens expire on the members where they are not used, so in a cluster of some age a third of the clients must still log in when a member fails. With tokens that live for 15 s, and not the
 usual 300, the tester's etcd was still busy a minute later. `status` took up to 16 s then, but never failed, and mirrors were rebuilt in 2 s. With fresh tokens etcd stayed at a quarter of a core.
 
-**Tests.** `EtcdLogin.*`, each of which failed without its part. They use a stand-in for etcd, and do not cover the 30 s.
+**Tests.** `EtcdLogin.*`, each of which failed before the change that it came with. They use a stand-in for etcd. None needs the 30 s, the doubling of a login's timeout, the probe's test of the status,
+or the second tries for a majority.

@@ -5,6 +5,7 @@
 
 #include "client/connect.h"
 #include "cluster/observer.h"
+#include "directory/etcd_client.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -12,10 +13,13 @@ namespace {
 
 // More than it takes to drop a copy, since a mistake here may cost both.
 constexpr uint32_t kCalls = 2 * RollCall::kCallsUntilAbsent;
+// A login that is lost in an election of etcd's keeps a node away for up to 12 s.
+constexpr uint32_t kCallsWithAPassword = 4 * kCalls;
 
 // Calls that the node missed earlier do not count, since it may have woken just now.
 Answer<void> require_absence(ClusterDirectory& directory, NodeInfo seen) {
-  for (uint32_t missed = 0; missed < kCalls;) {
+  const bool has_password = !EtcdAccess::from_environment().credentials_file.empty();
+  for (uint32_t missed = 0; missed < (has_password ? kCallsWithAPassword : kCalls);) {
     FARLIST_TRY(directory.call(seen));
     std::this_thread::sleep_for(std::chrono::nanoseconds(RollCall::kCallPeriod));
     const Answer<NodeInfo> now = directory.node(seen.id);

@@ -5,6 +5,7 @@ import os
 import secrets
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -162,6 +163,23 @@ def test_a_cluster_is_founded_by_hand_and_a_node_comes_back_under_its_id(guarded
     own_pid = 1 if through else successor.pid
     assert [(n["id"], n["pid"]) for n in cluster.nodes_of("b")] == [(before["id"], own_pid)]
     assert cluster.script(["walk a"]) == walk_lines(range(1000))
+
+
+@pytest.mark.long
+def test_with_a_password_retire_outwaits_a_login_that_is_lost_in_an_election(guarded_etcd):
+    """That keeps a node from etcd for 12 s. A pause stands in for it."""
+    if not unshare_command():  # `retire` would see that the node is only stopped.
+        pytest.skip("this host allows no pid namespace")
+    cluster = guarded_etcd
+    nodes = [start_node(cluster, machine, port, unshare_command()) for machine, port in zip("ab", free_ports(2))]
+    cluster.run("init", "--nodes", 2, "--memory-mib", 4)
+    [silent] = cluster.nodes_of("a")
+    pid = child_of(nodes[0])
+    os.kill(pid, signal.SIGSTOP)
+    retirement = cluster.start("retire", "--node", silent["id"])
+    time.sleep(14)
+    os.kill(pid, signal.SIGCONT)
+    assert retirement.wait() == 2
 
 
 def test_nobody_gets_in_who_does_not_belong(guarded_etcd, tmp_path, monkeypatch):
