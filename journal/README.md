@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
+- [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A client that had rested for a third of a second was told `unknown`](bugs/unknown-after-a-rest.md)
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
