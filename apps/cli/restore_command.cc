@@ -29,6 +29,12 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
   const uint64_t room = status->slots.total - status->slots.live;
   const uint64_t needed = dump.entries() + kSlotsPerList * dump.lists.size();
   if (needed <= room) return {};
+  if (const uint32_t uncounted = status->homes_lost + status->homes_out_of_reach; uncounted != 0) {
+    return failure(
+        "the dump needs {} slots, but {} of {} homes are lost or out of reach, and the others have "
+        "room for {}; nothing changed. See `farlist status`",
+        needed, uncounted, status->homes, room);
+  }
   return failure("the dump needs {} slots, and the cluster has room for {}; nothing changed",
                  needed, room);
 }

@@ -129,6 +129,21 @@ def test_a_dump_that_fails_leaves_the_last_one(up, apart, tmp_path):
     assert file.read_bytes() == before
 
 
+def test_a_dump_that_a_signal_ends_leaves_no_draft(dumped):
+    cluster, file = dumped
+    before = {path: path.is_file() and path.read_bytes() for path in file.parent.iterdir()}
+    dump = cluster.start("dump", file, through=["prlimit", "--core=0", "--fsize=1000"])
+    assert dump.wait() == -signal.SIGXFSZ
+    assert {path: path.is_file() and path.read_bytes() for path in file.parent.iterdir()} == before
+
+
+def test_homes_that_are_out_of_reach_are_not_taken_for_a_lack_of_room(dumped, up):
+    cluster = up()
+    status = cluster.status()
+    send(signal.SIGSTOP, status["nodes"])
+    assert f"{status['homes']} of {status['homes']} homes are" in cluster.run("restore", dumped[1], exits=2)
+
+
 def test_a_dump_under_load_has_all_that_stayed(up, tmp_path):
     cluster = up()
     staying, passing = range(0, 400, 2), range(1, 400, 2)
