@@ -33,7 +33,7 @@ A process that reaches neither of a home's present copies may still repair it by
 The other is that the record's nodes have all ended or registered anew in the old state, and no node that answers has a later key. Every answer that the process gets is then one that it could get
 from a true directory after machines have failed. So it could only refuse by refusing those repairs too: while any machine is silent, no home would get a new copy.
 
-By reading, a placement that etcd has accepted and then forgotten leaves no evidence until its copies are opened, which is one round trip later unless the proposer pauses. Another could be accepted for the same epoch.
+By reading, a placement that etcd has accepted and then forgotten leaves no evidence until its copies are opened, which is one round trip later unless the proposer pauses. Another could be accepted for the same epoch, which [R21](two-placements-of-an-epoch.md) now meets.
 And if every home that the old state lacks is out of reach, its number could be given out again.
 
 A process that has read or made a write in the old state refuses the true one until it is started again. A home that was moved in the old state cannot be repaired in the true one.
@@ -47,4 +47,6 @@ A process that has read or made a write in the old state refuses the true one un
   That puts a recall among the repairs that are [left](#what-is-left). `Fallback.R14_RecallDoesNotWait*` failed before, and the tester's case now takes 1.3 s.
 - **A new janitor moved 15 of 47 homes in the old state,** for a drain, although it could see that other homes were ahead. Now it moves nothing while any key is ahead, unless some home waits for its second copy.
   So a cluster that has a home ahead for good is no longer balanced. `Epochs.R20_JanitorNeitherBalances*` fails without that.
-- By reading, a repairer that pauses between its check and its proposal, while a rival moves the home and etcd then goes back, can record a second placement for the same epoch. That was not staged.
+- By reading, a repairer that pauses between its check and its proposal, while a rival moves the home and etcd then goes back, can record a second placement for the same epoch. A later tester staged that, and it [lost data](two-placements-of-an-epoch.md).
+- **A new janitor still moved standbys in the old state,** for a drain, as a later tester found. A renewal advances the epoch too, so those homes could never be repaired in the true one. While any key is ahead, it now renews
+  only standbys that cannot serve, or whose regions a second copy needs. So a cluster that has a home ahead for good gives no standby to a home that has none. `Epochs.R20_JanitorMovesNoStandby*` failed before, and the tester's script now passes.

@@ -136,6 +136,111 @@ TEST_F(OldDirectory, DISABLED_CopyThatWasLeftBehindDoesNotServeWhileTheLaterOnes
   world_.registry().forge(home_, latest);
 }
 
+// A repairer has sealed and copied a home's mirror, and pauses. A rival repairs the home, and an
+// entry is cancelled. The directory, which goes back in between, takes both their proposals.
+class TwoPlacementsOfAnEpoch : public testing::Test {
+ protected:
+  TwoPlacementsOfAnEpoch() {
+    const NodeInfo spare_node = world_.add_node(world_.machines()).info;
+    stale_ = {backup_.epoch + 1, {spare_node.id, 0}, backup_.mirror, 2};
+    EXPECT_TRUE(story_.run(repairer_, memory(repairer_).homes().reload()));
+    Regions& regions = memory(repairer_).regions();
+    const Copy sealed{backup_.mirror, FenceKey::sealed(home_, backup_.epoch)};
+    const Copy fresh{stale_.primary, FenceKey::reserved(home_, stale_.epoch, stale_.nonce)};
+    EXPECT_TRUE(story_.run(repairer_, regions.rekey(Route{home_, backup_}.mirror(), sealed.key)));
+    EXPECT_TRUE(story_.run(repairer_, regions.rekey({fresh.site, FenceKey()}, fresh.key)));
+    EXPECT_TRUE(story_.run(repairer_, regions.copy(fresh, sealed)));
+  }
+
+  Caller& client_without(std::initializer_list<Site> sites) {
+    Caller& client = story_.new_puppet();
+    for (const Site site : sites) client.process().mute |= world_.nodes_of(story_.machine(site));
+    return client;
+  }
+
+  // Leaves the directory with the stale placement.
+  void repair_and_cancel(Caller& rival) {
+    EXPECT_EQ(story_.cancel(rival, 10), "ok");
+    rival.process().crash();
+    in_use_ = world_.record(home_).at;
+    EXPECT_EQ(in_use_.epoch, stale_.epoch);
+    world_.registry().forge(home_, stale_);
+  }
+
+  void expect_no_harm(Caller& client) {
+    EXPECT_THAT(story_.cancel(client, 10), testing::AnyOf("absent", "unavailable"));
+    EXPECT_EQ(world_.record(home_).at, stale_);
+    world_.registry().forge(home_, in_use_);
+    EXPECT_EQ(story_.walk(), Prices{});
+  }
+
+  Story story_{{10}};
+  World& world_ = story_.world();
+  Caller& repairer_ = story_.new_puppet();
+  HomeId home_ = story_.slot_of(10).home();
+  Placement backup_ = world_.record(home_).at;
+  Placement stale_;
+  Placement in_use_;
+};
+
+TEST_F(TwoPlacementsOfAnEpoch, R21_StaleOneIsNotOpened) {
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  expect_no_harm(story_.new_puppet());
+}
+
+// As if its opener had paused after looking for a rival.
+TEST_F(TwoPlacementsOfAnEpoch, R21_StaleOneIsNotRepairedFrom) {
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  world_.words(stale_.primary)[0] = FenceKey::free().word();
+  world_.words(stale_.mirror)[0] = FenceKey::mirror(home_, stale_).word();
+  expect_no_harm(story_.new_puppet());
+}
+
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopiesInUseAreNotFreed) {
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  collect_everywhere(story_, story_.new_puppet());
+  expect_no_harm(story_.new_puppet());
+}
+
+// Both go on from the mirror, whose fence key is all that tells the client of the other.
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopyInUseIsNotPairedWithAStaleOne) {
+  repair_and_cancel(client_without({backup_.primary, stale_.primary}));
+  expect_no_harm(client_without({in_use_.primary}));
+}
+
+// Here the stale one is accepted first, and its opener pauses after it has found no rival.
+TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
+  const auto opened =
+      story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  story_.await_cues();
+  Caller& rival = client_without({backup_.mirror});
+  world_.node(stale_.primary).info.draining = true;  // So that the rival copies elsewhere.
+  ++world_.node(stale_.primary).info.revision;
+  EXPECT_TRUE(story_.run(rival, memory(rival).homes().reload()));
+  repair_and_cancel(rival);
+  repairer_.process().resume();
+  story_.finish(opened);
+  expect_no_harm(story_.new_puppet());
+}
+
+TEST(Epochs, R20_JanitorMovesNoStandbyForADrainInAnOldDirectory) {
+  Story story({10}, three_machines(1));
+  World& world = story.world();
+  const auto before = world.registry().placements();
+  uint64_t& key = world.words({world.add_node(world.machines()).info.id, 0})[0];
+  key = FenceKey::sealed(0, world.record(0).at.epoch + 100).word();
+  NodeInfo& drained = world.node(before[0].standby).info;
+  drained.draining = true;
+  ++drained.revision;
+  story.new_client().process().engine().become_janitor();
+  world.timeline().run_for(20 * kSecond);
+  EXPECT_TRUE(world.registry().placements() == before);
+
+  key = FenceKey::free().word();
+  story.run_until([&] { return world.record(0).at.standby != before[0].standby; });
+}
+
 // One fence key shows that the directory has gone back. The true one would lack all that is done.
 TEST(Epochs, R20_JanitorNeitherBalancesNorMakesHomesInAnOldDirectory) {
   Story story({10});
