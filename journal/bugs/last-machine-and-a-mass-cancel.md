@@ -12,3 +12,6 @@ cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell w
 **What remains.** Other walks and finds can still fail, unless their client has a longer deadline. [A quicker lookup](marked-run-blocks-inserts.md) has since moved that limit, but has not removed it.
 
 **Test.** `DumpOnTheLastMachine.GetsPastWhatAMassCancelLeftBehind` failed without the fix. The tester's dump then took 4.7 s.
+
+**A tester of the fix** read that it helped only if no home at all took writes. With a small machine added, so that half of them did, the dump failed in four runs of four. Now one home that takes no writes is enough, and
+an attempt that has begun to trawl goes on in all homes. With the first change alone, one run of four still took over two minutes. `DumpOnTheLastMachine.GetsPastItThoughAFewHomesHaveAMirrorAgain` shows it.

@@ -35,7 +35,6 @@ class StatusBuilder {
   }
 
   Task<bool> visit(HomeId home) {
-    unread_.insert(home);
     const Copies copies = observer_.copies(home);
     const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
     const uint32_t first = observer_.range().first + observer_.random().below(step_);
@@ -47,12 +46,11 @@ class StatusBuilder {
     pages_.in_use += *pages_in_use;
     const uint64_t live_before = slots_.live;
     count(*sample, step_, slots_);
-    unread_.erase(home);
     live_by_node_[copy.site.node] += slots_.live - live_before;
     co_return true;
   }
 
-  ClusterStatus finish() const {
+  ClusterStatus finish(const std::set<HomeId>& unread) const {
     const Homes& homes = observer_.homes();
     ClusterStatus status{
         .homes = static_cast<uint32_t>(homes.count()), .slots = slots_, .index_pages = pages_};
@@ -67,7 +65,7 @@ class StatusBuilder {
         continue;
       }
       // Its fence keys may have come through where its slots did not.
-      const bool is_unread = unread_.contains(home);
+      const bool is_unread = unread.contains(home);
       Protection protection = observer_.protection(home);
       if (is_unread) protection = std::max(protection, Protection::kUnmirrored);
       status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
@@ -88,7 +86,6 @@ class StatusBuilder {
  private:
   Observer& observer_;
   uint32_t step_ = 1;
-  std::set<HomeId> unread_;  // Their last visit failed.
   SlotCounts slots_;
   PageCounts pages_;
   std::vector<uint64_t> live_by_node_;
@@ -109,14 +106,21 @@ Answer<StatusReader> StatusReader::connect(const std::string& cluster,
 
 Answer<ClusterStatus> StatusReader::read(StatusDepth depth) {
   StatusBuilder builder(*observer_, depth);
-  FARLIST_TRY(observer_->for_each_home([&](HomeId home) { return builder.visit(home); }));
-  ClusterStatus status = builder.finish();
+  const Answer<std::set<HomeId>> unread =
+      observer_->for_each_home([&](HomeId home) { return builder.visit(home); });
+  FARLIST_TRY(unread);
+  ClusterStatus status = builder.finish(*unread);
   if (status.homes_lost == 0 || depth == StatusDepth::kSampled) return status;
 
   const Answer<CheckReport> report = MemoryImage::read_and_check(*observer_);
   FARLIST_TRY(report);
   status.lists_affected.assign(report->lists_affected.begin(), report->lists_affected.end());
   status.list_names_lost = report->names_lost;
+  // Without those, the lists may be too many or too few.
+  for (uint32_t* homes :
+       {&status.homes_out_of_reach, &status.homes_without_mirror, &status.homes_without_standby}) {
+    *homes = std::max(*homes, report->homes_unread);
+  }
   return status;
 }
 

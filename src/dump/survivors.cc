@@ -1,9 +1,15 @@
 #include "dump/survivors.h"
 
+#include <algorithm>
+#include <set>
+
 #include "cluster/observer.h"
 
 namespace farlist {
 namespace {
+
+// A pass waits a second for each silent node, so these outlast a hiccup.
+constexpr int kPasses = 5;
 
 // A client that lost a race to create a list leaves a head too, but that gets neither its linked
 // bit nor an entry.
@@ -11,7 +17,9 @@ bool is_head_in_use(const Slot& slot) {
   return slot.owner.kind() == Owner::kHead && (slot.owner.linked() || slot.link.target());
 }
 
-Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>& lists) {
+Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>& lists,
+                   std::set<HomeId>& read) {
+  if (read.contains(home)) co_return true;
   const Copies copies = observer.copies(home);
   const Copy copy = copies.mirror ? *copies.mirror : *copies.primary;
   const std::optional<SlotSample> slots = co_await observer.read(copy, observer.range().first, 1);
@@ -25,18 +33,24 @@ Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>&
       lists[Name::of_entry(slot).text()] = {static_cast<uint32_t>(slot.value)};
     }
   }
+  read.insert(home);
   co_return true;
 }
 
 }  // namespace
 
-Answer<std::map<std::string, List>> find_surviving_lists(const std::string& cluster,
-                                                         const std::string& secret_file) {
+Answer<Survivors> find_surviving_lists(const std::string& cluster, const std::string& secret_file) {
   Answer<Observer> observer = Observer::connect(cluster, secret_file);
   FARLIST_TRY(observer);
-  std::map<std::string, List> lists;
-  FARLIST_TRY(observer->for_each_home([&](HomeId id) { return find_in(*observer, id, lists); }));
-  return lists;
+  Survivors found;
+  std::set<HomeId> read;
+  const auto visit = [&](HomeId home) { return find_in(*observer, home, found.lists, read); };
+  for (int pass = 0; pass < kPasses && !found.all_read; ++pass) {
+    const Answer<std::set<HomeId>> unread = observer->for_each_home(visit);
+    FARLIST_TRY(unread);
+    found.all_read = std::ranges::includes(read, *unread);
+  }
+  return found;
 }
 
 }  // namespace farlist

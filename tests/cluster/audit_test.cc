@@ -10,6 +10,7 @@
 #include "cluster/bootstrap.h"
 #include "cluster/folder.h"
 #include "cluster/node.h"
+#include "cluster/observer.h"
 #include "cluster/status.h"
 #include "directory/embedded_store.h"
 #include "directory/location.h"
@@ -259,6 +260,31 @@ TEST_F(AuditTest, B11_StatusCountsHomesThatStayOrAreSealedAsWithoutAMirror) {
     while (!forger->run(memory.regions().rekey(copy, key))) forger->poll();
   }
   EXPECT_EQ(without_mirror(4), 4U);
+}
+
+Task<bool> giving(bool answer) { co_return answer; }
+
+// Otherwise the later look would show it as sound, and nobody would know that it was left out.
+TEST_F(AuditTest, HomeThatIsBackAtALaterLookIsVisited) {
+  const std::unique_ptr<Engine> forger = connect_engine(folder(), {}, Purpose::kObserve).value();
+  const Route route = forger->memory().homes().route(0);
+  const FenceKey hidden = FenceKey::standby(0, 0, 0);
+  const auto rekey = [&](Copy copy, FenceKey key) {
+    while (!forger->run(forger->memory().regions().rekey(copy, key))) forger->poll();
+  };
+  for (const Copy& copy : {route.primary(), route.mirror()}) rekey(copy, hidden);
+
+  Observer observer = Observer::connect(folder(), "").value();
+  std::set<HomeId> visited;
+  const auto visit = [&](HomeId home) {
+    const bool is_first = visited.empty();
+    visited.insert(home);
+    for (const Copy& copy : {route.primary(), route.mirror()}) rekey({copy.site, hidden}, copy.key);
+    return giving(!is_first);
+  };
+  const std::set<HomeId> unread = observer.for_each_home(visit).value();
+  EXPECT_TRUE(visited.contains(0) || unread.contains(0));
+  EXPECT_TRUE(visited.contains(0) || !observer.copies(0).primary);
 }
 
 }  // namespace

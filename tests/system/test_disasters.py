@@ -1,6 +1,7 @@
 """What an operator is told when two machines are gone or seem to be, and where following it leads."""
 
 import itertools
+import re
 import signal
 import subprocess
 import time
@@ -148,6 +149,40 @@ def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apar
     said = old.run("restore", "--merge", tmp_path / "last.dump.earlier", exits=1)
     merged = set(NAMES) - names_after("Not restored", said)
     assert merged and all(shell.walk(name)[1] == "end 7" for name in merged & walkable)
+
+
+def lose_names(up):
+    """A cluster over TCP that has lost part of its catalogue, and whose janitors are stopped."""
+    while True:  # That depends on where the homes were put.
+        cluster = up(nodes=4, memory_mib=16, transport="tcp")
+        fill(cluster, range(3))
+        if (status := lose_two_machines(cluster))["list_names_lost"]:
+            send(signal.SIGSTOP, status["janitors"])
+            return cluster
+
+
+@pytest.mark.long
+def test_a_partial_dump_says_so_if_it_could_not_look_everywhere_for_lists(nft, up, tmp_path):
+    """Long packets vanish. So the catalogue is found broken, but no home gives all its slots."""
+    cluster = lose_names(up)
+    eventually(lambda: "keep this cluster" not in cluster.run("dump", tmp_path / "dump", "--partial", exits=1))
+    nft("add table inet t; add chain inet t in { type filter hook input priority 0; }")
+    nft("add rule inet t in meta length > 4000 drop")
+    assert "keep this cluster" in cluster.run("dump", tmp_path / "dump", "--partial", exits=1)
+
+
+@pytest.mark.long
+def test_status_says_so_if_it_could_not_look_everywhere_for_broken_lists(nft, up):
+    """It reads one copy of each home to count, and then both to name the lists. The latter is cut short."""
+    cluster = lose_names(up)
+    nft("add table inet t; add chain inet t in { type filter hook input priority 0; }")
+    nft("add rule inet t in meta length > 4000 counter")
+    whole = cluster.status()
+    long_bytes = int(re.search(r"bytes (\d+)", nft("list chain inet t in"))[1])
+    nft(f"add rule inet t in meta length > 4000 quota over {long_bytes // 2} bytes drop")
+    status = cluster.status()
+    assert status["slots"]["total"] == whole["slots"]["total"]
+    assert status["homes_out_of_reach"] > 0
 
 
 def test_check_does_not_pass_homes_that_go_from_out_of_reach_to_lost(up):
