@@ -10,7 +10,7 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 
 - A call that fails takes its token to the next member. It is dropped if etcd refuses it, if the answer is not believed, or after 30 s without any answer.
 - A client whose token has expired logs in at the member that says so.
-- A login is waited for up to a minute, as long as its member answers a probe that costs no hash.
+- A login is waited for as long as its member answers a probe that costs no hash. That is 12 s at most, and doubles up to a minute with each that runs out.
 - Each login reads the password's file again. The tester had seen running processes go on with an old one.
 
 **Earlier forms of the fix** each fell to a tester.
@@ -20,7 +20,8 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 | One token for all members, always | A member that had parted from the others gave out tokens which those never answered. 5 of 18 new `status` commands heard only that member, and showed its old state. So a process that asks all members logs in at each. |
 | A token for each member | The storm came back. And a node spent its tries on stale tokens, so that `retire` took it for dead. |
 | A minute for a login, without probes | A member that was paused in a login kept a node from etcd for that minute, and `retire` took it for dead. |
-| Probes | A login that was lost with etcd's leader kept a node away for 12 s, and `retire` took it for dead. So with a password `retire` now calls four times as long (`test_with_a_password_retire_outwaits_*`). Nobody has attacked that. |
+| Probes | A login that was lost with etcd's leader kept a node away for 12 s, and `retire` took it for dead. So with a password `retire` now calls four times as long (`test_with_a_password_retire_outwaits_*`). A tester's 44 `retire`s of a living node beside faults of etcd all refused. |
+| A minute for a login, with probes | A probe takes another connection, and behind one name perhaps another member. So a login that was dropped kept a node away for that minute, and `retire` took it for dead. `EtcdLogin.ThatIsLost*` shows it. |
 
 One of those testers also found [a bug that was there before](slow-logins-and-an-old-member.md).
 

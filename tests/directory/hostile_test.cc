@@ -277,6 +277,7 @@ class GuardedMember {
   std::atomic<int> logins = 0;
   std::atomic<Nanos> time_of_a_login = 0;
   std::atomic<bool> freezes_in_a_login = false;
+  std::atomic<bool> loses_a_login = false;
   std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
 
  private:
@@ -290,8 +291,9 @@ class GuardedMember {
     }
     const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
     if (is_login && freezes_in_a_login) is_frozen_ = true;
-    while (is_frozen_ && recv(caller.get(), bytes.data(), bytes.size(), 0) > 0) continue;
-    if (is_frozen_) return;
+    const bool is_silent = is_frozen_ || (is_login && loses_a_login.exchange(false));
+    while (is_silent && recv(caller.get(), bytes.data(), bytes.size(), 0) > 0) continue;
+    if (is_silent) return;
     if (is_login) {
       ++logins;
       std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
@@ -364,6 +366,22 @@ TEST_F(EtcdLogin, IsGivenUpIfTheMemberFallsSilent) {
   const Nanos began = monotonic_now();
   EXPECT_FALSE(ask(client, kSecond));
   EXPECT_LT(monotonic_now() - began, 30 * kSecond);
+}
+
+// As if a firewall had dropped its connection. `retire` calls a node for 26 s.
+TEST_F(EtcdLogin, ThatIsLostIsSoonMadeAgainThoughTheMemberAnswers) {
+  EtcdClient client = connect({member_.address()});
+  member_.loses_a_login = true;
+  const Nanos began = monotonic_now();
+  EXPECT_TRUE(client.call(request(kSecond)));
+  EXPECT_LT(monotonic_now() - began, 22 * kSecond);
+}
+
+TEST_F(EtcdLogin, IsGivenLongerAfterOneHasRunOut) {
+  EtcdClient client = connect({member_.address()});
+  member_.time_of_a_login = 15 * kSecond;
+  EXPECT_TRUE(client.call(request(kSecond)));
+  EXPECT_LE(member_.logins, 3);
 }
 
 // The one that answers might have parted from the others.
