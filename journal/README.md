@@ -76,6 +76,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
 - [A client that is far from the cluster is not served (open)](bugs/distant-client.md)
+- [A dump left its draft behind, and `restore` blamed the cluster's size](bugs/drafts-and-room.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
@@ -122,8 +123,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
+- [After a hiccup, `dump --partial` left out whole lists, and did not say so](bugs/partial-dump-passes-over-unread-homes.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
 - [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)
+- [A program could hang as it ended](bugs/programs-that-never-end.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
@@ -161,6 +164,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
+- [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)
 - [A client that had rested for a third of a second was told `unknown`](bugs/unknown-after-a-rest.md)
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)

@@ -101,8 +101,6 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- A dump that a signal ends can leave a `.draft-*` file behind. When every home is lost, `restore` may say only "room for 0".
-- A dump waits longer for a marked run only if no home at all takes writes.
 - With no fault, a mass cancel with 4,000 calls open had 7 to 15 of them end `unavailable`, on a crowded host. After a gateway's death in one, its slots took 9 to 16 s to come back, and not 5.
 - With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
 - After a change of etcd's password, clients whose file is not yet changed try the old one without a pause that grows.

@@ -254,6 +254,23 @@ TEST(Deadline, D3_SettleEndsThoughNoMachineAnswers) {
   for (size_t machine = 0; machine < 3; ++machine) story.world().set_state(machine, Node::kUp);
 }
 
+Task<> settle_and_say_so(Caller& client, bool& settled) {
+  co_await client.settle();
+  settled = true;
+}
+
+TEST(Deadline, D3_SettleEndsThoughCallsMayTakeForEver) {
+  Story story({}, kRoomy);
+  Caller& patient = story.new_client({.latency = kSlow.latency, .deadline = 1'000'000 * kSecond});
+  leave_unlinks(story, patient, 2);
+  for (size_t machine = 0; machine < 3; ++machine) story.world().set_state(machine, Node::kFrozen);
+  bool settled = false;
+  patient.process().spawn(settle_and_say_so(patient, settled));
+  EXPECT_TRUE(story.world().timeline().run_until([&] { return settled; }, 50 * kSecond));
+  for (size_t machine = 0; machine < 3; ++machine) story.world().set_state(machine, Node::kUp);
+  story.run_until([&] { return settled; });
+}
+
 TEST(Deadline, D3_SettleEndsThoughTheListHasNoIndexAndTheSweepDoesTheRest) {
   Story story({}, {.slots_per_home = 64, .pages_per_home = 0});
   Caller& slow = story.new_client(kSlow);

@@ -148,6 +148,8 @@ class TcpTransport final : public DirectTransport {
     return node < connections_.size() && connections_[node].session.awaits_reply();
   }
 
+  bool has_shut_down() const override { return !openssl_is_running(); }
+
   Nanos held_back_until(NodeId node) const override {
     return node < connections_.size() ? connections_[node].held_back_until : 0;
   }
