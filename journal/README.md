@@ -150,6 +150,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
+- [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)

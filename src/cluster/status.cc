@@ -70,7 +70,9 @@ class StatusBuilder {
       if (is_unread) protection = std::max(protection, Protection::kUnmirrored);
       status.homes_without_standby += static_cast<uint32_t>(protection >= Protection::kMirrored);
       status.homes_without_mirror += static_cast<uint32_t>(protection >= Protection::kUnmirrored);
-      status.homes_filling += static_cast<uint32_t>(homes.route(home).filling());
+      status.homes_filling += static_cast<uint32_t>(observer_.is_filling(home));
+      status.homes_being_renewed += static_cast<uint32_t>(
+          !is_unread && copies.primary && copies.mirror && observer_.is_being_renewed(home));
       status.homes_out_of_reach +=
           static_cast<uint32_t>(is_unread || (!copies.primary && !copies.mirror));
       status.homes_unproven += static_cast<uint32_t>(protection == Protection::kUnproven);

@@ -41,8 +41,10 @@ struct ClusterStatus {
   uint32_t homes_without_mirror = 0;
   uint32_t homes_unproven = 0;
   uint32_t homes_lost = 0;
-  uint32_t homes_filling = 0;       // Of those without a mirror: they serve, and are getting one.
+  uint32_t homes_filling = 0;       // Of those without a mirror: they failed over, and get one.
   uint32_t homes_out_of_reach = 0;  // Of those without a mirror: no copy answers this reader.
+  // Of those without a mirror: both copies answer, but a renewal or a repair is under way (B11).
+  uint32_t homes_being_renewed = 0;
   uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
   PageCounts index_pages;

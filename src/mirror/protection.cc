@@ -15,19 +15,22 @@ std::optional<Copy> copy_at(const Sighting& seen, Site site) {
   return Copy{site, key};
 }
 
+bool has_joined(const Route& route, const std::optional<Copy>& copy) {
+  return copy && copy->key.stage() == Stage::kFilling && copy->key.epoch() == route.at.epoch;
+}
+
 }  // namespace
 
 // A standby that is filling is no copy yet, and the copy that it replaces is none any more. The
 // route does not tell of a failover whose pair has been sealed since, so the keys are asked too.
 Copies Sighting::copies() const {
   const Copies found{copy_at(*this, route.at.primary), copy_at(*this, route.at.mirror)};
-  const auto has_joined = [this](const std::optional<Copy>& copy) {
-    return copy && copy->key.stage() == Stage::kFilling && copy->key.epoch() == route.at.epoch;
-  };
-  if (route.filling() || has_joined(found.mirror)) return {std::nullopt, found.mirror};
-  if (has_joined(found.primary)) return {std::nullopt, found.primary};
+  if (route.filling() || has_joined(route, found.mirror)) return {std::nullopt, found.mirror};
+  if (has_joined(route, found.primary)) return {std::nullopt, found.primary};
   return found;
 }
+
+bool Sighting::is_filling() const { return route.filling() || has_joined(route, copies().mirror); }
 
 bool Sighting::is_being_renewed() const {
   const FenceKey sealed = FenceKey::sealed(route.home, route.at.epoch);

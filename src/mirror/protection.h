@@ -33,6 +33,8 @@ struct Sighting {
 
   Copies copies() const;
   Protection protection() const;
+  // Whether it has failed over and awaits its second copy, even if a repair has sealed it since.
+  bool is_filling() const;
   // Whether a renewal or a repair is under way, or has overtaken the record. Which standby or copy
   // the home will then have cannot be seen, and its machine may be dead.
   bool is_being_renewed() const;

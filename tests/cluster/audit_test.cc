@@ -2,6 +2,7 @@
 #include "cluster/audit.h"
 
 #include <future>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -285,6 +286,83 @@ TEST_F(AuditTest, HomeThatIsBackAtALaterLookIsVisited) {
   const std::set<HomeId> unread = observer.for_each_home(visit).value();
   EXPECT_TRUE(visited.contains(0) || unread.contains(0));
   EXPECT_TRUE(visited.contains(0) || !observer.copies(0).primary);
+}
+
+// Forges the fence keys that a home has on its way from one placement to the next.
+class HomeOnItsWay : public AuditTest {
+ protected:
+  void SetUp() override {
+    AuditTest::SetUp();
+    forger_ = connect_engine(folder(), {}, Purpose::kObserve).value();
+  }
+
+  Route route(HomeId home) const { return forger_->memory().homes().record(home); }
+  void rekey(Copy copy, FenceKey key) {
+    while (!forger_->run(forger_->memory().regions().rekey(copy, key))) forger_->poll();
+  }
+
+  // A node that is slow to answer counts against its homes, so such a reading is repeated.
+  ClusterStatus status_with_all_up() const {
+    for (;;) {
+      const ClusterStatus status =
+          StatusReader::connect(folder()).value().read(StatusDepth::kSampled).value();
+      if (std::ranges::all_of(status.nodes, &NodeStatus::up)) return status;
+    }
+  }
+
+ private:
+  std::unique_ptr<Engine> forger_;
+};
+
+TEST_F(HomeOnItsWay, IsBeingRenewedOnlyWhileItHasBothCopies) {
+  rekey(route(0).primary(), route(0).staying().primary().key);
+  for (const HomeId home : {1, 2})
+    rekey(route(home).mirror(), route(home).mirror().key.as_sealed());
+  rekey(route(2).primary(), FenceKey::free());
+  const ClusterStatus status = status_with_all_up();
+  EXPECT_EQ(status.homes_without_mirror, 3U);
+  EXPECT_EQ(status.homes_being_renewed, 2U);
+  EXPECT_EQ(status.homes_filling, 0U);
+}
+
+TEST_F(HomeOnItsWay, IsStillFillingWhenARepairHasSealedIt) {
+  const Route filling = route(0).failed_over(route(0).at.mirror);
+  rekey(route(0).mirror(), filling.mirror().key.as_sealed());
+  const ClusterStatus status = status_with_all_up();
+  EXPECT_EQ(status.homes_without_mirror, 1U);
+  EXPECT_EQ(status.homes_filling, 1U);
+  EXPECT_EQ(status.homes_being_renewed, 0U);
+}
+
+TEST_F(HomeOnItsWay, IsNotOutOfReachBecauseItMovesOnBeforeEachVisit) {
+  constexpr int kMoves = 6;
+  Copy copy = route(0).primary();
+  FenceKey next = FenceKey::reserved(0, route(0).at.epoch, route(0).at.nonce);
+  int visits = 0;
+  Observer observer = Observer::connect(folder(), "").value();
+  const auto visit = [&](HomeId home) -> Task<bool> {
+    if (home != 0 || ++visits > kMoves) co_return true;
+    rekey(copy, next);
+    std::swap(copy.key, next);
+    co_return false;
+  };
+  ASSERT_TRUE(observer.for_each_home(visit));
+  const auto answers = [&](const Registration& one) { return observer.answers(one.node.id); };
+  if (!std::ranges::all_of(observer.nodes(), answers)) GTEST_SKIP() << "a node was too slow";
+  EXPECT_EQ(visits, kMoves + 1);
+}
+
+// The sealed home is looked at again for a second, and the node falls silent in that time.
+TEST_F(HomeOnItsWay, LacksNoCopyOnANodeThatShowsAsUp) {
+  rekey(route(0).mirror(), route(0).mirror().key.as_sealed());
+  const NodeId silent = route(0).at.primary.node;
+  Observer observer = Observer::connect(folder(), "").value();
+  std::jthread ender([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(400));
+    std::erase_if(nodes_, [&](const auto& node) { return node->info().id == silent; });
+  });
+  ASSERT_TRUE(observer.refresh());
+  EXPECT_EQ(observer.copies(0).primary.has_value(), observer.answers(silent));
 }
 
 }  // namespace
