@@ -13,7 +13,7 @@ to refuse its proposal if the home had only moved on, and an old directory accep
 **Fix.** Rule R20: the nodes' memory has not gone back, so it is asked.
 
 - Every proposal of the slow path follows a reading of all fence keys. A copy of the home in an epoch that the directory has not reached stops it, and also tells the client where the home is.
-  Janitors' renewals need no such check, since they change the fence keys of both copies first.
+  Janitors' renewals do without it, since they change the fence keys of both copies first. That [did not suffice](two-placements-of-an-epoch.md).
 - A home may have moved to processes of which the old state has not heard. So a verdict of `lost` is also stopped by any other home's later key. And if it rests on a region that is not pristine,
   that region's node must first answer a roll call, which it does not do in a state that lacks a write that it has seen.
 - Janitors make no new homes, and `drain` gives no verdict, while any key is ahead. If the drained node is silent, `drain` must see every home where the directory has it.
@@ -50,3 +50,5 @@ A process that has read or made a write in the old state refuses the true one un
 - By reading, a repairer that pauses between its check and its proposal, while a rival moves the home and etcd then goes back, can record a second placement for the same epoch. A later tester staged that, and it [lost data](two-placements-of-an-epoch.md).
 - **A new janitor still moved standbys in the old state,** for a drain, as a later tester found. A renewal advances the epoch too, so those homes could never be repaired in the true one. While any key is ahead, it now renews
   only standbys that cannot serve, or whose regions a second copy needs. So a cluster that has a home ahead for good gives no standby to a home that has none. `Epochs.R20_JanitorMovesNoStandby*` failed before, and the tester's script now passes.
+- **One home that was ahead kept a janitor from filling any other,** as a tester of the core found. It proposed that home's next epoch for ever, and 16 of 37 homes stayed filling until it was started again. Now it goes on
+  with the others, and comes back. `Epochs.R20_HomeThatIsAhead*` shows it.

@@ -2,13 +2,13 @@
 
 **How it showed.** A tester of the core staged what [an earlier reading](old-etcd-believed.md) had only suspected. A repairer sealed and copied one copy of a home, and was paused before its proposal landed. A rival repaired
 the home from the other copy, and gateways traded. Then etcd came back with an old disk, and the repairer went on. Up to 22 of 300 lists lost an acknowledged insert and got a cancelled entry back, for good,
-although everybody reached every node.
+although everybody reached every node. On three machines it happened to a janitor that was paused, or only cut off, in a renewal: up to 54 lists were wrong, and 42 more said `lost`.
 
 **Cause.** R20 looked at the fence keys before the proposal, and only for later epochs. The old directory accepted a second placement for the same epoch, and its stale copy was opened. The next repair went on
 from that copy, since the directory had now "reached" the epoch of the true ones. A janitor could also have freed those.
 
-**Fix.** Rule R21. A copy that the record of its own epoch does not name is evidence against the directory, as a later one is, and is never freed. The first opener of a repaired home looks for one after the directory has
-accepted its placement. It also frees rivals' reservations first, so that an opener who has paused in its turn finds its new copy gone.
+**Fix.** Rule R21. A copy that the record of its own epoch does not name is evidence against the directory, as a later one is, and is never freed. The first opener of an epoch looks for one after the directory has
+accepted its placement, unless both old copies answer and are unsealed. It also frees rivals' reservations and standbys first, so that an opener who has paused in its turn has no pair that could serve.
 
 **Cost.** No format changes. The slow path reads all fence keys twice, and not once, while its home is sealed. A home with two placements is `unavailable` in the old state. If a copy of each has been opened,
 the slow path cannot repair it in either.
@@ -16,4 +16,4 @@ the slow path cannot repair it in either.
 **What remains.** An opener that reaches no copy of the other placement, nor its reservation, sees nothing, as in [the known issue](old-etcd-believed.md#what-is-left). A placement with one copy has no reservation to lose. So by reading, if its opener pauses
 between its look and the opening, while etcd goes back and a rival repairs the home from its fallback, that copy can serve stale reads.
 
-**Tests.** `TwoPlacementsOfAnEpoch.R21_*`. Each fails without its part of the fix.
+**Tests.** `TwoPlacementsOfAnEpoch.R21_*` and `RenewalAndRepairOfAnEpoch.R21_*`. Each fails without its part of the fix.

@@ -224,6 +224,101 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   expect_no_harm(story_.new_puppet());
 }
 
+// Here the stale placement is a renewal. Its mirror could fail over to its standby, for which
+// nobody asks the directory.
+class RenewalAndRepairOfAnEpoch : public testing::Test {
+ protected:
+  RenewalAndRepairOfAnEpoch() {
+    const NodeInfo spare_node = world_.add_node(world_.machines()).info;
+    stale_.at = {
+        backup_.at.epoch + 1, backup_.at.primary, backup_.at.mirror, 1, {spare_node.id, 0}};
+    EXPECT_TRUE(story_.run(renewer_, memory(renewer_).homes().reload()));
+    Regions& regions = memory(renewer_).regions();
+    EXPECT_TRUE(story_.run(renewer_, regions.prepare_standby({stale_.at.standby, {}}, stale_)));
+    for (const auto side : {&Route::primary, &Route::mirror}) {
+      const FenceKey staying = (backup_.staying().*side)().key;
+      EXPECT_TRUE(story_.run(renewer_, regions.rekey((backup_.*side)(), staying)));
+    }
+    NodeInfo& node = world_.node(stale_.at.standby).info;
+    node.draining = true;  // So that the rival copies elsewhere.
+    ++node.revision;
+  }
+
+  void repair_and_cancel(Caller& rival) {
+    rival.process().mute |= world_.nodes_of(story_.machine(backup_.at.mirror));
+    EXPECT_TRUE(story_.run(rival, memory(rival).homes().reload()));
+    EXPECT_EQ(story_.cancel(rival, 10), "ok");
+    rival.process().crash();
+    in_use_ = world_.record(home_).at;
+    EXPECT_EQ(in_use_.epoch, stale_.at.epoch);
+    world_.registry().forge(home_, stale_.at);
+  }
+
+  void expect_no_harm_without_the_primary() {
+    Caller& client = story_.new_puppet();
+    client.process().mute = world_.nodes_of(story_.machine(backup_.at.primary));
+    EXPECT_THAT(story_.cancel(client, 10), testing::AnyOf("absent", "unavailable"));
+    world_.registry().forge(home_, in_use_);
+    EXPECT_EQ(story_.walk(), Prices{});
+  }
+
+  Story story_{{10}};
+  World& world_ = story_.world();
+  Caller& renewer_ = story_.new_puppet();
+  HomeId home_ = story_.slot_of(10).home();
+  Route backup_ = world_.record(home_);
+  Route stale_{home_};
+  Placement in_use_;
+};
+
+TEST_F(RenewalAndRepairOfAnEpoch, R21_RenewalIsNotOpenedBesideASilentCopy) {
+  Caller& rival = story_.new_puppet();
+  rival.process().mute = world_.nodes_of(story_.machine(stale_.at.standby));
+  repair_and_cancel(rival);
+  expect_no_harm_without_the_primary();
+}
+
+TEST_F(RenewalAndRepairOfAnEpoch, R21_OpenerThatHasPausedFindsItsStandbyGone) {
+  story_.pause_before(renewer_, Story::rekeying_to(FenceKey::kPrimary));
+  const auto opened = story_.start(renewer_, memory(renewer_).regions().open(stale_));
+  story_.await_cues();
+  repair_and_cancel(story_.new_puppet());
+  renewer_.process().resume();
+  story_.finish(opened);
+  expect_no_harm_without_the_primary();
+}
+
+// The directory will never take that home's next epoch.
+TEST(Epochs, R20_HomeThatIsAheadDoesNotKeepOthersFromFilling) {
+  Story story({10}, three_machines(10));
+  World& world = story.world();
+  Caller& gateway = story.new_puppet();
+  const auto fail_over = [&](Route record) {
+    const Route next = record.failed_over(record.at.mirror);
+    Regions& regions = memory(gateway).regions();
+    EXPECT_TRUE(story.run(gateway, regions.rekey(record.standby(), next.primary().key)));
+    EXPECT_TRUE(story.run(gateway, regions.rekey(record.mirror(), next.mirror().key)));
+  };
+  const HomeId ahead = world.homes() - 1;
+  const Placement at = world.record(ahead).at;
+  Process& janitor = story.new_client().process();
+  janitor.engine().become_janitor();
+  world.timeline().run_for(kSecond);
+  janitor.pause();
+  fail_over({ahead, at});
+  world.registry().forge(ahead, {at.epoch - 5, at.standby, at.mirror});
+  janitor.resume();
+  world.timeline().run_for(5 * kSecond);
+
+  const Route other = world.record(0);
+  fail_over(other);
+  const auto is_renewed = [&] { return world.record(0).at.epoch > other.at.epoch; };
+  EXPECT_TRUE(world.timeline().run_until(is_renewed, 10 * kSecond));
+
+  world.registry().forge(ahead, at);
+  story.await_tidiness();
+}
+
 TEST(Epochs, R20_JanitorMovesNoStandbyForADrainInAnOldDirectory) {
   Story story({10}, three_machines(1));
   World& world = story.world();
