@@ -39,6 +39,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
 - A machine that is [exchanged in the wrong order](bugs/exchanged-machine.md) leaves the cluster short of room for good.
 - Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
+- Some calls of a [mass cancel](bugs/mass-cancel-fails-calls.md#what-remains) fail if many of its entries have no hints, or its client lacks a core.
 - A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
 - A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
@@ -101,7 +102,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- With no fault, a mass cancel with 4,000 calls open had 7 to 15 of them end `unavailable`, on a crowded host. After a gateway's death in one, its slots took 9 to 16 s to come back, and not 5.
+- After a gateway's death in a mass cancel, its slots took 9 to 16 s to come back, and not 5.
 - With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
 - After a change of etcd's password, clients whose file is not yet changed try the old one without a pause that grows.
 - A janitor that has just started counts every node as old, and so skips B16's wait.

@@ -65,14 +65,18 @@ size_t Admission::steps_of_turn(Nanos now) const {
 }
 
 // A queue that is stale and does not grow is that of a large batch, or of callers who each await
-// one call. Serving their newest calls first would starve the others for no gain.
+// one call. Serving their newest calls first would starve the others for no gain. Such callers
+// may have many calls end at once, and their next ones then wait for a few turns. So the queue has
+// not grown by the calls that only take the place of others which had begun.
 void Admission::judge_overload(Nanos now) {
   if (!queue_.has_older_than(now - stale_after_)) {
     overloaded_ = false;
     size_when_fresh_ = queue_.size();
-  } else if (queue_.size() > size_when_fresh_ + size_when_fresh_ / 4 + kLeastInATurn) {
-    overloaded_ = true;
+    begun_when_fresh_ = begun_;
+    return;
   }
+  const size_t size = excess(queue_.size(), excess(begun_when_fresh_, begun_));
+  if (size > size_when_fresh_ + size_when_fresh_ / 4 + kLeastInATurn) overloaded_ = true;
 }
 
 size_t Admission::room_for_inserts() const {

@@ -105,6 +105,7 @@ class Admission {
   std::optional<Nanos> cut_short_at_;
   CallQueue queue_;
   size_t size_when_fresh_ = 0;  // Of the queue, when it last had no stale call.
+  size_t begun_when_fresh_ = 0;
   bool overloaded_ = false;
 };
 

@@ -132,6 +132,32 @@ TEST(Shortcut, ClientThatHasRestedSendsNoCasInItsLastEra) {
   }
 }
 
+// The same, but it is the search that has taken so long, and another might take as long again.
+TEST(Shortcut, CancelAfterALongSearchSendsNoCasInItsLastEra) {
+  for (const Story::Side late : {Story::kMirror, Story::kPrimary}) {
+    Story story({10, 20, 30});
+    story.pass_eras(kLag);
+    Caller& client = story.new_puppet();
+    story.walk(client);
+    const auto cancelled = story.start(client, client.cancel(story.list(), at(30)));
+    for (const int64_t price : {20, 30}) {
+      story.pause_before(client, Story::read_of(story.slot_of(price)));
+      client.process().resume();
+      story.await_cues();
+      story.world().timeline().run_for(tuning::kEraStaysFresh);
+      story.pass_eras(kLag / 2);
+    }
+    story.pause_before(client,
+                       late == Story::kMirror ? story.link_on_mirror() : story.link_on_primary());
+    client.process().resume();
+    story.await_cues();
+    story.world().timeline().run_for(kMillisecond);
+    story.pass_eras(1);
+    client.process().resume();
+    EXPECT_EQ(answer(story.finish(cancelled)), "ok");
+  }
+}
+
 // Cancels the entry at `price` by its key, or replaces it. The client pauses when it has the
 // answer, with the CAS that would unlink the entry from `pred` on its way out.
 void mark_and_pause(Story& story, Caller& client, int64_t price, Pointer pred, bool replaces) {

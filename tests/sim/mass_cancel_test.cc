@@ -1,0 +1,130 @@
+// A price level of tens of thousands of orders is cancelled, with many calls open and a round trip
+// of about 2 ms.
+#include <numeric>
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+using testing::IsEmpty;
+
+// These calls are too many for the history.
+class PriceLevel : public testing::Test {
+ protected:
+  // One call for each of the orders, by callers that each await one at a time.
+  struct Job {
+    std::vector<uint64_t> orders;
+    size_t next = 0;
+    size_t callers = 0;
+    size_t done = 0;  // The calls that have changed the list.
+    std::map<std::string_view, size_t> errors;
+  };
+
+  ~PriceLevel() override {
+    for (Process& process : story_.world().processes()) process.crash();
+    timeline_.run_for(10 * kMillisecond);
+  }
+
+  // Inserts that race lose some hints. Here `unhinted` orders in a row lack them, in every 200.
+  void fill(size_t orders, size_t unhinted = 1) {
+    orders_ = orders;
+    start_janitor();
+    Caller& filler = story_.new_puppet();
+    const Job& job = start(filler.process(), shuffled(), 16, /*inserts=*/true);
+    story_.run_until([&] { return job.callers == 0; });
+    ASSERT_EQ(job.done, orders);
+    timeline_.run_for(kSecond);
+    story_.run(filler, walk(filler.process().client()));  // It restores all hints.
+    timeline_.run_for(kSecond);
+    std::vector<Slot> entries;
+    for (const auto& [order, slot] : slots_) {
+      if (order % 200 >= 200 - unhinted) entries.push_back(story_.on_primary(slot));
+    }
+    story_.run(filler, filler.process().client().first(story_.list()));  // It learns the era.
+    filler.process().engine().index().remove_all(entries);
+    story_.run(filler, filler.process().client().settle());
+    // The sweep is then anywhere in its pass.
+    timeline_.run_for(static_cast<Nanos>(dice_.below(kSecond)));
+  }
+  // It takes the place of any other. The first pass of its sweep visits every home.
+  void start_janitor() {
+    if (janitor_ != nullptr) janitor_->crash();
+    janitor_ = &story_.new_client({}).process();
+    janitor_->engine().become_janitor();
+    story_.run_until([&] { return janitor_->stats().eras_advanced != 0; });
+  }
+  std::vector<uint64_t> newest_first() const {
+    std::vector<uint64_t> orders(orders_);
+    std::iota(orders.rbegin(), orders.rend(), 0);
+    return orders;
+  }
+  std::vector<uint64_t> shuffled() {
+    std::vector<uint64_t> orders = newest_first();
+    for (size_t i = orders.size(); i > 1; --i) std::swap(orders[i - 1], orders[dice_.below(i)]);
+    return orders;
+  }
+  void expect_all_cancelled(std::vector<uint64_t> orders, size_t callers) {
+    const Job& job = start(story_.new_client({}).process(), std::move(orders), callers);
+    story_.run_until([&] { return job.callers == 0; });
+    ASSERT_THAT(job.errors, IsEmpty()) << "cancels have failed";
+    EXPECT_THAT(story_.walk(), IsEmpty());
+  }
+
+  Story story_{{},
+               {.slots_per_home = 4000,
+                .pages_per_home = 133,
+                .fans_per_home = 20,
+                .regions = 60,
+                .standbys = true}};
+  Timeline& timeline_ = story_.world().timeline();
+
+ private:
+  Job& start(Process& process, std::vector<uint64_t> orders, size_t callers, bool inserts = false) {
+    Job& job = jobs_.emplace_back(Job{.orders = std::move(orders), .callers = callers});
+    for (size_t i = 0; i < callers; ++i) process.spawn(work(process.client(), job, inserts));
+    return job;
+  }
+  Task<> work(AsyncClient& client, Job& job, bool inserts) {
+    while (job.next < job.orders.size()) {
+      const uint64_t order = job.orders[job.next++];
+      const Key key{100'000, 1'799'000'000'000'000'000 + 1000 * order, order};
+      std::string_view end;
+      if (inserts) {
+        const Result<Handle> handle = co_await client.insert(story_.list(), key, 0);
+        if (handle) slots_[order] = slot_of(*handle);
+        end = answer(handle);
+      } else {
+        end = answer(co_await client.cancel(story_.list(), key));
+      }
+      if (end == "ok") ++job.done;
+      if (end != "ok" && end != "absent") ++job.errors[end];
+    }
+    --job.callers;
+  }
+  Task<> walk(AsyncClient& client) {
+    std::vector<Entry> entries;
+    Result<std::optional<Key>> from = Key::min();
+    while (from && *from) from = co_await client.scan(story_.list(), **from, SIZE_MAX, entries);
+  }
+
+  Process* janitor_ = nullptr;
+  size_t orders_ = 0;
+  std::map<uint64_t, Pointer> slots_;  // By order.
+  Random dice_{static_cast<uint64_t>(GTEST_FLAG_GET(random_seed))};
+  std::deque<Job> jobs_;
+};
+
+TEST_F(PriceLevel, IsCancelledNewestFirstWithThousandsOfCallsOpen) {
+  fill(60'000);
+  expect_all_cancelled(newest_first(), 4000);
+}
+
+// Known issues. Marked entries without hints are passed one in a round trip.
+TEST_F(PriceLevel, DISABLED_IsCancelledNewestFirstThoughManyHintsAreMissing) {
+  fill(8000, 100);
+  expect_all_cancelled(newest_first(), 4000);
+}
+
+}  // namespace
+}  // namespace farlist::sim
