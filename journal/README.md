@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A gateway died in a mass cancel, and calls behind its marked entries were unavailable](bugs/marked-run-blocks-inserts.md)
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [A mass cancel had calls fail without any fault](bugs/mass-cancel-fails-calls.md)
+- [Hundreds of calls in a dead gateway's run kept each other from getting past it](bugs/mass-cancel-in-a-run.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)

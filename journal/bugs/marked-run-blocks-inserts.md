@@ -31,4 +31,4 @@ The two `VeryLongRun*.DISABLED_*` show both.
 **Tests.** `HintedRun.Call*`, `VeryLongRun.InsertThatIsMadeAgainGetsPastIt` and `SlowCheck.*`.
 
 **A tester of the fix** found no wrong answer, bad free or leak, and twelve clients behind one run had no error where they used to have 576. But one that cancelled all 30,000 keys in random order, with 512 calls open,
-still had 67 to 1,415 of them end `unavailable` in 12 of 15 runs, as it did before. The cause is not known. And `settle` does not wait for a clearing, so a short-lived client may leave that to the sweep.
+still had 67 to 1,415 of them end `unavailable` in 12 of 15 runs, as it did before. That was [a bug of its own](mass-cancel-in-a-run.md). And `settle` does not wait for a clearing, so a short-lived client may leave that to the sweep.

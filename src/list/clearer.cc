@@ -9,21 +9,51 @@ namespace farlist {
 Clearer::Clearer(Memory& memory, Index& index, Unlinker& unlinker)
     : memory_(memory), index_(index), unlinker_(unlinker) {
   index.on_passing_a_leaf(
-      [this](Attempt attempt, const Query& query) { clear_if_held_up(attempt, query); });
+      [this](Attempt attempt, const Query& query) { return pass_leaf(attempt, query); });
+}
+
+bool Clearer::is_busy_with(List list) const {
+  return lists_.contains(list.id) || unlinker_.has_taken_over(list);
+}
+
+// A clearing may be held up itself, or be of another run. So a search waits for it only during the
+// first half of its deadline. It then begins again, since what it has read is out of date.
+Task<> Clearer::pass_leaf(Attempt attempt, const Query& query) {
+  Operation& operation = attempt.operation();
+  if (!is_held_up(operation, query)) co_return;
+  // The index is not to blame for the attempts that have expired (Search::may_use_index).
+  operation.expiries = std::min<uint8_t>(operation.expiries, 1);
+  if (!is_busy_with(query.list)) {
+    lists_.insert(query.list.id);
+    memory_.scheduler().spawn_background(clear(query.list, query.key));
+  }
+  const auto may_wait = [&] {
+    return is_busy_with(query.list) && memory_.time_left(operation) > memory_.deadline() / 2;
+  };
+  if (!may_wait() || !is_one_of_a_crowd()) co_return;
+  while (may_wait()) co_await memory_.pause(operation, memory_.rtt().round_trip());
+  co_await attempt.interrupt();
 }
 
 // An operation that limits its round trips is the unlinker's or the sweep's, and they have their
 // own way with runs.
-void Clearer::clear_if_held_up(Attempt attempt, const Query& query) {
-  const Operation& operation = attempt.operation();
-  if (operation.cost.round_trips < tuning::kRoundTripsBeforeClearing) return;
-  if (operation.most_round_trips != UINT32_MAX || unlinker_.has_taken_over(query.list)) return;
+bool Clearer::is_held_up(const Operation& operation, const Query& query) const {
+  if (operation.cost.round_trips < tuning::kRoundTripsBeforeClearing) return false;
+  if (operation.most_round_trips != UINT32_MAX) return false;
   const auto can_be_retired = [&](const Slot& slot) {
     return slot.link.marked() && memory_.homes().writable(slot.self.home());
   };
-  if (std::ranges::count_if(query.seen, can_be_retired) < tuning::kMarkedWorthClearing) return;
-  if (!lists_.insert(query.list.id).second) return;
-  memory_.scheduler().spawn_background(clear(query.list, query.key));
+  return std::ranges::count_if(query.seen, can_be_retired) >= tuning::kMarkedWorthClearing;
+}
+
+// Counts a search that is held up. Gives whether many have come before it within a round trip.
+bool Clearer::is_one_of_a_crowd() {
+  const Nanos now = memory_.scheduler().now();
+  if (now - counted_since_ >= memory_.rtt().round_trip()) {
+    counted_since_ = now;
+    held_up_ = 0;
+  }
+  return ++held_up_ > tuning::kSearchesBesideAClearing;
 }
 
 Task<> Clearer::clear(List list, Key key) {

@@ -8,6 +8,9 @@
 // through the index, a branch's leaves at a time, and gathers the marked entries until it comes to
 // an unmarked one. It then hands them to the unlinker, as the sweep does. The hints only say which
 // slots to read: the slots show that they are marked, and their links which of them form a run.
+//
+// A few searches go on by themselves meanwhile. Any more wait for the clearing: hundreds that each
+// read the run would leave it no time on the client's processor.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -33,7 +36,10 @@ class Clearer {
     absl::flat_hash_set<uint64_t> known;   // The slots that have been read, or are about to be.
   };
 
-  void clear_if_held_up(Attempt attempt, const Query& query);
+  bool is_busy_with(List list) const;
+  Task<> pass_leaf(Attempt attempt, const Query& query);
+  bool is_held_up(const Operation& operation, const Query& query) const;
+  bool is_one_of_a_crowd();
   Task<> clear(List list, Key key);
   Task<bool> gather_by_hints(Clearing& clearing);
   Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
@@ -47,6 +53,8 @@ class Clearer {
   Index& index_;
   Unlinker& unlinker_;
   absl::flat_hash_set<uint32_t> lists_;  // Those that have a clearing.
+  Nanos counted_since_ = 0;
+  size_t held_up_ = 0;
 };
 
 }  // namespace farlist

@@ -64,6 +64,13 @@ class PriceLevel : public testing::Test {
     for (size_t i = orders.size(); i > 1; --i) std::swap(orders[i - 1], orders[dice_.below(i)]);
     return orders;
   }
+  // Its unlinks are far behind its marks, so it leaves up to half of the orders marked.
+  void kill_a_gateway_halfway() {
+    Process& gateway = story_.new_client({}).process();
+    const Job& job = start(gateway, newest_first(), orders_ / 2);
+    story_.run_until([&] { return job.done >= orders_ / 2; });
+    gateway.crash();
+  }
   void expect_all_cancelled(std::vector<uint64_t> orders, size_t callers) {
     const Job& job = start(story_.new_client({}).process(), std::move(orders), callers);
     story_.run_until([&] { return job.callers == 0; });
@@ -120,10 +127,22 @@ TEST_F(PriceLevel, IsCancelledNewestFirstWithThousandsOfCallsOpen) {
   expect_all_cancelled(newest_first(), 4000);
 }
 
+TEST_F(PriceLevel, IsCancelledAtRandomAfterAGatewayHasDiedHalfway) {
+  fill(30'000);
+  kill_a_gateway_halfway();
+  expect_all_cancelled(shuffled(), 512);
+}
+
 // Known issues. Marked entries without hints are passed one in a round trip.
 TEST_F(PriceLevel, DISABLED_IsCancelledNewestFirstThoughManyHintsAreMissing) {
   fill(8000, 100);
   expect_all_cancelled(newest_first(), 4000);
+}
+
+TEST_F(PriceLevel, DISABLED_IsCancelledAtRandomThoughManyHintsAreMissing) {
+  fill(20'000, 50);
+  kill_a_gateway_halfway();
+  expect_all_cancelled(shuffled(), 512);
 }
 
 }  // namespace
