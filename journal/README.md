@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A long run of marked entries stopped every walk](bugs/marked-runs.md)
 - [A mass cancel had calls fail without any fault](bugs/mass-cancel-fails-calls.md)
 - [Hundreds of calls in a dead gateway's run kept each other from getting past it](bugs/mass-cancel-in-a-run.md)
+- [The slots of a dead gateway's mass cancel came back late](bugs/mass-cancel-slots-come-late.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)

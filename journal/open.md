@@ -102,7 +102,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- After a gateway's death in a mass cancel, its slots took 9 to 16 s to come back, and not 5.
+- In the simulator, 30,000 inserts in random order into an empty list, with 1,024 calls open, had 270 fail with one seed of 40, and no fault. They were among the first. The cause is not known.
 - With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
 - After a change of etcd's password, clients whose file is not yet changed try the old one without a pause that grows.
 - A janitor that has just started counts every node as old, and so skips B16's wait.

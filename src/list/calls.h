@@ -31,6 +31,7 @@ class Calls {
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
 
+  Clearer& clearer() { return clearer_; }
   Closer& closer() { return closer_; }
   Unlinker& unlinker() { return unlinker_; }
 

@@ -12,6 +12,12 @@ Clearer::Clearer(Memory& memory, Index& index, Unlinker& unlinker)
       [this](Attempt attempt, const Query& query) { return pass_leaf(attempt, query); });
 }
 
+void Clearer::take_over(List list, std::vector<Unlinker::Victim> victims) {
+  if (is_busy_with(list)) return;
+  lists_.insert(list.id);
+  memory_.scheduler().spawn(clear_from(list, std::move(victims)));
+}
+
 bool Clearer::is_busy_with(List list) const {
   return lists_.contains(list.id) || unlinker_.has_taken_over(list);
 }
@@ -63,6 +69,17 @@ Task<> Clearer::clear(List list, Key key) {
     co_await gather_by_links(clearing);
     unlinker_.take_over(list, std::vector(clearing.victims.begin(), clearing.victims.end()));
   }
+  lists_.erase(list.id);
+}
+
+Task<> Clearer::clear_from(List list, std::vector<Unlinker::Victim> victims) {
+  Clearing clearing{.list = list, .key = Key::max()};
+  for (const Unlinker::Victim& victim : std::exchange(victims, {})) {
+    clearing.victims.push_back(victim);
+    clearing.known.insert(victim.slot.self.bits());
+  }
+  co_await gather_by_links(clearing);
+  unlinker_.take_over(list, std::vector(clearing.victims.begin(), clearing.victims.end()));
   lists_.erase(list.id);
 }
 

@@ -27,6 +27,12 @@ class Clearer {
   Clearer(const Clearer&) = delete;
   Clearer& operator=(const Clearer&) = delete;
 
+  // For the sweep: as Unlinker::take_over, but first adds the marked entries to which these lead.
+  // The sweep has missed those that were marked after it had visited their homes.
+  void take_over(List list, std::vector<Unlinker::Victim> victims);
+  // Whether marked entries of the list are being gathered, or unlinked after that.
+  bool is_busy_with(List list) const;
+
  private:
   struct Clearing {
     List list;
@@ -36,11 +42,11 @@ class Clearer {
     absl::flat_hash_set<uint64_t> known;   // The slots that have been read, or are about to be.
   };
 
-  bool is_busy_with(List list) const;
   Task<> pass_leaf(Attempt attempt, const Query& query);
   bool is_held_up(const Operation& operation, const Query& query) const;
   bool is_one_of_a_crowd();
   Task<> clear(List list, Key key);
+  Task<> clear_from(List list, std::vector<Unlinker::Victim> victims);
   Task<bool> gather_by_hints(Clearing& clearing);
   Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
                                               std::vector<Pointer>& slots);

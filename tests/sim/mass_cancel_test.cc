@@ -77,6 +77,19 @@ class PriceLevel : public testing::Test {
     ASSERT_THAT(job.errors, IsEmpty()) << "cancels have failed";
     EXPECT_THAT(story_.walk(), IsEmpty());
   }
+  size_t marked_slots() {
+    World& world = story_.world();
+    const BlockRange& range = world.geometry().slots();
+    size_t marked = 0;
+    for (HomeId home = 0; home < world.homes(); ++home) {
+      const Site site = world.route(home).at.primary;
+      for (uint32_t i = range.first; i < range.end; ++i) {
+        const Slot slot = world.slot(site, Pointer(home, i, 0));
+        marked += static_cast<size_t>(slot.claim.held() && slot.link.marked());
+      }
+    }
+    return marked;
+  }
 
   Story story_{{},
                {.slots_per_home = 4000,
@@ -131,6 +144,17 @@ TEST_F(PriceLevel, IsCancelledAtRandomAfterAGatewayHasDiedHalfway) {
   fill(30'000);
   kill_a_gateway_halfway();
   expect_all_cancelled(shuffled(), 512);
+}
+
+// The sweep has visited some homes already, so its first pass finds only a part of the run.
+TEST_F(PriceLevel, SlotsComeBackSoonAfterAGatewayHasDiedHalfway) {
+  fill(30'000);
+  start_janitor();
+  timeline_.run_for(100 * kMillisecond);
+  kill_a_gateway_halfway();
+  EXPECT_GT(marked_slots(), 1000U);
+  timeline_.run_for(5 * kSecond);
+  EXPECT_EQ(marked_slots(), 0U);
 }
 
 // Known issues. Marked entries without hints are passed one in a round trip.
