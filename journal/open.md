@@ -104,7 +104,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 - In the simulator, 30,000 inserts in random order into an empty list, with 1,024 calls open, had 270 fail with one seed of 40, and no fault. They were among the first. The cause is not known.
 - With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
-- After a change of etcd's password, clients whose file is not yet changed try the old one without a pause that grows.
+- After a change of etcd's password, nodes, janitors and calls that need etcd try the old one without a pause that grows, until their file is changed. Quiet clients [pause](bugs/storm-after-a-new-password.md).
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

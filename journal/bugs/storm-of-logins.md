@@ -29,6 +29,7 @@ One of those testers also found [a bug that was there before](slow-logins-and-an
 
 **What remains.** etcd's simple tokens expire on the members where they are not used, so in a cluster of some age a third of the clients must still log in when a member fails. With tokens that live for 15 s, and not the
 usual 300, the tester's etcd was still busy a minute later. `status` took up to 16 s then, but never failed, and mirrors were rebuilt in 2 s. With fresh tokens etcd stayed at a quarter of a core.
+With 520 clients, and a member that stayed down, such a storm did not end. [A later fix](storm-after-a-new-password.md) ends it within a minute, and the rest is a known issue.
 
 **Tests.** `EtcdLogin.*`, each of which failed before the change that it came with. They use a stand-in for etcd. None needs the 30 s, the doubling of a login's timeout, the probe's test of the status,
 or the second tries for a majority.

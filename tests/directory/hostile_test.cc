@@ -301,9 +301,19 @@ class GuardedMember {
       knows_token = true;
     }
     const int code = is_login ? 200 : knows_token ? status.load() : 401;
-    const std::string answer = fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}", code,
-                                           with_header(R"("token": "t")"));
+    const std::string answer =
+        fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n\r\n{}", code,
+                    is_login ? with_header(R"("token": "t")") : heads_for(request));
     if (code != 0) send(caller.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+  }
+
+  // Answers each read of a transaction with the head of the history of the cluster "c".
+  static std::string heads_for(const std::string& request) {
+    const std::string head = read(fmt::format(
+        R"({{"key": "{}", "value": "{}", "version": "1", "mod_revision": "1"}})",
+        absl::Base64Escape("/farlist/c/history/head"), absl::Base64Escape("1\t1\t1\t1")));
+    const bool is_listing = absl::StrContains(request, "range_end");
+    return with_steps("[" + (is_listing ? head + "," : "") + head + "]");
   }
 
   std::atomic<bool> is_frozen_ = false;
@@ -313,10 +323,15 @@ class GuardedMember {
 
 class EtcdLogin : public testing::Test {
  protected:
-  EtcdClient connect(std::vector<std::string> members) const {
+  EtcdLogin() {
     FARLIST_CHECK(fchmod(file_.get(), 0600) == 0 && write(file_.get(), "u:p", 3) == 3);
-    const EtcdAccess access{.credentials_file = fmt::format("/proc/self/fd/{}", file_.get())};
-    return EtcdClient::make(std::move(members), access).value();
+  }
+
+  EtcdAccess access() const {
+    return {.credentials_file = fmt::format("/proc/self/fd/{}", file_.get())};
+  }
+  EtcdClient connect(std::vector<std::string> members) const {
+    return EtcdClient::make(std::move(members), access()).value();
   }
   EtcdClient::Request request(Nanos timeout = 30 * kSecond) {
     const auto accept = [this](const HttpAnswer& answer) -> Answer<void> {
@@ -426,6 +441,61 @@ TEST_F(EtcdLogin, SucceedsThoughItTakesLongerThanATimeout) {
   int tries = 1;
   while (tries < 10 && !ask(client, 100 * kMillisecond)) ++tries;
   EXPECT_LT(tries, 10);
+}
+
+// Every client makes such a listing about once a second.
+class RoutineLogin : public EtcdLogin {
+ protected:
+  std::unique_ptr<Store> open() const {
+    auto store = open_etcd_store(fmt::format("etcd://{}/c", member_.address()), access()).value();
+    FARLIST_CHECK(store->list("history/").has_value());
+    return store;
+  }
+  static bool follow(Store& store) { return store.try_list("history/").has_value(); }
+};
+
+TEST_F(RoutineLogin, IsNotMadeSoonAfterOneThatFailed) {
+  const auto store = open();
+  member_.knows_token = false;
+  member_.password = "another";
+  EXPECT_FALSE(store->list("history/"));
+  member_.logins = 0;
+  for (int i = 0; i < 5; ++i) EXPECT_FALSE(follow(*store));
+  EXPECT_EQ(member_.logins, 0);
+}
+
+// Other calls do not wait, since a node that kept away from etcd would be taken for dead.
+TEST_F(RoutineLogin, IsNotMadeSoonAfterOneThatSucceededThoughAnyOtherIs) {
+  const auto store = open();
+  EXPECT_TRUE(follow(*store));
+  member_.knows_token = false;
+  for (int i = 0; i < 5; ++i) EXPECT_FALSE(follow(*store));
+  EXPECT_EQ(member_.logins, 1);
+  EXPECT_TRUE(store->list("history/"));
+  EXPECT_TRUE(follow(*store));
+}
+
+TEST_F(RoutineLogin, IsMadeInTheEnd) {
+  std::vector<std::unique_ptr<Store>> stores(20);  // So that one pause is short.
+  std::ranges::generate(stores, [this] { return open(); });
+  member_.knows_token = false;
+  const Nanos end = monotonic_now() + 90 * kSecond;
+  while (!member_.knows_token && monotonic_now() < end) {
+    for (const auto& store : stores) follow(*store);
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  EXPECT_TRUE(member_.knows_token);
+}
+
+// A known issue. These clients have no token and no recent login, as after a change of password.
+TEST_F(RoutineLogin, DISABLED_IsNotMadeByAllClientsAtOnce) {
+  constexpr int kClients = 20;
+  EtcdClient::Request routine = request();
+  routine.is_routine = true;
+  for (int i = 0; i < kClients; ++i) {
+    std::ignore = EtcdClient::make({member_.address()}, access()).value().call_once(routine);
+  }
+  EXPECT_LT(member_.logins, kClients / 2) << "the clients log in together";
 }
 
 // The record of `sound`, with one field changed.
