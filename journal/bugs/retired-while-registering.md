@@ -10,3 +10,6 @@ value than its own, and puts its record once more, without `ended` and `given_up
 **Cost.** None.
 
 **Test.** `DirectoryTest.ANodeThatIsRetiredWhileItRegistersStaysRetired`, on both stores.
+
+**A tester of the fix** read that such a process, if it had been replaced and not only retired, went on waiting for the id. Had its heir then died, it would have come back with memory in which it had served before.
+It now stops, as does the loser of two processes that register at once. Nobody has staged that on the real programs, or shown a wrong answer from it. `ANodeThatIsReplacedWhileItRegistersMustStop` failed before.

@@ -13,7 +13,10 @@ accepted its placement, unless both old copies answer and are unsealed. It also 
 **Cost.** No format changes. The slow path reads all fence keys twice, and not once, while its home is sealed. A home with two placements is `unavailable` in the old state. If a copy of each has been opened,
 the slow path cannot repair it in either.
 
-**What remains.** An opener that reaches no copy of the other placement, nor its reservation, sees nothing, as in [the known issue](old-etcd-believed.md#what-is-left). A placement with one copy has no reservation to lose. So by reading, if its opener pauses
-between its look and the opening, while etcd goes back and a rival repairs the home from its fallback, that copy can serve stale reads.
+**What remains** is [the known issue](old-etcd-believed.md#what-is-left): a repairer in the old state that reaches none of the regions of the other placement sees nothing of it. That is so for a placement
+with one copy whenever that copy is silent, whether or not it has been opened yet.
+
+The tester's script now runs out of time, since it walks 300 lists that may each take a deadline. A copy of it that gives up after eight errors passed in four variants: with a janitor, with a shell, on three machines, and with a cut.
+With the true disk back all lists were right, and all homes had their mirrors.
 
 **Tests.** `TwoPlacementsOfAnEpoch.R21_*` and `RenewalAndRepairOfAnEpoch.R21_*`. Each fails without its part of the fix.
