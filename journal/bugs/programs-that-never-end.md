@@ -12,4 +12,4 @@ exited once the cluster took no writes.
 **What remains.** A global client on TCP still cannot settle after `main`, and the sweep does its work. To start OpenSSL as the library is loaded would put the two in order, but would take from
 the application its choice of OpenSSL's allocator and clean-up. Call `settle` before `main` returns.
 
-**Tests.** `ClientTest.GlobalOneOnTcpLetsItsProgramEnd` and `Deadline.D3_SettleEndsThoughCallsMayTakeForEver`. Both failed before. `ClientTest.DISABLED_GlobalOneOnTcp*` shows what remains.
+**Tests.** `GlobalClientOnTcp.LetsItsProgramEnd` and `Deadline.D3_SettleEndsThoughCallsMayTakeForEver`. Both failed before. `GlobalClientOnTcp.DISABLED_*` shows what remains.
