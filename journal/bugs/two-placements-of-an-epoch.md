@@ -20,3 +20,10 @@ The tester's script now runs out of time, since it walks 300 lists that may each
 With the true disk back all lists were right, and all homes had their mirrors.
 
 **Tests.** `TwoPlacementsOfAnEpoch.R21_*` and `RenewalAndRepairOfAnEpoch.R21_*`. Each fails without its part of the fix.
+
+## What a tester of the fix found
+
+- **New homes were exempt.** A janitor that was paused while it made homes opened empty twins of a rival's, and sound lists were `lost` or `no_such_list`. Now each bundle of new homes has its look for rivals,
+  at the founding too. That costs one reading of all fence keys for a bundle. `Epochs.R21_Twin*` shows it.
+- **A sealed copy hid the fork,** since its fence key names no partner. A stale copy was opened beside it, and the next repair made a pair of the two. Now the opening writes a hash of both sites into the note in each header, and
+  a later opener compares that. So the layout version is 13. The hash has 15 bits: if the two placements also agree in their standby and nonce, one such case in 32,768 would pass. `TwoPlacementsOfAnEpoch.R21_Sealed*` shows it.

@@ -199,10 +199,12 @@ Answer<void> FirstHomes::commit(std::span<const Plan> plans) {
     }
   }
   const Directory::Answers<Placement> held = directory_.advance_each(proposals);
-  for (size_t i = 0; i < plans.size(); ++i) {
-    FARLIST_TRY(held[i]);
-    if (*held[i] == plans[i].route.at) engine_.run(memory_.regions().open(plans[i].route));
+  std::vector<Route> accepted;
+  for (size_t i = 0; i < plans.size() && held[i]; ++i) {
+    if (*held[i] == plans[i].route.at) accepted.push_back(plans[i].route);
   }
+  engine_.run(memory_.regions().open_new(std::move(accepted)));
+  for (const Answer<Placement>& one : held) FARLIST_TRY(one);
   return {};
 }
 

@@ -340,11 +340,11 @@ TEST_F(HomeOnItsWay, IsNotOutOfReachBecauseItMovesOnBeforeEachVisit) {
   FenceKey next = FenceKey::reserved(0, route(0).at.epoch, route(0).at.nonce);
   int visits = 0;
   Observer observer = Observer::connect(folder(), "").value();
-  const auto visit = [&](HomeId home) -> Task<bool> {
-    if (home != 0 || ++visits > kMoves) co_return true;
+  const auto visit = [&](HomeId home) {
+    if (home != 0 || ++visits > kMoves) return giving(true);
     rekey(copy, next);
     std::swap(copy.key, next);
-    co_return false;
+    return giving(false);
   };
   ASSERT_TRUE(observer.for_each_home(visit));
   const auto answers = [&](const Registration& one) { return observer.answers(one.node.id); };

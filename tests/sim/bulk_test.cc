@@ -170,6 +170,23 @@ TEST_F(Bulk, RivalsThatMakeHomesAtOnceLeaveNoGap) {
   story_.finish(second);
   slow.client.process().resume();
   story_.finish(first);
+  expect_recovery();
+}
+
+// Above, the slow one finds its regions freed (R21). Here its bundle is on its way already.
+TEST_F(Bulk, RivalsThatProposeHomesAtOnceLeaveNoGap) {
+  add_machines();
+  Keeper& slow = new_keeper();
+  story_.pause_before(slow.client, Story::rekeying_to(FenceKey::kStandby));
+  const auto first = start_growth(slow);
+  story_.await_cues();
+  world_.registry().delay = 5 * kSecond;
+  slow.client.process().resume();
+  const Homes& homes = slow.client.process().engine().memory().homes();
+  story_.run_until([&] { return homes.visits_open() != 0; });
+  world_.registry().delay = 0;
+  story_.finish(start_growth(new_keeper()));
+  story_.finish(first);
   EXPECT_GT(world_.registry().races_lost(), 1U);
   expect_recovery();
 }

@@ -208,6 +208,13 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_CopyInUseIsNotPairedWithAStaleOne) {
   expect_no_harm(client_without({in_use_.primary}));
 }
 
+// A repairer has since sealed it, so that its fence key no longer names its partner.
+TEST_F(TwoPlacementsOfAnEpoch, R21_SealedCopyInUseIsNotPairedWithAStaleOne) {
+  repair_and_cancel(client_without({backup_.primary, stale_.primary}));
+  world_.words(backup_.mirror)[0] = FenceKey::sealed(home_, in_use_.epoch).word();
+  expect_no_harm(client_without({in_use_.primary}));
+}
+
 // Here the stale one is accepted first, and its opener pauses after it has found no rival.
 TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
@@ -286,6 +293,29 @@ TEST_F(RenewalAndRepairOfAnEpoch, R21_OpenerThatHasPausedFindsItsStandbyGone) {
   renewer_.process().resume();
   story_.finish(opened);
   expect_no_harm_without_the_primary();
+}
+
+// The maker pauses with its proposal on the way. An open copy of that home stands for a rival's,
+// which the directory has forgotten since.
+TEST(Epochs, R21_TwinOfANewHomeIsNotOpened) {
+  Story story({10});
+  World& world = story.world();
+  const auto twin = static_cast<HomeId>(world.homes());
+  for (size_t machine = 1; machine < world.machines(); ++machine) world.add_node(machine);
+  const Site rivals{world.add_node(0).info.id, 0};
+  world.words(rivals)[0] = FenceKey::standby(kMaxHomes - 1, 1, 1).word();
+  world.registry().watchers.emplace_back([&](ProcessId, HomeId home, const Placement&) {
+    if (home == twin) world.words(rivals)[0] = FenceKey::primary(twin, {1, rivals}).word();
+  });
+  story.new_client().process().engine().become_janitor();
+  story.run_until([&] { return world.homes() > twin; });
+  world.timeline().run_for(5 * kSecond);
+  for (const Site site : {world.record(twin).at.primary, world.record(twin).at.mirror}) {
+    EXPECT_EQ(world.node(site).key(site.region).state(), FenceKey::kReserved);
+  }
+
+  world.words(rivals)[0] = FenceKey::free().word();
+  story.await_tidiness();
 }
 
 // The directory will never take that home's next epoch.
