@@ -75,10 +75,10 @@ Each was checked by a tester who did not write it.
 | `WalkMemory.BatchThatDrops*` also bounds its time | Stricter. The quicker lookup had let it pass without its safeguard. It takes 0.19 to 0.25 s with that, and 0.87 to 1.13 s without. |
 | `OldDirectory.DISABLED_*` names its complaint | A tester found the first form slightly looser, and its two suggestions were taken. |
 | `EtcdLogin.GetsMoreTime*` has become `SucceedsThough*` | **Weaker,** as a tester showed: it now passes by the probe, so no test needs the doubling of the timeout. |
+| `test_a_process_that_is_cut_off_*` allows for `homes_being_renewed` while etcd's disk is slow | [The test was wrong](bugs/status-and-homes-on-their-way.md), as a tester confirmed: B11 counts such homes, which have both copies. Its first replacement was looser, and missed renewals that were made to stall for 4 s. The present form is that tester's, and caught them. It excuses a renewal only if etcd has had a sync of over 256 ms during that reading. |
 
 These await their checks:
 
 | change | its writer's view |
 | --- | --- |
-| `test_a_process_that_is_cut_off_*` also allows for `homes_being_renewed` | [The test was wrong](bugs/status-and-homes-on-their-way.md): B11 counts such homes, which have both copies. A home on one copy fails it as before, and two machines allow for nothing. Each renewal must end while the cut lasts, but within the harness's patience and no longer within the second that `status` waits. Limits, timing and workload are the same in every run that passed before. |
 | `Bulk.RivalsThatMakeHomesAtOnce*` no longer demands that the slow maker loses a race in the directory | Its rival now frees its regions first (R21), so it proposes nothing. `RivalsThatProposeHomesAtOnce*` is new, holds the bundle up on its way, and has that demand. |

@@ -17,7 +17,7 @@ known for certain. Busy cores alone did not bring it back in 520 readings, nor d
 the second look too, and then shows as down. Only visits between which a home has not moved count among the four, and there are 16 at most. The fence keys
 tell whether a home is filling.
 
-**Cost.** `status` may take a second longer for each node that falls silent while it runs. It looks at the nodes once more before it gives a home up.
+**Cost.** `status` may take a second longer for each home that it looks at again while a node stutters. A tester made it take 47 s, where it had taken 28, with 112 homes whose repairs were stuck and two nodes that ran for 4 ms in 400. It looks at the nodes once more before it gives a home up.
 
 **Tests.** `HomeOnItsWay.*` has one for each cause. Those for the last three failed without their fixes. The system test's assertion has
 [changed](../changed-tests.md). With the fix, neither kind of stall brought a home that was not accounted for, in 292 and 2,069 readings. Five had a home that was being renewed.
