@@ -174,6 +174,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
+- [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 
 ## Old words

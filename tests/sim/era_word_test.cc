@@ -102,5 +102,85 @@ TEST(EraWord, E7_StaleCopyThatAnOperatorAcceptsDoesNotSetTheEraBack) {
   EXPECT_EQ(word.homes(), 0U);  // The stale copy may not know of them all.
 }
 
+// One of two machines is gone, and there is about to be room for only some of the mirrors.
+class ShortOfMirrors : public testing::Test {
+ protected:
+  ShortOfMirrors() {
+    world_.set_state(1, Node::kDead);
+    world_.set_state(1, Node::kUp);
+    story_.take_spares([] { return FenceKey::reserved(99, 2, 0); });
+    Caller& mender = story_.new_puppet();
+    for (HomeId home = 0; home < world_.homes(); ++home) {
+      memory(mender).repair().start(home);
+      story_.run_until([&] { return !world_.record(home).mirrored(); });
+    }
+    mender.process().crash();
+  }
+
+  size_t sound_homes() {
+    size_t sound = 0;
+    for (HomeId home = 0; home < world_.homes(); ++home) sound += world_.sound(home) ? 1 : 0;
+    return sound;
+  }
+
+  Story story_{{10}, {.machines = 2, .pages_per_home = 0}};
+  World& world_ = story_.world();
+};
+
+TEST_F(ShortOfMirrors, R22_ReuseGoesOnThoughOtherHomesAskFirst) {
+  world_.add_node(2, 3);
+  for (HomeId home = 1; home < world_.homes(); ++home) {
+    memory(story_.new_puppet()).repair().start(home);
+    world_.timeline().run_for(100 * kMillisecond);
+  }
+  Caller& janitor = story_.new_client();
+  janitor.process().engine().become_janitor();
+  world_.timeline().run_for(10 * kSecond);
+  const Era before = world_.words(world_.record(0).at.primary)[header::kSafeEra / kWordBytes];
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_GT(world_.words(world_.record(0).at.primary)[header::kSafeEra / kWordBytes], before);
+  EXPECT_EQ(sound_homes(), 3U);
+}
+
+// Somebody seems to be at work on the era's home all the time, and never finishes.
+TEST_F(ShortOfMirrors, R22_LastRegionIsNotLeftToTheErasHomeForEver) {
+  world_.add_node(2, 1);
+  Caller& client = story_.new_puppet();
+  const Placement first = world_.record(0).at;
+  Random random(1);
+  const auto ask_for = [&](Nanos time) {
+    for (; time > 0; time -= 10 * Story::kLatency) {
+      world_.words(first.primary)[header::kIntent / kWordBytes] =
+          Intent(first.epoch, random).word();
+      if (!world_.sound(1)) memory(client).repair().start(1);
+      world_.timeline().run_for(10 * Story::kLatency);
+    }
+  };
+  ask_for(4 * kSecond);
+  EXPECT_EQ(sound_homes(), 0U);
+  ask_for(4 * kSecond);
+  EXPECT_TRUE(world_.sound(1));
+}
+
+// A known issue: no home gives up its mirror, and the era does not leave a home that has one copy.
+TEST(EraWord, DISABLED_ReuseGoesOnThoughNoRoomIsLeftForTheErasHome) {
+  Story story({10});
+  World& world = story.world();
+  const Site last = world.record(0).at.primary;
+  story.kill(world.record(0).at.mirror);
+  world.set_state(story.machine(world.record(0).at.mirror), Node::kUp);
+  story.take_spares([] { return FenceKey::reserved(99, 2, 0); });
+  story.new_client().process().engine().become_janitor();
+  world.timeline().run_for(10 * kSecond);
+  ASSERT_FALSE(world.record(0).mirrored());
+  bool some_take_writes = false;
+  for (HomeId home = 1; home < world.homes(); ++home) some_take_writes |= world.sound(home);
+  ASSERT_TRUE(some_take_writes);
+  const Era before = world.words(last)[header::kSafeEra / kWordBytes];
+  world.timeline().run_for(10 * kSecond);
+  EXPECT_GT(world.words(last)[header::kSafeEra / kWordBytes], before)
+      << "the safe era stands still";
+}
+
 }  // namespace
 }  // namespace farlist::sim
