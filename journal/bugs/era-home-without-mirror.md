@@ -14,6 +14,7 @@ passes over the last spare region of each node that could serve it. It only choo
 and then until its next try. It serves reads meanwhile.
 
 **Test.** `ShortOfMirrors.R22_ReuseGoesOnThoughOtherHomesAskFirst`. Without the fix the safe era stood still. `R22_LastRegionIsNotLeftToTheErasHomeForEver` shows the limit.
+With the fix, home 0 got its mirror in each of 16 of the tester's scenes.
 
 ## What remains
 
