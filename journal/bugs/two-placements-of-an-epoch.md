@@ -27,3 +27,8 @@ With the true disk back all lists were right, and all homes had their mirrors.
   at the founding too. That costs one reading of all fence keys for a bundle. `Epochs.R21_Twin*` shows it.
 - **A sealed copy hid the fork,** since its fence key names no partner. A stale copy was opened beside it, and the next repair made a pair of the two. Now the opening writes a hash of both sites into the note in each header, and
   a later opener compares that. So the layout version is 13. The hash has 15 bits: if the two placements also agree in their standby and nonce, one such case in 32,768 would pass. `TwoPlacementsOfAnEpoch.R21_Sealed*` shows it.
+
+That tester also read that the look for rivals left out every suspected node, and an opener that has paused still suspects the very node from which its rival went on. It now asks all but those that
+it has found silent just before. `TwoPlacementsOfAnEpoch.R21_OldSuspicion*` failed without that.
+
+The tester measured the cost on a crowded machine: the median repair by the slow path took 15 ms and not 13 with 224 homes, and 18 and not 11 with 1,344.

@@ -215,6 +215,20 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_SealedCopyInUseIsNotPairedWithAStaleOne) {
   expect_no_harm(client_without({in_use_.primary}));
 }
 
+// It repaired the home because that node was silent, which is long ago.
+TEST_F(TwoPlacementsOfAnEpoch, R21_OldSuspicionHidesNoRival) {
+  repairer_.process().mute = world_.nodes_of(story_.machine(backup_.primary));
+  story_.run(repairer_, memory(repairer_).regions().examine({home_, backup_}));
+  ASSERT_TRUE(memory(repairer_).batcher().suspected(backup_.primary.node));
+  repairer_.process().pause();
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  world_.timeline().run_for(kSecond);
+  repairer_.process().mute = world_.nodes_of(story_.machine(in_use_.primary));
+  repairer_.process().resume();
+  story_.run(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  expect_no_harm(story_.new_puppet());
+}
+
 // Here the stale one is accepted first, and its opener pauses after it has found no rival.
 TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));

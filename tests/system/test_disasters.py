@@ -159,6 +159,7 @@ def lose_names(up):
         if (status := lose_two_machines(cluster))["list_names_lost"]:
             send(signal.SIGSTOP, status["janitors"])
             return cluster
+        cluster.run("down")  # Or its packets would be counted too.
 
 
 @pytest.mark.long
