@@ -105,6 +105,14 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - In the simulator, 30,000 inserts in random order into an empty list, with 1,024 calls open, had 270 fail with one seed of 40, and no fault. They were among the first. The cause is not known.
 - With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
 - After a change of etcd's password, nodes, janitors and calls that need etcd try the old one without a pause that grows, until their file is changed. Quiet clients [pause](bugs/storm-after-a-new-password.md).
+- Of 3,000 `replace` calls that one client makes at once on one key, about 200 succeed within their deadline. 300 calls of `names` at once held one `poll` for 0.5 s, since they bypass admission.
+- A debug build stops if a `Task` that has begun is destroyed just before its client.
+- Python raises no `farlist.Error` for a deadline of NaN or minus infinity.
+- A second process that is started again and again under a living node's id, and cannot reach it, makes that node count as draining each time.
+- After all homes were lost, `status` showed every slot of the new ones as awaiting reuse. With etcd paused a scrape of the metrics takes 15 s.
+- A new password file that everybody can read is ignored without a line in the log.
+- In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements. Two placements of one copy each, which name each other's as their fallback, are not seen as rivals.
+- A janitor used most of a core for 25 s while 32 homes stayed unrepaired, probably for lack of room.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

@@ -109,3 +109,19 @@ Random schedules found nothing: 2 million plain ones at 358967f, and 1 million p
 
 After all of that day's fixes but the last, which makes `retire` call longer if etcd wants a password. All 24 scenarios passed, at a load of up to 200: 61 promises held, and none broke.
 4,566,442 calls, of which 484,017 were walks and 231 ended `unknown`. The check uses no password. The same tester found the bug behind that last fix.
+
+## 6 January 2027, at bab5a5c, with seed 452407
+
+All 24 scenarios passed, at a load of 110 to 175: 61 promises held, none broke, and 26 were not exercised. It judged 3,634,809 calls.
+
+The same tester extended the check with gateways that die in a mass cancel, repairers that pause, and an etcd that goes back: 22 runs and 6,073,580 calls. 19 passed. Seed 64244 broke P45, by
+[standbys that were moved in an old etcd](bugs/old-etcd-believed.md). Seeds 160146 and 325143 staged known issues, which still broke P14, P25 and P45, and with the `retire` of living nodes P1, P2, P6, P16, P18, P20 and P23.
+The clients' tester judged 23 million calls, and that of the operator's tools 458,000 updates and 500 dumps. No answer was wrong.
+
+By reading and staging, those three and a tester of the earlier fixes found eleven new bugs. Two lost data: [a paused repairer in an old etcd](bugs/two-placements-of-an-epoch.md), and
+[a partial dump](bugs/partial-dump-passes-over-unread-homes.md). Testers of their fixes found two more ways round the first. One of them ran nine scenarios of the extended check at f576c94, with 1.44 million calls, and no promise broke.
+
+Of the scripts for the earlier faults, 63 of 64 passed in one run at bab5a5c. The other reads the directory's key `home/0`, which is now `homes/0`. A copy with that name passed at 358967f.
+
+CI at bab5a5c, which had passed twice, failed beside those testers. [One assertion was wrong](bugs/status-and-homes-on-their-way.md), and two tests under the thread sanitizer ran out of time while nodes
+went without a core for up to 0.4 s. At 9191be3 it failed since a new test had a form of coroutine that is not allowed. At b6ba5b3 it had failed since a story passed without its safeguard.

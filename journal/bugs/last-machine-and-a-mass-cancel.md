@@ -15,3 +15,6 @@ cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell w
 
 **A tester of the fix** read that it helped only if no home at all took writes. With a small machine added, so that half of them did, the dump failed in four runs of four. Now one home that takes no writes is enough, and
 an attempt that has begun to trawl goes on in all homes. With the first change alone, one run of four still took over two minutes. `DumpOnTheLastMachine.GetsPastItThoughAFewHomesHaveAMirrorAgain` shows it.
+
+That is no cure for the longest runs. The next tester's dumps took under 2 s in six scenes, but with over 18,000 marked entries one took 24 s, and one had not ended after 130 s. The guess is that eras pass
+where some homes take writes, so that each attempt expires and loses its trawl. And a dump that cannot succeed may now take minutes to say so whenever a home has only one copy.

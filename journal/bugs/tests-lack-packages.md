@@ -6,4 +6,4 @@
 
 **Fix.** `./run test` installs them. That costs three more packages.
 
-**Test.** CI cannot show it, since its machine is not fresh. It takes a root made by `debootstrap --variant=minbase`. There `./run test` then passed, on 16 cores. It has not been run to its end on two.
+**Test.** CI cannot show it, since its machine is not fresh. It takes a root made by `debootstrap --variant=minbase`. There `./run demo` and `./run test` passed at bab5a5c, on two cores, in about an hour.
