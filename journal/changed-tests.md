@@ -76,6 +76,10 @@ Each was checked by a tester who did not write it.
 | `OldDirectory.DISABLED_*` names its complaint | A tester found the first form slightly looser, and its two suggestions were taken. |
 | `EtcdLogin.GetsMoreTime*` has become `SucceedsThough*` | **Weaker,** as a tester showed: it now passes by the probe, so no test needs the doubling of the timeout. |
 | `test_a_process_that_is_cut_off_*` allows for `homes_being_renewed` while etcd's disk is slow | [The test was wrong](bugs/status-and-homes-on-their-way.md), as a tester confirmed: B11 counts such homes, which have both copies. Its first replacement was looser, and missed renewals that were made to stall for 4 s. The present form is that tester's, and caught them. It excuses a renewal only if etcd has had a sync of over 256 ms during that reading. |
+| The entry of `safeguards.py` for `Shortcut.ClientThatHasRested*` takes out two things | **Weaker,** as a tester showed. `ReplacerThatHasRested*` is new, and needs the old one alone. |
+| The entry for `VeryLongRun.Insert*` takes out two things | **Weaker,** as that tester showed: no story needs `Index::skip_passed` alone, nor `Emptied::skip`. Both only save round trips. |
+| The entry for `SlowMassCancel.*` names all its cases | As strict. |
+| `DumpOnTheLastMachine.GetsPastItThoughAFewHomes*` is gone | It came and went with a fix that failed in one run of five, and was undone. An expected failure among the stories has its scene. |
 
 These await their checks:
 

@@ -13,8 +13,7 @@ cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell w
 
 **Test.** `DumpOnTheLastMachine.GetsPastWhatAMassCancelLeftBehind` failed without the fix. The tester's dump then took 4.7 s.
 
-**A tester of the fix** read that it helped only if no home at all took writes. With a small machine added, so that half of them did, the dump failed in four runs of four. Now one home that takes no writes is enough, and
-an attempt that has begun to trawl goes on in all homes. With the first change alone, one run of four still took over two minutes. `DumpOnTheLastMachine.GetsPastItThoughAFewHomesHaveAMirrorAgain` shows it.
-
-That is no cure for the longest runs. The next tester's dumps took under 2 s in six scenes, but with over 18,000 marked entries one took 24 s, and one had not ended after 130 s. The guess is that eras pass
-where some homes take writes, so that each attempt expires and loses its trawl. And a dump that cannot succeed may now take minutes to say so whenever a home has only one copy.
+**It is still open if only some homes lack a mirror.** A tester read that, and with a small machine added, so that half of the homes took writes, the dump failed in four runs of four.
+We gave it the longer deadline whenever one home took no writes, and let a trawl go on in all homes (1a78580). It then still failed in 4 runs of 21, each after two minutes, and another tester saw the same. The guess is that eras
+pass where some homes take writes, so that each attempt expires and loses its trawl. That attempt also made a hopeless dump take minutes to say so, and no test of it could be relied on, so it was undone.
+Enough memory for all mirrors ends the trouble. `VeryLongRunOnTheLastMachine.DISABLED_SearchGetsPastItOnce*` shows that the search fails.

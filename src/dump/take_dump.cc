@@ -18,9 +18,8 @@ constexpr size_t kListsAtOnceIfPartial = 128;
 // go on in another pass, which reads so many times fewer lists at once.
 constexpr size_t kFewerInEachPass = 8;
 constexpr size_t kEntriesOfAProbe = 64;
-// Nobody can unlink in a home that has one copy, so a walk may have to pass a whole run of marked
-// entries in one batch.
-constexpr std::chrono::seconds kDeadlineBesideLastCopies{120};
+// Nobody can unlink there, so a walk has to pass a whole run of marked entries in one batch.
+constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
 
 // A list on its way into the dump.
 struct Reading {
@@ -84,14 +83,14 @@ struct Pass {
   bool may_be_clogged = false;
 };
 
-// Whether every home is in reach, and some take no writes.
-bool last_copies_serve(const std::string& cluster, const Options& options) {
+// Whether every home is in reach, and none takes writes.
+bool only_last_copies_serve(const std::string& cluster, const Options& options) {
   const Answer<ClusterStatus> status =
       StatusReader::connect(cluster, options.secret_file).and_then([](StatusReader reader) {
         return reader.read(StatusDepth::kSampled);
       });
-  return status && status->homes_without_mirror > status->homes_filling &&
-         status->homes_out_of_reach + status->homes_unproven == 0;
+  return status && status->homes_without_mirror + status->homes_lost == status->homes &&
+         status->homes_filling + status->homes_out_of_reach + status->homes_unproven == 0;
 }
 
 enum class Aim : uint8_t { kAllOrNothing, kPartial };
@@ -113,9 +112,9 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, Option
     if (!partial && lost != pass.failed.end()) return *lost;
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
     const bool narrows = pass.may_be_clogged && at_once > 1;
-    const bool has_been_patient = options.deadline >= kDeadlineBesideLastCopies;
-    if (!left.empty() && !has_been_patient && last_copies_serve(cluster, options)) {
-      options.deadline = kDeadlineBesideLastCopies;
+    const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
+    if (!left.empty() && !has_been_patient && only_last_copies_serve(cluster, options)) {
+      options.deadline = kDeadlineOnTheLastMachine;
     } else if (!narrows) {
       return failed;
     }

@@ -6,9 +6,7 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "base/wait_until.h"
 #include "cluster/local_cluster.h"
-#include "cluster/status.h"
 #include "farlist/farlist.h"
 
 namespace farlist {
@@ -16,11 +14,6 @@ namespace {
 
 constexpr int64_t kEntries = 8000;
 const Options kPatient{.deadline = std::chrono::minutes(2)};
-
-Task<> cancel(AsyncClient& client, List list, Key key, int64_t& cancelled) {
-  const Result<void> done = co_await client.cancel(list, key);
-  cancelled += done ? 1 : 0;
-}
 
 class DumpOnTheLastMachine : public testing::Test {
  protected:
@@ -33,59 +26,42 @@ class DumpOnTheLastMachine : public testing::Test {
     std::filesystem::remove_all(folder_);
   }
 
-  static std::string program() { return this_program().replace_filename("farlist"); }
   int farlist(std::string_view command) const {
-    return std::system(fmt::format("'{}' {} --cluster '{}'", program(), command, folder_).c_str());
-  }
-
-  void lose_a_machine_in_a_mass_cancel() {
-    const LocalCluster cluster = LocalCluster::open(folder_).value();
-    {
-      AsyncClient gateway = AsyncClient::connect(folder_, kPatient).value();
-      Dump queue{{{.name = "queue"}}};
-      for (int64_t price = 0; price < kEntries; ++price)
-        queue.lists[0].entries.push_back({{price}});
-      ASSERT_TRUE(restore(gateway, queue, RestoreMode::kIntoEmptyLists));
-      const List list = gateway.run(gateway.open("queue")).value();
-      for (int64_t price = kEntries - 2; price > 0; --price) {
-        gateway.spawn(cancel(gateway, list, {price}, cancelled_));
-      }
-      while (cancelled_ < kEntries / 2) {
-        if (!gateway.poll()) gateway.wait(std::chrono::milliseconds(1));
-      }
-      cluster.node(1).value().process.signal(SIGKILL);
-    }
-    Client::connect(folder_, kPatient).value().names().value();  // Until the homes serve alone.
-  }
-
-  void expect_a_whole_dump() const {
-    const Answer<Dump> dump = take_dump(AsyncClient::connect(folder_).value(), folder_, {});
-    ASSERT_TRUE(dump) << dump.error();
-    EXPECT_LE(dump->entries(), kEntries - cancelled_);
-    EXPECT_EQ(dump->lists.at(0).entries.back().key.price, kEntries - 1);
+    const std::string program = this_program().replace_filename("farlist");
+    return std::system(fmt::format("'{}' {} --cluster '{}'", program, command, folder_).c_str());
   }
 
   std::string folder_ = std::filesystem::temp_directory_path() / "farlist-dump-XXXXXX";
-  int64_t cancelled_ = 0;
 };
 
-TEST_F(DumpOnTheLastMachine, GetsPastWhatAMassCancelLeftBehind) {
-  lose_a_machine_in_a_mass_cancel();
-  expect_a_whole_dump();
+Task<> cancel(AsyncClient& client, List list, Key key, int64_t& cancelled) {
+  const Result<void> done = co_await client.cancel(list, key);
+  cancelled += done ? 1 : 0;
 }
 
-TEST_F(DumpOnTheLastMachine, GetsPastItThoughAFewHomesHaveAMirrorAgain) {
-  lose_a_machine_in_a_mass_cancel();
-  const Process small = Process::spawn({program(), "node", "--cluster", folder_, "--id", "2",
-                                        "--machine", "small", "--memory-mib", "4"},
-                                       folder_ + "/small.log", ChildLifetime::kTied)
-                            .value();
-  ASSERT_TRUE(wait_until(60 * kSecond, [&] {
-    const ClusterStatus now = StatusReader::connect(folder_)->read(StatusDepth::kSampled).value();
-    return now.homes_without_mirror < now.homes;
-  }));
-  expect_a_whole_dump();
-  EXPECT_TRUE(kill_all({small}));
+TEST_F(DumpOnTheLastMachine, GetsPastWhatAMassCancelLeftBehind) {
+  const LocalCluster cluster = LocalCluster::open(folder_).value();
+  int64_t cancelled = 0;
+  {
+    AsyncClient gateway = AsyncClient::connect(folder_, kPatient).value();
+    Dump queue{{{.name = "queue"}}};
+    for (int64_t price = 0; price < kEntries; ++price) queue.lists[0].entries.push_back({{price}});
+    ASSERT_TRUE(restore(gateway, queue, RestoreMode::kIntoEmptyLists));
+    const List list = gateway.run(gateway.open("queue")).value();
+    for (int64_t price = kEntries - 2; price > 0; --price) {
+      gateway.spawn(cancel(gateway, list, {price}, cancelled));
+    }
+    while (cancelled < kEntries / 2) {
+      if (!gateway.poll()) gateway.wait(std::chrono::milliseconds(1));
+    }
+    cluster.node(1).value().process.signal(SIGKILL);
+  }
+  Client::connect(folder_, kPatient).value().names().value();  // Until the homes serve alone.
+
+  const Answer<Dump> dump = take_dump(AsyncClient::connect(folder_).value(), folder_, {});
+  ASSERT_TRUE(dump) << dump.error();
+  EXPECT_LE(dump->entries(), kEntries - cancelled);
+  EXPECT_EQ(dump->lists.at(0).entries.back().key.price, kEntries - 1);
 }
 
 }  // namespace

@@ -132,6 +132,24 @@ TEST(Shortcut, ClientThatHasRestedSendsNoCasInItsLastEra) {
   }
 }
 
+TEST(Shortcut, ReplacerThatHasRestedSendsNoCasInItsLastEra) {
+  for (const Story::Side late : {Story::kMirror, Story::kPrimary}) {
+    Story story({10, 20, 30});
+    story.pass_eras(kLag);
+    Caller& client = story.new_puppet();
+    story.walk(client);
+    story.pass_eras(kLag);
+    story.pause_before(client,
+                       late == Story::kMirror ? story.link_on_mirror() : story.link_on_primary());
+    const auto replaced = story.start(client, client.replace(story.list(), at(20), 20, 21));
+    story.await_cues();
+    story.world().timeline().run_for(kMillisecond);
+    story.pass_eras(1);
+    client.process().resume();
+    EXPECT_EQ(answer(story.finish(replaced)), "ok");
+  }
+}
+
 // The same, but it is the search that has taken so long, and another might take as long again.
 TEST(Shortcut, CancelAfterALongSearchSendsNoCasInItsLastEra) {
   for (const Story::Side late : {Story::kMirror, Story::kPrimary}) {
