@@ -80,9 +80,11 @@ Each was checked by a tester who did not write it.
 | The entry for `VeryLongRun.Insert*` takes out two things | **Weaker,** as that tester showed: no story needs `Index::skip_passed` alone, nor `Emptied::skip`. Both only save round trips. |
 | The entry for `SlowMassCancel.*` names all its cases | As strict. |
 | `DumpOnTheLastMachine.GetsPastItThoughAFewHomes*` is gone | It came and went with a fix that failed in one run of five, and was undone. An expected failure among the stories has its scene. |
+| `Bulk.RivalsThatMakeHomesAtOnce*` has become three stories | The winner now frees the loser's regions (R21). A tester found the first two weaker than the old one, and wrote the third, which needs the collecting of leftovers. That a loser opens none of its own proposals is now shown only by `Bootstrap.GoesOnAfterARival*`. |
 
 These await their checks:
 
 | change | its writer's view |
 | --- | --- |
-| `Bulk.RivalsThatMakeHomesAtOnce*` no longer demands that the slow maker loses a race in the directory | Its rival now frees its regions first (R21), so it proposes nothing. `RivalsThatProposeHomesAtOnce*` is new, holds the bundle up on its way, and has that demand. |
+| The entry of `safeguards.py` for `Standby.B9_DroppedCopy*` takes out R21's exception too | That now keeps the dropped copy as well, and has an entry of its own. |
+| `TwoPlacementsOfAnEpoch.R21_OpenerThatHasPaused*` cuts its opener off from the primary | Its look would otherwise free the copy from which the rival is to go on. |

@@ -119,7 +119,7 @@ The same tester extended the check with gateways that die in a mass cancel, repa
 The clients' tester judged 23 million calls, and that of the operator's tools 458,000 updates and 500 dumps. No answer was wrong.
 
 By reading and staging, those three and a tester of the earlier fixes found eleven new bugs. Two lost data: [a paused repairer in an old etcd](bugs/two-placements-of-an-epoch.md), and
-[a partial dump](bugs/partial-dump-passes-over-unread-homes.md). Testers of their fixes found two more ways round the first. One of them ran nine scenarios of the extended check at f576c94, with 1.44 million calls, and no promise broke.
+[a partial dump](bugs/partial-dump-passes-over-unread-homes.md). Testers of their fixes found three more ways round the first. One of them ran nine scenarios of the extended check at f576c94, with 1.44 million calls, and no promise broke.
 
 Of the scripts for the earlier faults, 63 of 64 passed in one run at bab5a5c. The other reads the directory's key `home/0`, which is now `homes/0`. A copy with that name passed at 358967f.
 

@@ -6,7 +6,7 @@ For all of the 150 s that were watched every `status` failed, etcd elected 14 le
 **Cause.** The change voids all tokens, and every client reads the nodes' records about once a second (R18). So all log in together. The hashes starve the members' heartbeats, and with two members each missed one
 costs the quorum. The logins then fail, and each client sent another with its next reading, while etcd still finished the old hashes.
 
-**Fix.** For a random 10 to 60 s after each of its logins, a client makes none for that routine reading, which fails at once instead. Every other call logs in as before. So nothing that somebody waits for is put off, and
+**Fix.** For a random 10 to 60 s after each of its logins, a client makes none for that routine reading, which fails at once instead. Every other call logs in as before. So
 nodes, which make no such readings, are never kept from etcd by it. That is what the earlier fixes had fallen to.
 
 The first form paused only after a login that had led to no answer. That ended this storm, but not the one with short-lived tokens: two minutes after it began, `status` took 50 s again. Our guess is that clients which
@@ -28,3 +28,9 @@ It is longer than B16 waits. So if a node starts in that time and etcd then goes
 `RoutineLogin.DISABLED_IsNotMadeByAllClientsAtOnce` shows it. Calls other than the routine reading still try a wrong password without a pause.
 
 **Tests.** The two `RoutineLogin.IsNotMadeSoon*` fail without the fix. `RoutineLogin.IsMadeInTheEnd` checks that the pause ends.
+
+**A tester of the fix** found that it costs more than that. With a member paused and the password changed, a client moved on to the silent member, sent nothing there, and waited 4 s when it next needed etcd. It now stays at the member
+that refused its token (`RoutineLogin.IsPutOff*`). It still does not notice if that one falls silent. And a client that misses a node's new process fails that healthy node over: 6 to 70 times among six gateways, where there had been none.
+That is open (`RoutineLogin.DISABLED_ReadingGoesOn*`). The fix stays, since the storm stopped all repairs and did not end.
+
+The same tester saw 300 clients that connected at once take 95 to 140 s, on a crowded machine and with no control.

@@ -8,7 +8,7 @@ although everybody reached every node. On three machines it happened to a janito
 from that copy, since the directory had now "reached" the epoch of the true ones. A janitor could also have freed those.
 
 **Fix.** Rule R21. A copy that the record of its own epoch does not name is evidence against the directory, as a later one is, and is never freed. The first opener of an epoch looks for one after the directory has
-accepted its placement, unless both old copies answer and are unsealed. It also frees rivals' reservations and standbys first, so that an opener who has paused in its turn has no pair that could serve.
+accepted its placement, unless both old copies answer and are unsealed. It also frees rivals' reservations and standbys first, against an opener who pauses in its turn.
 
 **Cost.** No format changes. The slow path reads all fence keys twice, and not once, while its home is sealed. A home with two placements is `unavailable` in the old state. If a copy of each has been opened,
 the slow path cannot repair it in either.
@@ -32,3 +32,9 @@ That tester also read that the look for rivals left out every suspected node, an
 it has found silent just before. `TwoPlacementsOfAnEpoch.R21_OldSuspicion*` failed without that.
 
 The tester measured the cost on a crowded machine: the median repair by the slow path took 15 ms and not 13 with 224 homes, and 18 and not 11 with 1,344.
+
+**A second tester** found that a merge has no new region for a rival to free. Its opener was paused, and later opened a whole stale pair: 4 of 100 acknowledged inserts were lost. Now the look also frees the copies of the epoch before
+that the placement does not name, as a janitor would moments later. That costs a round trip for each that answers. `TwoPlacementsOfAnEpoch.R21_PausedOpener*` shows it. Nobody has attacked that change.
+
+That tester's foundings took 9.4 s and not 7.3 for 4,779 homes, and after a killed founder 12 s and not 8 for 1,195. Three leads were only read. The note is not compared once both copies are open or sealed. Two placements that differ only in their
+standby leave no evidence before a failover. And the look misses nodes of which the opener has never heard.

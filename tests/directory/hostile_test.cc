@@ -475,6 +475,26 @@ TEST_F(RoutineLogin, IsNotMadeSoonAfterOneThatSucceededThoughAnyOtherIs) {
   EXPECT_TRUE(follow(*store));
 }
 
+// The next may be silent, which a client that sends nothing would not find out.
+TEST_F(RoutineLogin, IsPutOffWithoutLeavingTheMember) {
+  const GuardedMember other;
+  EtcdClient client = connect({member_.address(), other.address()});
+  client.turn_to(0);
+  EXPECT_TRUE(ask(client));
+  member_.knows_token = false;
+  EtcdClient::Request routine = request();
+  routine.is_routine = true;
+  EXPECT_FALSE(client.call_once(routine));
+  EXPECT_EQ(client.member(), 0U);
+}
+
+// A known issue, and the price of the pause.
+TEST_F(RoutineLogin, DISABLED_ReadingGoesOnAfterTheTokenIsRefused) {
+  const auto store = open();
+  member_.knows_token = false;
+  EXPECT_TRUE(follow(*store) || follow(*store)) << "the client misses what changes";
+}
+
 TEST_F(RoutineLogin, IsMadeInTheEnd) {
   std::vector<std::unique_ptr<Store>> stores(20);  // So that one pause is short.
   std::ranges::generate(stores, [this] { return open(); });

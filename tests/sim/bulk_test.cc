@@ -173,7 +173,21 @@ TEST_F(Bulk, RivalsThatMakeHomesAtOnceLeaveNoGap) {
   expect_recovery();
 }
 
-// Above, the slow one finds its regions freed (R21). Here its bundle is on its way already.
+TEST_F(Bulk, RivalsThatReserveHomesAfterTheLookLeaveNoGap) {
+  add_machines();
+  Keeper& slow = new_keeper();
+  story_.pause_before(slow.client, Story::rekeying_to(FenceKey::kReserved));
+  const auto first = start_growth(slow);
+  story_.await_cues();
+  story_.finish(start_growth(new_keeper()));
+  slow.client.process().resume();
+  story_.finish(first);
+  EXPECT_GT(reserved(), 0U);
+  expect_recovery();
+}
+
+// In the first of those, the slow one finds its regions freed (R21). Here its bundle is on its way
+// already.
 TEST_F(Bulk, RivalsThatProposeHomesAtOnceLeaveNoGap) {
   add_machines();
   Keeper& slow = new_keeper();

@@ -231,6 +231,7 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OldSuspicionHidesNoRival) {
 
 // Here the stale one is accepted first, and its opener pauses after it has found no rival.
 TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
+  repairer_.process().mute = world_.nodes_of(story_.machine(backup_.primary));
   story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
   const auto opened =
       story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
@@ -239,6 +240,22 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   world_.node(stale_.primary).info.draining = true;  // So that the rival copies elsewhere.
   ++world_.node(stale_.primary).info.revision;
   EXPECT_TRUE(story_.run(rival, memory(rival).homes().reload()));
+  repair_and_cancel(rival);
+  repairer_.process().resume();
+  story_.finish(opened);
+  expect_no_harm(story_.new_puppet());
+}
+
+// The stale placement has no new region, as after a merge. Its two copies are of the epoch before.
+TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneGone) {
+  world_.words(stale_.primary)[0] = FenceKey::sealed(home_, backup_.epoch).word();
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
+  const auto opened =
+      story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  // Its own look must not reach the copy from which the rival goes on.
+  repairer_.process().mute = world_.nodes_of(story_.machine(backup_.primary));
+  story_.await_cues();
+  Caller& rival = client_without({backup_.mirror});
   repair_and_cancel(rival);
   repairer_.process().resume();
   story_.finish(opened);
