@@ -91,6 +91,8 @@ class OldDirectory : public testing::Test {
       EXPECT_TRUE(
           story_.run(story_.janitor(), memory(story_.janitor()).repair().move(home_, from, spare)));
     }
+    // As if its node had been silent when it was to be freed.
+    world_.words(backup_.primary)[0] = Route{home_, backup_}.primary().key.word();
     EXPECT_EQ(story_.cancel(story_.new_puppet(), 10), "ok");
   }
 
@@ -249,6 +251,8 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
 // The stale placement has no new region, as after a merge. Its two copies are of the epoch before.
 TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneGone) {
   world_.words(stale_.primary)[0] = FenceKey::sealed(home_, backup_.epoch).word();
+  backup_.standby = stale_.primary;
+  world_.registry().forge(home_, backup_);
   story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
   const auto opened =
       story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
