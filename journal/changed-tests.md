@@ -89,3 +89,4 @@ These await their checks:
 | The entry of `safeguards.py` for `Standby.B9_DroppedCopy*` takes out R21's exception too | That now keeps the dropped copy as well, and has an entry of its own. |
 | `TwoPlacementsOfAnEpoch.R21_OpenerThatHasPaused*` cuts its opener off from the primary | Its look would otherwise free the copy from which the rival is to go on. |
 | `OldDirectory.*` put back the fence key of the copy that was left behind | The move now frees it at once, so the scene had gone. |
+| `Standby.B7_SealedMove*` also tries its cancel before the mover has freed the copy that it leaves | That freeing had let it pass without its safeguard. |
