@@ -82,6 +82,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
+- [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
@@ -140,8 +141,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
+- [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
+- [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
@@ -152,8 +155,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
-- [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
+- [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
@@ -167,14 +170,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
-- [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)
 - [A client that had rested for a third of a second was told `unknown`](bugs/unknown-after-a-rest.md)
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
-- [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 
 ## Old words

@@ -82,7 +82,7 @@ Each was checked by a tester who did not write it.
 | `DumpOnTheLastMachine.GetsPastItThoughAFewHomes*` is gone | It came and went with a fix that failed in one run of five, and was undone. An expected failure among the stories has its scene. |
 | `Bulk.RivalsThatMakeHomesAtOnce*` has become three stories | The winner now frees the loser's regions (R21). A tester found the first two weaker than the old one, and wrote the third, which needs the collecting of leftovers. That a loser opens none of its own proposals is now shown only by `Bootstrap.GoesOnAfterARival*`. |
 
-These await their checks:
+A tester judged these as strict as before, by reading:
 
 | change | its writer's view |
 | --- | --- |

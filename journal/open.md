@@ -10,7 +10,7 @@ No single failure is known to lose data or to give a wrong answer. The [README](
 - **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If two machines are cloned together and reach each other, the twin's end also passes for the node's ([more](bugs/twins.md)).
 - **A process that has just started, or has been idle, believes an etcd that has gone back in time.** The nodes' fence keys keep it from harming a home, unless it reaches neither of that
   home's present copies ([more](bugs/old-etcd-believed.md#what-is-left)).
-  A repairer that pauses meanwhile can get [a second placement](bugs/two-placements-of-an-epoch.md) accepted. Every form of that which was staged is mended, but three leads have only been read.
+  A repairer that pauses meanwhile can get [a second placement](bugs/two-placements-of-an-epoch.md) accepted. Two that both pause can still free each other's copies, and some leads have only been read.
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 

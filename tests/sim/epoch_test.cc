@@ -248,6 +248,17 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   expect_no_harm(story_.new_puppet());
 }
 
+// A known issue. The other placement goes on from the primary, and its opener may have paused after
+// it has freed the mirror. None of the home's regions is then left.
+TEST_F(TwoPlacementsOfAnEpoch, DISABLED_LookLeavesARivalsSourceAlone) {
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
+  story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  story_.await_cues();
+  repairer_.process().crash();
+  EXPECT_FALSE(world_.node(backup_.primary).key(backup_.primary.region).spare())
+      << "the source has been freed";
+}
+
 // The stale placement has no new region, as after a merge. Its two copies are of the epoch before.
 TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneGone) {
   world_.words(stale_.primary)[0] = FenceKey::sealed(home_, backup_.epoch).word();
@@ -351,6 +362,34 @@ TEST(Epochs, R21_TwinOfANewHomeIsNotOpened) {
 
   world.words(rivals)[0] = FenceKey::free().word();
   story.await_tidiness();
+}
+
+// A repairer has sealed what is left of a filling pair, and found no region. The janitor is new, so
+// its route has the recorded copies, whose nodes both answer.
+TEST(Upkeep, StandbysMakeRoomForAHomeWhoseFailoverTheJanitorHasMissed) {
+  Story story({10}, three_machines(1));
+  World& world = story.world();
+  const HomeId home = world.homes() - 1;
+  Node& fourth = world.add_node(world.machines());
+  Caller& repairer = story.new_puppet();
+  const Copy spare{{fourth.info.id, 0}, FenceKey()};
+  Regions& regions = memory(repairer).regions();
+  ASSERT_TRUE(
+      story.run(repairer, memory(repairer).failover().replace_standby(world.record(home), spare)));
+  collect_everywhere(story, repairer);
+  const Route record = world.record(home);
+  const Route next = record.failed_over(record.at.mirror);
+  ASSERT_TRUE(story.run(repairer, regions.rekey(record.standby(), next.primary().key)));
+  ASSERT_TRUE(story.run(repairer, regions.rekey(record.mirror(), next.mirror().key)));
+  ASSERT_TRUE(story.run(repairer, regions.rekey(next.mirror(), next.mirror().key.as_sealed())));
+  story.take_spares([] { return FenceKey::reserved(0, 1000, 0); });
+  world.set_state(fourth.machine, Node::kFrozen);
+
+  story.new_client().process().engine().become_janitor();
+  const auto is_repaired = [&] { return world.record(home).at.epoch > record.at.epoch; };
+  EXPECT_TRUE(world.timeline().run_until(is_repaired, 30 * kSecond));
+  world.set_state(fourth.machine, Node::kUp);
+  story.run_until([&] { return is_repaired() && world.sound(home); });
 }
 
 // The directory will never take that home's next epoch.
