@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
+- [A janitor keeps busy while homes have no room for a mirror (open)](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
@@ -134,6 +135,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
+- [A home stops if the receiver of its drained copy falls silent (open)](bugs/receiver-of-a-drain.md)
 - [On shm, a refused second process cut the running node off for good](bugs/refused-node-on-shm.md)
 - [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
@@ -145,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
+- [A second process that cannot reach a living node drains it for a moment (open)](bugs/second-process-drains-a-node.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)

@@ -41,6 +41,8 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - A machine that is [exchanged in the wrong order](bugs/exchanged-machine.md) leaves the cluster short of room for good.
 - Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
 - Some calls of a [mass cancel](bugs/mass-cancel-fails-calls.md#what-remains) fail if many of its entries have no hints, or its client lacks a core.
+- On three machines, a home stops if [the receiver of its drained copy](bugs/receiver-of-a-drain.md) falls silent.
+- A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment, and a janitor [keeps busy](bugs/janitor-busy-without-room.md) while homes have no room for a mirror.
 - A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
 - A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
@@ -104,23 +106,23 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 ## Leads that testers had no time for
 
 - In the simulator, 30,000 inserts in random order into an empty list, with 1,024 calls open, had 270 fail with one seed of 40, and no fault. They were among the first. The cause is not known.
-- With no janitor, short-lived clients and constant resets, not all standbys were back after 60 s, and `check` found leaked fans. That was one run.
 - After a change of etcd's password, nodes, janitors and calls that need etcd try the old one without a pause that grows, until their file is changed. Quiet clients [pause](bugs/storm-after-a-new-password.md).
 - Of 3,000 `replace` calls that one client makes at once on one key, about 200 succeed within their deadline. 300 calls of `names` at once held one `poll` for 0.5 s, since they bypass admission.
 - A debug build stops if a `Task` that has begun is destroyed just before its client.
 - Python raises no `farlist.Error` for a deadline of NaN or minus infinity.
-- A second process that is started again and again under a living node's id, and cannot reach it, makes that node count as draining each time.
-- After all homes were lost, `status` showed every slot of the new ones as awaiting reuse. With etcd paused a scrape of the metrics takes 15 s.
 - A new password file that everybody can read is ignored without a line in the log.
 - In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements. Two placements of one copy each, which name each other's as their fallback, are not seen as rivals.
-- A janitor used most of a core for 25 s while 32 homes stayed unrepaired, probably for lack of room.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
-- On three machines, if the one that receives a copy reboots during a drain, that home may wait for `retire` or `drain --undo`.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
-- Beside an overloaded storm, `check` called slots leaked in 3 of about 260 runs. Gateways were probably holding them. With no janitor and deadlines of 1 to 10 ms it once reported 49,859 flaws, of which only the last were kept. Those were leaks.
 
 ## Left alone
 
+- `check` calls a slot or a fan leaked if the sweep has not taken it back within its patience. With no janitor, and shells that were killed, had deadlines of 1 to 10 ms or had their connections reset,
+  it reported hundreds or thousands of flaws in each of four runs. In each, it passed once a janitor had run for 8 or 9 s, with no slot awaiting reuse and all standbys back.
+  Beside an overloaded storm it reported leaks in two runs of twelve, and passed at rest in all. In one they were two slots that were written and had no linked bit. The 230 of the other were not examined.
+- If the first 63 homes are all lost, no word is left for the era ([rules](../docs/rules.md#counters)). The slots of new homes then never come free, and `status` shows them as awaiting reuse.
+  We saw that with 75 lost homes, and not with 14. The whole catalogue is lost by then, so no list could use them.
+- With etcd paused, a scrape of the cluster's metrics answers `farlist_up 0` after 15 s, which are the four tries of any request to etcd. A shorter limit would call a cluster down whose etcd is only slow.
 - `dump --partial` saves nothing of a list that needs a lost home.
 - Root is only warned of another user's secret file.
 - A library client whose entry relay is a retired node dials it about 20 times a second.
