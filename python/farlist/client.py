@@ -17,7 +17,7 @@ ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value",
 _ENTRY = struct.Struct("=qQQQ")
 _SIGNED = range(-(2**63), 2**63)
 _UNSIGNED = range(2**64)
-_DEADLINES_MS = range(1, 2**63)
+_LONGEST_DEADLINE_MS = 2**62
 # Batches begin small, so that a walk which stops near the best price reads little that it does not
 # use. They grow until the library finds them long enough for the network.
 _FIRST_BATCH = 64
@@ -51,6 +51,12 @@ def _number(name: str, number: int, allowed: range = _UNSIGNED) -> int:
     if number not in allowed:
         raise Invalid(f"{name} must be from {allowed[0]} to {allowed[-1]}, not {number}")
     return number
+
+
+def _deadline_ms(seconds: float) -> int:
+    if not seconds > 0:  # Nor is NaN.
+        raise Invalid(f"deadline_s must be above 0, not {seconds}")
+    return math.ceil(min(seconds * 1000, _LONGEST_DEADLINE_MS))
 
 
 def _key(key: tuple[int, int, int]) -> tuple[int, int, int]:
@@ -173,7 +179,7 @@ class Client:
     ) -> None:
         self._connection = _native.Connection(
             os.fspath(cluster),
-            _number("the deadline in ms", math.ceil(min(deadline_s * 1000, 2**62)), _DEADLINES_MS),
+            _deadline_ms(deadline_s),
             _number("cache_bytes", cache_bytes),
             os.fspath(secret_file),
             metrics_listen,
