@@ -25,7 +25,7 @@ Each cell is one run of the tester's scene, on a crowded machine, with etcd at a
 It is longer than B16 waits. So if a node starts in that time and etcd then goes away, the client cannot use the homes that need this node, which is one of the README's known issues. Without a password nothing changes.
 
 **What remains.** The first logins still come together, so etcd served hardly anybody for 40 to 60 s in these runs. Spreading those too would put the cost above on every refused token, also in small clusters. It was not tried.
-`RoutineLogin.DISABLED_IsNotMadeByAllClientsAtOnce` shows it. Calls other than the routine reading still try a wrong password without a pause.
+`RoutineLogin.DISABLED_IsNotMadeByAllClientsAtOnce` shows it. Calls other than the routine reading still try a wrong password without a pause (`EtcdLogin.DISABLED_IsNotRepeatedAtOnce*`).
 
 **Tests.** The two `RoutineLogin.IsNotMadeSoon*` fail without the fix. `RoutineLogin.IsMadeInTheEnd` checks that the pause ends.
 

@@ -17,6 +17,7 @@
 
 #include "backends.h"
 #include "base/check.h"
+#include "base/log.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_answers.h"
 #include "directory/etcd_store.h"
@@ -278,9 +279,14 @@ class GuardedMember {
   std::atomic<Nanos> time_of_a_login = 0;
   std::atomic<bool> freezes_in_a_login = false;
   std::atomic<bool> loses_a_login = false;
-  std::atomic<int> status = 200;  // Of all but logins. If zero, it hangs up instead.
+  std::atomic<bool> explains_a_refusal = false;  // Of a password. Otherwise it hangs up.
+  std::atomic<int> status = 200;                 // Of all but logins. If zero, it hangs up instead.
 
  private:
+  static constexpr std::string_view kRefusal =
+      "HTTP/1.1 400 X\r\nConnection: close\r\n\r\n"
+      R"({"error": "etcdserver: authentication failed, invalid user ID or password"})";
+
   void serve(const Descriptor& caller) {
     std::string request;
     std::array<char, 4096> bytes{};
@@ -297,7 +303,10 @@ class GuardedMember {
     if (is_login) {
       ++logins;
       std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_login));
-      if (!absl::StrContains(request, fmt::format(R"("{}")", password.load()))) return;
+      if (!absl::StrContains(request, fmt::format(R"("{}")", password.load()))) {
+        if (explains_a_refusal) send(caller.get(), kRefusal.data(), kRefusal.size(), MSG_NOSIGNAL);
+        return;
+      }
       knows_token = true;
     }
     const int code = is_login ? 200 : knows_token ? status.load() : 401;
@@ -433,6 +442,28 @@ TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
   ASSERT_EQ(write(file_.get(), "2", 1), 1);
   member_.password = "p2";
   EXPECT_TRUE(ask(client));
+}
+
+TEST_F(EtcdLogin, WarnsOfAFileThatItNoLongerAcceptsAndKeepsItsPassword) {
+  EtcdClient client = connect({member_.address()});
+  ASSERT_EQ(write(file_.get(), "2", 1), 1);
+  ASSERT_EQ(fchmod(file_.get(), 0644), 0);
+  std::string lines;
+  set_log_sink([&](const LogLine& line) { lines += line.text; }, LogLevel::kWarning);
+  EXPECT_TRUE(ask(client));
+  flush_log(std::chrono::minutes(1));
+  set_log_sink(nullptr);
+  EXPECT_THAT(lines, HasSubstr("everybody can read"));
+}
+
+// A known issue. A node makes such a call twice a second, and each login costs etcd a hash.
+TEST_F(EtcdLogin, DISABLED_IsNotRepeatedAtOnceWithAPasswordThatWasRefused) {
+  constexpr int kCalls = 10;
+  member_.password = "another";
+  member_.explains_a_refusal = true;
+  EtcdClient client = connect({member_.address()});
+  for (int i = 0; i < kCalls; ++i) ASSERT_FALSE(client.call(request()));
+  EXPECT_LT(member_.logins, kCalls) << "the old password is tried without a pause";
 }
 
 TEST_F(EtcdLogin, SucceedsThoughItTakesLongerThanATimeout) {
