@@ -129,9 +129,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [After a hiccup, `dump --partial` left out whole lists, and did not say so](bugs/partial-dump-passes-over-unread-homes.md)
+- [A new password file that everybody could read was ignored in silence](bugs/password-file-ignored.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
 - [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)
 - [A program could hang as it ended](bugs/programs-that-never-end.md)
+- [Python raised no `farlist.Error` for a deadline of NaN](bugs/python-deadline-of-nan.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
@@ -145,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
+- [Inserts that rush into an empty list can fail without any fault (open)](bugs/rush-into-an-empty-list.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [A second process that cannot reach a living node drains it for a moment (open)](bugs/second-process-drains-a-node.md)
@@ -167,6 +170,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
+- [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)

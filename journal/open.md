@@ -43,6 +43,12 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - Some calls of a [mass cancel](bugs/mass-cancel-fails-calls.md#what-remains) fail if many of its entries have no hints, or its client lacks a core.
 - On three machines, a home stops if [the receiver of its drained copy](bugs/receiver-of-a-drain.md) falls silent.
 - A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment, and a janitor [keeps busy](bugs/janitor-busy-without-room.md) while homes have no room for a mirror.
+- Some inserts of a [rush into an empty list](bugs/rush-into-an-empty-list.md) fail, mostly on a slow link.
+- A client's calls for one key race with each other. If each `replace` keeps the value, every success sends all others round again, so the work grows with the square of their number. If each sets another value,
+  3,000 were answered in 9 ms. Beginning only one update of a key at a time should mend it, and was not tried.
+- `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
+- A password that etcd has refused is [tried again without a pause](bugs/storm-after-a-new-password.md), four times for each call, but for the clients' routine reading. A pause would also keep a node from
+  answering a roll call once its password is right again, and `retire` relies on that answer. So none was added.
 - A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
 - A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
@@ -105,12 +111,6 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- In the simulator, 30,000 inserts in random order into an empty list, with 1,024 calls open, had 270 fail with one seed of 40, and no fault. They were among the first. The cause is not known.
-- After a change of etcd's password, nodes, janitors and calls that need etcd try the old one without a pause that grows, until their file is changed. Quiet clients [pause](bugs/storm-after-a-new-password.md).
-- Of 3,000 `replace` calls that one client makes at once on one key, about 200 succeed within their deadline. 300 calls of `names` at once held one `poll` for 0.5 s, since they bypass admission.
-- A debug build stops if a `Task` that has begun is destroyed just before its client.
-- Python raises no `farlist.Error` for a deadline of NaN or minus infinity.
-- A new password file that everybody can read is ignored without a line in the log.
 - In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements. Two placements of one copy each, which name each other's as their fallback, are not seen as rivals.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

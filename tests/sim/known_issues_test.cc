@@ -257,5 +257,55 @@ TEST(CutOffJanitors, DISABLED_DoNotUndoEachOthersMoves) {
   EXPECT_EQ(undone, 0) << "moves were undone";
 }
 
+// These calls are too many for the history.
+class ManyCalls : public testing::Test {
+ protected:
+  // Makes them all at once, and gives how many have failed.
+  template <typename MakeCall>
+  size_t make(size_t calls, const MakeCall& make_call) {
+    const Process& janitor = new_janitor(story_);
+    story_.run_until([&] { return janitor.stats().eras_advanced != 0; });
+    open_ = calls;
+    for (size_t i = 0; i < calls; ++i) process_.spawn(count(make_call()));
+    story_.run_until([this] { return open_ == 0; });
+    return failed_;
+  }
+
+  Story story_{{10}, {.slots_per_home = 4000, .pages_per_home = 133, .fans_per_home = 20}};
+  Process& process_ =
+      story_.new_client({.latency = Story::kLatency, .time_of_a_step = 20 * kMicrosecond})
+          .process();
+  AsyncClient& client_ = process_.client();
+
+ private:
+  template <typename T>
+  Task<> count(Task<Result<T>> call) {
+    const Result<T> result = co_await call;
+    failed_ += static_cast<size_t>(!result);
+    --open_;
+  }
+
+  size_t open_ = 0;
+  size_t failed_ = 0;
+};
+
+// Each leaves the value as it is, so none is answered by another's success.
+TEST_F(ManyCalls, DISABLED_ReplaceOneKey) {
+  const size_t failed =
+      make(500, [this] { return client_.replace(story_.list(), at(10), 10, 10); });
+  EXPECT_EQ(failed, 0U) << "replaces have failed";
+}
+
+TEST_F(ManyCalls, ReplaceOneKeyIfFewBeginAtOnce) {
+  client_.limit_begun_calls(1);
+  EXPECT_EQ(make(500, [this] { return client_.replace(story_.list(), at(10), 10, 10); }), 0U);
+}
+
+TEST_F(ManyCalls, DISABLED_OfNamesWaitForTheirAdmission) {
+  client_.limit_begun_calls(1);
+  ASSERT_EQ(make(10, [this] { return client_.names(); }), 0U);
+  EXPECT_GT(process_.stats().calls_queued, 0U) << "all calls began at once";
+}
+
 }  // namespace
 }  // namespace farlist::sim

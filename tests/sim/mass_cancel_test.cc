@@ -47,6 +47,14 @@ class PriceLevel : public testing::Test {
     // The sweep is then anywhere in its pass.
     timeline_.run_for(static_cast<Nanos>(dice_.below(kSecond)));
   }
+  void expect_all_entered(size_t orders, size_t callers, Nanos latency) {
+    orders_ = orders;
+    start_janitor();
+    Process& gateway = story_.new_client({.latency = latency}).process();
+    const Job& job = start(gateway, shuffled(), callers, /*inserts=*/true);
+    story_.run_until([&] { return job.callers == 0; });
+    EXPECT_THAT(job.errors, IsEmpty()) << "inserts have failed";
+  }
   // It takes the place of any other. The first pass of its sweep visits every home.
   void start_janitor() {
     if (janitor_ != nullptr) janitor_->crash();
@@ -168,6 +176,10 @@ TEST_F(PriceLevel, DISABLED_IsCancelledAtRandomThoughManyHintsAreMissing) {
   kill_a_gateway_halfway();
   expect_all_cancelled(shuffled(), 512);
 }
+
+// So are live ones, and a rush into an empty list loses many hints. On the link of the other
+// stories that fails only with rare seeds.
+TEST_F(PriceLevel, DISABLED_IsEnteredInARush) { expect_all_entered(4000, 1024, 4 * kMillisecond); }
 
 }  // namespace
 }  // namespace farlist::sim
