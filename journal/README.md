@@ -127,6 +127,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
+- [Two openers freed each other's copies, and the home was lost](bugs/openers-free-each-others-copies.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
 - [After a hiccup, `dump --partial` left out whole lists, and did not say so](bugs/partial-dump-passes-over-unread-homes.md)
 - [A new password file that everybody could read was ignored in silence](bugs/password-file-ignored.md)
@@ -146,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
+- [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Inserts that rush into an empty list can fail without any fault (open)](bugs/rush-into-an-empty-list.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)

@@ -10,7 +10,7 @@ No single failure is known to lose data or to give a wrong answer. The [README](
 - **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If two machines are cloned together and reach each other, the twin's end also passes for the node's ([more](bugs/twins.md)).
 - **A process that has just started, or has been idle, believes an etcd that has gone back in time.** The nodes' fence keys keep it from harming a home, unless it reaches neither of that
   home's present copies ([more](bugs/old-etcd-believed.md#what-is-left)).
-  A repairer that pauses meanwhile can get [a second placement](bugs/two-placements-of-an-epoch.md) accepted. Two that both pause can still free each other's copies, and some leads have only been read.
+  A repairer that pauses meanwhile can get [a second placement](bugs/two-placements-of-an-epoch.md) accepted. That does harm only if neither repairer reaches a region of the other's.
 - **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 
@@ -111,7 +111,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 
 ## Leads that testers had no time for
 
-- In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements. Two placements of one copy each, which name each other's as their fallback, are not seen as rivals.
+- In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
 

@@ -33,11 +33,17 @@ it has found silent just before. `TwoPlacementsOfAnEpoch.R21_OldSuspicion*` fail
 
 The tester measured the cost on a crowded machine: the median repair by the slow path took 15 ms and not 13 with 224 homes, and 18 and not 11 with 1,344.
 
-**A second tester** found that a merge has no new region for a rival to free. Its opener was paused, and later opened a whole stale pair: 4 of 100 acknowledged inserts were lost. Now the look also frees the copies of the epoch before
+**A second tester** found that a merge has no new region for a rival to free. Its opener was paused, and later opened a whole stale pair: 4 of 100 acknowledged inserts were lost. Then the look was made to free the copies too, those of the epoch before
 that the placement does not name, as a janitor would moments later. That costs a round trip for each that answers. `TwoPlacementsOfAnEpoch.R21_PausedOpener*` shows it.
 
-**That change has brought a new bug, which is open.** A third tester paused two openers, and each freed the other's source, so that the home was lost, in three runs of three. The change stays, since what it mends takes only one pause
-and shows no error. To free only the halves of a filling pair may mend both. `TwoPlacementsOfAnEpoch.DISABLED_*` shows it.
+That change brought [a new bug](openers-free-each-others-copies.md), and those copies are now only set aside.
 
-That tester's foundings took 9.4 s and not 7.3 for 4,779 homes, and after a killed founder 12 s and not 8 for 1,195. Three leads were only read. The note is not compared once both copies are open or sealed. Two placements that differ only in their
-standby leave no evidence before a failover. And the look misses nodes of which the opener has never heard.
+That tester's foundings took 9.4 s and not 7.3 for 4,779 homes, and after a killed founder 12 s and not 8 for 1,195. Its leads showed [three more ways](rivals-that-fence-keys-hide.md) to hide a rival.
+
+## What remains
+
+- **Two placements whose openers reach none of each other's regions can both be opened.** The first opener looks, and pauses. The directory forgets its placement. The rival reaches neither of its regions, so it takes none away. No process then
+  has reached a region of both, and the directory was all that could keep them apart. Another look would only move the moment at which the pause does harm. To refuse would mean that no home is opened while two nodes are silent.
+  A node of which the opener has never heard counts as out of its reach, and so does one that it suspected just before a pause. `TwoPlacementsOfAnEpoch.DISABLED_PausedOpener*` shows it.
+- **A home of which a copy of each placement has been opened gets no repair,** whichever state the directory is in. Often neither copy has served, since its partner was taken away first. But that looks just like a pair that has served
+  and then lost a node, so to free either could lose data. `TwoPlacementsOfAnEpoch.DISABLED_HomeIsRepaired*` shows it.

@@ -217,6 +217,32 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_SealedCopyInUseIsNotPairedWithAStaleOne) {
   expect_no_harm(client_without({in_use_.primary}));
 }
 
+// The stale copy is open too, as if its opener had paused. So both answer, and no opening is due.
+TEST_F(TwoPlacementsOfAnEpoch, R21_NullRepairKeepsNoStaleCopy) {
+  repair_and_cancel(client_without({backup_.primary, stale_.primary}));
+  world_.words(backup_.mirror)[0] = FenceKey::sealed(home_, in_use_.epoch).word();
+  world_.words(stale_.primary)[0] = FenceKey::primary(home_, stale_).word();
+  EXPECT_EQ(story_.cancel(client_without({in_use_.primary}), 10), "unavailable");
+  EXPECT_EQ(world_.record(home_).at, stale_);
+
+  world_.words(stale_.primary)[0] = FenceKey::free().word();  // It would stop every repair.
+  world_.registry().forge(home_, in_use_);
+  EXPECT_EQ(story_.walk(), Prices{});
+}
+
+// Each has one copy, and the other's as its fallback. They may differ by changes that were half
+// done, which the readers of each would take for decided.
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopyDoesNotServeAloneBesideAFallbackThatDoes) {
+  const Placement rivals{stale_.epoch, backup_.primary};
+  world_.words(rivals.primary)[0] = FenceKey::primary(home_, rivals).word();
+  const Route own{home_,
+                  {.epoch = stale_.epoch,
+                   .primary = backup_.mirror,
+                   .fallback = {backup_.primary, backup_.epoch, backup_.nonce}}};
+  EXPECT_EQ(story_.run(repairer_, memory(repairer_).regions().open(own)), Opening::kRefused);
+  world_.registry().forge(home_, rivals);
+}
+
 // It repaired the home because that node was silent, which is long ago.
 TEST_F(TwoPlacementsOfAnEpoch, R21_OldSuspicionHidesNoRival) {
   repairer_.process().mute = world_.nodes_of(story_.machine(backup_.primary));
@@ -248,19 +274,47 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_OpenerThatHasPausedFindsItsNewCopyGone) {
   expect_no_harm(story_.new_puppet());
 }
 
-// A known issue. The other placement goes on from the primary, and its opener may have paused after
-// it has freed the mirror. None of the home's regions is then left.
-TEST_F(TwoPlacementsOfAnEpoch, DISABLED_LookLeavesARivalsSourceAlone) {
+// A known issue. No process reaches a region of both placements, so only the directory could keep
+// them apart.
+TEST_F(TwoPlacementsOfAnEpoch, DISABLED_PausedOpenerOpensNoPairThatItsRivalCouldNotReach) {
+  repairer_.process().mute = world_.nodes_of(story_.machine(backup_.primary));
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
+  const auto opened =
+      story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  story_.await_cues();
+  repair_and_cancel(client_without({stale_.primary, stale_.mirror}));
+  repairer_.process().resume();
+  story_.finish(opened);
+  story_.cancel(story_.new_puppet(), 10);  // The check of all answers convicts an "ok".
+  world_.registry().forge(home_, in_use_);
+}
+
+// A known issue. The stale copy has never served, but a repairer cannot tell that.
+TEST_F(TwoPlacementsOfAnEpoch, DISABLED_HomeIsRepairedThoughACopyOfEachWasOpened) {
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  world_.words(stale_.mirror)[0] = FenceKey::mirror(home_, stale_).word();
+  world_.registry().forge(home_, in_use_);
+  EXPECT_EQ(story_.cancel(client_without({in_use_.primary}), 10), "absent")
+      << "the home is not repaired";
+  world_.words(stale_.mirror)[0] = FenceKey::free().word();
+}
+
+// The other placement goes on from the primary. If each look freed the other's source, none of the
+// home's regions would be left.
+TEST_F(TwoPlacementsOfAnEpoch, R21_LookLeavesARivalsSourceAlone) {
   story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kPrimary));
   story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
   story_.await_cues();
   repairer_.process().crash();
-  EXPECT_FALSE(world_.node(backup_.primary).key(backup_.primary.region).spare())
-      << "the source has been freed";
+
+  const Site fresh{world_.add_node(world_.machines()).info.id, 0};
+  world_.words(fresh)[0] = FenceKey::free().word();  // By that look.
+  world_.registry().forge(home_, {stale_.epoch, fresh, backup_.primary, 4});
+  EXPECT_EQ(story_.cancel(story_.new_puppet(), 10), "ok");
 }
 
 // The stale placement has no new region, as after a merge. Its two copies are of the epoch before.
-TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneGone) {
+TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneSetAside) {
   world_.words(stale_.primary)[0] = FenceKey::sealed(home_, backup_.epoch).word();
   backup_.standby = stale_.primary;
   world_.registry().forge(home_, backup_);
@@ -275,6 +329,25 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneGone) {
   repairer_.process().resume();
   story_.finish(opened);
   expect_no_harm(story_.new_puppet());
+}
+
+// A look of the rival's has set the mirror aside before its opener came, and the opener has looked
+// in its turn. So the rival must look again, and change that fence key once more.
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopyIsSetAsideAgain) {
+  world_.words(stale_.primary)[0] = FenceKey::free().word();
+  world_.words(stale_.mirror)[0] = FenceKey::aside(home_, stale_.epoch, 1).word();
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kMirror));
+  const auto opened =
+      story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  story_.await_cues();
+
+  const Route rivals{home_, {stale_.epoch, backup_.primary}};
+  world_.registry().forge(home_, rivals.at);
+  Caller& rival = story_.new_puppet();
+  EXPECT_EQ(story_.run(rival, memory(rival).regions().open(rivals)), Opening::kSent);
+  repairer_.process().resume();
+  story_.finish(opened);
+  EXPECT_EQ(world_.node(stale_.mirror).key(stale_.mirror.region).state(), FenceKey::kAside);
 }
 
 // Here the stale placement is a renewal. Its mirror could fail over to its standby, for which
@@ -328,6 +401,29 @@ TEST_F(RenewalAndRepairOfAnEpoch, R21_RenewalIsNotOpenedBesideASilentCopy) {
   Caller& rival = story_.new_puppet();
   rival.process().mute = world_.nodes_of(story_.machine(stale_.at.standby));
   repair_and_cancel(rival);
+  expect_no_harm_without_the_primary();
+}
+
+// The rival is a renewal too, with another standby, and has opened only the primary. If the mirror
+// were told of this standby, each copy could fail over to its own.
+TEST_F(RenewalAndRepairOfAnEpoch, R21_CopiesAreNotToldOfDifferentStandbys) {
+  Route rivals = stale_;
+  rivals.at.standby = {world_.add_node(world_.machines()).info.id, 0};
+  EXPECT_TRUE(story_.run(renewer_, memory(renewer_).homes().reload()));
+  Regions& regions = memory(renewer_).regions();
+  EXPECT_TRUE(story_.run(renewer_, regions.prepare_standby({rivals.at.standby, {}}, rivals)));
+  world_.words(rivals.at.primary)[header::kStandby / kWordBytes] = StandbyNote(rivals.at).word();
+  world_.words(rivals.at.primary)[0] = rivals.primary().key.word();
+  world_.registry().forge(home_, stale_.at);
+  story_.run(renewer_, regions.open(stale_));
+
+  in_use_ = rivals.at;
+  world_.registry().forge(home_, in_use_);
+  Caller& client = story_.new_puppet();
+  client.process().mute = world_.nodes_of(story_.machine(backup_.at.mirror));
+  EXPECT_EQ(story_.cancel(client, 10), "ok");
+  client.process().crash();
+  world_.registry().forge(home_, stale_.at);
   expect_no_harm_without_the_primary();
 }
 

@@ -1,0 +1,15 @@
+# Two openers freed each other's copies, and the home was lost
+
+**How it showed.** A tester of [R21](two-placements-of-an-epoch.md) let etcd go back between two repairs of one home, which went on from different copies. Both openers were paused after their look for rivals. Each had freed
+the other's source, and the home was lost in three runs of three, though no node had died.
+
+**Cause.** The look must keep a paused rival from opening a copy of the epoch before, and did so by freeing it. But the look cannot know that its own placement is the one that will stand.
+
+**A first fix fell.** It freed only the halves of a filling pair. Another tester lost the home again with a merge beside a repair from the kept copy, and let a paused opener of a home with one copy serve stale reads.
+
+**Fix.** The look sets such a copy aside. It gets a fence key with a fresh nonce, and keeps its words. So the rival's CAS fails, and whoever would open that copy looks for rivals first, even beside an open partner.
+Each opener reads its own fence keys before it changes the other's, so two that reach each other's regions cannot both open a pair. A janitor frees the copy as before, once the directory does not name it.
+
+**Cost.** A new kind of fence key, so the layout version is 14. The region is spare only once it has been collected. To a directory that has forgotten the placement the key is ahead (R20), so that home is not repaired there.
+
+**Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix.
