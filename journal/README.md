@@ -91,6 +91,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
+- [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)

@@ -7,12 +7,14 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <optional>
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include "base/host_port.h"
+#include "base/no_fork.h"
 
 namespace farlist {
 namespace {
@@ -75,6 +77,7 @@ bool openssl_is_running() { return OPENSSL_init_crypto(0, nullptr) == 1; }
 }  // namespace
 
 void HttpConnection::FreeSsl::operator()(SSL* ssl) const {
+  const NoFork no_fork;
   if (openssl_is_running()) SSL_free(ssl);
 }
 
@@ -127,6 +130,7 @@ template <typename Step>
 Answer<size_t> HttpConnection::drive_tls(const Step& step) {
   if (!openssl_is_running()) return failure("the process is ending");
   for (size_t received = 0;;) {
+    std::optional<NoFork> no_fork(std::in_place);
     ERR_clear_error();
     const int count = step();
     const int error = SSL_get_error(ssl_.get(), count);
@@ -134,6 +138,7 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
     BIO* out = SSL_get_wbio(ssl_.get());
     std::string to_send(BIO_ctrl_pending(out), '\0');
     BIO_read(out, to_send.data(), static_cast<int>(to_send.size()));
+    no_fork.reset();
     FARLIST_TRY(send(to_send));
     if (error != SSL_ERROR_WANT_READ) return std::max(count, 0);
     if (received > kLongestHandshake) return failure("its handshake is too long");
@@ -145,7 +150,8 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
   }
 }
 
-Answer<void> HttpConnection::start_tls(const std::string& host, const TlsFiles& files) {
+Answer<void> HttpConnection::prepare_tls(const std::string& host, const TlsFiles& files) {
+  const NoFork no_fork;
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
                                                                    SSL_CTX_free);
   if (!settings || SSL_CTX_load_verify_file(settings.get(), files.ca.c_str()) != 1) {
@@ -168,7 +174,12 @@ Answer<void> HttpConnection::start_tls(const std::string& host, const TlsFiles& 
       (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1)) {
     return tls_failure("cannot start TLS");
   }
-  const Answer<size_t> connected = drive_tls([ssl] { return SSL_connect(ssl); });
+  return {};
+}
+
+Answer<void> HttpConnection::start_tls(const std::string& host, const TlsFiles& files) {
+  FARLIST_TRY(prepare_tls(host, files));
+  const Answer<size_t> connected = drive_tls([this] { return SSL_connect(ssl_.get()); });
   FARLIST_TRY(connected);
   if (*connected == 0) return failure("it closed the connection");
   return {};

@@ -41,6 +41,7 @@ class HttpConnection {
     void operator()(SSL* ssl) const;
   };
 
+  Answer<void> prepare_tls(const std::string& host, const TlsFiles& files);
   Answer<void> start_tls(const std::string& host, const TlsFiles& files);
   template <typename Step>
   Answer<size_t> drive_tls(const Step& step);

@@ -210,6 +210,13 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_CopyInUseIsNotPairedWithAStaleOne) {
   expect_no_harm(client_without({in_use_.primary}));
 }
 
+// The stale copy is open too, so no note is compared. A null repair would seal the evidence away.
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopyInUseIsNotKeptBesideAStaleOne) {
+  repair_and_cancel(client_without({backup_.primary, stale_.primary}));
+  world_.words(stale_.primary)[0] = FenceKey::primary(home_, stale_).word();
+  expect_no_harm(client_without({in_use_.primary}));
+}
+
 // A repairer has since sealed it, so that its fence key no longer names its partner.
 TEST_F(TwoPlacementsOfAnEpoch, R21_SealedCopyInUseIsNotPairedWithAStaleOne) {
   repair_and_cancel(client_without({backup_.primary, stale_.primary}));

@@ -1,0 +1,16 @@
+#pragma once
+
+namespace farlist {
+
+// While one exists, a fork() in any other thread waits. It is held around calls of OpenSSL, whose
+// global locks the child would otherwise inherit with no thread to release them. They may nest.
+// Whoever holds one must not wait for the network, nor for another thread.
+class NoFork {
+ public:
+  NoFork();
+  NoFork(const NoFork&) = delete;
+  NoFork& operator=(const NoFork&) = delete;
+  ~NoFork();
+};
+
+}  // namespace farlist
