@@ -10,6 +10,9 @@ the other's source, and the home was lost in three runs of three, though no node
 **Fix.** The look sets such a copy aside. It gets a fence key with a fresh nonce, and keeps its words. So the rival's CAS fails, and whoever would open that copy looks for rivals first, even beside an open partner.
 Each opener reads its own fence keys before it changes the other's, so two that reach each other's regions cannot both open a pair. A janitor frees the copy as before, once the directory does not name it.
 
+**A tester of that** saw the paused opener try again at once, and open the copy all the same: it still suspected the rival's source, and had not heard of the rival's new node. But a copy that was set aside proves that there is a rival.
+So it is now opened only after the nodes' records have been read again, and every node has answered the look.
+
 **Cost.** A new kind of fence key, so the layout version is 14. The region is spare only once it has been collected. To a directory that has forgotten the placement the key is ahead (R20), so that home is not repaired there.
 
-**Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix.
+**Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*`, `R21_CopyThatWasSetAside*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix. None needs the second reading of the records.

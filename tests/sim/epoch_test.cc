@@ -338,6 +338,13 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneSetAside) {
   expect_no_harm(story_.new_puppet());
 }
 
+// Its opener tries again with the record that it has, and does not reach the copies in use.
+TEST_F(TwoPlacementsOfAnEpoch, R21_CopyThatWasSetAsideStaysShutWhileANodeIsSilent) {
+  repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
+  world_.words(backup_.mirror)[0] = FenceKey::aside(home_, stale_.epoch, 1).word();
+  expect_no_harm(client_without({in_use_.primary, in_use_.mirror}));
+}
+
 // A look of the rival's has set the mirror aside before its opener came, and the opener has looked
 // in its turn. So the rival must look again, and change that fence key once more.
 TEST_F(TwoPlacementsOfAnEpoch, R21_CopyIsSetAsideAgain) {
