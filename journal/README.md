@@ -96,6 +96,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
+- [A maker of homes left a gap in an old etcd, and no new client could connect](bugs/gap-in-home-numbers.md)
 - [A story blamed a mass cancel for what its own set-up had done](bugs/gaps-in-a-quiet-list.md)
 - [A walk could not pass a price that was being appended to](bugs/growing-price.md)
 - [Janitors that were cut off kept the duty, or undid the work of a healthy one](bugs/hampered-janitor.md)

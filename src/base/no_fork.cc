@@ -23,8 +23,8 @@ void before_fork() {
 }
 
 // At the program's start, since a fork could catch a later registration half done.
-[[maybe_unused]] const int kRegistered =
-    pthread_atfork(before_fork, [] { holders &= ~kForking; }, [] { holders = 0; });
+[[maybe_unused]] const int kRegistered = pthread_atfork(
+    before_fork, [] { holders &= ~kForking; }, [] { holders = 0; });
 
 }  // namespace
 

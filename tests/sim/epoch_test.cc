@@ -474,6 +474,28 @@ TEST(Epochs, R21_TwinOfANewHomeIsNotOpened) {
   story.await_tidiness();
 }
 
+// The same, but the rival's home is the next. The maker learns of it from its look for rivals.
+TEST(Epochs, R20_MakerLeavesNoGapInTheNumbersOfHomes) {
+  Story story({10});
+  World& world = story.world();
+  const auto made = static_cast<HomeId>(world.homes());
+  for (size_t machine = 1; machine < world.machines(); ++machine) world.add_node(machine);
+  const Site rivals{world.add_node(0).info.id, 0};
+  world.words(rivals)[0] = FenceKey::standby(kMaxHomes - 1, 1, 1).word();
+  world.registry().watchers.emplace_back([&](ProcessId, HomeId home, const Placement&) {
+    if (home == made) world.words(rivals)[0] = FenceKey::primary(made + 1, {1, rivals}).word();
+  });
+  Caller& maker = story.new_client();
+  maker.process().engine().become_janitor();
+  story.run_until([&] { return world.homes() > made; });
+  world.timeline().run_for(5 * kSecond);
+  EXPECT_EQ(world.homes(), made + 1U);
+
+  maker.process().crash();
+  world.words(rivals)[0] = FenceKey::free().word();
+  story.await_tidiness();
+}
+
 // A repairer has sealed what is left of a filling pair, and found no region. The janitor is new, so
 // its route has the recorded copies, whose nodes both answer.
 TEST(Upkeep, StandbysMakeRoomForAHomeWhoseFailoverTheJanitorHasMissed) {
