@@ -111,6 +111,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A janitor keeps busy while homes have no room for a mirror (open)](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
+- [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)

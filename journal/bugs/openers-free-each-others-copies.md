@@ -15,4 +15,4 @@ So it is now opened only after the nodes' records have been read again, and ever
 
 **Cost.** A new kind of fence key, so the layout version is 14. The region is spare only once it has been collected. To a directory that has forgotten the placement the key is ahead (R20), so that home is not repaired there.
 
-**Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*`, `R21_CopyThatWasSetAside*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix. None needs the second reading of the records.
+**Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*`, `R21_CopyThatWasSetAside*`, `R21_LookThatIsOvertaken*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix. None needs the second reading of the records.

@@ -338,6 +338,19 @@ TEST_F(TwoPlacementsOfAnEpoch, R21_PausedOpenerOfOldCopiesFindsOneSetAside) {
   expect_no_harm(story_.new_puppet());
 }
 
+// The rival opens its copy after the look has read that fence key, and before it changes it.
+TEST_F(TwoPlacementsOfAnEpoch, R21_LookThatIsOvertakenOpensNothing) {
+  story_.pause_before(repairer_, Story::rekeying_to(FenceKey::kAside));
+  const auto opened =
+      story_.start(repairer_, memory(repairer_).regions().open(Route{home_, stale_}));
+  story_.await_cues();
+  const Placement rivals{stale_.epoch, backup_.primary};
+  world_.words(rivals.primary)[0] = FenceKey::primary(home_, rivals).word();
+  world_.registry().forge(home_, rivals);
+  repairer_.process().resume();
+  EXPECT_EQ(story_.finish(opened), Opening::kRefused);
+}
+
 // Its opener tries again with the record that it has, and does not reach the copies in use.
 TEST_F(TwoPlacementsOfAnEpoch, R21_CopyThatWasSetAsideStaysShutWhileANodeIsSilent) {
   repair_and_cancel(client_without({backup_.mirror, stale_.primary}));
@@ -449,6 +462,23 @@ TEST_F(RenewalAndRepairOfAnEpoch, R21_OpenerThatHasPausedFindsItsStandbyGone) {
   renewer_.process().resume();
   story_.finish(opened);
   expect_no_harm_without_the_primary();
+}
+
+// A rival is still copying when the opener writes the note, just before it changes the fence key.
+TEST(Epochs, R21_LateCopyLeavesTheNoteAlone) {
+  Story story({10});
+  World& world = story.world();
+  const Route route = world.record(story.slot_of(10).home());
+  Caller& rival = story.new_puppet();
+  const Copy source{route.at.mirror, route.mirror().key.as_sealed()};
+  const Copy target{route.at.primary, route.primary().key.as_sealed()};
+  for (const Copy& copy : {source, target}) world.words(copy.site)[0] = copy.key.word();
+  const Route next{route.home, {route.at.epoch + 1, source.site, target.site}};
+  world.words(target.site)[header::kStandby / kWordBytes] = StandbyNote(next.at).word();
+
+  EXPECT_TRUE(story.run(rival, memory(rival).regions().copy(target, source)));
+  EXPECT_TRUE(story.run(rival, memory(rival).regions().was_opened_for(target, next)));
+  world.words(target.site)[header::kStandby / kWordBytes] = StandbyNote(route.at).word();
 }
 
 // The maker pauses with its proposal on the way. An open copy of that home stands for a rival's,
