@@ -74,6 +74,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
 - [A client that is far from the cluster is not served (open)](bugs/distant-client.md)
 - [A dump left its draft behind, and `restore` blamed the cluster's size](bugs/drafts-and-room.md)

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/files.h"
+#include "base/log.h"
 #include "client/connect.h"
 #include "cluster/bootstrap.h"
 #include "cluster/host_limits.h"
@@ -52,10 +53,17 @@ Answer<void> tear_down(const Folder& folder) {
     }
     processes.push_back(member.process);
   }
+  const Answer<bool> is_a_copy = folder.is_a_copy();
+  FARLIST_TRY(is_a_copy);
   FARLIST_TRY(kill_all(processes));
-  fabric::remove_shm_segment(*shm_name);
-  ControlBlock::remove(*shm_name);
-  unlink(embedded_store_path(*shm_name).c_str());
+  if (*is_a_copy) {
+    log::warn("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",
+              folder.path().string(), *shm_name);
+  } else {
+    fabric::remove_shm_segment(*shm_name);
+    ControlBlock::remove(*shm_name);
+    unlink(embedded_store_path(*shm_name).c_str());
+  }
   folder.clear();
   return {};
 }

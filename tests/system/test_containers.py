@@ -91,6 +91,21 @@ def test_a_copy_of_the_folder_does_not_harm_the_cluster(up, tmp_path):
     cluster.perform(["create a"])
 
 
+@pytest.mark.parametrize("command", [["down"], ["up", "--nodes=2", "--memory-mib=4"]], ids=["down", "up"])
+def test_a_copy_that_names_no_living_process_leaves_the_original_its_memory(up, tmp_path, command):
+    cluster, copy = up(), Cluster(tmp_path / "copy")
+    cluster.perform(["create a"])
+    subprocess.run(["cp", "-a", cluster.address, copy.address], check=True)
+    for role in ("node", "janitor"):
+        for file in Path(copy.address, "processes").glob(f"{role}-*"):
+            file.unlink()
+    try:
+        copy.run(*command)
+    finally:
+        copy.run("down")
+    cluster.perform(["insert a 1 0 0 1"])
+
+
 @pytest.mark.parametrize("ahead", ["nodes", "client"])
 def test_clocks_that_start_elsewhere_change_nothing(up, inside, transport, ahead):
     days = ["--time", "--fork", "--monotonic=1000000", "--boottime=1000000"]

@@ -1,0 +1,12 @@
+# `up` or `down` in a copy of a cluster's folder destroyed the original
+
+**How it showed.** A tester of the operator's tools copied the folder of a running cluster, and then restarted the original's processes one at a time. `up` or `down` in the copy exited with 0, and the original could no longer be
+read by a new client, nor dumped. It was the same at once if the copy's files in `processes/` were removed, as the refusal advised. That happened in five runs of five.
+
+**Cause.** Once a folder named no living process, its files in /dev/shm were removed. Nothing tied those to one folder, and the embedded directory is among them.
+
+**Fix.** `up` records the device and inode of `shm-name`. A folder in which those differ is a copy. It is cleared with a warning, and the files in /dev/shm stay.
+
+**Cost.** One more file in the folder. A folder that has been moved to another file system counts as a copy, so its files in /dev/shm must be removed by hand. A folder that an earlier version made has no such record.
+
+**Test.** `test_a_copy_that_names_no_living_process_*`, which failed before.
