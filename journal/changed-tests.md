@@ -90,3 +90,10 @@ A tester judged these as strict as before, by reading:
 | `TwoPlacementsOfAnEpoch.R21_OpenerThatHasPaused*` cuts its opener off from the primary | Its look would otherwise free the copy from which the rival is to go on. |
 | `OldDirectory.*` put back the fence key of the copy that was left behind | The move now frees it at once, so the scene had gone. |
 | `Standby.B7_SealedMove*` also tries its cancel before the mover has freed the copy that it leaves | That freeing had let it pass without its safeguard. |
+
+A tester judged these as strict as before, and saw each fail without its safeguard:
+
+| change | why |
+| --- | --- |
+| `R21_PausedOpenerOfOldCopies*` has a new name, and `Standby.B7_SealedMove*` pauses its mover at another fence key | The copy is now [set aside](bugs/openers-free-each-others-copies.md), and not freed. |
+| `R21_LookLeavesARivalsSourceAlone` is no longer expected to fail | It also demands that the home goes on from that source. |

@@ -112,6 +112,9 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 ## Leads that testers had no time for
 
 - In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements.
+- If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
+- A third machine with no spare region may stall a filling home after a death. Only a cluster that has grown from two machines could come to that.
+- The log says that a home went to its new nodes even if its opening was refused.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
 

@@ -125,3 +125,13 @@ Of the scripts for the earlier faults, 63 of 64 passed in one run at bab5a5c. Th
 
 CI at bab5a5c, which had passed twice, failed beside those testers. [One assertion was wrong](bugs/status-and-homes-on-their-way.md), and two tests under the thread sanitizer ran out of time while nodes
 went without a core for up to 0.4 s. At 9191be3 it failed since a new test had a form of coroutine that is not allowed. At b6ba5b3 it had failed since a story passed without its safeguard.
+
+## 6 January 2027, with seed 112280
+
+Before the copies that a placement leaves were [set aside](bugs/openers-free-each-others-copies.md). All 24 scenarios passed, with 40 s of faults each and at a load of 53 to 201: 61 promises held, none broke, and 26 were not exercised. It judged 6,489,366 calls.
+
+Of the 15 added scenarios 13 passed, with 2,911,713 calls in all. The other two stage known issues. Those still broke P14, P25 and P45, and with the `retire` of living nodes P1, P6, P16, P18, P19, P20 and P23.
+The core's tester judged 28.6 million more calls through 179 faults, the clients' tester 16 million, and that of the operator's tools 273,000 updates and 118 dumps. No answer was wrong.
+
+They found two new bugs: [a forked child that hung](bugs/forked-child-hangs.md), and [a copied folder](bugs/copied-folder-takes-the-memory.md) that destroyed its cluster. Testers of the fixes got round two attempts at the two openers,
+and found [a gap in the homes' numbers](bugs/gap-in-home-numbers.md) and two more locks that a child could inherit. The random schedules found [one stall](bugs/late-copy-spoils-the-note.md) that a fix had brought.

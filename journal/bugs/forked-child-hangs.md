@@ -8,6 +8,13 @@
 
 **Cost.** Two atomic steps for each piece that is encrypted or decrypted, and a `fork()` may wait for one call of OpenSSL.
 
-**Not covered** are the application's own calls of OpenSSL, and the lock that OpenSSL takes for a moment when a thread ends.
-
 **Test.** `test_a_child_can_connect_though_it_was_forked_*`, which failed before.
+
+**A tester of the fix** forked 12,000 more children, and held threads inside two other locks with a debugger. One guards what the process has seen of etcd, and is now under a `NoFork` too. `SharedSightings.*` failed before.
+
+## What remains
+
+The other is the lock of glibc's resolver. A `NoFork` there would let a slow name server hold up the `fork()`, and so every thread that encrypts. `test_a_child_can_connect_though_a_thread_was_resolving_*` is expected to fail.
+
+By reading, these are not covered either: the application's own calls of OpenSSL, the lock that OpenSSL takes for a moment when a thread ends, and a `fork()` in a signal handler that interrupts a `NoFork`, which waits for ever.
+A `fork()` also waits while etcd's certificates are read from their files.

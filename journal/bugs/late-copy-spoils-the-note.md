@@ -4,6 +4,7 @@
 
 **Cause.** Two repairers merged one home. One opened it, by a chain that writes the note and then changes the fence key. The other's copy of the header landed between those two verbs. So the open copy had the note of the epoch before.
 When it was sealed later, the null repair took it for a rival's. By reading, the same could already keep a copy from being opened beside a sealed one, or hide a home's standby from its clients.
+A tester read that today's nodes serve each chain whole, so it may take a fabric that interleaves them, as the simulator's does.
 
 **Fix.** Copying leaves the note alone, so only openers write it in a copy. They all write the same word.
 

@@ -11,8 +11,10 @@ the other's source, and the home was lost in three runs of three, though no node
 Each opener reads its own fence keys before it changes the other's, so two that reach each other's regions cannot both open a pair. A janitor frees the copy as before, once the directory does not name it.
 
 **A tester of that** saw the paused opener try again at once, and open the copy all the same: it still suspected the rival's source, and had not heard of the rival's new node. But a copy that was set aside proves that there is a rival.
-So it is now opened only after the nodes' records have been read again, and every node has answered the look.
+So it is now opened only after the nodes' records have been read again, and every node has answered the look. With that the testers' four scripts all pass.
+The next tester read that another home's key in a reused region had the same effect, even with a sound etcd. `Epochs.R21_AsideOfAnotherHome*` failed until that was mended.
 
 **Cost.** A new kind of fence key, so the layout version is 14. The region is spare only once it has been collected. To a directory that has forgotten the placement the key is ahead (R20), so that home is not repaired there.
+And a home whose own copy has been set aside waits until every node answers or is retired.
 
 **Tests.** `TwoPlacementsOfAnEpoch.R21_LookLeavesARivalsSourceAlone`, `R21_PausedOpenerOfOldCopies*`, `R21_CopyThatWasSetAside*`, `R21_LookThatIsOvertaken*` and `R21_CopyIsSetAsideAgain`. Each fails without its part of the fix. None needs the second reading of the records.

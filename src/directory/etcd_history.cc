@@ -10,6 +10,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
+#include "base/no_fork.h"
 
 namespace farlist::etcd {
 namespace {
@@ -86,6 +87,7 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) 
 
 Sighting latest_like(const std::string& url, const Sighting& sighting) {
   if (sighting.is_empty()) return sighting;
+  const NoFork no_fork;
   Memory& memory = Memory::get();
   const std::scoped_lock lock(memory.mutex);
   return memory.latest_like(url, sighting);
@@ -94,6 +96,7 @@ Sighting latest_like(const std::string& url, const Sighting& sighting) {
 // Revisions only order what two stores have read at the same time.
 void share(const std::string& url, const Sighting& sighting, const Sighting& before) {
   if (sighting.is_empty()) return;
+  const NoFork no_fork;
   Memory& memory = Memory::get();
   const std::scoped_lock lock(memory.mutex);
   Sighting& latest = memory.latest_like(url, sighting);
@@ -102,6 +105,7 @@ void share(const std::string& url, const Sighting& sighting, const Sighting& bef
 }
 
 std::optional<Sighting> recall(const std::string& url) {
+  const NoFork no_fork;
   Memory& memory = Memory::get();
   const std::scoped_lock lock(memory.mutex);
   const auto origin = memory.origins.find(url);

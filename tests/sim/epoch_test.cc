@@ -464,6 +464,22 @@ TEST_F(RenewalAndRepairOfAnEpoch, R21_OpenerThatHasPausedFindsItsStandbyGone) {
   expect_no_harm_without_the_primary();
 }
 
+// The new copy's node has restarted, and has since held another home in that region.
+TEST(Epochs, R21_AsideOfAnotherHomeIsNoSignOfARival) {
+  Story story({10});
+  World& world = story.world();
+  const Route before = world.record(story.slot_of(10).home());
+  const Site reused{world.add_node(world.machines()).info.id, 0};
+  const Route next{before.home, {before.at.epoch + 1, reused, before.at.mirror}};
+  world.words(reused)[0] = FenceKey::aside(before.home + 1, next.at.epoch, 1).word();
+  world.words(next.at.mirror)[0] = before.mirror().key.as_sealed().word();
+  world.registry().forge(next.home, next.at);
+  Caller& opener = story.new_puppet();
+  opener.process().mute = world.nodes_of(story.machine(before.at.primary));
+  EXPECT_EQ(story.run(opener, memory(opener).regions().open(next)), Opening::kSent);
+  world.words(reused)[0] = FenceKey::free().word();
+}
+
 // A rival is still copying when the opener writes the note, just before it changes the fence key.
 TEST(Epochs, R21_LateCopyLeavesTheNoteAlone) {
   Story story({10});
