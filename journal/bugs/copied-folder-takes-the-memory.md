@@ -5,8 +5,10 @@ read by a new client, nor dumped. It was the same at once if the copy's files in
 
 **Cause.** Once a folder named no living process, its files in /dev/shm were removed. Nothing tied those to one folder, and the embedded directory is among them.
 
-**Fix.** `up` records the device and inode of `shm-name`. A folder in which those differ is a copy. It is cleared with a warning, and the files in /dev/shm stay.
+**Fix.** `up` records the device and inode of `shm-name`, beside the files in /dev/shm. A folder in which those differ is a copy. It is cleared with a warning, and those files stay.
+A first fix kept that record in `processes/`, and a tester of it lost the cluster again by emptying that folder. Its warning was not shown either.
 
-**Cost.** One more file in the folder. A folder that has been moved to another file system counts as a copy, so its files in /dev/shm must be removed by hand. A folder that an earlier version made has no such record.
+**Cost.** One more file in /dev/shm. A folder that has been moved to another file system counts as a copy, so its files in /dev/shm must be removed by hand. A cluster that an earlier version made has no such record.
+`restart` in a copy still starts a process of the original, which only `down` in that copy ends.
 
 **Test.** `test_a_copy_that_names_no_living_process_*`, which failed before.

@@ -19,7 +19,6 @@ namespace {
 
 constexpr std::string_view kShmNameFile = "shm-name";
 constexpr std::string_view kProcesses = "processes";
-constexpr std::string_view kOriginFile = "origin";
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kLogs = "logs";
 constexpr std::string_view kLockFile = ".farlist-lock";
@@ -41,13 +40,6 @@ constexpr Nanos kTimeWithoutLock = 5 * kSecond;
 bool is_taken(const std::filesystem::path& name) {
   std::error_code error;
   return symlink_status(name, error).type() != std::filesystem::file_type::not_found;
-}
-
-// What a file keeps when it is moved, and a copy of it does not have.
-Answer<std::string> identity_of(const std::filesystem::path& file) {
-  struct stat status {};
-  if (lstat(file.c_str(), &status) != 0) return system_failure("cannot read {}", file.string());
-  return fmt::format("{} {}", status.st_dev, status.st_ino);
 }
 
 // A folder that others could once write may still hold what they planted.
@@ -142,6 +134,13 @@ Answer<std::string> Folder::shm_name() const {
   return name;
 }
 
+Answer<std::string> Folder::identity() const {
+  const std::filesystem::path file = path_ / kShmNameFile;
+  struct stat status {};
+  if (lstat(file.c_str(), &status) != 0) return system_failure("cannot read {}", file.string());
+  return fmt::format("{} {}", status.st_dev, status.st_ino);
+}
+
 Answer<void> Folder::initialize(const std::string& shm_name) const {
   for (const std::string_view name : kClusterFiles) {
     if (is_taken(path_ / name)) {
@@ -151,18 +150,7 @@ Answer<void> Folder::initialize(const std::string& shm_name) const {
   FARLIST_TRY(write_private_file(path_ / kShmNameFile, shm_name));
   FARLIST_TRY(trusted_folder(path_ / kProcesses, IfMissing::kCreate));
   FARLIST_TRY(trusted_folder(path_ / kLogs, IfMissing::kCreate));
-  const Answer<std::string> identity = identity_of(path_ / kShmNameFile);
-  FARLIST_TRY(identity);
-  return write_private_file(processes() / kOriginFile, *identity);
-}
-
-Answer<bool> Folder::is_a_copy() const {
-  if (!is_taken(processes() / kOriginFile)) return false;  // As from an earlier version.
-  const Answer<std::string> origin = read_own_file(processes() / kOriginFile);
-  FARLIST_TRY(origin);
-  return identity_of(path_ / kShmNameFile).map([&](const std::string& own) {
-    return own != *origin;
-  });
+  return {};
 }
 
 void Folder::clear() const {

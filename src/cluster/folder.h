@@ -4,7 +4,6 @@
 //   directory, secret    what a client needs (directory/location.h)
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
 //   processes/farlist-*  a node's proof of life (life_lock.h)
-//   processes/origin     the device and inode of shm-name, by which a copy of the folder is known
 //   etcd/                the members' data
 //   logs/ROLE-N.log      these stay when the cluster goes
 //
@@ -57,10 +56,10 @@ class Folder {
   bool holds_cluster() const;
   // Fails if the folder holds no cluster.
   Answer<std::string> shm_name() const;
+  // Something that a cluster's folder keeps when it is renamed, and that a copy of it lacks.
+  Answer<std::string> identity() const;
   // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
   Answer<void> initialize(const std::string& shm_name) const;
-  // Whether the files in /dev/shm that it names are those of the folder from which it was copied.
-  Answer<bool> is_a_copy() const;
   // Removes the cluster's files, except for the logs.
   void clear() const;
 

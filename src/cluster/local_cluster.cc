@@ -30,6 +30,24 @@ std::string embedded_store_path(const std::string& shm_name) {
   return "/dev/shm/" + shm_name + ".directory";
 }
 
+// It holds the identity of the folder to which the files of that name belong.
+std::string owner_path(const std::string& shm_name) { return "/dev/shm/" + shm_name + ".owner"; }
+
+// Clusters of earlier versions have no record of their owner.
+void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
+  const Answer<std::string> owner = read_own_file(owner_path(shm_name));
+  if (owner && owner != folder.identity()) {
+    log::caution(
+        fmt::format("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",
+                    folder.path().string(), shm_name));
+    return;
+  }
+  fabric::remove_shm_segment(shm_name);
+  ControlBlock::remove(shm_name);
+  unlink(embedded_store_path(shm_name).c_str());
+  unlink(owner_path(shm_name).c_str());
+}
+
 std::string random_digits(size_t count) {
   std::random_device entropy("/dev/urandom");
   std::string digits;
@@ -53,17 +71,8 @@ Answer<void> tear_down(const Folder& folder) {
     }
     processes.push_back(member.process);
   }
-  const Answer<bool> is_a_copy = folder.is_a_copy();
-  FARLIST_TRY(is_a_copy);
   FARLIST_TRY(kill_all(processes));
-  if (*is_a_copy) {
-    log::warn("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",
-              folder.path().string(), *shm_name);
-  } else {
-    fabric::remove_shm_segment(*shm_name);
-    ControlBlock::remove(*shm_name);
-    unlink(embedded_store_path(*shm_name).c_str());
-  }
+  remove_shared_memory(folder, *shm_name);
   folder.clear();
   return {};
 }
@@ -100,6 +109,9 @@ Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
 Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
   const std::string shm_name = "farlist-" + random_digits(kShmNameDigits);
   FARLIST_TRY(folder.initialize(shm_name));
+  const Answer<std::string> identity = folder.identity();
+  FARLIST_TRY(identity);
+  FARLIST_TRY(write_private_file(owner_path(shm_name), *identity));
   FARLIST_TRY(write_private_file(folder.secret_file(), random_digits(kSecretDigits) + '\n'));
   FARLIST_TRY(ControlBlock::create(shm_name));
   if (spec.transport == TransportKind::kShm) FARLIST_TRY(fabric::create_shm_segment(shm_name));

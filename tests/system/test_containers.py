@@ -1,5 +1,6 @@
 """Processes of one cluster that differ in their pids, clocks, host names or addresses."""
 
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -96,9 +97,7 @@ def test_a_copy_that_names_no_living_process_leaves_the_original_its_memory(up, 
     cluster, copy = up(), Cluster(tmp_path / "copy")
     cluster.perform(["create a"])
     subprocess.run(["cp", "-a", cluster.address, copy.address], check=True)
-    for role in ("node", "janitor"):
-        for file in Path(copy.address, "processes").glob(f"{role}-*"):
-            file.unlink()
+    shutil.rmtree(Path(copy.address, "processes"))
     try:
         copy.run(*command)
     finally:
