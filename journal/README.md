@@ -110,6 +110,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
+- [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor keeps busy while homes have no room for a mirror (open)](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)

@@ -9,4 +9,4 @@ But this janitor was new, and a sealed key teaches no route. So its route named 
 
 **Cost.** One more pass over keys that it has read anyway.
 
-**Test.** `Upkeep.StandbysMakeRoomForAHomeWhoseFailover*` failed before, and the seed now passes. Nobody has attacked the fix.
+**Test.** `Upkeep.StandbysMakeRoomForAHomeWhoseFailover*` failed before, and the seed now passes. A tester's 63 runs of paired faults all regained their mirrors, though none is known to have needed the fix.

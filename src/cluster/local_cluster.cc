@@ -33,10 +33,13 @@ std::string embedded_store_path(const std::string& shm_name) {
 // It holds the identity of the folder to which the files of that name belong.
 std::string owner_path(const std::string& shm_name) { return "/dev/shm/" + shm_name + ".owner"; }
 
-// Clusters of earlier versions have no record of their owner.
+// Clusters of earlier versions have no record of their owner. One that is refused is another
+// user's.
 void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
-  const Answer<std::string> owner = read_own_file(owner_path(shm_name));
-  if (owner && owner != folder.identity()) {
+  std::error_code error;
+  const std::string record = owner_path(shm_name);
+  const Answer<std::string> owner = read_own_file(record);
+  if (std::filesystem::exists(record, error) && (!owner || owner != folder.identity())) {
     log::caution(
         fmt::format("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",
                     folder.path().string(), shm_name));
@@ -45,7 +48,7 @@ void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
   fabric::remove_shm_segment(shm_name);
   ControlBlock::remove(shm_name);
   unlink(embedded_store_path(shm_name).c_str());
-  unlink(owner_path(shm_name).c_str());
+  unlink(record.c_str());
 }
 
 std::string random_digits(size_t count) {

@@ -542,6 +542,36 @@ TEST(Epochs, R20_MakerLeavesNoGapInTheNumbersOfHomes) {
   story.await_tidiness();
 }
 
+// A merge has sealed the standby, and the copy that it was to be merged with then falls silent. The
+// janitor's route has the filling pair, whose nodes both answer.
+TEST(Upkeep, StandbysMakeRoomForAHomeWhoseMergeWasInterrupted) {
+  Story story({10}, three_machines(1));
+  World& world = story.world();
+  const HomeId home = world.homes() - 1;
+  Node& fourth = world.add_node(world.machines());
+  Caller& repairer = story.new_puppet();
+  Regions& regions = memory(repairer).regions();
+  const Site left = world.record(home).at.primary;
+  ASSERT_TRUE(
+      story.run(repairer, memory(repairer).repair().move(home, left, {{fourth.info.id, 0}})));
+  collect_everywhere(story, repairer);
+  ASSERT_TRUE(story.run(repairer, memory(repairer).failover().replace_standby(
+                                      world.record(home), Copy{left, FenceKey::free()})));
+  const Route record = world.record(home);
+  const Route next = record.failed_over(record.at.mirror);
+  ASSERT_TRUE(story.run(repairer, regions.rekey(record.standby(), next.primary().key)));
+  ASSERT_TRUE(story.run(repairer, regions.rekey(record.mirror(), next.mirror().key)));
+  ASSERT_TRUE(story.run(repairer, regions.rekey(next.primary(), next.primary().key.as_sealed())));
+  story.take_spares([] { return FenceKey::reserved(0, 1000, 0); });
+  world.set_state(fourth.machine, Node::kFrozen);
+
+  story.new_client().process().engine().become_janitor();
+  const auto is_repaired = [&] { return world.record(home).at.epoch > record.at.epoch; };
+  EXPECT_TRUE(world.timeline().run_until(is_repaired, 30 * kSecond));
+  world.set_state(fourth.machine, Node::kUp);
+  story.run_until([&] { return is_repaired() && world.sound(home); });
+}
+
 // A repairer has sealed what is left of a filling pair, and found no region. The janitor is new, so
 // its route has the recorded copies, whose nodes both answer.
 TEST(Upkeep, StandbysMakeRoomForAHomeWhoseFailoverTheJanitorHasMissed) {

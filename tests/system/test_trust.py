@@ -192,6 +192,21 @@ def test_shared_memory_that_somebody_else_made_is_not_used(up, suffix, planted):
         moved.unlink(missing_ok=True)
 
 
+@as_root
+def test_roots_copy_of_a_users_folder_leaves_that_cluster_its_memory(up, tmp_path):
+    cluster = up()
+    name = Path(cluster.address, "shm-name").read_text()
+    (tmp_path / "copy").mkdir(mode=0o700)
+    shutil.copy(Path(cluster.address, "shm-name"), tmp_path / "copy")
+    owner = Path("/dev/shm", name + ".owner")
+    give_away(owner)
+    try:
+        Cluster(tmp_path / "copy").run("down")
+        cluster.perform(["create a"])
+    finally:
+        os.chown(owner, 0, 0)
+
+
 def test_a_secret_that_everybody_can_write_is_refused(up, tmp_path):
     cluster = up(transport="tcp")
     secret = Path(shutil.copy(Path(cluster.address, "secret"), tmp_path))
