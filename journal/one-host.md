@@ -26,7 +26,7 @@ list. And in a user namespace, where the host's root has another id, the owner o
 parents and links. That last rule is weaker than the rest, since all unmapped users share that id.
 
 A folder that is private now may have been open before. So files in it are opened without following
-links, and must be regular, ours, and of one name. The same check guards the three files in `/dev/shm`.
+links, and must be regular, ours, and of one name. The same check guards the files in `/dev/shm`.
 Their names are random, but anybody can list them, and after a reboot the folder is still there while
 the names are free to take.
 

@@ -102,7 +102,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
   nor checked in 18 overloaded runs that counted leaks while their processes were being paused.
 - The floor reports `lost` if a list is only `unavailable` three times during its final reading.
-- CI takes about 30 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
+- CI takes about 40 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
@@ -115,6 +115,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
 - A third machine with no spare region may stall a filling home after a death. Only a cluster that has grown from two machines could come to that.
 - The log says that a home went to its new nodes even if its opening was refused.
+- A janitor makes room for only the first home that it finds with one copy. If that one cannot be helped, others may wait.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
 
@@ -127,5 +128,6 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
   We saw that with 75 lost homes, and not with 14. The whole catalogue is lost by then, so no list could use them.
 - With etcd paused, a scrape of the cluster's metrics answers `farlist_up 0` after 15 s, which are the four tries of any request to etcd. A shorter limit would call a cluster down whose etcd is only slow.
 - `dump --partial` saves nothing of a list that needs a lost home.
+- If somebody gives a cluster's `.owner` file in /dev/shm a second name, `down` takes its folder for a copy, and leaves the files there.
 - Root is only warned of another user's secret file.
 - A library client whose entry relay is a retired node dials it about 20 times a second.

@@ -135,3 +135,21 @@ The core's tester judged 28.6 million more calls through 179 faults, the clients
 
 They found two new bugs: [a forked child that hung](bugs/forked-child-hangs.md), and [a copied folder](bugs/copied-folder-takes-the-memory.md) that destroyed its cluster. Testers of the fixes got round two attempts at the two openers,
 and found [a gap in the homes' numbers](bugs/gap-in-home-numbers.md) and two more locks that a child could inherit. The random schedules found [one stall](bugs/late-copy-spoils-the-note.md) that a fix had brought.
+
+## 6 January 2027, at ae48bb3 and 996659a
+
+These were run by testers of that day's fixes. No promise broke in any.
+
+| commit | check | seed | size |
+| --- | --- | --- | --- |
+| ae48bb3 | all 24 scenarios | 588403 | 1,044 s and 10,236,696 calls; 61 promises held |
+| ae48bb3 | 6 scenarios | 997015 | 294 s and 2,858,019 calls |
+| ae48bb3 | 8 scenarios of the extended check | 853264 | 2,148,713 calls |
+| ae48bb3 | `tests/outside`, on shm | 2807549048 | 618 s and 91 faults |
+| ae48bb3 | `tests/outside`, with namespaces | 1058151673 | 626 s and 66 faults |
+| 996659a | 18 scenarios | 463856 | 60 s of faults each, and 5,773,953 calls; 60 promises held |
+
+Of the scripts for the earlier faults, 63 of 64 passed in one run at 964f24b. The other still reads the key `home/0`, and a copy with the present name passed at 996659a.
+`./run demo` and `./run test` passed on two cores in a minimal Debian root at ae48bb3. That root still had the packages of an earlier run.
+
+At ae48bb3, one of 1.3 million plain schedules [stalled](bugs/interrupted-merge-gets-no-room.md), and none of 500,000 narrow ones.

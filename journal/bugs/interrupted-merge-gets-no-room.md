@@ -9,4 +9,5 @@ The janitor did not know that a copy was waiting, since both nodes of the fillin
 
 **Cost.** None that we know of.
 
-**Test.** `Upkeep.StandbysMakeRoomForAHomeWhoseMerge*` failed before, and the seed now passes.
+**Test.** `Upkeep.StandbysMakeRoomForAHomeWhoseMerge*` failed before, and the seed now passes. A tester of the fix could not break it. The same tester read that
+the copy also counts as waiting if its own node has been started again empty, so that standbys give way needlessly.

@@ -92,12 +92,12 @@ def test_a_copy_of_the_folder_does_not_harm_the_cluster(up, tmp_path):
 
 
 @pytest.mark.parametrize("command", [["down"], ["up", "--nodes=2", "--memory-mib=4"]], ids=["down", "up"])
-@pytest.mark.parametrize("removed", ["node-* janitor-*", "*"])
+@pytest.mark.parametrize("removed", ["processes/node-* processes/janitor-*", "processes/*", "processes"])
 def test_a_copy_that_names_no_living_process_leaves_the_original_its_memory(up, tmp_path, command, removed):
     cluster, copy = up(), Cluster(tmp_path / "copy")
     cluster.perform(["create a"])
     subprocess.run(["cp", "-a", cluster.address, copy.address], check=True)
-    subprocess.run(f"rm {removed}", shell=True, cwd=Path(copy.address, "processes"), check=True)
+    subprocess.run(f"rm -r {removed}", shell=True, cwd=copy.address, check=True)
     try:
         copy.run(*command)
     finally:
