@@ -1,7 +1,9 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "client/connect.h"
 #include "cluster/local_cluster.h"
+#include "directory/location.h"
 
 namespace farlist::cli {
 namespace {
@@ -18,8 +20,14 @@ Answer<void> restart(const Arguments& arguments) {
   }
   const Answer<LocalCluster> cluster = LocalCluster::open(arguments.folder);
   FARLIST_TRY(cluster);
-  return arguments.node ? cluster->restart_node(*arguments.node)
-                        : cluster->restart_janitor(*arguments.janitor);
+  if (arguments.node) return cluster->restart_node(*arguments.node);
+  // A janitor checks the versions too, but only once this command has ended. It may be started
+  // while the directory is out of reach.
+  const auto directory = open_directory(arguments.folder);
+  FARLIST_TRY(directory);
+  if (const auto settings = (*directory)->required_settings())
+    FARLIST_TRY(check_versions(*settings));
+  return cluster->restart_janitor(*arguments.janitor);
 }
 
 }  // namespace

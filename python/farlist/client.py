@@ -59,6 +59,12 @@ def _deadline_ms(seconds: float) -> int:
     return math.ceil(min(seconds * 1000, _LONGEST_DEADLINE_MS))
 
 
+def _name(name: str) -> str:
+    if isinstance(name, str) and not name.isascii():  # Some of those cannot even be encoded.
+        raise Invalid("a list's name is 1 to 32 of A-Za-z0-9._-")
+    return name
+
+
 def _key(key: tuple[int, int, int]) -> tuple[int, int, int]:
     price, time, order = key
     return _number("price", price, _SIGNED), _number("time", time), _number("id", order)
@@ -164,8 +170,9 @@ class Client:
     """One connection to a cluster: its folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME.
 
     A call gives up after `deadline_s`, and releases the GIL while it waits. Threads may share a
-    client, and then take turns; those that are to work at once need one each. A forked child must
-    connect anew. `metrics_listen`, as HOST:PORT, serves this client's figures to Prometheus.
+    client, and then take turns, in order. A call waits up to `deadline_s` for its turn too, and
+    then raises `Unavailable`. Threads that are to work at once need a client each. A forked child
+    must connect anew. `metrics_listen`, as HOST:PORT, serves this client's figures to Prometheus.
     """
 
     def __init__(
@@ -197,7 +204,7 @@ class Client:
     def create(self, name: str, *, exist_ok: bool = False) -> List:
         """A name is 1 to 32 of A-Za-z0-9._-. Raises `Invalid`, `Exists` or `Full`."""
         try:
-            return List(self._connection, self._connection.create(name), name)
+            return List(self._connection, self._connection.create(_name(name)), name)
         except Exists:
             if not exist_ok:
                 raise
@@ -205,7 +212,7 @@ class Client:
 
     def open(self, name: str) -> List:
         """Raises `NoSuchList` or `Invalid`."""
-        return List(self._connection, self._connection.open(name), name)
+        return List(self._connection, self._connection.open(_name(name)), name)
 
     def names(self) -> list[str]:
         """The name of every list, sorted."""

@@ -9,6 +9,7 @@
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
 #include "fabric/tcp/address.h"
+#include "mirror/roll_call.h"
 
 namespace farlist {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr Nanos kFirstTimeout = 2 * kSecond;
 constexpr Nanos kLaterTimeout = 200 * kMillisecond;
 constexpr Nanos kPause = 100 * kMillisecond;
+// For a living process that only its heir cannot reach, to read the mark and clear it.
+constexpr Nanos kTimeToObject = 4 * RollCall::kAnswerPeriod;
 
 // One without an incarnation if there is none.
 Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
@@ -49,6 +52,7 @@ Answer<void> Succession::check_not_running(NodeId id) {
 Answer<void> Succession::take_id(const Registration& self, fabric::Server& server) {
   const NodeId id = self.node.id;
   NodeInfo claimed;  // The record, as this process last announced itself in it.
+  Nanos claimed_at = 0;
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
     disown_fallbacks();
@@ -78,8 +82,10 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
         last = directory_.announce_heir(*last);
         if (last && last->incarnation != asked) continue;
         if (last) claimed = *last;
+        claimed_at = monotonic_now();
       }
       if (last && !has_ended(*last, server)) {
+        if (monotonic_now() - claimed_at < kTimeToObject) continue;
         last = check_not_needed(*last).map([&] { return *last; });
       }
     }

@@ -14,6 +14,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/host_port.h"
+#include "base/log.h"
 #include "base/no_fork.h"
 
 namespace farlist {
@@ -76,12 +77,45 @@ bool openssl_is_running() { return OPENSSL_init_crypto(0, nullptr) == 1; }
 
 }  // namespace
 
+void TlsSettings::FreeContext::operator()(SSL_CTX* context) const {
+  const NoFork no_fork;
+  if (openssl_is_running()) SSL_CTX_free(context);
+}
+
+Answer<SSL_CTX*> TlsSettings::load() {
+  static log::RateLimit limit;
+  if (const Answer<void> read = read_files(); !read) {
+    if (!context_) return tl::unexpected(read.error());
+    log::warn(limit, "The certificates for etcd that were read earlier stay in use: {}.",
+              read.error());
+  }
+  return context_.get();
+}
+
+Answer<void> TlsSettings::read_files() {
+  const NoFork no_fork;
+  std::unique_ptr<SSL_CTX, FreeContext> fresh(SSL_CTX_new(TLS_client_method()));
+  if (!fresh || SSL_CTX_load_verify_file(fresh.get(), files_.ca.c_str()) != 1) {
+    return tls_failure("the authority's certificate is unusable");
+  }
+  if (!files_.certificate.empty() && !files_.key.empty() &&
+      (SSL_CTX_use_certificate_chain_file(fresh.get(), files_.certificate.c_str()) != 1 ||
+       SSL_CTX_use_PrivateKey_file(fresh.get(), files_.key.c_str(), SSL_FILETYPE_PEM) != 1)) {
+    return tls_failure("the client's certificate or key is unusable");
+  }
+  SSL_CTX_set_min_proto_version(fresh.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(fresh.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_verify(fresh.get(), SSL_VERIFY_PEER, nullptr);
+  context_ = std::move(fresh);
+  return {};
+}
+
 void HttpConnection::FreeSsl::operator()(SSL* ssl) const {
   const NoFork no_fork;
   if (openssl_is_running()) SSL_free(ssl);
 }
 
-Answer<HttpConnection> HttpConnection::open(const std::string& server, const TlsFiles& tls,
+Answer<HttpConnection> HttpConnection::open(const std::string& server, TlsSettings& tls,
                                             Nanos timeout) {
   const std::optional<HostPort> address = HostPort::parse(server);
   if (!address) return failure("it is not HOST:PORT");
@@ -91,7 +125,7 @@ Answer<HttpConnection> HttpConnection::open(const std::string& server, const Tls
   connection.server_ = server;
   connection.socket_ = std::move(*socket);
   connection.deadline_ = monotonic_now() + timeout;
-  if (!tls.ca.empty()) FARLIST_TRY(connection.start_tls(address->host, tls));
+  if (tls.enabled()) FARLIST_TRY(connection.start_tls(address->host, tls));
   return connection;
 }
 
@@ -150,22 +184,10 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
   }
 }
 
-Answer<void> HttpConnection::prepare_tls(const std::string& host, const TlsFiles& files) {
+Answer<void> HttpConnection::prepare_tls(const std::string& host, SSL_CTX* context) {
   const NoFork no_fork;
-  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> settings(SSL_CTX_new(TLS_client_method()),
-                                                                   SSL_CTX_free);
-  if (!settings || SSL_CTX_load_verify_file(settings.get(), files.ca.c_str()) != 1) {
-    return tls_failure("the authority's certificate is unusable");
-  }
-  if (!files.certificate.empty() && !files.key.empty() &&
-      (SSL_CTX_use_certificate_chain_file(settings.get(), files.certificate.c_str()) != 1 ||
-       SSL_CTX_use_PrivateKey_file(settings.get(), files.key.c_str(), SSL_FILETYPE_PEM) != 1)) {
-    return tls_failure("the client's certificate or key is unusable");
-  }
-  SSL_CTX_set_min_proto_version(settings.get(), TLS1_2_VERSION);
-  SSL_CTX_set_options(settings.get(), SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_verify(settings.get(), SSL_VERIFY_PEER, nullptr);
-  ssl_.reset(SSL_new(settings.get()));
+  if (!openssl_is_running()) return failure("cannot start TLS: OpenSSL has ended");
+  ssl_.reset(SSL_new(context));
   SSL* const ssl = ssl_.get();
   if (ssl == nullptr) return tls_failure("cannot start TLS");
   SSL_set_bio(ssl, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -177,8 +199,10 @@ Answer<void> HttpConnection::prepare_tls(const std::string& host, const TlsFiles
   return {};
 }
 
-Answer<void> HttpConnection::start_tls(const std::string& host, const TlsFiles& files) {
-  FARLIST_TRY(prepare_tls(host, files));
+Answer<void> HttpConnection::start_tls(const std::string& host, TlsSettings& tls) {
+  const Answer<SSL_CTX*> context = tls.load();
+  FARLIST_TRY(context);
+  FARLIST_TRY(prepare_tls(host, *context));
   const Answer<size_t> connected = drive_tls([this] { return SSL_connect(ssl_.get()); });
   FARLIST_TRY(connected);
   if (*connected == 0) return failure("it closed the connection");

@@ -21,12 +21,34 @@ struct TlsFiles {
   std::string key;
 };
 
+// What the files held when they were last usable. They are read again for each connection, since
+// they may have been renewed. But by then the process may have lost its right to read them.
+class TlsSettings {
+ public:
+  TlsSettings() = default;  // Without TLS.
+  explicit TlsSettings(TlsFiles files) : files_(std::move(files)) {}
+
+  bool enabled() const { return !files_.ca.empty(); }
+  // The result is good until the next call.
+  Answer<SSL_CTX*> load();
+
+ private:
+  struct FreeContext {
+    void operator()(SSL_CTX* context) const;
+  };
+
+  Answer<void> read_files();
+
+  TlsFiles files_;
+  std::unique_ptr<SSL_CTX, FreeContext> context_;
+};
+
 // A timeout is for the whole of a call. After an error the connection is of no further use.
 class HttpConnection {
  public:
   // `server` is HOST:PORT. `timeout` is for the handshake of TLS. Before that, each of the
   // host's addresses has half a second, and its name as long as the system's resolver takes.
-  static Answer<HttpConnection> open(const std::string& server, const TlsFiles& tls, Nanos timeout);
+  static Answer<HttpConnection> open(const std::string& server, TlsSettings& tls, Nanos timeout);
 
   // Posts JSON. `authorization` may be empty. Each time that the answer is overdue,
   // `is_worth_waiting` may allow it another timeout.
@@ -41,8 +63,8 @@ class HttpConnection {
     void operator()(SSL* ssl) const;
   };
 
-  Answer<void> prepare_tls(const std::string& host, const TlsFiles& files);
-  Answer<void> start_tls(const std::string& host, const TlsFiles& files);
+  Answer<void> prepare_tls(const std::string& host, SSL_CTX* context);
+  Answer<void> start_tls(const std::string& host, TlsSettings& tls);
   template <typename Step>
   Answer<size_t> drive_tls(const Step& step);
   // These two pass through TLS, if it is used. An empty piece is the end of the connection.

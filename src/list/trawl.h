@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <optional>
 
 #include "slots/slot_access.h"
@@ -16,11 +17,12 @@ namespace farlist {
 
 class Trawl {
  public:
-  // `open` counts the trawls of a client.
-  Trawl(List list, size_t& open) : list_(list), open_(open) { ++open_; }
+  // `open` counts the trawls of a client. It is shared, since a task that holds a trawl may be
+  // destroyed after its client.
+  Trawl(List list, std::shared_ptr<size_t> open) : list_(list), open_(std::move(open)) { ++*open_; }
   Trawl(const Trawl&) = delete;
   Trawl& operator=(const Trawl&) = delete;
-  ~Trawl() { --open_; }
+  ~Trawl() { --*open_; }
 
   // A copy of the entry `wanted` with its link decided, or nothing if the caller has to read that
   // itself. The caller will want no key before `from`. At most one round trip.
@@ -30,7 +32,7 @@ class Trawl {
   Task<> read_home(Attempt attempt, HomeId home, Key from);
 
   List list_;
-  size_t& open_;
+  std::shared_ptr<size_t> open_;
   absl::flat_hash_map<uint64_t, Slot> entries_;  // By their pointers.
   absl::flat_hash_map<HomeId, uint32_t> misses_;
 };

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include <absl/strings/escaping.h>
@@ -203,7 +204,8 @@ class Stranger {
 
 TEST(HttpConnection, AnAnswerThatDripsIsGivenUp) {
   const Stranger stranger(kChunked, "1\r\na\r\n", kMillisecond);
-  HttpConnection connection = HttpConnection::open(stranger.address(), {}, kSecond).value();
+  TlsSettings plain;
+  HttpConnection connection = HttpConnection::open(stranger.address(), plain, kSecond).value();
   EXPECT_THAT(connection.post("/", "", "", 1 << 30, 30 * kMillisecond).error(),
               HasSubstr("in time"));
 }
@@ -228,8 +230,8 @@ class TlsStrangerTest : public testing::Test {
   }
 
   std::string complaint_about(const Stranger& stranger, Nanos timeout) const {
-    const TlsFiles files{.ca = fmt::format("/proc/self/fd/{}", authority_.get())};
-    const Answer<HttpConnection> opened = HttpConnection::open(stranger.address(), files, timeout);
+    TlsSettings tls({.ca = fmt::format("/proc/self/fd/{}", authority_.get())});
+    const Answer<HttpConnection> opened = HttpConnection::open(stranger.address(), tls, timeout);
     return opened ? "" : opened.error();
   }
 
@@ -244,6 +246,27 @@ TEST_F(TlsStrangerTest, AHandshakeThatDripsIsGivenUp) {
 TEST_F(TlsStrangerTest, AHandshakeThatPoursIsCutShort) {
   const Stranger stranger("", repeated(kHelloRequest, 10'000));
   EXPECT_THAT(complaint_about(stranger, 30 * kSecond), HasSubstr("too long"));
+}
+
+// Only a client that has its certificates gets as far as this stranger's long handshake.
+TEST_F(TlsStrangerTest, CertificatesThatCannotBeReadAgainStayInUse) {
+  const Stranger stranger("", repeated(kHelloRequest, 10'000));
+  const EtcdAccess access{.tls = {.ca = fmt::format("/proc/self/fd/{}", authority_.get())}};
+  const auto store = open_etcd_store("etcd://" + stranger.address() + "/floor", access).value();
+  ASSERT_THAT(store->get("k").error(), HasSubstr("too long"));
+  ASSERT_EQ(ftruncate(authority_.get(), 0), 0);
+  EXPECT_THAT(store->get("k").error(), HasSubstr("too long"));
+}
+
+TEST(EtcdAccess, NamesTheSameFilesFromAnyWorkingFolder) {
+  const auto check = [] {
+    setenv("FARLIST_ETCD_CA_FILE", "ca.pem", 1);
+    unsetenv("FARLIST_ETCD_KEY_FILE");
+    const TlsFiles files = EtcdAccess::from_environment().tls;
+    _exit(files.ca == std::filesystem::current_path() / "ca.pem" && files.key.empty() ? 0 : 1);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // A new process, whose environment is its own.
+  EXPECT_EXIT(check(), testing::ExitedWithCode(0), "");
 }
 
 TEST(EtcdStore, AMemberWhoseAnswerMakesNoSenseIsPassedOver) {

@@ -102,6 +102,7 @@ def test_a_cluster_of_another_version_is_not_touched_but_can_be_stopped(up, tran
         ["init", "--nodes", 3],
         ["drain", "--node", 0],
         ["restart", "--node", 0],
+        ["restart", "--janitor", 0],
         ["dump", tmp_path / "second"],
         ["restore", tmp_path / "dump"],
         ["floor", Path(__file__).parents[2] / "workloads/lone.toml"],

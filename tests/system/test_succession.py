@@ -17,6 +17,7 @@ import pytest
 from apart import fail_if_namespaces_are_required
 from harness import PATIENCE_S, Cluster, eventually, free_address, inserts, send, walk_lines
 from test_founding import cluster, start_node  # noqa: F401
+from test_one_sided_cuts import GROUP, IN_GROUP
 
 NAMES = [f"list{n}" for n in range(40)]
 PRICES = range(3)
@@ -117,6 +118,18 @@ def test_of_two_newcomers_that_wait_only_one_serves(up, tmp_path):
     cluster.await_share(0)
     assert sum(newcomer.has_served() for newcomer in newcomers) == 1
     assert is_whole(cluster)
+
+
+@pytest.mark.long
+def test_a_living_node_that_no_home_needs_keeps_its_id_from_a_newcomer_that_cannot_reach_it(nft, up, tmp_path):
+    cluster = up(nodes=4, transport="tcp")
+    cluster.run("drain", "--node", 0)
+    port = cluster.status()["nodes"][0]["endpoint"].rpartition(":")[2]
+    nft("add table inet t; add chain inet t leaving { type filter hook output priority 0; }")
+    nft(f"add rule inet t leaving meta skgid {GROUP} tcp dport {port} drop")
+    newcomer = Newcomer(cluster, tmp_path, 0, through=IN_GROUP)
+    eventually(lambda: newcomer.has_served() or newcomer.process.poll() is not None)
+    assert "answers through the directory" in newcomer.log.read_text()
 
 
 def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp_path):  # noqa: F811
