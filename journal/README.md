@@ -68,6 +68,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
+- [A client lost a guarded etcd for good once it could not find its certificates](bugs/certificates-read-again.md)
 - [A call was charged for what its task had done before it](bugs/charged-for-earlier-work.md)
 - [`check` passed a list that was broken for good, while other lists traded](bugs/check-and-a-reused-target.md)
 - [`check` called a damaged cluster sound](bugs/check-passes.md)
@@ -102,6 +103,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A walk could not pass a price that was being appended to](bugs/growing-price.md)
 - [Janitors that were cut off kept the duty, or undid the work of a healthy one](bugs/hampered-janitor.md)
 - [A new list now and then missed its turn among the homes](bugs/head-in-the-wrong-home.md)
+- [A second process took the id of a living node that no home needed](bugs/heir-of-an-unneeded-node.md)
 - [A page that its parent lacked slowed every long walk](bugs/hidden-pages.md)
 - [Walks whose attempts expired never restored a hint](bugs/hints-never-restored.md)
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
@@ -126,6 +128,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A mass cancel had calls fail without any fault](bugs/mass-cancel-fails-calls.md)
 - [Hundreds of calls in a dead gateway's run kept each other from getting past it](bugs/mass-cancel-in-a-run.md)
 - [The slots of a dead gateway's mass cancel came back late](bugs/mass-cancel-slots-come-late.md)
+- [A home that moved while etcd had gone back cannot be repaired afterwards (open)](bugs/moved-in-an-old-etcd.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
@@ -141,6 +144,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program could hang as it ended](bugs/programs-that-never-end.md)
 - [Python raised no `farlist.Error` for a deadline of NaN](bugs/python-deadline-of-nan.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
+- [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
+- [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
 - [A home stops if the receiver of its drained copy falls silent (open)](bugs/receiver-of-a-drain.md)
@@ -149,7 +154,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
+- [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
+- [A machine that is added in a retired one's place stays drained (open)](bugs/retired-node-stays-drained.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)
@@ -168,6 +175,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
+- [A stand-in never found the new home in which the era was to go on](bugs/stand-in-misses-a-new-era-home.md)
 - [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
@@ -182,6 +190,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
+- [A task that was destroyed after its client wrote into freed memory](bugs/trawl-outlives-its-client.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)

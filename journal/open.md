@@ -115,6 +115,14 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
 - A third machine with no spare region may stall a filling home after a death. Only a cluster that has grown from two machines could come to that.
 - The log says that a home went to its new nodes even if its opening was refused.
+- Three batches of 8,000 inserts in ascending order ended with 2,791 `unavailable`, at their tails, with a round trip of 2 ms on a crowded host. That is probably the admission, and was not repeated on a quiet one.
+- Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200.
+- A forked child keeps its parent's port for metrics, and its area of shared memory.
+- A node's host name is resolved for each connection, so a client whose connection is reset while DNS is away would be cut off.
+- A process that has seen one etcd cannot connect to a rebuilt one at the same address.
+- `restore` counts homes that take no writes as room, so it may stop midway rather than refuse.
+- `drain` may say that a node can be stopped although an `--undo` has landed meanwhile.
+- A dump that is killed by SIGKILL leaves its draft behind.
 - A janitor makes room for only the first home that it finds with one copy. If that one cannot be helped, others may wait.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

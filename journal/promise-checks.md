@@ -153,3 +153,19 @@ Of the scripts for the earlier faults, 63 of 64 passed in one run at 964f24b. Th
 `./run demo` and `./run test` passed on two cores in a minimal Debian root at ae48bb3. That root still had the packages of an earlier run.
 
 At ae48bb3, one of 1.3 million plain schedules [stalled](bugs/interrupted-merge-gets-no-room.md), and none of 500,000 narrow ones.
+
+## 7 January 2027, at 996659a, with seed 144498
+
+All 24 scenarios passed, at a load of 70 to 290: 61 promises held, none broke, and 26 were not exercised. It judged 4,924,516 calls.
+
+The same tester's extended check made 46 runs with 12,004,545 calls, and 36 passed.
+
+| seed | broke | why |
+| --- | --- | --- |
+| 449381, 293694 | P56 | [A second process took a living node's id](bugs/heir-of-an-unneeded-node.md), which is mended. |
+| 420135 | P1, P6, P16, P18, P19, P20, P23 | The `retire` of living nodes, a known issue. |
+| 420135 | P45 | [Homes that moved in an old etcd](bugs/moved-in-an-old-etcd.md), which is now a known issue. |
+| 507317, in five runs | P25, P45, P57 | Four known issues, and a rush of inserts on a crowded host. A sixth run did not set its scene. |
+
+The clients' tester judged 24.8 million calls, and that of the operator's tools 1.56 million updates and 1,207 dumps. No answer was wrong. They found six more bugs, of which
+[one is open](bugs/retired-node-stays-drained.md). The worst [wrote into a program's memory](bugs/trawl-outlives-its-client.md). One of the first 200,000 schedules [leaked a slot](bugs/stand-in-misses-a-new-era-home.md).

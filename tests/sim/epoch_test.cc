@@ -631,6 +631,20 @@ TEST(Epochs, R20_HomeThatIsAheadDoesNotKeepOthersFromFilling) {
   story.await_tidiness();
 }
 
+// A known issue. The true directory lacks a repair that an old one took.
+TEST(Epochs, DISABLED_HomeThatMovedInAnOldDirectoryIsRepairedInTheTrueOne) {
+  Story story({10});
+  World& world = story.world();
+  const HomeId home = story.slot_of(10).home();
+  const Placement before = world.record(home).at;
+  story.lose_and_mend(before.mirror);
+  const Placement after = world.record(home).at;
+  world.registry().forge(home, before);
+  story.kill(after.primary);
+  EXPECT_EQ(story.cancel(story.new_puppet(), 10), "ok") << "the home is not repaired";
+  world.registry().forge(home, after);
+}
+
 TEST(Epochs, R20_JanitorMovesNoStandbyForADrainInAnOldDirectory) {
   Story story({10}, three_machines(1));
   World& world = story.world();

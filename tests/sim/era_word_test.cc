@@ -60,6 +60,21 @@ TEST(EraWord, E7_ClientFollowsTheEraIntoAHomeThatItHasNotHeardOf) {
   EXPECT_TRUE(story.run(stale, upkeep.tick()));
 }
 
+// Nobody has advanced the new home's word yet, so no minimum era tells of it.
+TEST(EraWord, E7_StandInLooksForANewHomeWhenAllWordsAreUsedUp) {
+  Story story({10, kLast});
+  World& world = story.world();
+  Caller& stale = story.new_puppet();
+  const auto known = static_cast<HomeId>(world.homes());
+  for (size_t machine = 0; machine < 3; ++machine) world.add_node(machine);
+  story.run(story.janitor(), story.janitor().process().engine().balancer().grow(true));
+  ASSERT_GT(world.homes(), known);
+  for (HomeId home = 0; home < known; ++home) set_ticks(story, home, EraWord::Ticks::kMax);
+  stale.process().spawn(stale.process().engine().janitor().run());
+  const auto goes_on = [&] { return memory(stale).homes().era() > EraWord{known}.era(); };
+  EXPECT_TRUE(world.timeline().run_until(goes_on, 10 * kSecond));
+}
+
 TEST(EraWord, E7_LastEraStopsReuseAndNothingElse) {
   Story story({10, kLast});
   for (HomeId home = 0; home < story.world().homes(); ++home) {
