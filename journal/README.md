@@ -63,6 +63,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
 - [With a long deadline, a burst of calls could stall for good](bugs/burst-with-a-long-deadline.md)
 - [A node that stalled in bursts was failed over in each of them](bugs/bursty-neighbour.md)
+- [A global client's call after `main` crashed if etcd wanted TLS](bugs/call-after-main-crashes.md)
 - [Inserts, cancels and `settle` overstayed their deadline](bugs/calls-past-their-deadline.md)
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)

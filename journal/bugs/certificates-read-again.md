@@ -7,6 +7,6 @@ a sixth to a quarter of that client's updates were `unavailable` on a whole clus
 
 **Fix.** The paths are made absolute when the client connects, the password's too. If the files are unusable later, what they last held stays in use, with a warning.
 
-**Cost.** To remove or spoil the authority's file no longer keeps a running process from etcd. To replace it still takes effect with the next connection.
+**Cost.** To remove or spoil the authority's file no longer keeps a running process from etcd. To replace it still takes effect with the next connection, unless the client's own certificate or key is unusable.
 
-**Tests.** `TlsStrangerTest.CertificatesThatCannotBeReadAgainStayInUse` and `EtcdAccess.NamesTheSameFiles*`. Each fails without its half of the fix.
+**Tests.** `TlsStrangerTest.CertificatesThatCannotBeReadAgainStayInUse` and `EtcdAccess.NamesTheSameFiles*`. Each fails without its half of the fix. The tester's case then had 3,356 of 3,356 updates succeed.

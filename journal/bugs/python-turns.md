@@ -6,6 +6,8 @@
 
 **Fix.** They get their turns in order (`python/turns.h`). A call that has waited a deadline for its turn raises `Unavailable`, having sent nothing. So a call takes about two deadlines at most.
 
-**Cost.** More threads than one client can serve within a deadline now get errors, where they used to wait.
+**Cost.** More threads than one client can serve within a deadline now get errors, where they used to wait. So do calls that could be served, beside two threads whose calls each take a whole deadline.
+On the last machine, beside two writers, a tester of the fix had 30 of 41 finds fail, where all had succeeded after up to four deadlines. Threads that shared a client
+made 16,000 to 24,000 calls a second and not 47,000 to 60,000, on a host so noisy that one thread alone differed by half. A client for each thread avoids both.
 
-**Test.** `test_a_call_does_not_wait_out_the_deadlines_*`, whose 24 calls took 12 s before and take 1 s now. No test checks the order.
+**Test.** `test_a_call_does_not_wait_out_the_deadlines_*`, which failed before. No test checks the order, but the tester saw no thread miss more than two turns.

@@ -6,6 +6,6 @@
 
 **Fix.** The command checks them first, if it reaches the directory.
 
-**Cost.** While etcd is away, the command waits for its four tries before it starts the janitor.
+**Cost.** While etcd is away, the command waits for its four tries, or 15 s, before it starts the janitor.
 
 **Test.** `test_a_cluster_of_another_version_*`, which failed with this command added.

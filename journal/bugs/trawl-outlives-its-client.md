@@ -9,4 +9,4 @@ In 2 of 40 runs a byte of the program's own data changed.
 
 **Cost.** One allocation for each client.
 
-**Test.** `MarkedRun.TaskThatTrawlsMayOutliveItsClient`. It needs a sanitizer to fail, and valgrind convicted it without the fix.
+**Test.** `MarkedRun.TaskThatTrawlsMayOutliveItsClient`. It needs a sanitizer to fail, and valgrind convicted it without the fix. The tester's case then changed no data in 80 runs.

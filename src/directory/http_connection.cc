@@ -84,6 +84,7 @@ void TlsSettings::FreeContext::operator()(SSL_CTX* context) const {
 
 Answer<SSL_CTX*> TlsSettings::load() {
   static log::RateLimit limit;
+  if (!openssl_is_running()) return failure("the process is ending");
   if (const Answer<void> read = read_files(); !read) {
     if (!context_) return tl::unexpected(read.error());
     log::warn(limit, "The certificates for etcd that were read earlier stay in use: {}.",
@@ -186,7 +187,6 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
 
 Answer<void> HttpConnection::prepare_tls(const std::string& host, SSL_CTX* context) {
   const NoFork no_fork;
-  if (!openssl_is_running()) return failure("cannot start TLS: OpenSSL has ended");
   ssl_.reset(SSL_new(context));
   SSL* const ssl = ssl_.get();
   if (ssl == nullptr) return tls_failure("cannot start TLS");

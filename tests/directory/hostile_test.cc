@@ -258,6 +258,18 @@ TEST_F(TlsStrangerTest, CertificatesThatCannotBeReadAgainStayInUse) {
   EXPECT_THAT(store->get("k").error(), HasSubstr("too long"));
 }
 
+// As for a global client once `main` has returned.
+TEST_F(TlsStrangerTest, ConnectionFailsOnceOpenSslHasEnded) {
+  const auto check = [this] {
+    const Stranger stranger("", repeated(kHelloRequest, 10'000));
+    complaint_about(stranger, 30 * kSecond);
+    OPENSSL_cleanup();
+    _exit(absl::StrContains(complaint_about(stranger, kSecond), "is ending") ? 0 : 1);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(check(), testing::ExitedWithCode(0), "");
+}
+
 TEST(EtcdAccess, NamesTheSameFilesFromAnyWorkingFolder) {
   const auto check = [] {
     setenv("FARLIST_ETCD_CA_FILE", "ca.pem", 1);
