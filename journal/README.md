@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
 - [After a machine is exchanged, the cluster lacks room (open)](bugs/exchanged-machine.md)
+- [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)

@@ -137,5 +137,6 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - With etcd paused, a scrape of the cluster's metrics answers `farlist_up 0` after 15 s, which are the four tries of any request to etcd. A shorter limit would call a cluster down whose etcd is only slow.
 - `dump --partial` saves nothing of a list that needs a lost home.
 - If somebody gives a cluster's `.owner` file in /dev/shm a second name, `down` takes its folder for a copy, and leaves the files there.
+- Once every home is lost, machines that are added get none. Such a cluster must be founded anew.
 - Root is only warned of another user's secret file.
 - A library client whose entry relay is a retired node dials it about 20 times a second.

@@ -5,7 +5,7 @@
 **How it showed.** A tester of the operator's tools drained a node, retired it for good, and later started one with the same name and address. That was `up` and `draining`, and got no homes.
 Of three machines, the next death then left every home without a mirror, so that it took no writes.
 
-**Cause.** The newcomer takes the id of its address, and a drain belongs to the id.
+**Cause.** The newcomer takes the id that its name and address had, and a drain belongs to the id.
 
 **What to do.** Run `farlist drain --node ID --undo`. The node's log now says so as it starts, and so does [the guide](../../docs/deploy.md#day-to-day).
 

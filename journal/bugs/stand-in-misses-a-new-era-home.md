@@ -7,6 +7,6 @@ They read the directory again only if every home was lost, and so nobody did the
 
 **Fix.** Whoever would do the upkeep, and finds no word in force, reads the directory again.
 
-**Cost.** None outside that case.
+**Cost.** None outside that case. In it, each client reads the directory about five times a second. A tester of the fix ran 13 scenes of lost homes, and found no stall that the code before lacked.
 
 **Test.** `EraWord.E7_StandInLooksForANewHome*` failed before, and the seed now passes.

@@ -15,7 +15,7 @@
 
 #include "base/host_port.h"
 #include "base/log.h"
-#include "base/no_fork.h"
+#include "directory/openssl_use.h"
 
 namespace farlist {
 namespace {
@@ -72,21 +72,18 @@ tl::unexpected<std::string> tls_failure(std::string_view what) {
   return failure("{}: {}", what, reason != nullptr ? reason : "no reason is given");
 }
 
-// OpenSSL frees its globals at exit, perhaps before an application's static client is destroyed.
-bool openssl_is_running() { return OPENSSL_init_crypto(0, nullptr) == 1; }
+tl::unexpected<std::string> too_late() { return failure("the process is ending"); }
 
 }  // namespace
 
 void TlsSettings::FreeContext::operator()(SSL_CTX* context) const {
-  const NoFork no_fork;
-  if (openssl_is_running()) SSL_CTX_free(context);
+  if (const OpenSslUse use; use) SSL_CTX_free(context);
 }
 
 Answer<SSL_CTX*> TlsSettings::load() {
   static log::RateLimit limit;
-  if (!openssl_is_running()) return failure("the process is ending");
   if (const Answer<void> read = read_files(); !read) {
-    if (!context_) return tl::unexpected(read.error());
+    if (!context_ || !OpenSslUse()) return tl::unexpected(read.error());
     log::warn(limit, "The certificates for etcd that were read earlier stay in use: {}.",
               read.error());
   }
@@ -94,7 +91,8 @@ Answer<SSL_CTX*> TlsSettings::load() {
 }
 
 Answer<void> TlsSettings::read_files() {
-  const NoFork no_fork;
+  const OpenSslUse use;
+  if (!use) return too_late();
   std::unique_ptr<SSL_CTX, FreeContext> fresh(SSL_CTX_new(TLS_client_method()));
   if (!fresh || SSL_CTX_load_verify_file(fresh.get(), files_.ca.c_str()) != 1) {
     return tls_failure("the authority's certificate is unusable");
@@ -112,8 +110,7 @@ Answer<void> TlsSettings::read_files() {
 }
 
 void HttpConnection::FreeSsl::operator()(SSL* ssl) const {
-  const NoFork no_fork;
-  if (openssl_is_running()) SSL_free(ssl);
+  if (const OpenSslUse use; use) SSL_free(ssl);
 }
 
 Answer<HttpConnection> HttpConnection::open(const std::string& server, TlsSettings& tls,
@@ -163,9 +160,9 @@ bool HttpConnection::reusable() const {
 // messages that it ignores.
 template <typename Step>
 Answer<size_t> HttpConnection::drive_tls(const Step& step) {
-  if (!openssl_is_running()) return failure("the process is ending");
   for (size_t received = 0;;) {
-    std::optional<NoFork> no_fork(std::in_place);
+    std::optional<OpenSslUse> use(std::in_place);
+    if (!*use) return too_late();
     ERR_clear_error();
     const int count = step();
     const int error = SSL_get_error(ssl_.get(), count);
@@ -173,7 +170,7 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
     BIO* out = SSL_get_wbio(ssl_.get());
     std::string to_send(BIO_ctrl_pending(out), '\0');
     BIO_read(out, to_send.data(), static_cast<int>(to_send.size()));
-    no_fork.reset();
+    use.reset();
     FARLIST_TRY(send(to_send));
     if (error != SSL_ERROR_WANT_READ) return std::max(count, 0);
     if (received > kLongestHandshake) return failure("its handshake is too long");
@@ -181,12 +178,14 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
     FARLIST_TRY(piece);
     if (piece->empty()) return failure("it closed the connection");
     received += piece->size();
+    if (!use.emplace()) return too_late();
     BIO_write(SSL_get_rbio(ssl_.get()), piece->data(), static_cast<int>(piece->size()));
   }
 }
 
 Answer<void> HttpConnection::prepare_tls(const std::string& host, SSL_CTX* context) {
-  const NoFork no_fork;
+  const OpenSslUse use;
+  if (!use) return too_late();
   ssl_.reset(SSL_new(context));
   SSL* const ssl = ssl_.get();
   if (ssl == nullptr) return tls_failure("cannot start TLS");

@@ -270,6 +270,27 @@ TEST_F(TlsStrangerTest, ConnectionFailsOnceOpenSslHasEnded) {
   EXPECT_EXIT(check(), testing::ExitedWithCode(0), "");
 }
 
+// As the directory's thread of a global client may be.
+TEST(TlsSettings, ProcessMayExitWhileOtherThreadsLoadThem) {
+  const auto exit_meanwhile = [] {
+    // This runs after OpenSSL's clean-up, and leaves the threads time to stumble over that.
+    std::atexit([] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      _exit(0);
+    });
+    static std::atomic<int> loads = 0;
+    for (int i = 0; i < 4; ++i) {
+      std::thread([] {
+        for (TlsSettings tls({.ca = "/dev/null"});; ++loads) std::ignore = tls.load();
+      }).detach();
+    }
+    while (loads < 20) std::this_thread::yield();
+    std::exit(1);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (int i = 0; i < 3; ++i) EXPECT_EXIT(exit_meanwhile(), testing::ExitedWithCode(0), "");
+}
+
 TEST(EtcdAccess, NamesTheSameFilesFromAnyWorkingFolder) {
   const auto check = [] {
     setenv("FARLIST_ETCD_CA_FILE", "ca.pem", 1);
