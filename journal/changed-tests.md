@@ -97,3 +97,12 @@ A tester judged these as strict as before, and saw each fail without its safegua
 | --- | --- |
 | `R21_PausedOpenerOfOldCopies*` has a new name, and `Standby.B7_SealedMove*` pauses its mover at another fence key | The copy is now [set aside](bugs/openers-free-each-others-copies.md), and not freed. |
 | `R21_LookLeavesARivalsSourceAlone` is no longer expected to fail | It also demands that the home goes on from that source. |
+
+A tester judged these as strict as before:
+
+| change | why |
+| --- | --- |
+| `test_a_copy_that_names_no_living_process_*` also removes the whole of `processes` again | An earlier change had dropped that case. |
+| Two tests in `hostile_test.cc` give `HttpConnection::open` a `TlsSettings` | Its signature has changed. |
+
+`test_a_call_does_not_wait_out_the_deadlines_*` briefly counted refusals instead of measuring time. A tester showed that to be weaker, and it now does both.

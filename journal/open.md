@@ -15,12 +15,12 @@ No single failure is known to lose data or to give a wrong answer. The [README](
   serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
 
 One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
-is not explained. None of them ran on the latest commits, and the 300 runs with random pauses that are due on these have not been made.
+is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Where progress can stall
 
-- Random schedules still find a stall now and then. While the latest bugs were being mended, a standing campaign found six failures of three kinds in 1.3 million,
-  and all are mended. Since the last, 2.0 million plain and 655,000 narrow ones passed at ae6bad8, 2 million plain ones at 358967f, and 1 million and 500,000 at 19b56b9. CI runs 550,000 from fresh seeds, so it may find another.
+- Random schedules still find a stall or a leak now and then, lately about one in 1.5 million, and each of another kind. All that were found are mended.
+  Since the last, at 71059aa, at least 1.7 million plain and 600,000 narrow ones have passed. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
@@ -100,7 +100,7 @@ is not explained. None of them ran on the latest commits, and the 300 runs with 
 - The simulator's monitors see only changes to memory. So they do not assert H1 to H3, or the reader's half of S2, which say what a client may believe. Stories and
   the check of answers cover those. E3, S1 and S2 are asserted at a link's CAS only while the homes that it concerns are sound.
 - The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
-  nor checked in 18 overloaded runs that counted leaks while their processes were being paused.
+  nor checked in 21 overloaded runs that counted leaks while their processes were being paused.
 - The floor reports `lost` if a list is only `unavailable` three times during its final reading.
 - CI takes about 40 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.

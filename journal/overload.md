@@ -49,6 +49,16 @@ and nothing says that its host stalled so badly. Pauses of up to 0.2 s never cau
 Leaked slots were counted in 83 runs of the series, which [looked too early](deadlines.md), and in 18 of 0bcfd10. In all
 of the latter the pauses went on while the floor waited for the sweep. We did not check that those slots came back.
 
+## 300 runs on the present code
+
+They ran at d446c16, after which only the use of OpenSSL for etcd has changed, and these runs do not use that. Five floors ran at once on six cores each, beside other work at a load of about 170.
+Every run had random pauses. **None failed.** They checked 320 million calls and 161,593 walks.
+
+Three counted leaked slots: 9, 231 and 394. All had three nodes, and their pauses went on while the floor waited for the sweep. Their folders were not kept, so we do not know that those slots came back.
+In 95 more runs with three nodes and the longest pauses, on a less crowded host, none leaked. In 35 of those the pauses went on to the end.
+
+Before that, 50 runs passed at 964f24b, and 238 of 239 at 996659a. In the other, a `create` was `unavailable` while the floor was being set up, before any pause and at a load of over 130. Its cause is not proven.
+
 ## Wrong guesses
 
 We read the series for these, and found none of them.

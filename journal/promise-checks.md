@@ -172,3 +172,12 @@ The clients' tester judged 24.8 million calls, and that of the operator's tools 
 
 CI at that commit ran beside those testers, and failed. Under the thread sanitizer two of the six groups of stories ran into ctest's limit of 25 minutes. No story had failed.
 They need only the processor, and the load was three to nine times the cores. The other four groups took 21 to 25 minutes. The limit was left as it is.
+
+## 7 January 2027, at d446c16, with seed 975209759
+
+After all fixes but [one for a crash at exit](bugs/exit-during-a-handshake.md), which this tester found. The load was about 170 to 205. Over 24 scenarios 61 promises held, and none broke, in 8,423,058 calls.
+
+It took three parts. With 220 s of faults each, 15 scenarios passed in 23 minutes, and seven were ended for lack of time. `tcp-machines` and `three-machines` came to rest, but **ran out of time while they were being judged**,
+and their records are lost. The judge was seen to get a sixth of a core. Those nine then passed with 70 s of faults each.
+
+`tests/outside` found no violation: with namespaces in 1,231 s, 134 faults and 9.0 million calls (seed 906224460), and on shm in 1,220 s, 507 faults and 43.9 million calls (seed 550165341).
