@@ -123,6 +123,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - `restore` counts homes that take no writes as room, so it may stop midway rather than refuse.
 - `drain` may say that a node can be stopped although an `--undo` has landed meanwhile.
 - A dump that is killed by SIGKILL leaves its draft behind.
+- `fabric/tcp/tls.cc` also checks that OpenSSL is running before it uses it, which is not enough if a thread of the application is in a call during the exit.
 - A janitor makes room for only the first home that it finds with one copy. If that one cannot be helped, others may wait.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.

@@ -6,6 +6,7 @@
 
 **Fix.** The directory calls OpenSSL only while it holds an `OpenSslUse`. An exit refuses new ones, and waits for those that exist, before OpenSSL cleans up.
 
-**Cost.** An exit may wait for one step of a handshake, and for 10 s if a certificate's file does not open.
+**Cost.** An exit may wait for one step of a handshake, and for 10 s if a certificate's file does not open. An exit handler that was registered before the first connection
+cannot reach such an etcd, even if the application keeps OpenSSL alive.
 
-**Test.** `TlsSettings.ProcessMayExitWhileOtherThreadsLoadThem`, which failed before.
+**Test.** `TlsSettings.ProcessMayExitWhileOtherThreadsLoadThem`, which failed before. The tester's case then crashed in none of 60 runs, and another tester could not break the fix.
