@@ -15,6 +15,7 @@ void add_janitor(CLI::App& program);
 void add_merge(CLI::App& program);
 void add_metrics(CLI::App& program);
 void add_node(CLI::App& program);
+void add_recover(CLI::App& program);
 void add_replay(CLI::App& program);
 void add_restart(CLI::App& program);
 void add_restore(CLI::App& program);

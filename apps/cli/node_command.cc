@@ -64,7 +64,7 @@ Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   FARLIST_TRY(check_reachable(options));
   FARLIST_TRY(await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed));
   const StopSignals stop;
-  const auto directory = open_directory(options.cluster);
+  const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
   FARLIST_TRY(node);

@@ -21,10 +21,18 @@ Answer<void> LifeLock::take() {
   return {};
 }
 
+// If this fails, the file is behind, and proves nothing.
+void LifeLock::note_beat(uint64_t beat) const {
+  if (file_) std::ignore = pwrite(file_.get(), &beat, sizeof beat, 0);
+}
+
 // Another user's file does not count, since anybody can make one of any name in /dev/shm.
-bool LifeLock::has_ended(fabric::Incarnation other) const {
+std::optional<uint64_t> LifeLock::last_beat_of(fabric::Incarnation other) const {
   const Answer<Descriptor> file = open_own_file(file_of(other), O_RDONLY);
-  return file && flock(file->get(), LOCK_SH | LOCK_NB) == 0;
+  if (!file || flock(file->get(), LOCK_SH | LOCK_NB) != 0) return std::nullopt;
+  uint64_t beat = 0;
+  std::ignore = pread(file->get(), &beat, sizeof beat, 0);
+  return beat;
 }
 
 void LifeLock::remove(fabric::Incarnation process) const { unlink(file_of(process).c_str()); }

@@ -1,6 +1,6 @@
 // Proof that a node's process has ended, for another on the same host (R11).
 //
-// Each process locks an empty file that is named after its incarnation, and the kernel unlocks that
+// Each process locks a file that is named after its incarnation, and the kernel unlocks that
 // when the process ends. So whoever finds the file unlocked knows that it has. A file that is
 // missing proves nothing. The file must not outlive the kernel or be copied with a disk, so it is
 // in /dev/shm, or in the folder of a cluster that is all on one host.
@@ -11,6 +11,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/answer.h"
 #include "base/descriptor.h"
@@ -33,7 +34,11 @@ class LifeLock {
   // Leaves the file to the next process, since the directory has not heard of this one's end.
   void leave() { file_.keep_open(); }
 
-  bool has_ended(fabric::Incarnation other) const;
+  // The file holds the latest beat that its process has sent (lease.h).
+  void note_beat(uint64_t beat) const;
+
+  // Gives that beat, if the process has ended.
+  std::optional<uint64_t> last_beat_of(fabric::Incarnation other) const;
   // For a process that the directory no longer names.
   void remove(fabric::Incarnation process) const;
 

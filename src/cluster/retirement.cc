@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/connect.h"
+#include "cluster/lease.h"
 #include "cluster/observer.h"
 #include "directory/etcd_client.h"
 #include "directory/location.h"
@@ -77,14 +78,54 @@ bool is_awaited(const Observer& observer, NodeId node) {
   return false;
 }
 
+// A home can do without the node if it has another copy, and all its other nodes answer. This asks
+// their ledgers, since they may have lost their leases for want of this very node.
+Answer<void> require_dispensable(ClusterDirectory& directory, const Observer& observer,
+                                 Ledgers& ledgers, NodeId id) {
+  const Answer<std::vector<Placement>> placements = directory.placements();
+  FARLIST_TRY(placements);
+  std::map<NodeId, bool> known{{Site::kNowhere, true}, {id, true}};
+  const auto answers = [&](Site site) {
+    const auto [entry, is_new] = known.try_emplace(site.node);
+    if (!is_new) return entry->second;
+    const Answer<NodeInfo> node = directory.node(site.node);
+    return entry->second = node && !node->ended &&
+                           !ledgers.read_all({Seat::of(*node)}, ledger::kMark, kSecond).empty();
+  };
+  // A node that has been started again answers too, and has nothing.
+  const auto is_seen_gone = [&](const Placement& at) {
+    const auto home = static_cast<HomeId>(&at - placements->data());
+    const Copies copies = observer.copies(home);
+    const bool is_seen = observer.answers(at.primary.node) || observer.answers(at.mirror.node);
+    return is_seen && ((!copies.primary && !copies.mirror) ||
+                       observer.protection(home) == Protection::kUnproven);
+  };
+  const auto is_at_stake = [&](const Placement& at) {
+    if (at.needs(id) && is_seen_gone(at)) return true;
+    const auto is_elsewhere = [&](Site site) { return site.exists() && site.node != id; };
+    const std::array copies{at.primary, at.mirror, at.fallback.site};
+    return at.needs(id) && !(std::ranges::any_of(copies, is_elsewhere) &&
+                             std::ranges::all_of(copies, answers) && answers(at.standby));
+  };
+  const auto homes = std::ranges::count_if(*placements, is_at_stake);
+  if (homes == 0) return {};
+  return failure(
+      "node {} may have the last current copy of {} homes. If it is only paused or cut off, wake "
+      "or reconnect it. Nothing changed. To lose those homes' entries, add --give-up-data",
+      id, homes);
+}
+
 }  // namespace
 
 // The record is read first, so that a process that starts meanwhile is not the one retired.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
-                         bool for_good) {
-  const auto directory = open_directory(cluster);
+                         bool for_good, bool gives_up_data) {
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  const auto directory = location->open_directory(secret_file, Heed::kObjections);
   FARLIST_TRY(directory);
-  FARLIST_TRY(compatible_settings(**directory));
+  const Answer<ClusterSettings> settings = compatible_settings(**directory);
+  FARLIST_TRY(settings);
   const Answer<std::optional<Registration>> found = (*directory)->registration(id);
   FARLIST_TRY(found);
   if (!*found) return failure("there is no node {}", id);
@@ -116,6 +157,14 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
         "node {} is running: the janitors still use its copies, although it reaches neither this "
         "host nor the directory. Nothing changed; mend the network",
         id);
+  }
+  if (has_leases(*location, *settings)) {
+    const auto ledgers = location->read_secret(secret_file).and_then([&](const auto& secret) {
+      return Ledgers::make(settings->cluster_id, secret);
+    });
+    FARLIST_TRY(ledgers);
+    if (!gives_up_data) FARLIST_TRY(require_dispensable(**directory, *observer, **ledgers, id));
+    FARLIST_TRY(fence(**directory, **ledgers, node));
   }
   return (*directory)->declare_ended(node, for_good);
 }

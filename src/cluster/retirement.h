@@ -1,7 +1,7 @@
 // Retiring a node records that its memory is gone for good. That cannot be undone: a node that
 // reads it exits, and a home whose two copies are retired is lost. The operator may be wrong, since
 // a node looks just as dead from a host that is cut off from it. So every sign of life is a reason
-// to refuse.
+// to refuse. And in a cluster with leases the node is fenced first (lease.h), so that it is true.
 #pragma once
 
 #include <string>
@@ -13,7 +13,8 @@ namespace farlist {
 
 // Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
 // `for_good` also gives up the room that is kept for its return (upkeep/roster.h).
+// Without `gives_up_data` it refuses a node that a home may not be able to do without.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
-                         bool for_good);
+                         bool for_good, bool gives_up_data);
 
 }  // namespace farlist

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/host_port.h"
 #include "base/log.h"
 #include "cluster/observer.h"
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
-#include "fabric/tcp/address.h"
 #include "mirror/roll_call.h"
 
 namespace farlist {
@@ -28,28 +26,13 @@ Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
 
 }  // namespace
 
-// A name may mean loopback here, as a host's own does on Debian, and yet bring other hosts to this
-// one. So it is looked up only if it means the same everywhere, or if the node listens there.
-bool Succession::is_on_the_only_host(const NodeInfo& node) const {
-  using fabric::tcp::SocketAddress;
-  if (!location_.folder().empty()) return true;
-  const auto host_of = [](const std::string& endpoint) {
-    return HostPort::parse(endpoint).value_or(HostPort()).host;
-  };
-  const std::string host = host_of(node.endpoint);
-  const Answer<SocketAddress> address = host == "localhost" || host == host_of(options_.listen)
-                                            ? SocketAddress::resolve(node.endpoint)
-                                            : SocketAddress::parse(node.endpoint);
-  return address && address->is_loopback();
-}
-
 Answer<void> Succession::check_not_running(NodeId id) {
   return last_record(directory_, id).and_then([this](const NodeInfo& last) {
     return check_silent(last);
   });
 }
 
-Answer<void> Succession::take_id(const Registration& self, fabric::Server& server) {
+Answer<void> Succession::take_id(const Registration& self) {
   const NodeId id = self.node.id;
   NodeInfo claimed;  // The record, as this process last announced itself in it.
   Nanos claimed_at = 0;
@@ -58,19 +41,9 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
     disown_fallbacks();
     Answer<NodeInfo> last = last_record(directory_, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
-    if (last && !has_ended(*last, server)) {
-      server.take_errands_for(last->incarnation);
-      sponsorship_.run_errands(directory_, server);
-      // Nothing but that process itself takes an heir out of its record, or a twin of it. If it has
-      // ended here, a sponsor can tell which of the two that was, but calls no other address.
+    if (last && !has_ended(*last)) {
+      // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
-        if (lock_.has_ended(last->incarnation) && server.endpoint() == last->endpoint) {
-          log::warn(limit,
-                    "Waiting: the last process of node {} has ended here, yet answers through the "
-                    "directory. So a machine was cloned, and this one may be the clone.",
-                    id);
-          continue;
-        }
         return failure("node {} is still running, at {}: it answers through the directory", id,
                        last->endpoint);
       }
@@ -84,7 +57,7 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
         if (last) claimed = *last;
         claimed_at = monotonic_now();
       }
-      if (last && !has_ended(*last, server)) {
+      if (last && !has_ended(*last)) {
         if (monotonic_now() - claimed_at < kTimeToObject) continue;
         last = check_not_needed(*last).map([&] { return *last; });
       }
@@ -104,12 +77,17 @@ Answer<void> Succession::take_id(const Registration& self, fabric::Server& serve
 
 // A record without regions has only reserved the id. On shm the segment admits one server for each
 // node, which this process now is.
-bool Succession::has_ended(const NodeInfo& last, fabric::Server& server) {
+bool Succession::has_ended(const NodeInfo& last) {
   if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
-  if (!lock_.has_ended(last.incarnation)) return false;
-  if (is_on_the_only_host(last)) return true;
-  // No sponsor calls any other address, so a call that came there would have been passed on.
-  return server.endpoint() == last.endpoint && sponsorship_.is_sponsored(last, directory_, server);
+  const std::optional<uint64_t> beat = lock_.last_beat_of(last.incarnation);
+  if (!beat) return false;
+  const Answer<void> is_latest = check_latest_(last, {*beat});
+  static log::RateLimit limit;
+  if (!is_latest) {
+    log::warn(limit, "The last process of node {} has ended here, but {}.", last.id,
+              is_latest.error());
+  }
+  return is_latest.has_value();
 }
 
 // This asks over the network, since that process may be on any host.

@@ -9,60 +9,54 @@
 // cannot be drained. The heir *inherits* that: it copies the home into the fallback's region first.
 //
 // A machine that is cloned while a node runs has a *twin* of that process, whose end must not pass
-// for the node's. Nothing on the machine tells the two apart, but the network does: the node is the
-// one to which its address leads. So an end counts only where a sponsor has shown that
-// (sponsorship.h).
+// for the node's. Nothing on the machine tells the two apart, but the witnesses do: the node is the
+// one that has made the latest beat (lease.h). So an end counts only if the lock's file has that.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "cluster/life_lock.h"
 #include "cluster/node.h"
-#include "cluster/sponsorship.h"
 #include "directory/cluster_directory.h"
-#include "directory/location.h"
-#include "fabric/server.h"
 
 namespace farlist {
 
 class Succession {
  public:
-  Succession(const NodeOptions& options, const Location& location, ClusterDirectory& directory,
+  using LatestCheck = std::function<Answer<void>(const NodeInfo&, Beat)>;
+
+  Succession(const NodeOptions& options, ClusterDirectory& directory,
              const ClusterSettings& settings, const std::string& secret, LifeLock& lock,
-             Sponsorship& sponsorship, fabric::NodeMemory& memory)
+             LatestCheck check_latest, fabric::NodeMemory& memory)
       : options_(options),
-        location_(location),
         directory_(directory),
         settings_(settings),
         secret_(secret),
         lock_(lock),
-        sponsorship_(sponsorship),
+        check_latest_(std::move(check_latest)),
         memory_(memory) {}
 
   // Fails if an earlier process still answers as node `id`.
   Answer<void> check_not_running(NodeId id);
-  // Registers `self`, whose `server` runs, and waits for as long as that takes. Fails on a stop
+  // Registers `self`, whose server runs, and waits for as long as that takes. Fails on a stop
   // signal, or if the last process turns out to be running.
-  Answer<void> take_id(const Registration& self, fabric::Server& server);
-  // Whether a process of this node is in a cluster that has no other host. A clone of that is a
-  // cluster of its own, in which the twin is the node.
-  bool is_on_the_only_host(const NodeInfo& node) const;
+  Answer<void> take_id(const Registration& self);
 
  private:
-  bool has_ended(const NodeInfo& last, fabric::Server& server);
+  bool has_ended(const NodeInfo& last);
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
   void disown_fallbacks();
 
   const NodeOptions& options_;
-  const Location& location_;
   ClusterDirectory& directory_;
   const ClusterSettings& settings_;
   const std::string& secret_;
   LifeLock& lock_;
-  Sponsorship& sponsorship_;
+  LatestCheck check_latest_;
   fabric::NodeMemory& memory_;  // No client reaches it before the id has passed.
   std::vector<RegionId> inherited_;
   fabric::Incarnation silent_ = 0;  // The process that was last found not to answer.

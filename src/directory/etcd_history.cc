@@ -100,8 +100,16 @@ void share(const std::string& url, const Sighting& sighting, const Sighting& bef
   Memory& memory = Memory::get();
   const std::scoped_lock lock(memory.mutex);
   Sighting& latest = memory.latest_like(url, sighting);
-  if (sighting.etcd_id != latest.etcd_id) return;
+  if (sighting.etcd_id != latest.etcd_id || sighting.generation() < latest.generation()) return;
   if (latest == before || sighting.revision > latest.revision) latest = sighting;
+}
+
+void adopt(const std::string& url, const Sighting& sighting) {
+  const NoFork no_fork;
+  Memory& memory = Memory::get();
+  const std::scoped_lock lock(memory.mutex);
+  Sighting& latest = memory.latest_like(url, sighting);
+  if (sighting.generation() > latest.generation()) latest = sighting;
 }
 
 std::optional<Sighting> recall(const std::string& url) {

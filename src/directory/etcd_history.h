@@ -14,6 +14,9 @@
 // J3: No answer is taken from an etcd with another id than the sighting's.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
+// J5: A count's upper bits are its *generation*, which is the version of history/generation. A
+//     directory that is rebuilt from the nodes gets the next (cluster/recovery.h). It then stands
+//     for every write of the earlier ones, whichever etcd it is in.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +31,10 @@ namespace farlist::etcd {
 
 constexpr std::string_view kHistoryPrefix = "history/";
 constexpr std::string_view kHeadKey = "history/head";
+constexpr std::string_view kGenerationKey = "history/generation";
+
+constexpr uint64_t generation_of(uint64_t count) { return count >> 36; }
+constexpr uint64_t first_count_of(uint64_t generation) { return generation << 36; }
 
 std::string trace_key(uint32_t trace);
 std::string trace_value(uint64_t count);  // Its bytes sort as the counts do.
@@ -49,6 +56,7 @@ struct Sighting {
   // What a write that leaves this trace makes of it, but for the revision.
   Sighting followed_by(uint32_t own_trace, uint64_t own_count) const;
 
+  uint64_t generation() const { return generation_of(count); }
   bool is_empty() const { return revision == 0; }
   // Otherwise the state is empty, or has been copied from another etcd by way of a snapshot.
   bool is_native() const { return !is_empty() && written_in == etcd_id; }
@@ -65,6 +73,8 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members);
 Sighting latest_like(const std::string& url, const Sighting& sighting);
 // Adds a sighting from a state that has the write of `before`.
 void share(const std::string& url, const Sighting& sighting, const Sighting& before);
+// J5. Replaces what this process has seen.
+void adopt(const std::string& url, const Sighting& sighting);
 // The latest sighting of the latest history that this process has found at `url`.
 std::optional<Sighting> recall(const std::string& url);
 

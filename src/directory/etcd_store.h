@@ -12,6 +12,7 @@ namespace farlist {
 constexpr std::string_view kEtcdScheme = "etcd://";
 
 // `url` is etcd://HOST:PORT[,HOST:PORT...]/NAME. Sends nothing yet.
-Answer<std::unique_ptr<Store>> open_etcd_store(std::string_view url, const EtcdAccess& access);
+Answer<std::unique_ptr<Store>> open_etcd_store(std::string_view url, const EtcdAccess& access,
+                                               const Heed& heed = {});
 
 }  // namespace farlist

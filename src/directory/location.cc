@@ -51,16 +51,19 @@ std::vector<std::string> Location::etcd_members() const {
   return absl::StrSplit(rest.substr(0, rest.find('/')), ',');
 }
 
-Answer<std::unique_ptr<Store>> Location::open_store() const {
+Answer<std::unique_ptr<Store>> Location::open_store(const std::string& secret_file,
+                                                    Heed::Kind heed) const {
   if (!on_etcd()) return open_embedded_store(store_address_);
   // The etcd that `up` starts needs no credentials, so those in the environment are not used for
   // it.
   return open_etcd_store(store_address_,
-                         folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{});
+                         folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{},
+                         {heed, read_secret(secret_file).value_or("")});
 }
 
-Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory() const {
-  return open_store().map([](std::unique_ptr<Store> store) {
+Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory(const std::string& secret_file,
+                                                                   Heed::Kind heed) const {
+  return open_store(secret_file, heed).map([](std::unique_ptr<Store> store) {
     return std::make_unique<ClusterDirectory>(std::move(store));
   });
 }
@@ -80,9 +83,11 @@ Answer<std::string> Location::read_secret(std::string file) const {
   return secret;
 }
 
-Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster) {
+Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster,
+                                                         const std::string& secret_file,
+                                                         Heed::Kind heed) {
   return Location::resolve(cluster).and_then(
-      [](const Location& location) { return location.open_directory(); });
+      [&](const Location& location) { return location.open_directory(secret_file, heed); });
 }
 
 }  // namespace farlist

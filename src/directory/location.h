@@ -26,8 +26,11 @@ class Location {
   std::vector<std::string> etcd_members() const;
   // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
-  Answer<std::unique_ptr<Store>> open_store() const;
-  Answer<std::unique_ptr<ClusterDirectory>> open_directory() const;
+  // The secret is for asking the council (council.h).
+  Answer<std::unique_ptr<Store>> open_store(const std::string& secret_file = "",
+                                            Heed::Kind heed = Heed::kCouncil) const;
+  Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& secret_file = "",
+                                                           Heed::Kind heed = Heed::kCouncil) const;
 
   // Reads `file` if it is given, else $FARLIST_SECRET_FILE, else the folder's own secret. Returns
   // an empty string if there is none of these.
@@ -39,6 +42,8 @@ class Location {
 };
 
 // Shorthand for those who need nothing else of the location.
-Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster);
+Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster,
+                                                         const std::string& secret_file = "",
+                                                         Heed::Kind heed = Heed::kCouncil);
 
 }  // namespace farlist

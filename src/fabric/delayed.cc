@@ -15,6 +15,7 @@ class Delayed final : public Transport {
 
   void set_endpoint(NodeId node, const Peer& peer) override { inner_->set_endpoint(node, peer); }
   void note_ended(NodeId node) override { inner_->note_ended(node); }
+  void doubt() override { inner_->doubt(); }
   void send(NodeId node, std::span<const std::byte> message) override {
     inner_->send(node, message);
   }

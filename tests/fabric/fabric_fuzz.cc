@@ -125,7 +125,8 @@ void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
   for (int i = 0; i < 4; ++i) client.send({});  // So that it expects replies.
   in_pieces(input, piece_bytes, [&](Bytes piece) {
     (to_server ? server : client.buffers()).in.append(piece);
-    return to_server ? serve_frames(server, memory, counters) == tcp::Served::kAll
+    Pass pass;
+    return to_server ? serve_frames(server, memory, counters, pass) == tcp::Served::kAll
                      : client.deliver(0, reader);
   });
 }

@@ -10,7 +10,7 @@ Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settin
   if (settings.relay.columns == 0) return tcp::start_server(settings, memory, counters, {});
   const auto make_relay = [&](const tcp::TlsContext& context, tcp::Poller& poller) {
     return std::make_unique<relay::Relay>(settings.identity, settings.relay, context, poller,
-                                          memory, counters);
+                                          memory, counters, settings.gate);
   };
   return tcp::start_server(settings, memory, counters, make_relay);
 }

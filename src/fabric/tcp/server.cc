@@ -30,7 +30,8 @@ constexpr std::chrono::milliseconds kCutOffNap{1};
 
 constexpr uint64_t kAcceptorTag = 0;
 constexpr uint64_t kStopTag = 1;
-constexpr uint64_t kFirstConnectionTag = 2;
+constexpr uint64_t kGateTag = 2;
+constexpr uint64_t kFirstConnectionTag = 3;
 
 class TcpServer final : public Server {
  public:
@@ -42,6 +43,7 @@ class TcpServer final : public Server {
         acceptor_(std::move(acceptor)),
         poller_(std::move(poller)),
         cut_off_(settings.cut_off),
+        gate_(settings.gate),
         memory_(memory),
         counters_(counters),
         extension_(make_extension ? make_extension(context, poller_) : nullptr) {}
@@ -57,6 +59,7 @@ class TcpServer final : public Server {
   void take_errands_for(Incarnation earlier) override { acceptor_->take_errands_for(earlier); }
 
   Answer<void> start() {
+    if (gate_ != nullptr) FARLIST_TRY(poller_.watch(gate_->servers_bell(), EPOLLIN, kGateTag));
     return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
         .and_then([&] { return poller_.watch(stop_, EPOLLIN, kStopTag); })
         .and_then([&] { return start_thread([this] { serve(); }); })
@@ -67,7 +70,8 @@ class TcpServer final : public Server {
   struct ClientConnection {
     Connection connection;
     Nanos heard_at;
-    uint32_t watched = EPOLLIN;
+    Pass pass;
+    uint32_t watched = EPOLLIN;  // EPOLLRDHUP while it waits at the gate.
   };
 
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
@@ -100,6 +104,7 @@ class TcpServer final : public Server {
       if (tag == kAcceptorTag) {
         for (Admitted& caller : acceptor_->take_admitted()) add_connection(std::move(caller));
       }
+      if (tag == kGateTag) let_through();
       if (tag >= Extension::kLeastTag) extension_->handle_event(tag);
       const auto found = connections_.find(tag);
       if (found != connections_.end() && !take_turn(tag, found->second)) connections_.erase(found);
@@ -107,8 +112,21 @@ class TcpServer final : public Server {
     return !events.empty();
   }
 
+  void let_through() {
+    eventfd_t rings = 0;
+    eventfd_read(gate_->servers_bell().get(), &rings);
+    for (const uint64_t tag : std::exchange(at_the_gate_, {})) {
+      const auto found = connections_.find(tag);
+      if (found != connections_.end() && !answer(tag, found->second)) connections_.erase(found);
+    }
+  }
+
   // This and `answer` return false if the server is done with the connection.
   bool take_turn(uint64_t tag, ClientConnection& client) {
+    if (client.watched == EPOLLRDHUP) {  // It has hung up.
+      at_the_gate_.erase(tag);
+      return false;
+    }
     if (client.connection.all_sent()) {  // T2.
       if (!client.connection.receive(scratch_)) return false;
       client.heard_at = now_;
@@ -118,7 +136,7 @@ class TcpServer final : public Server {
 
   bool answer(uint64_t tag, ClientConnection& client) {
     Connection& connection = client.connection;
-    const Served served = serve_frames(connection.buffers, memory_, counters_);
+    const Served served = serve_frames(connection.buffers, memory_, counters_, client.pass);
     if (served == Served::kUpToExtensionFrame) {
       poller_.forget(connection.channel.socket());
       if (extension_) extension_->adopt(std::move(connection), std::nullopt);
@@ -126,7 +144,9 @@ class TcpServer final : public Server {
     }
     // The messages before a malformed one have run, and get their replies.
     if (!connection.transmit() || served == Served::kUpToMalformed) return false;
-    const uint32_t wanted = connection.all_sent() ? EPOLLIN : EPOLLOUT;
+    const bool waits = served == Served::kUpToTheGate;
+    if (waits) at_the_gate_.insert(tag);
+    const uint32_t wanted = !connection.all_sent() ? EPOLLOUT : waits ? EPOLLRDHUP : EPOLLIN;
     return std::exchange(client.watched, wanted) == wanted ||
            poller_.rewatch(connection.channel.socket(), wanted, tag);
   }
@@ -138,7 +158,7 @@ class TcpServer final : public Server {
       return;
     }
     const uint64_t tag = next_tag_++;
-    ClientConnection client{std::move(caller.connection), monotonic_now()};
+    ClientConnection client{std::move(caller.connection), monotonic_now(), Pass(gate_)};
     if (poller_.watch(client.connection.channel.socket(), EPOLLIN, tag) && answer(tag, client)) {
       connections_.emplace(tag, std::move(client));
     }
@@ -162,12 +182,14 @@ class TcpServer final : public Server {
   const Descriptor stop_{eventfd(0, EFD_CLOEXEC)};
   Poller poller_;
   const std::atomic<bool>* const cut_off_;
+  Gate* const gate_;  // May be null.
   NodeMemory& memory_;
   ServerCounters& counters_;
   const std::unique_ptr<Extension> extension_;  // May be null.
 
   // By tags that never repeat, so that a late event cannot be taken for a newer connection's.
   std::unordered_map<uint64_t, ClientConnection> connections_;
+  std::set<uint64_t> at_the_gate_;
   uint64_t next_tag_ = kFirstConnectionTag;
   Nanos now_ = 0;
   std::vector<std::byte> scratch_ = std::vector<std::byte>(kTurnBytes);

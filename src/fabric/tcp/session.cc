@@ -1,20 +1,48 @@
 #include "fabric/tcp/session.h"
 
 namespace farlist::fabric::tcp {
+namespace {
 
-Served serve_frames(PlainBuffers& buffers, NodeMemory& memory, ServerCounters& counters) {
+bool is_for_the_ledger(std::span<const std::byte> message) {
+  ChainHeader first{};
+  if (message.size() < sizeof(MessageHeader) + sizeof first) return false;
+  std::memcpy(&first, message.data() + sizeof(MessageHeader), sizeof first);
+  return first.region == kToTheLedger;
+}
+
+}  // namespace
+
+Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
+                    Pass& pass) {
   for (; buffers.in.front_length() <= kMaxRequestFrameBytes; buffers.in.pop()) {
     const auto frame = buffers.in.front();
     if (!frame) return Served::kAll;
     if (is_extension_frame(*frame)) return Served::kUpToExtensionFrame;
+    if (frame->empty()) {
+      pass.challenge();
+      continue;
+    }
+    const bool is_exempt = pass.ledger() != nullptr && is_for_the_ledger(*frame);  // G4
+    if (!is_exempt && !pass.is_valid()) return Served::kUpToTheGate;
+    NodeMemory& memory = is_exempt ? *pass.ledger() : regions;
     const std::optional<CheckedMessage> message = memory.check(*frame);
     if (!message) break;
     std::byte* reply = buffers.out.reserve_frame(message->reply_words * sizeof(uint64_t));
     const size_t words = memory.run(*message, reinterpret_cast<uint64_t*>(reply));
     buffers.out.commit_frame(words * sizeof(uint64_t));
-    counters.add(1, message->verbs);
+    if (!is_exempt) counters.add(1, message->verbs);
   }
   return Served::kUpToMalformed;
+}
+
+void ClientSession::challenge_if_idle(Nanos now) {
+  if (now >= trusted_until_) {
+    buffers_.out.push({});
+    trusted_until_ = now + kIdleAfter;
+  }
+  if (replies_until_timed_ != 0) return;
+  replies_until_timed_ = unanswered_ + 1;
+  timed_sent_at_ = now;
 }
 
 void ClientSession::send(std::span<const std::byte> message) {
@@ -29,6 +57,9 @@ bool ClientSession::deliver(NodeId node, Receiver& receiver) {
     if (!frame) return true;
     if (!awaits_reply() || frame->empty() || frame->size() % sizeof(uint64_t) != 0) return false;
     --unanswered_;
+    if (replies_until_timed_ != 0 && --replies_until_timed_ == 0) {
+      trusted_until_ = std::max(trusted_until_, timed_sent_at_ + kIdleAfter);
+    }
     receiver.on_reply(
         node, {reinterpret_cast<const uint64_t*>(frame->data()), frame->size() / sizeof(uint64_t)});
   }

@@ -1,5 +1,9 @@
 // What the two ends of a connection say once it is established, without the socket or the cipher:
 // plain bytes go into `in` and come out of `out`. Each frame is one message, or one reply.
+//
+// An empty frame is a *challenge*, and gets no reply: see gate.h. If a node is put back in time,
+// the connections that have carried anything since are broken, by their TLS counters. So only new
+// and idle ones need a challenge, and it is the client's clock that says which those are.
 #pragma once
 
 #include "fabric/frames.h"
@@ -26,13 +30,21 @@ enum class Served : uint8_t {
   kAll,
   kUpToExtensionFrame,  // That frame is still in `in`.
   kUpToMalformed,       // Close the connection.
+  kUpToTheGate,         // Call again once the pass is valid.
 };
 
 // A node's end. Answers every whole frame that has arrived.
-Served serve_frames(PlainBuffers& buffers, NodeMemory& memory, ServerCounters& counters);
+Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
+                    Pass& pass);
 
 class ClientSession {
  public:
+  // A connection is idle if no message that was sent within this time has been answered.
+  static constexpr Nanos kIdleAfter = 200 * kMillisecond;
+
+  // To be called before each `send`.
+  void challenge_if_idle(Nanos now);
+  void count_as_idle() { trusted_until_ = replies_until_timed_ = 0; }
   // Drops the message if too many wait.
   void send(std::span<const std::byte> message);
 
@@ -45,6 +57,9 @@ class ClientSession {
 
  private:
   size_t unanswered_ = 0;
+  Nanos trusted_until_ = 0;
+  Nanos timed_sent_at_ = 0;  // One message at a time is timed.
+  uint32_t replies_until_timed_ = 0;
   PlainBuffers buffers_;
 };
 

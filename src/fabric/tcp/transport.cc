@@ -50,6 +50,7 @@ struct NodeConnection {
   Nanos held_back_until = 0;
   std::optional<Refusal> refusal;  // Of the latest attempt that has ended.
   bool connected = false;          // The channel's socket has had an event.
+  bool has_been_reached = false;   // The process that is wanted, by any connection.
   size_t unflushed = 0;  // Messages since the last flush. If any, the node is in `unflushed_`.
 };
 
@@ -70,7 +71,13 @@ class TcpTransport final : public DirectTransport {
     connection.wanted = wanted;
     connection.address = {};
     connection.reconnect_at = 0;
+    connection.has_been_reached = false;
     connection.refusal.reset();
+  }
+
+  void never_challenge() override { challenges_ = false; }
+  void doubt() override {
+    for (NodeConnection& connection : connections_) connection.session.count_as_idle();
   }
 
   void send(NodeId node, std::span<const std::byte> message) override {
@@ -80,6 +87,7 @@ class TcpTransport final : public DirectTransport {
       connection.silent_checks = connection.fruitless_checks = 0;
       ++awaiting_reply_;
     }
+    if (challenges_) connection.session.challenge_if_idle(now());
     connection.session.send(message);
     worked_ = true;
     if (connection.unflushed++ == 0) unflushed_.push_back(node);
@@ -207,7 +215,11 @@ class TcpTransport final : public DirectTransport {
     worked_ = true;
     if (!sound) return disconnect(node);
     if (connection.caught_up()) wave_.finish(node);
-    if (connection.channel.established() != was_established) connection.refusal.reset();
+    if (connection.channel.established() != was_established) {
+      connection.refusal.reset();
+      // The last connection to this very process broke. It may be this end that was put back.
+      if (std::exchange(connection.has_been_reached, true)) doubt();
+    }
     if (connection.channel.established() != was_established || !was_connected)
       connection.held_back_until = now();
   }
@@ -278,6 +290,7 @@ class TcpTransport final : public DirectTransport {
   bool held_back_ = false;  // A flush has been put off until the wave ends.
   Nanos next_silence_check_ = 0;
   IdleStrategy idle_strategy_;
+  bool challenges_ = true;
   bool cold_ = false;
   bool worked_ = false;  // Since the last `wait`.
   // Whether any node is on another machine. The client then sleeps instead of spinning, which would

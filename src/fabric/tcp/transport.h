@@ -13,6 +13,8 @@ class DirectTransport : public Transport {
  public:
   // As `set_endpoint`, but the connection's number need not be the id of the node at its end.
   virtual void set_target(NodeId number, const std::string& endpoint, const Identity& wanted) = 0;
+  // For a transport that talks only to ledgers, which are outside the gate.
+  virtual void never_challenge() = 0;
   // Whether something sent is neither answered nor reported broken.
   virtual bool awaits_reply(NodeId node) const = 0;
 };

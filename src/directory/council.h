@@ -1,0 +1,80 @@
+// How a process that has seen nothing tells that etcd has gone back in time. Nodes of up to five
+// machines are the *council*. Each has a *mark* in its ledger: a write to the directory.
+//
+// C1: An answer about homes or leases counts only once a majority of the council has a mark that
+//     is the answer's latest write, or a later one.
+// C2: A mark is replaced only by a CAS, and only by a write of a state that has the old mark.
+// C3: So any two answers that have counted are of one history, and the later has the earlier. To
+//     all code above the store, a directory that has gone back is one that does not answer.
+// C4: The council changes in two writes. Between them it takes a majority of both councils.
+// C5: If so many of its processes are known to have ended that no majority is left, it takes all
+//     that are left. Nobody else could remember.
+#pragma once
+
+#include <functional>
+
+#include "directory/etcd_history.h"
+#include "directory/ledgers.h"
+
+namespace farlist {
+
+constexpr std::string_view kCouncilKey = "council";
+
+struct Council {
+  static constexpr size_t kSeats = 5;
+
+  fabric::ClusterId cluster = 0;
+  Seats seats;
+  Seats outgoing;  // C4
+
+  // An absent record is a council without seats, as before the first node has joined.
+  static Answer<Council> decode(const Record& record);
+  std::string encode() const;
+};
+
+// High to low: | count 48 | trace 16 |. See etcd_history.h.
+struct Mark {
+  uint64_t word = 0;
+
+  static Mark of(const etcd::Sighting& write) { return {write.count << 16 | write.trace}; }
+  uint64_t count() const { return word >> 16; }
+  uint32_t trace() const { return word & 0xFFFF; }
+};
+
+// One store's dealings with the council.
+class Hearing {
+ public:
+  // Reads keys in a state that has all that the store has seen, and then that state's head.
+  struct Reading {
+    std::vector<etcd::Stored> records;
+    etcd::Sighting head;
+  };
+  using Read = std::function<Answer<Reading>(const std::vector<std::string>&)>;
+  enum class Verdict : uint8_t { kCurrent, kGoneBack, kTooFewAnswer };
+
+  Hearing(std::string secret, Read read) : secret_(std::move(secret)), read_(std::move(read)) {}
+
+  // C1, for an answer whose state has this council and this latest write.
+  Answer<Verdict> hold(const Council& council, const etcd::Sighting& write);
+
+ private:
+  struct Count {
+    Seats for_it;
+    Seats against;
+    Seats ended;
+
+    bool carries(const Seats& seats) const;
+  };
+
+  Answer<void> weigh(const std::vector<Ledgers::Reply>& strange, Mark own, Count& count);
+  Answer<Seats> find_ended(const Seats& seats);
+  void raise(const Seat& seat, uint64_t expected, Mark mark);
+
+  std::string secret_;
+  Read read_;
+  std::unique_ptr<Ledgers> ledgers_;
+  std::map<fabric::Incarnation, uint64_t> guesses_;  // Marks that this store's history has.
+  Seats ended_;
+};
+
+}  // namespace farlist
