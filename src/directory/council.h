@@ -9,6 +9,8 @@
 // C4: The council changes in two writes. Between them it takes a majority of both councils.
 // C5: If so many of its processes are known to have ended that no majority is left, it takes all
 //     that are left. Nobody else could remember.
+// C6: If the marks were looked up in a later state than the answer's, the question is asked once
+//     more. Otherwise an old disk could give the answer, and the true one, just back, the proof.
 #pragma once
 
 #include <functional>
