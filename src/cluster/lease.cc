@@ -9,6 +9,7 @@
 #include "base/decimal.h"
 #include "base/log.h"
 #include "base/thread.h"
+#include "base/wait_until.h"
 #include "directory/records.h"
 
 namespace farlist {
@@ -19,8 +20,10 @@ using fabric::Gate;
 constexpr Nanos kLongestRound = kSecond;
 constexpr Nanos kRetryPause = 20 * kMillisecond;
 constexpr Nanos kLookPeriod = 200 * kMicrosecond;
-// A witness that has owed a reply for so long is not waited for, if the record can stand in.
+// A witness that has owed a reply for so long is not waited for, if the record can stand in. The
+// first is for when a client is waiting. The second keeps a crowded host's beats away from etcd.
 constexpr Nanos kPatience = 20 * kMillisecond;
+constexpr Nanos kPatienceOfABeat = 500 * kMillisecond;
 constexpr Nanos kMissedAfter = 2 * kSecond;
 
 size_t count_among(const Seats& some, const Seats& seats) {
@@ -138,8 +141,8 @@ Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
   bool is_new = false;
   const Answer<LeaseRecord> record = record_of(directory, node, is_new);
   FARLIST_TRY(record);
-  // It may never have served.
-  if (is_new || record->beat.word == Beat::Term::put(Beat::Term::of(record->beat.word))) return {};
+  if (is_new) return {};  // It has never served.
+  beat.word = std::max(beat.word, Beat::Term::put(Beat::Term::of(record->beat.word)));
   const auto outrun = failure("a copy of that process has outlived it, so this machine is a clone");
   if (beat.is_outrun_by(record->beat.word)) return outrun;
   const Seats ended = find_ended(directory, record->witnesses);
@@ -182,10 +185,29 @@ void Lease::ask_for(Seats witnesses) {
   eventfd_write(parts_.gate.keepers_bell().get(), 1);
 }
 
+// The first record has witnesses already. Hundreds of new nodes would otherwise all beat in etcd,
+// and keep it too busy to take their witnesses.
+void Lease::enrol() {
+  for (bool has_chosen = false; !stopping_ && !is_outrun_ && beat_.word == 0;) {
+    if (const std::scoped_lock lock(mutex_); !has_chosen && wish_) {
+      witnesses_ = *std::exchange(wish_, std::nullopt);
+      has_chosen = true;
+    }
+    if (has_chosen) visit_record(round_.number, false);
+    std::ignore = wait_until(INT64_MAX, [this] {
+      parts_.directory->poll();
+      return !is_visiting_ || stopping_;
+    });
+    if (beat_.word == 0) nap(kBeatPeriod);
+  }
+  is_accepted_ = true;
+}
+
 // A challenge between two beats only has the last one confirmed.
 void Lease::keep() {
   Gate& gate = parts_.gate;
   log::RateLimit limit;
+  enrol();
   for (Nanos next_beat = 0, open_until = INT64_MAX; !stopping_ && !is_outrun_;) {
     const Nanos began = Gate::now();
     const bool had_next = next_.has_value();
@@ -202,10 +224,9 @@ void Lease::keep() {
       parts_.lock.note_beat(beat_.word);
     }
     const Gate::Ticket ticket = gate.asked();
-    const bool is_enrolled = beat_.word != 0;
     if (!parts_.cut_off && hold_round()) {
       is_accepted_ = true;
-      if (is_enrolled) gate.open(ticket, open_until = began + kLength);  // L3
+      gate.open(ticket, open_until = began + kLength);  // L3
       continue;
     }
     if (!may_record_next_) next_.reset();
@@ -240,25 +261,33 @@ bool Lease::hold_round() {
     return since != owed_since_.end() && Gate::now() - since->second > span;
   };
   int visits = 0;  // The second is for L6.
+  Nanos next_try = began + kBeatPeriod;
   bool is_carried = false;
-  while (!stopping_ && !is_outrun_ && Gate::now() - began < kLongestRound) {
+  while (!stopping_ && !is_outrun_ &&
+         Gate::now() - began < (visits == 0 ? kLongestRound : kLength)) {
     const bool has_record = round.record.vote == Vote::kFor;
     is_carried = carries(round.for_it, has_record) && (has_record || !may_record_next_);
     if (is_carried) break;
 
+    if (Gate::now() > next_try) {  // So that a silent etcd does not hold the round up.
+      next_try = Gate::now() + kBeatPeriod;
+      for (const Seat& witness : round.broken) send_beat(witness, 0);
+    }
+    const Nanos patience = parts_.gate.is_challenged() ? kPatience : kPatienceOfABeat;
     Seats hoped = all;
     std::erase_if(hoped, [&](const Seat& witness) {
-      return std::ranges::count(round.broken, witness) != 0 || is_silent_for(witness, kPatience);
+      return std::ranges::count(round.broken, witness) != 0 || is_silent_for(witness, patience);
     });
     const bool needs_record = may_record_next_ || !carries(hoped, false);
     const int wanted = !carries(hoped, true) ? 2 : static_cast<int>(needs_record);
     if (visits < wanted && !is_visiting_) visit_record(round.number, (visits = wanted) == 2);
+    if (!is_visiting_ && Gate::now() - began > kLongestRound) break;
     if (!is_visiting_ && !parts_.ledgers->awaits_reply()) {
       nap(kBeatPeriod - (Gate::now() - began));
       break;
     }
-    for (const Ledgers::Reply& reply :
-         parts_.ledgers->collect(is_visiting_ ? kLookPeriod : kPatience)) {
+    const Nanos look = std::clamp((Gate::now() - began) / 4, kLookPeriod, kPatience);
+    for (const Ledgers::Reply& reply : parts_.ledgers->collect(is_visiting_ ? look : kPatience)) {
       hear(reply, round);
     }
     parts_.directory->poll();
@@ -277,7 +306,8 @@ bool Lease::hold_round() {
 void Lease::hear(const Ledgers::Reply& reply, Round& round) {
   const bool is_current = reply.round == round.number;
   if (!reply.found) {
-    if (is_current) round.broken.push_back(reply.seat);
+    if (!is_current) return;
+    round.broken = either_of(round.broken, {reply.seat});
     return;
   }
   owed_since_.erase(reply.seat.peer.incarnation);

@@ -92,7 +92,7 @@ class Lease {
   explicit Lease(Parts parts) : parts_(std::move(parts)) {}
   ~Lease() { stop(); }
 
-  // Requires that the directory names this process.
+  // Requires that the directory names this process. The beats begin after the first `ask_for`.
   Answer<void> start();
   Beat stop();
   bool is_outrun() const { return is_outrun_; }
@@ -118,6 +118,7 @@ class Lease {
   };
 
   void keep();
+  void enrol();
   void take_up_wish();
   bool hold_round();
   void hear(const Ledgers::Reply& reply, Round& round);

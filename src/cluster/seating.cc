@@ -32,10 +32,10 @@ void Seating::tend(ClusterDirectory& directory) {
   std::vector<NodeInfo> others = *nodes;
   std::erase_if(others, [&](const NodeInfo& node) { return node.machine == self_.machine; });
   const Seats wanted = choose(held, std::move(others), Lease::kWitnesses);
-  if (wanted != held) lease_.ask_for(wanted);
+  if (wanted != held || held.empty()) lease_.ask_for(wanted);
   const bool is_done = council && tend_council(directory, *council, *nodes) && wanted == held;
-  pause_ = std::clamp(is_done ? 2 * pause_ : pause_, kShortestPause,
-                      tuning::following_period(nodes->size()));
+  pause_ = std::clamp(is_done ? 2 * pause_ : pause_ * 3 / 2, kShortestPause,
+                      is_seated_ ? kSecond : tuning::following_period(nodes->size()));
   due_ = monotonic_now() + pause_;
 }
 
@@ -76,6 +76,14 @@ Answer<void> Seating::tend_council(ClusterDirectory& directory, Record record,
                                    const std::vector<NodeInfo>& nodes) {
   Answer<Council> council = Council::decode(record);
   FARLIST_TRY(council);
+  is_seated_ = std::ranges::count(council->seats, Seat::of(self_)) != 0;
+  const auto is_filled = [&](const Seat& seat) {
+    const auto node = std::ranges::find(nodes, seat.node, &NodeInfo::id);
+    return node != nodes.end() && !seat.has_ended(*node);
+  };
+  // A full council looks after itself, or hundreds of nodes would keep changing it.
+  const auto filled = static_cast<size_t>(std::ranges::count_if(council->seats, is_filled));
+  if (!is_seated_ && filled == Council::kSeats) return {};
   if (council->outgoing.empty()) {
     const Seats wanted = choose(council->seats, nodes, Council::kSeats);
     if (wanted == council->seats || wanted.empty()) return {};

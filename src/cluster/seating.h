@@ -25,6 +25,7 @@ class Seating {
   Nanos due_ = 0;
   Nanos pause_ = 0;
   bool missed_a_witness_ = false;
+  bool is_seated_ = false;  // On the council.
 };
 
 // Waits a few seconds at most until all seats are taken, so that a new cluster outlives a death.

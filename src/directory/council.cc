@@ -12,6 +12,7 @@ namespace {
 
 constexpr Nanos kLongestHearing = 1500 * kMillisecond;
 constexpr Nanos kTimeBeforeLookingForEnds = 50 * kMillisecond;
+constexpr int kMostWeighings = 16;
 
 size_t count_among(const Seats& some, const Seats& seats) {
   return std::ranges::count_if(seats,
@@ -54,12 +55,25 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
   for (const Seat& seat : all) raise(seat, guesses_[seat.peer.incarnation], own);
 
   Count count{.ended = ended_};
-  const auto is_carried = [&] {
-    return count.carries(council.seats) && count.carries(council.outgoing);
+  const auto is_carried = [&](const Count& by) {
+    return by.carries(council.seats) && by.carries(council.outgoing);
   };
   bool has_looked_for_ends = false;
-  for (const Nanos began = monotonic_now(); !is_carried();) {
+  int weighings = 0;
+  std::vector<Ledgers::Reply> strange;
+  for (Nanos began = monotonic_now(); !is_carried(count);) {
     const Nanos taken = monotonic_now() - began;
+    // Each weighing is a request to etcd, so it waits until it could decide the matter.
+    Count hoped = count;
+    for (const Ledgers::Reply& reply : strange) hoped.for_it.push_back(reply.seat);
+    const bool is_due =
+        is_carried(hoped) || !ledgers_->awaits_reply() || taken > kTimeBeforeLookingForEnds;
+    if (!strange.empty() && is_due && weighings++ < kMostWeighings) {
+      const Nanos asked_at = monotonic_now();
+      FARLIST_TRY(weigh(std::exchange(strange, {}), own, count));
+      began += monotonic_now() - asked_at;  // The seats are not to blame for a slow etcd.
+      continue;
+    }
     const bool is_over = !ledgers_->awaits_reply() || taken > kLongestHearing;
     if ((is_over || taken > kTimeBeforeLookingForEnds) && !has_looked_for_ends) {
       const Answer<Seats> ended = find_ended(all);
@@ -69,7 +83,6 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
       continue;
     }
     if (is_over) return count.against.empty() ? Verdict::kTooFewAnswer : Verdict::kGoneBack;
-    std::vector<Ledgers::Reply> strange;
     for (Ledgers::Reply& reply : ledgers_->collect(kTimeBeforeLookingForEnds)) {
       if (reply.round != round || !reply.found) continue;
       if (reply.found == reply.expected || reply.found == own.word) {
@@ -78,7 +91,6 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
         strange.push_back(std::move(reply));
       }
     }
-    if (!strange.empty() && !is_carried()) FARLIST_TRY(weigh(strange, own, count));
   }
   return Verdict::kCurrent;
 }

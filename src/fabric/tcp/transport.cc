@@ -142,7 +142,8 @@ class TcpTransport final : public DirectTransport {
     }
     const bool expects_reply = awaiting_reply_ > 0 && !idle_strategy_.should_sleep(began);
     const Nanos safe = expects_reply ? 0 : idle_strategy_.safe_sleep(began, limit);
-    const Nanos nap = beyond_loopback_ ? limit : safe;
+    const Nanos nap =
+        beyond_loopback_ || !challenges_ ? limit : safe;  // Ledgers are worth no spin.
     if (nap > 0) {
       poller_.sleep(nap);
     } else {
