@@ -11,7 +11,6 @@
 // Absence proves nothing: a paused node is absent too. It never makes a home lost.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "mirror/homes.h"
@@ -33,25 +32,12 @@ class RollCall {
   // false at once if this client is calling it already.
   Task<bool> call(NodeId node);
 
-  // Whether the node's process has answered a call that was still open at `since`, or later. If
-  // not, this starts one. A node answers only in a directory that has all that it has seen, so it
-  // thereby *vouches* that this has not gone back in time (R20).
-  bool has_vouched(NodeId node, Nanos since);
-
  private:
-  struct Vouching {
-    fabric::Incarnation by = 0;
-    Nanos as_of = 0;
-    bool is_sought = false;
-  };
-
   Task<bool> keep_calling(NodeId node);
-  Task<> seek_vouching(NodeId node);
 
   Batcher& batcher_;
   Homes& homes_;
   absl::flat_hash_set<NodeId> calling_;
-  absl::flat_hash_map<NodeId, Vouching> vouchings_;
 };
 
 }  // namespace farlist

@@ -20,12 +20,7 @@ class Standbys {
   // Renews some of the homes whose standby is missing, gone or in the wrong place, and returns
   // how many. Copies come before standbys: if a home has only one copy, or a node is being drained,
   // standbys give up their regions.
-  enum class Scope : uint8_t {
-    kAll,
-    kUrgent,  // Only where a standby cannot serve, or a home waits for its second copy.
-  };
-  Task<size_t> provide(std::vector<Inventory>& nodes, NodeFilter may_take, bool some_copy_is_alone,
-                       Scope scope = Scope::kAll);
+  Task<size_t> provide(std::vector<Inventory>& nodes, NodeFilter may_take, bool some_copy_is_alone);
   // A spare region for the standby of copies that are at `at`, on the emptiest node of a third
   // machine. The inventory then counts it as a standby.
   enum class Margins : uint8_t { kKept, kUsed };  // The spare regions that nodes keep for repairs.
