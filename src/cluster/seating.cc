@@ -15,6 +15,7 @@ namespace {
 constexpr Nanos kShortestPause = 200 * kMillisecond;
 constexpr Nanos kTimeToAnswer = 300 * kMillisecond;
 constexpr size_t kMostCandidates = 8;
+constexpr size_t kLeastSeats = 3;
 
 }  // namespace
 
@@ -31,7 +32,7 @@ void Seating::tend(ClusterDirectory& directory) {
   if (!nodes) return;
   std::vector<NodeInfo> others = *nodes;
   std::erase_if(others, [&](const NodeInfo& node) { return node.machine == self_.machine; });
-  const Seats wanted = choose(held, std::move(others), Lease::kWitnesses);
+  const Seats wanted = choose(held, std::move(others), kLeastSeats - 1, Lease::kWitnesses);
   if (wanted != held || held.empty()) lease_.ask_for(wanted);
   const bool is_done = council && tend_council(directory, *council, *nodes) && wanted == held;
   pause_ = std::clamp(is_done ? 2 * pause_ : pause_ * 3 / 2, kShortestPause,
@@ -39,8 +40,9 @@ void Seating::tend(ClusterDirectory& directory) {
   due_ = monotonic_now() + pause_;
 }
 
-// Keeps a seat that is only silent, unless a node of a machine without a seat answers in its place.
-Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t most) {
+// A silent seat goes to a machine that has none. Failing that it is dropped, if `least` are left,
+// so that machines can die in turn until there are only two.
+Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most) {
   std::erase_if(held, [&](const Seat& seat) {
     const auto record = std::ranges::find(nodes, seat.node, &NodeInfo::id);
     return record != nodes.end() && seat.has_ended(*record);
@@ -53,7 +55,7 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t most) {
     if (node.ended || candidates.size() == kMostCandidates) continue;
     if (machines.insert(node.machine).second) candidates.push_back(Seat::of(node));
   }
-  if (candidates.empty()) return held;
+  if (candidates.empty() && held.size() <= least) return held;
 
   auto answers = ledgers_.read_all(held, ledger::kMark, kTimeToAnswer);
   if (answers.size() == most) return held;
@@ -66,6 +68,9 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t most) {
     } else if (const auto silent = std::ranges::find_if(held, is_silent); silent != held.end()) {
       *silent = candidate;
     }
+  }
+  while (held.size() > least && std::ranges::any_of(held, is_silent)) {
+    held.erase(std::ranges::find_if(held, is_silent));
   }
   return held;
 }
@@ -85,7 +90,7 @@ Answer<void> Seating::tend_council(ClusterDirectory& directory, Record record,
   const auto filled = static_cast<size_t>(std::ranges::count_if(council->seats, is_filled));
   if (!is_seated_ && filled == Council::kSeats) return {};
   if (council->outgoing.empty()) {
-    const Seats wanted = choose(council->seats, nodes, Council::kSeats);
+    const Seats wanted = choose(council->seats, nodes, kLeastSeats, Council::kSeats);
     if (wanted == council->seats || wanted.empty()) return {};
     const Council joint{ledgers_.cluster(), wanted, council->seats};
     const Answer<Record> held = directory.store().put(kCouncilKey, joint.encode(), record.version);

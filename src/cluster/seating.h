@@ -15,7 +15,7 @@ class Seating {
   void tend(ClusterDirectory& directory);
 
  private:
-  Seats choose(Seats held, std::vector<NodeInfo> nodes, size_t most);
+  Seats choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most);
   Answer<void> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
 
