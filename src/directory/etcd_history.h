@@ -14,9 +14,10 @@
 // J3: No answer is taken from an etcd with another id than the sighting's.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
-// J5: A count's upper bits are its *generation*, which is the version of history/generation. A
-//     directory that is rebuilt from the nodes gets the next (cluster/recovery.h). It then stands
-//     for every write of the earlier ones, whichever etcd it is in.
+// J5: A count's upper bits are its *generation*, which history/generation holds unless it is zero.
+//     A directory that is rebuilt from the nodes gets a later one (recovery/recovery.h). It then
+//     stands for every write of the earlier ones, whichever etcd it is in. An odd generation is
+//     *being rebuilt*: it has the nodes and their leases, and gives no answer about a home.
 #pragma once
 
 #include <cstdint>
@@ -33,6 +34,9 @@ constexpr std::string_view kHistoryPrefix = "history/";
 constexpr std::string_view kHeadKey = "history/head";
 constexpr std::string_view kGenerationKey = "history/generation";
 
+constexpr uint64_t kGenerations = 1 << 12;  // A mark has 48 bits of a count (council.h).
+constexpr bool is_being_rebuilt(uint64_t generation) { return generation % 2 == 1; }
+constexpr uint64_t generation_for_rebuilding(uint64_t latest) { return (latest + 1) | 1; }
 constexpr uint64_t generation_of(uint64_t count) { return count >> 36; }
 constexpr uint64_t first_count_of(uint64_t generation) { return generation << 36; }
 

@@ -20,6 +20,10 @@
 namespace farlist {
 
 struct Transcript {
+  // For all homes together, in equal shares. That is about 24 million entries, and an eighth of
+  // what etcd holds by default. A directory that is full would stop every repair.
+  static constexpr size_t kMostBytes = size_t{256} << 20;
+
   // `words` are those of a region, up to its first page.
   static std::string of(const Geometry& geometry, std::span<const uint64_t> words);
   // Puts the links into the words of the other copy. False if the transcript is damaged.

@@ -1,0 +1,118 @@
+#include "recovery/chronicle.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "directory/council.h"
+#include "directory/records.h"
+#include "mirror/roll_call.h"
+#include "mirror/tuning.h"
+
+namespace farlist::recovery {
+namespace {
+
+// So a chronicler reads at most a thousand records a second of each kind.
+constexpr Nanos kPausePerRecord = kMillisecond;
+// The repairs that follow a change of a node take some seconds, so the pauses double up to this.
+constexpr Nanos kLongestSnapshotPause = 64 * kSecond;
+
+Nanos pause_after(const Records& records) {
+  return static_cast<Nanos>(records.size()) * kPausePerRecord;
+}
+
+}  // namespace
+
+bool is_being_called(const NodeInfo& node) {
+  return node.missed_calls >= RollCall::kCallsUntilAbsent / 2;
+}
+
+void Chronicle::keep(ClusterDirectory& directory, const Answer<NodeInfo>& record,
+                     const LeaseRecord& lease) {
+  // A process without a beat may have joined an old state, of which it must tell nothing.
+  if (lease.beat == Beat()) return;
+  const Store::Condition condition = directory.store().condition();
+  if (record) std::ignore = read(directory.store(), *record);
+  if (condition == Store::Condition::kSound) return;
+  static log::RateLimit limit;
+  if (const Answer<void> sent = report_if_asked(condition, lease); !sent) {
+    log::warn(limit, "Node {} could not look for a request of `recover`: {}.", self_, sent.error());
+  }
+}
+
+Answer<void> Chronicle::read(Store& store, const NodeInfo& self) {
+  const std::array keys{std::string(kCouncilKey), std::string(records::kSettingsKey),
+                        records::node_key(self_)};
+  const auto own = memory_.latest.find(keys.back());
+  const bool has_changed = own == memory_.latest.end() || own->second.version != self.revision;
+  if (monotonic_now() < read_at_ && !has_changed) return {};
+  const Answer<std::vector<Record>> held = store.get_each(keys);
+  FARLIST_TRY(held);
+  const Answer<Council> council = Council::decode(held->front());
+  FARLIST_TRY(council);
+  for (const Record& record : *held) memory_.latest[record.key] = record;
+  if (self_ < Council::kSeats || includes(council->members(), self.ledger)) {
+    FARLIST_TRY(read_all(store));
+    read_at_ = monotonic_now() + pause_after(memory_.latest);
+  } else {  // There are at least so many nodes.
+    read_at_ = monotonic_now() + tuning::following_period(self_);
+    memory_.snapshot.clear();
+    memory_.called.clear();
+  }
+  return {};
+}
+
+// The leases come second, since it is their hearing that makes the nodes' records count.
+Answer<void> Chronicle::read_all(Store& store) {
+  const Answer<std::vector<Record>> nodes = store.list(records::kNodePrefix);
+  FARLIST_TRY(nodes);
+  const Answer<std::vector<Record>> leases = store.list(records::kLeasePrefix);
+  FARLIST_TRY(leases);
+  std::set<NodeId> called;
+  for (const Record& record : *nodes) {
+    const Answer<Registration> one = records::decode_registration(record);
+    FARLIST_TRY(one);
+    if (is_being_called(one->node)) called.insert(one->node.id);
+    const auto then = memory_.snapshot.find(record.key);
+    if (then == memory_.snapshot.end() || then->second != record) snapshot_pause_ = 0;
+    memory_.latest[record.key] = record;
+  }
+  for (const Record& record : *leases) {
+    if (LeaseRecord::decode(record)) memory_.latest[record.key] = record;
+  }
+  memory_.called.insert(called.begin(), called.end());
+  const Nanos pause = std::max(snapshot_pause_, pause_after(memory_.snapshot));
+  if (monotonic_now() < snapshot_taken_at_ + pause) return {};
+  FARLIST_TRY(take_snapshot(store, *nodes));
+  memory_.called = std::move(called);
+  return {};
+}
+
+Answer<void> Chronicle::take_snapshot(Store& store, const std::vector<Record>& nodes) {
+  const Answer<std::vector<Record>> homes = store.list(records::kHomePrefix);
+  FARLIST_TRY(homes);
+  Records snapshot;
+  for (const Record& record : nodes) snapshot[record.key] = record;
+  for (const Record& record : *homes) {
+    FARLIST_TRY(records::decode_home(record));
+    FARLIST_TRY(records::decode_placement(record));
+    snapshot[record.key] = record;
+  }
+  memory_.snapshot = std::move(snapshot);
+  snapshot_taken_at_ = monotonic_now();
+  snapshot_pause_ = std::clamp(2 * snapshot_pause_, kSecond / 2, kLongestSnapshotPause);
+  return {};
+}
+
+Answer<void> Chronicle::report_if_asked(Store::Condition condition, const LeaseRecord& lease) {
+  const Answer<Record> request = unheeding_->get(kRequestKey);
+  FARLIST_TRY(request);
+  if (request->version == 0 || *request == answered_) return {};
+  memory_.objects = condition == Store::Condition::kGoneBack;
+  memory_.own_leases[self_] = lease;
+  FARLIST_TRY(send_report(*unheeding_, *request, self_, memory_));
+  answered_ = *request;
+  log::info("Node {} has told `recover` what it remembers of the directory.", self_);
+  return {};
+}
+
+}  // namespace farlist::recovery

@@ -1,0 +1,45 @@
+// What a node remembers of the directory, in case that is lost. It reports this when `recover` asks.
+//
+// Each node remembers its own records. A few are *chroniclers*: those of the council, and the first
+// ones. They also follow the records of all nodes and leases, so a machine that is down is known
+// with its id, its process and its witnesses, whatever became of etcd. After each change of a
+// node's record they read the homes' too, which tells plan.h of what cannot have happened since.
+//
+// Only answers that have counted are remembered (C1 of council.h), so all are of one history.
+#pragma once
+
+#include <memory>
+
+#include "directory/cluster_directory.h"
+#include "recovery/reports.h"
+
+namespace farlist::recovery {
+
+// Whether a node that is seen with this record may be absent before it is seen again.
+bool is_being_called(const NodeInfo& node);
+
+class Chronicle {
+ public:
+  // `unheeding` is a store of Heed::kNothing.
+  Chronicle(NodeId self, std::unique_ptr<Store> unheeding)
+      : self_(self), unheeding_(std::move(unheeding)) {}
+
+  // To be called twice a second, right after `directory` was asked for the node's record.
+  void keep(ClusterDirectory& directory, const Answer<NodeInfo>& record, const LeaseRecord& lease);
+
+ private:
+  Answer<void> read(Store& store, const NodeInfo& self);
+  Answer<void> read_all(Store& store);
+  Answer<void> take_snapshot(Store& store, const std::vector<Record>& nodes);
+  Answer<void> report_if_asked(Store::Condition condition, const LeaseRecord& lease);
+
+  const NodeId self_;
+  const std::unique_ptr<Store> unheeding_;
+  Report memory_;
+  Record answered_;  // The latest request.
+  Nanos read_at_ = 0;
+  Nanos snapshot_taken_at_ = 0;
+  Nanos snapshot_pause_ = 0;
+};
+
+}  // namespace farlist::recovery

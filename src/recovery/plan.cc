@@ -1,0 +1,252 @@
+#include "recovery/plan.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "mirror/era_word.h"
+
+namespace farlist::recovery {
+namespace {
+
+// The lost directory can be one epoch ahead of a copy that is current.
+constexpr uint32_t kLead = 2;
+
+bool is_copy(FenceKey key) { return key.state() > FenceKey::kStandby; }
+
+// A pair that is sealed while it fills has keys without roles. But the header tells them apart.
+bool is_taken_standby(const RegionFinding& region) {
+  const auto& [key, site, filling] = region.copy;
+  if (key.stage() != Stage::kFilling) return false;
+  if (key.state() != FenceKey::kSealed) return key.state() == FenceKey::kPrimary;
+  return region.note == kBlank || StandbyNote::of(region.note).applied_to({}).at.standby == site;
+}
+
+class HomePlanner {
+ public:
+  HomePlanner(const Findings& findings, HomeId home, std::vector<RegionFinding> regions)
+      : nodes_(findings.nodes),
+        home_(home),
+        record_(home < findings.remembered.size() ? findings.remembered[home] : Placement()),
+        regions_(std::move(regions)) {}
+
+  HomePlan plan(bool may_have_entries) const {
+    for (const auto prove : {&HomePlanner::by_pair, &HomePlanner::by_itself}) {
+      for (const RegionFinding& region : regions_) {
+        const std::optional<Route> route = route_of(region);
+        if (!route || route->at.epoch + 1 < record_.epoch) continue;
+        if (std::optional<HomePlan> plan = (this->*prove)(region.copy, *route)) return *plan;
+      }
+    }
+    const std::optional<RegionFinding> newest = newest_copy();
+    if (record_.lost() && (!newest || epoch_of(newest->copy) < record_.epoch)) {
+      return without_copy(Outcome::kLost);
+    }
+    if (newest) return by_elimination(*newest);
+    if (!may_have_entries && !regions_.empty()) return alone(Outcome::kEmpty, regions_[0].copy);
+    return without_copy(some_are_silent() ? Outcome::kNeedsSilent : Outcome::kLeftNoCopy);
+  }
+
+ private:
+  uint32_t epoch_of(const Copy& copy) const { return copy.key.epoch().near(record_.epoch); }
+
+  // With the standby and the nonce, if the region is an open copy.
+  std::optional<Route> route_of(const RegionFinding& region) const {
+    const std::optional<Route> route = Route::of(region.copy, record_.epoch);
+    if (!route || route->filling()) return route;
+    return StandbyNote::of(region.note).applied_to(*route);
+  }
+
+  std::optional<Copy> copy_at(Site site) const {
+    const auto found = std::ranges::find(regions_, site, [](const auto& r) { return r.copy.site; });
+    return found == regions_.end() ? std::nullopt : std::optional(found->copy);
+  }
+
+  bool some_are_silent() const {
+    return std::ranges::any_of(nodes_, [](const auto& node) { return node.second.is_silent; });
+  }
+
+  // P1
+  std::optional<HomePlan> by_pair(const Copy& copy, const Route& route) const {
+    const std::optional<Copy> partner = copy_at(copy.key.partner());
+    if (!partner) return std::nullopt;
+    const bool is_primary = copy.site == route.at.primary;
+    const auto key_in = [&](Stage stage) {
+      const Route staged{home_, route.at, stage};
+      return is_primary ? staged.mirror().key : staged.primary().key;
+    };
+    const FenceKey key = partner->key;
+    const bool is_beside =
+        route.filling() ? key == key_in(Stage::kFilling)
+                        : key == key_in(Stage::kRecorded) || key == key_in(Stage::kStaying) ||
+                              key.is_copy_of(home_, route.at.epoch - 1) ||
+                              key == FenceKey::reserved(home_, route.at.epoch, route.at.nonce);
+    if (!is_beside) return std::nullopt;
+    return HomePlan{.outcome = Outcome::kPair,
+                    .next = {home_, {route.at.epoch + kLead, route.at.primary, route.at.mirror}},
+                    .kept = is_primary ? copy : *partner,
+                    .other = is_primary ? *partner : copy};
+  }
+
+  // P2 and P3
+  std::optional<HomePlan> by_itself(const Copy& copy, const Route& route) const {
+    if (!route.mirrored()) {
+      HomePlan plan = alone(Outcome::kAlone, copy);
+      plan.rivals.clear();
+      return plan;
+    }
+    const std::optional<Copy> standby = copy_at(route.at.standby);
+    const Route filling = route.failed_over(copy.site);
+    if (route.stage != Stage::kRecorded || !standby ||
+        (standby->key != route.standby().key && standby->key != filling.primary().key)) {
+      return std::nullopt;
+    }
+    return HomePlan{.outcome = Outcome::kFailOver,
+                    .next = {home_, {route.at.epoch + kLead, standby->site, copy.site}},
+                    .kept = copy,
+                    .other = standby};
+  }
+
+  // Of those that have every word. One that has joined the standby is newer than its epoch's other.
+  std::optional<RegionFinding> newest_copy() const {
+    std::vector<RegionFinding> whole = regions_;
+    std::erase_if(whole, [](const auto& r) { return !is_copy(r.copy.key) || is_taken_standby(r); });
+    if (whole.empty()) return std::nullopt;
+    return std::ranges::max(whole, {}, [this](const RegionFinding& region) {
+      const Copy& copy = region.copy;
+      return std::tuple(epoch_of(copy), copy.key.stage() == Stage::kFilling,
+                        copy.site != record_.fallback.site, !node_of(copy.site).was_called);
+    });
+  }
+
+  HomePlan by_elimination(const RegionFinding& newest) const {
+    const uint32_t epoch = epoch_of(newest.copy);
+    const bool is_unproven = newest.copy.key == FenceKey::unproven(home_, epoch) ||
+                             (record_.unproven && record_.epoch >= epoch);
+    const bool is_current = !is_unproven && !was_dropped(newest.copy) && count_dark(newest) <= 1;
+    if (!is_current && !is_unproven && some_are_silent()) {
+      return without_copy(Outcome::kNeedsSilent);
+    }
+    const Outcome outcome = is_current ? Outcome::kSurvivor : Outcome::kUnproven;
+    const std::optional<Copy> standby = standby_ahead_of(newest.copy);
+    if (standby) return alone(outcome, *standby, newest.copy);
+
+    HomePlan plan = alone(outcome, newest.copy);
+    const std::optional<Route> route = route_of(newest);
+    const Site partner = newest.copy.key.partner();
+    if (is_current && route && !route->filling() && node_of(partner).is_silent) {
+      plan.next.at.fallback = {partner, epoch, route->at.nonce};
+    }
+    return plan;
+  }
+
+  // A standby that was taken for the other copy has every line that those two have changed (B7).
+  std::optional<Copy> standby_ahead_of(const Copy& older) const {
+    if (older.key.stage() == Stage::kFilling) return std::nullopt;
+    for (const RegionFinding& region : regions_) {
+      const FenceKey key = region.copy.key;
+      if (is_taken_standby(region) && key.epoch() == older.key.epoch() &&
+          key.partner() != older.site) {
+        return region.copy;
+      }
+    }
+    return std::nullopt;
+  }
+
+  bool was_dropped(const Copy& copy) const {
+    const uint32_t epoch = epoch_of(copy);
+    if (copy.key == FenceKey::recalled(home_, epoch)) return true;  // It may lack the transcript.
+    const bool is_named = copy.site == record_.primary || copy.site == record_.mirror;
+    return record_.epoch >= epoch && (!is_named || record_.epoch > epoch + 1);
+  }
+
+  // P4
+  size_t count_dark(const RegionFinding& newest) const {
+    const Copy& copy = newest.copy;
+    std::set<std::string> machines;
+    for (const auto& [id, node] : nodes_) {
+      if (id != copy.site.node && (node.is_silent || node.has_changed)) machines.insert(node.machine);
+    }
+    std::vector<Site> named;
+    if (record_.epoch >= epoch_of(copy)) named = {record_.primary, record_.mirror, record_.standby};
+    if (const std::optional<Route> route = route_of(newest)) {
+      named.insert(named.end(), {route->at.primary, route->at.mirror, route->at.standby});
+    }
+    for (const Site site : named) {
+      if (site.exists() && !copy_at(site)) machines.insert(node_of(site).machine);
+    }
+    if (!node_of(copy.site).was_called) return machines.size();
+    // A fallback that rejoins has the survivor's key, and either could then be the fallback.
+    const auto is_alike = [&](const RegionFinding& region) { return region.copy.key == copy.key; };
+    return machines.size() + std::ranges::count_if(regions_, is_alike);
+  }
+
+  // A key can name a node that had only just joined, and that nobody remembers.
+  NodeFinding node_of(Site site) const {
+    const auto found = nodes_.find(site.node);
+    if (found != nodes_.end()) return found->second;
+    return {.machine = fmt::format("node {}", site.node), .is_silent = true};
+  }
+
+  uint32_t fresh_epoch() const {
+    uint32_t latest = record_.epoch;
+    for (const RegionFinding& region : regions_) latest = std::max(latest, epoch_of(region.copy));
+    return latest + kLead;
+  }
+
+  HomePlan without_copy(Outcome outcome) const {
+    HomePlan plan{.outcome = outcome, .next = {home_, {fresh_epoch()}}};
+    for (const RegionFinding& region : regions_) plan.rivals.push_back(region.copy);
+    return plan;
+  }
+
+  HomePlan alone(Outcome outcome, const Copy& kept, std::optional<Copy> source = {}) const {
+    HomePlan plan = without_copy(outcome);
+    plan.kept = kept;
+    plan.other = source;
+    plan.next.at.primary = kept.site;
+    plan.next.at.unproven = outcome == Outcome::kUnproven;
+    if (record_.primary == kept.site && record_.epoch == epoch_of(kept) && !plan.next.at.unproven) {
+      plan.next.at.fallback = record_.fallback;
+    }
+    std::erase_if(plan.rivals, [&](const Copy& rival) {
+      return plan.next.at.names(rival.site) || (source && rival.site == source->site);
+    });
+    return plan;
+  }
+
+  const std::map<NodeId, NodeFinding>& nodes_;
+  const HomeId home_;
+  const Placement record_;
+  const std::vector<RegionFinding> regions_;
+};
+
+}  // namespace
+
+// A home takes no entry before the era's word counts it (I3 of slots/eras.h). So that word tells of
+// the last homes even if all their regions are out of sight.
+std::vector<HomePlan> plan_homes(const Findings& findings) {
+  std::vector<std::vector<RegionFinding>> by_home(kMaxHomes);
+  size_t made = findings.remembered.size();
+  size_t counted = 0;
+  for (const RegionFinding& region : findings.regions) {
+    const FenceKey key = region.copy.key;
+    by_home[key.home()].push_back(region);
+    if (is_copy(key) || key.epoch() != 1) made = std::max<size_t>(made, key.home() + 1);
+    if (is_copy(key) && key.home() < EraWord::kHomes && region.era_word != kBlank) {
+      counted = std::max(counted, EraWord{key.home(), region.era_word}.homes());
+    }
+  }
+  const auto is_unborn = [](const RegionFinding& region) { return region.copy.key.epoch() == 1; };
+  std::vector<HomePlan> plans;
+  for (size_t home = 0; home < kMaxHomes; ++home) {
+    if (home >= std::max(made, counted) && by_home[home].empty()) break;
+    // A word that counts no homes tells nothing (E7).
+    const bool may_have_entries = home < (counted != 0 ? counted : made) ||
+                                  !std::ranges::all_of(by_home[home], is_unborn);
+    plans.push_back(HomePlanner(findings, home, std::move(by_home[home])).plan(may_have_entries));
+  }
+  return plans;
+}
+
+}  // namespace farlist::recovery

@@ -1,0 +1,46 @@
+// How `recover` learns what the nodes remember (chronicle.h). They talk through whatever state etcd
+// has, since its address is all that they have in common.
+//
+//   recovery/request      a number that the latest `recover` has drawn
+//   recovery/reports/ID   the request that the node has answered, and the count of its pages
+//   recovery/pages/ID/N   its report, with a line for each record
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "directory/store.h"
+#include "membership/lease_record.h"
+
+namespace farlist::recovery {
+
+constexpr std::string_view kRequestKey = "recovery/request";
+
+using Records = std::map<std::string, Record>;  // By key.
+
+// What one node remembers of the directory, or what several do together.
+struct Report {
+  bool objects = false;  // Whether etcd lacks a write that a node has seen.
+  Records latest;        // The settings, the council, the nodes and the leases.
+  // The nodes' records at one time, and the homes' as they were read next. It may be empty.
+  Records snapshot;
+  std::set<NodeId> called;  // Those that have since missed enough calls to be absent by now.
+  // As each reporter has last put it. A listing could be older than a change of its witnesses.
+  std::map<NodeId, LeaseRecord> own_leases;
+
+  std::string encode() const;
+  static Answer<Report> decode(const std::string& text);
+  // Keeps the later of each record, and the later snapshot.
+  void merge(Report other);
+};
+
+// Puts the value, whatever the key held. Gives the record.
+Answer<Record> overwrite(Store& store, const std::string& key, const std::string& value);
+
+Answer<void> send_report(Store& store, const Record& request, NodeId from, const Report& report);
+// Merges those that are not among its `own_leases` yet into `all`.
+Answer<void> collect_reports(Store& store, const Record& request, Report& all);
+
+}  // namespace farlist::recovery

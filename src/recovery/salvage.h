@@ -1,0 +1,55 @@
+// The work of recovery.h on the nodes' memory: reading the fence keys, and carrying out a plan.
+//
+// Clients fail homes over meanwhile, and whoever has paused may go on at any time. So each step is a
+// CAS from the key that the plan was made for (R2), and leaves keys from which plan.h can go on.
+//
+// A pair serves throughout. It stays (B8), stays in the next epoch, and is opened in the one after
+// that. The lost directory can have accepted only the same pair for the next epoch, so a paused
+// opener does no harm. A copy that newly goes on alone is only sealed. It is opened like any other,
+// once the directory names it, since nothing but the directory keeps two lone copies apart.
+#pragma once
+
+#include "mirror/memory.h"
+#include "recovery/plan.h"
+
+namespace farlist::recovery {
+
+// What is to be recorded of a home that was moved on.
+struct Salvaged {
+  Route route;
+  std::string transcript;  // If it has a fallback.
+};
+
+class Salvage {
+ public:
+  explicit Salvage(Memory& memory)
+      : memory_(memory), regions_(memory.regions()), filler_(memory.filler()) {}
+
+  struct Sight {
+    std::vector<NodeId> answered;
+    std::vector<RegionFinding> regions;
+  };
+  // Gives nothing if some copy changed its key meanwhile.
+  Task<std::optional<Sight>> look(std::vector<NodeInfo> nodes);
+
+  // Requires plans that are safe. Leaves out the homes that have changed since, or whose nodes have
+  // fallen silent. Those need another look.
+  Task<std::vector<Salvaged>> carry_out(std::vector<HomePlan> plans);
+
+ private:
+  Task<> work_off(std::vector<HomePlan>& plans, std::vector<Salvaged>& done);
+  Task<bool> move_on(const HomePlan& plan);
+  Task<bool> fail_over(const HomePlan& plan);
+  Task<bool> move_pair(Route next, Copy primary, Copy mirror);
+  Task<bool> rekey_pair(Copy& primary, Copy& mirror, Route to);
+  Task<bool> move_lone_copy(const HomePlan& plan);
+  Task<bool> give_key(Copy copy, FenceKey key);
+  Task<bool> keep_eras(Copy last, Route unproven);
+  Task<bool> transcribe(const HomePlan& plan, Salvaged& home);
+
+  Memory& memory_;
+  Regions& regions_;
+  Filler& filler_;
+};
+
+}  // namespace farlist::recovery
