@@ -15,6 +15,7 @@ LAYERS = (
     "src/fabric/tcp",
     "src/fabric/relay",
     "src/directory",
+    "src/membership",
     "src/runtime",
     "src/mirror",
     "src/slots",

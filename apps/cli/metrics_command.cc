@@ -43,6 +43,9 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
       .add(status.homes_out_of_reach);
   Family(metrics, MetricType::Gauge, "homes_lost", "Homes with no copy left")
       .add(status.homes_lost);
+  Family(metrics, MetricType::Gauge, "survives_next_failure",
+         "Whether any one machine may fail now")
+      .add(status.survives_next_failure() ? 1 : 0);
   Family(metrics, MetricType::Counter, "repairs_total", "New epochs of homes: repairs and moves")
       .add(status.repairs);
   Family slots(metrics, MetricType::Gauge, "slots", "Slots for entries, estimated from a sample");

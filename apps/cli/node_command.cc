@@ -97,6 +97,10 @@ void add_node(CLI::App& program) {
   add_number(command, "--id", options->id,
              "By default that of this machine's node at the same address, or else a new one", 0,
              fabric::kMaxNodes - 1);
+  command
+      .add_flag("--witness", options->is_witness,
+                "Hold no lists, and only vote, so that two machines outlast the silence of one")
+      ->excludes("--memory-mib");
   add_secret_option(command, options->secret_file);
 }
 

@@ -3,7 +3,7 @@
 //   shm-name             the prefix of its files in /dev/shm; created first and removed last
 //   directory, secret    what a client needs (directory/location.h)
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
-//   processes/farlist-*  a node's proof of life (life_lock.h)
+//   processes/farlist-*  a node's proof of life (membership/life_lock.h)
 //   etcd/                the members' data
 //   logs/ROLE-N.log      these stay when the cluster goes
 //

@@ -8,6 +8,7 @@
 #include "cluster/control_block.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
+#include "membership/fate.h"
 
 namespace farlist {
 namespace {
@@ -16,23 +17,13 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
 
-// Whether the process that `registered` as a node is certain to have ended. The folder decides,
-// since any user can write a local etcd. The record only says which process is meant: a node
-// registers just before it writes its file, so for a moment the folder still describes its
-// predecessor.
-//
 // A node in another pid namespace stands for one on another machine, and is left to the roll call.
-bool has_ended(const Folder& folder, const Registration& registered) {
-  const Answer<Member> member = folder.member(Role::kNode, registered.node.id);
-  return member && member->ended() && member->named == registered.process &&
-         member->named.state() == ProcessIdentity::State::kEnded;
-}
-
-void record_ends(const Folder& folder, ClusterDirectory& directory,
-                 const std::vector<NodeId>& nodes) {
+void record_ends(Coroner& coroner, ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     const std::optional<Registration> last = directory.registration(node).value_or(std::nullopt);
-    if (!last || last->node.ended || !has_ended(folder, *last)) continue;
+    if (!last || last->node.ended || last->process.state() != ProcessIdentity::State::kEnded)
+      continue;
+    if (coroner.fate_of(last->node).kind != Fate::kEnded) continue;
     // This changes nothing if a new incarnation has registered since `last` was read.
     if (!directory.declare_ended(last->node)) continue;
     log::warn("The process of node {}, incarnation {:016x}, has ended.", node,
@@ -43,7 +34,8 @@ void record_ends(const Folder& folder, ClusterDirectory& directory,
 // `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
 // that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
 // for an operator. The directory may block, so it is left to another thread.
-Task<> supervise(Memory& memory, Folder folder, std::shared_ptr<ClusterDirectory> directory) {
+Task<> supervise(Memory& memory, std::shared_ptr<Coroner> coroner,
+                 std::shared_ptr<ClusterDirectory> directory) {
   for (std::future<Answer<void>> recording;;) {
     co_await memory.scheduler().sleep(kSupervisionPeriod);
     if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
@@ -52,8 +44,8 @@ Task<> supervise(Memory& memory, Folder folder, std::shared_ptr<ClusterDirectory
       if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node.id);
     }
     if (silent.empty()) continue;
-    recording = answer_soon([folder, directory, silent] {
-      record_ends(folder, *directory, silent);
+    recording = answer_soon([coroner, directory, silent] {
+      record_ends(*coroner, *directory, silent);
       return Answer<void>();
     });
   }
@@ -76,9 +68,11 @@ Answer<void> serve_as_janitor(const std::string& cluster, const Options& options
   if (index) {
     auto directory = open_directory(cluster);
     FARLIST_TRY(directory);
-    const Answer<Folder> folder = Folder::open(cluster);
-    FARLIST_TRY(folder);
-    (*engine)->scheduler().spawn(supervise((*engine)->memory(), *folder, std::move(*directory)));
+    Answer<Coroner> coroner = Coroner::open(cluster, options.secret_file);
+    FARLIST_TRY(coroner);
+    (*engine)->scheduler().spawn(supervise((*engine)->memory(),
+                                           std::make_shared<Coroner>(std::move(*coroner)),
+                                           std::move(*directory)));
   }
   for (;;) {
     if (!(*engine)->poll()) (*engine)->wait(kSecond);

@@ -211,7 +211,7 @@ Answer<size_t> recover_directory(const std::string& cluster, const std::string& 
   if (!has_leases(*location, settings)) return failure("this needs a cluster on TCP and etcd");
 
   auto transport = fabric::make_tcp_transport(settings.cluster_id, *secret);
-  const auto ledgers = Ledgers::make(settings.cluster_id, *secret);
+  const auto ledgers = Ledgers::over_tcp(settings.cluster_id, *secret);
   FARLIST_TRY(transport);
   FARLIST_TRY(ledgers);
   Engine engine(std::move(*transport), make_inline_runner(std::move(*unused)),

@@ -14,7 +14,7 @@
 // of one machine answer, and every home has a pair that serves.
 #pragma once
 
-#include "cluster/lease.h"
+#include "membership/lease_record.h"
 
 namespace farlist {
 

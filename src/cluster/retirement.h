@@ -1,7 +1,8 @@
 // Retiring a node records that its memory is gone for good. That cannot be undone: a node that
 // reads it exits, and a home whose two copies are retired is lost. The operator may be wrong, since
 // a node looks just as dead from a host that is cut off from it. So every sign of life is a reason
-// to refuse. And in a cluster with leases the node is fenced first (lease.h), so that it is true.
+// to refuse. And in a cluster with leases the node is fenced first, so that it is true
+// (membership/fate.h).
 #pragma once
 
 #include <string>

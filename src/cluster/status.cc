@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "base/wait_until.h"
 #include "cluster/memory_image.h"
 
 namespace farlist {
 namespace {
 
 constexpr uint64_t kSlotsInSample = 16384;
+constexpr Nanos kTimeToBeSeated = 2 * kSecond;
 
 void count(const SlotSample& sample, uint64_t weight, SlotCounts& counts) {
   counts.free += weight * sample.free;
@@ -106,12 +108,34 @@ Answer<StatusReader> StatusReader::connect(const std::string& cluster,
   return StatusReader(std::make_unique<Observer>(std::move(*observer)));
 }
 
+// Seats pass on within moments, so that is waited for if nothing else is amiss.
+Answer<void> StatusReader::add_quorums(ClusterStatus& status) {
+  if (!observer_->has_leases()) return {};
+  Answer<Quorums> quorums;
+  const auto are_seated = [&] {
+    quorums = observer_->survey_quorums();
+    return !quorums || !quorums->are_being_seated();
+  };
+  const Nanos patience = status.homes_without_mirror == 0 ? kTimeToBeSeated : 0;
+  const bool is_in_time = wait_until(patience, are_seated, 100 * kMillisecond);
+  if (!is_in_time && status.homes_without_mirror == 0) {
+    status.homes_without_standby = status.homes_without_mirror = status.homes - status.homes_lost;
+  }
+  FARLIST_TRY(quorums);
+  for (const Registration& one : observer_->witnesses()) {
+    status.witnesses.push_back({one, includes(quorums->answering, one.node.ledger)});
+  }
+  status.quorums = std::move(*quorums);
+  return {};
+}
+
 Answer<ClusterStatus> StatusReader::read(StatusDepth depth) {
   StatusBuilder builder(*observer_, depth);
   const Answer<std::set<HomeId>> unread =
       observer_->for_each_home([&](HomeId home) { return builder.visit(home); });
   FARLIST_TRY(unread);
   ClusterStatus status = builder.finish(*unread);
+  FARLIST_TRY(add_quorums(status));
   if (status.homes_lost == 0 || depth == StatusDepth::kSampled) return status;
 
   const Answer<CheckReport> report = MemoryImage::read_and_check(*observer_);

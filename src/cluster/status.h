@@ -8,6 +8,7 @@
 #include "base/answer.h"
 #include "directory/cluster_directory.h"
 #include "fabric/refusal.h"
+#include "membership/quorums.h"
 
 namespace farlist {
 
@@ -34,9 +35,18 @@ struct NodeStatus {
 };
 
 struct ClusterStatus {
+  // Whether any one machine may fail now, and calls would go on by themselves where two are left.
+  bool survives_next_failure() const {
+    return homes_without_mirror == 0 && (!quorums || quorums->survive_a_failure);
+  }
+
   std::vector<NodeStatus> nodes;
+  std::vector<NodeStatus> witnesses;  // The nodes that hold no lists.
+  std::optional<Quorums> quorums;     // In a cluster with leases.
   uint32_t homes = 0;
   // Each of these three includes the next. Lost homes are in none: see Protection in observer.h.
+  // Operators wait for the second to be zero before the next machine may fail. So if only the
+  // seating of the quorums is in the way of that, all homes count.
   uint32_t homes_without_standby = 0;
   uint32_t homes_without_mirror = 0;
   uint32_t homes_unproven = 0;
@@ -72,6 +82,8 @@ class StatusReader {
 
  private:
   explicit StatusReader(std::unique_ptr<Observer> observer);
+
+  Answer<void> add_quorums(ClusterStatus& status);
 
   std::unique_ptr<Observer> observer_;
 };

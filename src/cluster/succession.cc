@@ -27,21 +27,22 @@ Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
 }  // namespace
 
 Answer<void> Succession::check_not_running(NodeId id) {
-  return last_record(directory_, id).and_then([this](const NodeInfo& last) {
+  return last_record(parts_.directory, id).and_then([this](const NodeInfo& last) {
     return check_silent(last);
   });
 }
 
-Answer<void> Succession::take_id(const Registration& self) {
+Answer<LedgerId> Succession::take_id(Registration self) {
   const NodeId id = self.node.id;
   NodeInfo claimed;  // The record, as this process last announced itself in it.
   Nanos claimed_at = 0;
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
     disown_fallbacks();
-    Answer<NodeInfo> last = last_record(directory_, id);
+    Answer<NodeInfo> last = last_record(parts_.directory, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
-    if (last && !has_ended(*last)) {
+    const Fate fate = last ? fate_of(*last) : Fate();
+    if (last && fate.kind != Fate::kEnded) {
       // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
         return failure("node {} is still running, at {}: it answers through the directory", id,
@@ -52,12 +53,12 @@ Answer<void> Succession::take_id(const Registration& self) {
       // each announcement raises the barrier, and so fails the proposals that it is waiting for.
       const fabric::Incarnation asked = last->incarnation;
       if (asked != claimed.incarnation || last->heir_since != claimed.heir_since) {
-        last = directory_.announce_heir(*last);
+        last = parts_.directory.announce_heir(*last);
         if (last && last->incarnation != asked) continue;
         if (last) claimed = *last;
         claimed_at = monotonic_now();
       }
-      if (last && !has_ended(*last)) {
+      if (last && !last->ended) {
         if (monotonic_now() - claimed_at < kTimeToObject) continue;
         last = check_not_needed(*last).map([&] { return *last; });
       }
@@ -66,34 +67,41 @@ Answer<void> Succession::take_id(const Registration& self) {
       log::warn(limit, "Waiting: {}.", last.error());
       continue;
     }
-    const Answer<bool> registered = directory_.put_node(self, &*last);
-    if (!registered) lock_.leave();  // The record may name this process all the same.
+    self.node.ledger = take_over_ledger(*last, fate, self.node.incarnation);
+    const Answer<bool> registered = parts_.directory.put_node(self, &*last);
+    if (!registered) parts_.lock.leave();  // The record may name this process all the same.
     FARLIST_TRY(registered);
     if (!*registered) continue;
-    if (last->incarnation != self.node.incarnation) lock_.remove(last->incarnation);
-    return {};
+    if (last->incarnation != self.node.incarnation) parts_.lock.remove(last->incarnation);
+    return self.node.ledger;
   }
 }
 
-// A record without regions has only reserved the id. On shm the segment admits one server for each
-// node, which this process now is.
-bool Succession::has_ended(const NodeInfo& last) {
-  if (last.regions == 0 || last.ended || settings_.transport == TransportKind::kShm) return true;
-  const std::optional<uint64_t> beat = lock_.last_beat_of(last.incarnation);
-  if (!beat) return false;
-  const Answer<void> is_latest = check_latest_(last, {*beat});
+// On shm the segment admits one server for each node, which this process now is.
+Fate Succession::fate_of(const NodeInfo& last) {
+  if (parts_.settings.transport == TransportKind::kShm) return {Fate::kEnded};
+  Fate fate = parts_.coroner.fate_of(last);
   static log::RateLimit limit;
-  if (!is_latest) {
-    log::warn(limit, "The last process of node {} has ended here, but {}.", last.id,
-              is_latest.error());
+  if (!fate.doubt.empty()) {
+    log::warn(limit, "The last process of node {} has ended here, but {}.", last.id, fate.doubt);
   }
-  return is_latest.has_value();
+  return fate;
+}
+
+// Gives the ledger the last process's words, if it has left them, and otherwise empties it.
+LedgerId Succession::take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh) {
+  if (parts_.ledger == nullptr) return 0;
+  const std::span<uint64_t> words = parts_.ledger->region(0);
+  std::ranges::fill(words, 0);
+  if (fate.ledger.size() != words.size() || last.ledger == 0) return fresh;
+  std::ranges::copy(fate.ledger, words.begin());
+  return last.ledger;
 }
 
 // This asks over the network, since that process may be on any host.
 Answer<void> Succession::check_silent(const NodeInfo& last) {
-  if (settings_.transport != TransportKind::kTcp || last.regions == 0) return {};
-  const auto transport = fabric::make_tcp_transport(settings_.cluster_id, secret_);
+  if (parts_.settings.transport != TransportKind::kTcp || last.is_reservation()) return {};
+  const auto transport = fabric::make_tcp_transport(parts_.settings.cluster_id, parts_.secret);
   FARLIST_TRY(transport);
   (*transport)->set_endpoint(last.id, last.peer());
   const Nanos timeout = last.incarnation == silent_ ? kLaterTimeout : kFirstTimeout;
@@ -114,10 +122,10 @@ Answer<void> Succession::check_silent(const NodeInfo& last) {
 Answer<void> Succession::check_not_needed(const NodeInfo& last) {
   // Until the founding, homes are empty and no janitor would move them. The founder remakes those
   // of a node that has an heir (R19).
-  const Answer<ClusterSettings> settings = directory_.required_settings();
+  const Answer<ClusterSettings> settings = parts_.directory.required_settings();
   FARLIST_TRY(settings);
   if (!settings->bootstrapped) return {};
-  const Answer<std::vector<Placement>> placements = directory_.placements();
+  const Answer<std::vector<Placement>> placements = parts_.directory.placements();
   FARLIST_TRY(placements);
   auto homes =
       std::ranges::count_if(*placements, [&](const Placement& at) { return at.needs(last.id); });
@@ -139,7 +147,7 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
 // it can be read while it serves. It must be open, and not sealed: a rejoin may then have given the
 // old process a fence key of this epoch, with which that would pass for a copy of the next (R8).
 Answer<size_t> Succession::inherit_fallbacks(NodeId id, std::span<const Placement> placements) {
-  Answer<Observer> observer = Observer::connect(options_.cluster, options_.secret_file);
+  Answer<Observer> observer = Observer::connect(parts_.options.cluster, parts_.options.secret_file);
   FARLIST_TRY(observer);
   FARLIST_TRY(observer->refresh());
   std::vector<Route> homes;
@@ -149,7 +157,7 @@ Answer<size_t> Succession::inherit_fallbacks(NodeId id, std::span<const Placemen
     if (!record.at.needs(id)) continue;
     const Site site = record.at.fallback.site;
     const std::optional<Copy> survivor = observer->copies(home).primary;
-    const bool fits = site.node == id && site.region < memory_.regions();
+    const bool fits = site.node == id && site.region < parts_.memory.regions();
     if (fits && survivor && survivor->key == record.primary().key) {
       homes.push_back(record);
     } else {
@@ -158,13 +166,13 @@ Answer<size_t> Succession::inherit_fallbacks(NodeId id, std::span<const Placemen
   }
   if (left != 0) return left;
 
-  std::vector<uint64_t> words(memory_.region_bytes() / kWordBytes);
+  std::vector<uint64_t> words(parts_.memory.region_bytes() / kWordBytes);
   for (const Route& record : homes) {
     if (StopSignals::pending()) return failure("interrupted");
     if (!observer->read_whole(record.primary(), words)) return homes.size() - inherited_.size();
     words[header::kFenceKey / kWordBytes] = FenceKey::sealed(record.home, record.at.epoch).word();
     inherited_.push_back(record.at.fallback.site.region);
-    std::ranges::copy(words, memory_.region(inherited_.back()).begin());
+    std::ranges::copy(words, parts_.memory.region(inherited_.back()).begin());
   }
   return 0;
 }
@@ -173,7 +181,7 @@ Answer<size_t> Succession::inherit_fallbacks(NodeId id, std::span<const Placemen
 // sent this one away, and taken writes in those very regions.
 void Succession::disown_fallbacks() {
   for (const RegionId region : std::exchange(inherited_, {})) {
-    memory_.region(region)[header::kFenceKey / kWordBytes] = FenceKey::free().word();
+    parts_.memory.region(region)[header::kFenceKey / kWordBytes] = FenceKey::free().word();
   }
 }
 

@@ -11,13 +11,9 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kLongestHearing = 1500 * kMillisecond;
-constexpr Nanos kTimeBeforeLookingForEnds = 50 * kMillisecond;
+// For all seats to answer, before the dearer steps are taken that need etcd.
+constexpr Nanos kPatience = 50 * kMillisecond;
 constexpr int kMostWeighings = 16;
-
-size_t count_among(const Seats& some, const Seats& seats) {
-  return std::ranges::count_if(seats,
-                               [&](const Seat& seat) { return std::ranges::count(some, seat); });
-}
 
 }  // namespace
 
@@ -37,68 +33,69 @@ std::string Council::encode() const {
   return fmt::format("{}\t{}\t{}", cluster, encode_seats(seats), encode_seats(outgoing));
 }
 
-bool Hearing::Count::carries(const Seats& seats) const {
-  return 2 * count_among(for_it, seats) > seats.size() ||
-         count_among(either_of(for_it, ended), seats) == seats.size();  // C5
+bool Council::is_carried_by(const Seats& in_favour, const Seats& ended) const {
+  const Seats accounted_for = either_of(in_favour, ended);
+  const auto carries = [&](const Seats& some) {
+    return 2 * count_among(in_favour, some) > some.size() ||
+           count_among(accounted_for, some) == some.size();
+  };
+  return carries(seats) && carries(outgoing);
 }
 
 Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sighting& write) {
-  const Seats all = either_of(council.seats, council.outgoing);
-  if (all.empty()) return Verdict::kCurrent;
+  const Seats members = council.members();
+  if (members.empty()) return Verdict::kCurrent;
   if (!ledgers_ || ledgers_->cluster() != council.cluster) {
-    auto made = Ledgers::make(council.cluster, secret_);
+    auto made = connect_(council.cluster);
     FARLIST_TRY(made);
     ledgers_ = std::move(*made);
   }
+  std::erase_if(guesses_, [&](const auto& guess) { return !includes(members, guess.first); });
   const Mark own = Mark::of(write);
   const uint32_t round = ledgers_->begin_round();
-  for (const Seat& seat : all) raise(seat, guesses_[seat.peer.incarnation], own);
+  for (const Seat& seat : members) raise(seat, guesses_[seat.ledger], own);
 
-  Count count{.ended = ended_};
-  const auto is_carried = [&](const Count& by) {
-    return by.carries(council.seats) && by.carries(council.outgoing);
-  };
-  bool has_looked_for_ends = false;
+  Count count;
+  bool has_looked_up = false;
   int weighings = 0;
-  std::vector<Ledgers::Reply> strange;
-  for (Nanos began = monotonic_now(); !is_carried(count);) {
-    const Nanos taken = monotonic_now() - began;
-    // Each weighing is a request to etcd, so it waits until it could decide the matter.
-    Count hoped = count;
-    for (const Ledgers::Reply& reply : strange) hoped.for_it.push_back(reply.seat);
-    const bool is_due =
-        is_carried(hoped) || !ledgers_->awaits_reply() || taken > kTimeBeforeLookingForEnds;
-    if (!strange.empty() && is_due && weighings++ < kMostWeighings) {
-      const Nanos asked_at = monotonic_now();
-      FARLIST_TRY(weigh(std::exchange(strange, {}), own, count));
-      began += monotonic_now() - asked_at;  // The seats are not to blame for a slow etcd.
-      continue;
-    }
-    const bool is_over = !ledgers_->awaits_reply() || taken > kLongestHearing;
-    if ((is_over || taken > kTimeBeforeLookingForEnds) && !has_looked_for_ends) {
-      const Answer<Seats> ended = find_ended(all);
-      FARLIST_TRY(ended);
-      count.ended = ended_ = *ended;
-      has_looked_for_ends = true;
-      continue;
-    }
-    if (is_over) return count.against.empty() ? Verdict::kTooFewAnswer : Verdict::kGoneBack;
-    for (Ledgers::Reply& reply : ledgers_->collect(kTimeBeforeLookingForEnds)) {
-      if (reply.round != round || !reply.found) continue;
-      if (reply.found == reply.expected || reply.found == own.word) {
-        count.for_it.push_back(reply.seat);
-      } else {
-        strange.push_back(std::move(reply));
+  for (Nanos waited = 0; !council.is_carried_by(count.in_favour, count.ended);) {
+    const bool is_slow = !ledgers_->awaits_reply() || waited >= kPatience;
+    Seats hoped = count.in_favour;
+    for (const Ledgers::Reply& reply : count.unweighed) hoped.push_back(reply.seat);
+    const bool may_decide = is_slow || council.is_carried_by(hoped, count.ended);
+    if (!count.unweighed.empty() && may_decide && weighings++ < kMostWeighings) {
+      FARLIST_TRY(weigh(own, count));
+    } else if (is_slow && !std::exchange(has_looked_up, true)) {
+      FARLIST_TRY(look_up(members, own, count));
+    } else if (!ledgers_->awaits_reply() || waited >= kLongestHearing) {
+      return count.against.empty() ? Verdict::kTooFewAnswer : Verdict::kGoneBack;
+    } else {  // Only this counts as waiting, since the seats are not to blame for a slow etcd.
+      const Nanos began = ledgers_->now();
+      for (Ledgers::Reply& reply : ledgers_->collect(kPatience)) {
+        if (reply.round == round) hear(std::move(reply), own, count);
       }
+      waited += std::min(ledgers_->now() - began, kPatience);  // Nor for a pause of this process.
     }
   }
   return Verdict::kCurrent;
 }
 
+void Hearing::hear(Ledgers::Reply reply, Mark own, Count& count) {
+  if (!reply.found) {
+    count.broken.push_back(reply.seat);
+  } else if (reply.found == reply.expected || reply.found == own.word) {
+    count.in_favour.push_back(reply.seat);
+  } else {
+    count.unweighed.push_back(std::move(reply));
+  }
+}
+
 // Asks etcd about marks that this store has not met. One that is known to be later is left as it
 // is, since those who write all the time would otherwise keep overtaking each other's CASes.
-Answer<void> Hearing::weigh(const std::vector<Ledgers::Reply>& strange, Mark own, Count& count) {
+Answer<void> Hearing::weigh(Mark own, Count& count) {
+  const std::vector<Ledgers::Reply> strange = std::exchange(count.unweighed, {});
   std::vector<std::string> keys;
+  keys.reserve(strange.size() + 1);
   for (const Ledgers::Reply& reply : strange) {
     keys.push_back(etcd::trace_key(Mark{reply.found.value_or(0)}.trace()));
   }
@@ -121,8 +118,8 @@ Answer<void> Hearing::weigh(const std::vector<Ledgers::Reply>& strange, Mark own
     if (!is_superseded && trace.value < wanted) {
       count.against.push_back(strange[i].seat);
     } else if (!is_superseded && is_later) {
-      count.for_it.push_back(strange[i].seat);
-      guesses_[strange[i].seat.peer.incarnation] = mark.word;
+      count.in_favour.push_back(strange[i].seat);
+      guesses_[strange[i].seat.ledger] = mark.word;
     } else {
       raise(strange[i].seat, mark.word, Mark::of(state->head));
     }
@@ -130,22 +127,28 @@ Answer<void> Hearing::weigh(const std::vector<Ledgers::Reply>& strange, Mark own
   return {};
 }
 
-Answer<Seats> Hearing::find_ended(const Seats& seats) {
+// Finds out which seats have ended (C5). Those that have moved, or whose connections broke, are
+// asked again.
+Answer<void> Hearing::look_up(const Seats& members, Mark own, Count& count) {
   std::vector<std::string> keys;
-  for (const Seat& seat : seats) keys.push_back(records::node_key(seat.node));
+  for (const Seat& seat : members) keys.push_back(records::node_key(seat.node));
   const Answer<Reading> state = read_(keys);
   FARLIST_TRY(state);
-  Seats ended;
-  for (size_t i = 0; i < seats.size(); ++i) {
-    const Answer<Registration> held = records::decode_registration(state->records[i]);
-    if (held && seats[i].has_ended(held->node)) ended.push_back(seats[i]);
+  std::vector<NodeInfo> nodes;
+  for (const etcd::Stored& record : state->records) {
+    if (const auto held = records::decode_registration(record)) nodes.push_back(held->node);
   }
-  return ended;
+  const SeatNews news = SeatNews::of(members, nodes);
+  count.ended = news.ended;
+  for (const Seat& seat : either_of(news.moved, count.broken)) {
+    if (!includes(news.ended, seat.ledger)) raise(seat, guesses_[seat.ledger], own);
+  }
+  return {};
 }
 
 void Hearing::raise(const Seat& seat, uint64_t expected, Mark mark) {
   ledgers_->cas(seat, ledger::kMark, expected, mark.word);
-  guesses_[seat.peer.incarnation] = mark.word;
+  guesses_[seat.ledger] = mark.word;
 }
 
 }  // namespace farlist

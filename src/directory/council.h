@@ -7,8 +7,8 @@
 // C3: So any two answers that have counted are of one history, and the later has the earlier. To
 //     all code above the store, a directory that has gone back is one that does not answer.
 // C4: The council changes in two writes. Between them it takes a majority of both councils.
-// C5: If so many of its processes are known to have ended that no majority is left, it takes all
-//     that are left. Nobody else could remember.
+// C5: If so many of its ledgers are known to be gone that no majority is left, it takes all that
+//     are left. Nobody else could remember.
 // C6: If the marks were looked up in a later state than the answer's, the question is asked once
 //     more. Otherwise an old disk could give the answer, and the true one, just back, the proof.
 #pragma once
@@ -32,6 +32,10 @@ struct Council {
   // An absent record is a council without seats, as before the first node has joined.
   static Answer<Council> decode(const Record& record);
   std::string encode() const;
+
+  Seats members() const { return either_of(seats, outgoing); }
+  // C1, C4 and C5.
+  bool is_carried_by(const Seats& in_favour, const Seats& ended) const;
 };
 
 // High to low: | count 48 | trace 16 |. See etcd_history.h.
@@ -54,29 +58,31 @@ class Hearing {
   using Read = std::function<Answer<Reading>(const std::vector<std::string>&)>;
   enum class Verdict : uint8_t { kCurrent, kGoneBack, kTooFewAnswer };
 
-  Hearing(std::string secret, Read read) : secret_(std::move(secret)), read_(std::move(read)) {}
+  using Connect = std::function<Answer<std::unique_ptr<Ledgers>>(fabric::ClusterId)>;
+
+  Hearing(Connect connect, Read read) : connect_(std::move(connect)), read_(std::move(read)) {}
 
   // C1, for an answer whose state has this council and this latest write.
   Answer<Verdict> hold(const Council& council, const etcd::Sighting& write);
 
  private:
   struct Count {
-    Seats for_it;
+    Seats in_favour;
     Seats against;
+    std::vector<Ledgers::Reply> unweighed;  // Those with a mark that this store has not met.
+    Seats broken;
     Seats ended;
-
-    bool carries(const Seats& seats) const;
   };
 
-  Answer<void> weigh(const std::vector<Ledgers::Reply>& strange, Mark own, Count& count);
-  Answer<Seats> find_ended(const Seats& seats);
+  static void hear(Ledgers::Reply reply, Mark own, Count& count);
+  Answer<void> weigh(Mark own, Count& count);
+  Answer<void> look_up(const Seats& members, Mark own, Count& count);
   void raise(const Seat& seat, uint64_t expected, Mark mark);
 
-  std::string secret_;
+  Connect connect_;
   Read read_;
   std::unique_ptr<Ledgers> ledgers_;
-  std::map<fabric::Incarnation, uint64_t> guesses_;  // Marks that this store's history has.
-  Seats ended_;
+  Ledgers::Words guesses_;  // Marks that this store's history has.
 };
 
 }  // namespace farlist

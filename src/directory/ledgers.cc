@@ -2,17 +2,13 @@
 
 #include <algorithm>
 
-#include <absl/strings/str_split.h>
-
-#include "base/decimal.h"
 #include "directory/openssl_use.h"
 #include "fabric/gate.h"
 
 namespace farlist {
 namespace {
 
-constexpr size_t kMostSeats = 8;
-constexpr size_t kMostLinks = 32;
+constexpr size_t kLinksKept = 16;
 
 struct [[gnu::packed]] Request {
   uint32_t id;
@@ -27,57 +23,52 @@ constexpr size_t kReplyWords = 4;  // The id, two results of the access check, a
 
 }  // namespace
 
-std::string encode_seats(const Seats& seats) {
-  std::string text;
-  for (const auto& [node, peer] : seats) {
-    text += fmt::format("{} {} {} {} ", node, peer.machine, peer.endpoint, peer.incarnation);
-  }
-  return text;
-}
-
-std::optional<Seats> decode_seats(std::string_view text) {
-  const std::vector<std::string> words = absl::StrSplit(std::string(text), ' ', absl::SkipEmpty());
-  if (words.size() % 4 != 0 || words.size() > 4 * kMostSeats) return std::nullopt;
-  Seats seats;
-  for (size_t at = 0; at < words.size(); at += 4) {
-    Seat seat{.peer = {.endpoint = words[at + 2], .machine = words[at + 1]}};
-    if (!parse_decimal(words[at], seat.node) || seat.node >= fabric::kMaxNodes ||
-        !parse_decimal(words[at + 3], seat.peer.incarnation)) {
-      return std::nullopt;
-    }
-    seats.push_back(std::move(seat));
-  }
-  return seats;
-}
-
-Seats either_of(Seats some, const Seats& others) {
-  for (const Seat& seat : others) {
-    if (std::ranges::count(some, seat) == 0) some.push_back(seat);
-  }
-  return some;
-}
-
-Answer<std::unique_ptr<Ledgers>> Ledgers::make(fabric::ClusterId cluster,
-                                               const std::string& secret) {
+Answer<std::unique_ptr<Ledgers>> Ledgers::over_tcp(fabric::ClusterId cluster,
+                                                   const std::string& secret) {
   const OpenSslUse use;
   if (!use) return failure("the program is exiting");
   auto transport = fabric::tcp::make_direct_transport(cluster, secret);
   FARLIST_TRY(transport);
-  (*transport)->never_challenge();
   return std::make_unique<Ledgers>(cluster, std::move(*transport));
 }
 
+Ledgers::Ledgers(fabric::ClusterId cluster, std::unique_ptr<fabric::tcp::DirectTransport> transport)
+    : cluster_(cluster), transport_(std::move(transport)) {
+  transport_->keep_to_ledgers();
+}
+
+// The directory's thread may get here while the program exits.
+Ledgers::~Ledgers() {
+  const OpenSslUse use;
+  transport_.reset();
+}
+
+// Seats come and go, so the link that has long been unused is given to the next.
 NodeId Ledgers::link_to(const Seat& seat) {
   auto link = std::ranges::find(links_, seat, &Link::seat);
   if (link == links_.end()) {
-    link = links_.size() < kMostLinks ? links_.emplace(link)
-                                      : std::ranges::min_element(links_, {}, &Link::used_in);
+    link = std::ranges::min_element(
+        links_, {}, [](const Link& one) { return std::pair(!one.open.empty(), one.used_in); });
+    const bool is_spare = links_.size() >= kLinksKept && link->open.empty();
+    if (!is_spare && links_.size() <= fabric::kMaxNodes) link = links_.emplace(links_.end());
     link->seat = seat;
+    const OpenSslUse use;
     transport_->set_target(link - links_.begin(), seat.peer.endpoint,
                            seat.peer.identity(cluster_, seat.node));
   }
   link->used_in = round_;
   return link - links_.begin();
+}
+
+// A connection may have been closed since the last round. Unless that is noticed first, the next
+// message is lost on it.
+uint32_t Ledgers::begin_round() {
+  poll();
+  return ++round_;
+}
+
+void Ledgers::poll() {
+  if (const OpenSslUse use; use) transport_->poll(*this);
 }
 
 void Ledgers::cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t desired) {
@@ -91,8 +82,11 @@ void Ledgers::cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t
 }
 
 std::vector<Ledgers::Reply> Ledgers::collect(Nanos limit) {
-  if (const OpenSslUse use; use) transport_->poll(*this);
-  if (replies_.empty()) transport_->wait(limit);
+  poll();
+  if (replies_.empty()) {
+    transport_->wait(limit);
+    poll();
+  }
   return std::exchange(replies_, {});
 }
 
@@ -102,17 +96,26 @@ bool Ledgers::awaits_reply() const {
   });
 }
 
-std::map<fabric::Incarnation, uint64_t> Ledgers::read_all(const Seats& seats, uint32_t offset,
-                                                          Nanos limit) {
+Ledgers::Words Ledgers::read_all(const Seats& seats, uint32_t offset, Nanos limit) {
   const uint32_t round = begin_round();
   for (const Seat& seat : seats) read(seat, offset);
-  std::map<fabric::Incarnation, uint64_t> words;
-  for (const Nanos until = monotonic_now() + limit; awaits_reply() && monotonic_now() < until;) {
-    for (const Reply& reply : collect(until - monotonic_now())) {
-      if (reply.found && reply.round == round) words[reply.seat.peer.incarnation] = *reply.found;
+  Words words;
+  for (const Nanos until = now() + limit; awaits_reply() && now() < until;) {
+    for (const Reply& reply : collect(until - now())) {
+      if (reply.found && reply.round == round) words[reply.seat.ledger] = *reply.found;
     }
   }
   return words;
+}
+
+Seats Ledgers::answering(Seats seats, Nanos limit) {
+  const Words words = read_all(seats, ledger::kMark, limit);
+  std::erase_if(seats, [&](const Seat& seat) { return !words.contains(seat.ledger); });
+  return seats;
+}
+
+void Ledgers::pause(Nanos span) {
+  for (const Nanos until = now() + span; now() < until;) collect(until - now());
 }
 
 void Ledgers::on_reply(NodeId link, std::span<const uint64_t> words) {

@@ -1,6 +1,6 @@
 // Words that a process keeps in the ledgers of some nodes (fabric/gate.h), so that a majority of
 // machines remembers how far something has come. That is the directory (council.h), or a node
-// (cluster/lease.h). Either may be put back in time, and would not know.
+// (membership/lease.h). Either may be put back in time, and would not know.
 #pragma once
 
 #include <deque>
@@ -9,63 +9,55 @@
 #include <optional>
 #include <vector>
 
-#include "directory/directory.h"
+#include "directory/seats.h"
 #include "fabric/tcp/transport.h"
 
 namespace farlist {
 
+// The offsets of a ledger's words.
 namespace ledger {
 constexpr uint32_t kMark = 16;
 constexpr uint32_t beat_of(NodeId node) { return 64 + node * sizeof(uint64_t); }
 }  // namespace ledger
 
-// One process, and so one ledger. A node that is started again is another, and has no vote until it
-// has been given one.
-struct Seat {
-  NodeId node = 0;
-  fabric::Peer peer;
-
-  static Seat of(const NodeInfo& node) { return {node.id, node.peer()}; }
-  // Requires that the node's record is no older than the one that names the seat.
-  bool has_ended(const NodeInfo& record) const {
-    return record.ended || record.incarnation != peer.incarnation;
-  }
-  bool operator==(const Seat&) const = default;
-};
-
-using Seats = std::vector<Seat>;
-
-std::string encode_seats(const Seats& seats);  // Without a tab.
-std::optional<Seats> decode_seats(std::string_view text);
-Seats either_of(Seats some, const Seats& others);
-
+// It is also the clock of those who use it, so that the simulator need replace only the transport.
 // One thread at a time.
-class Ledgers : private fabric::Receiver {
+class Ledgers final : private fabric::Receiver {
  public:
+  // Each CAS gets exactly one, within a few seconds.
   struct Reply {
     Seat seat;
     uint64_t expected = 0;
     std::optional<uint64_t> found;  // Nothing if the connection broke.
     uint32_t round = 0;
   };
+  using Words = std::map<LedgerId, uint64_t>;
 
-  static Answer<std::unique_ptr<Ledgers>> make(fabric::ClusterId cluster,
-                                               const std::string& secret);
-  Ledgers(fabric::ClusterId cluster, std::unique_ptr<fabric::tcp::DirectTransport> transport)
-      : cluster_(cluster), transport_(std::move(transport)) {}
-  virtual ~Ledgers() = default;
+  static Answer<std::unique_ptr<Ledgers>> over_tcp(fabric::ClusterId cluster,
+                                                   const std::string& secret);
+  Ledgers(fabric::ClusterId cluster, std::unique_ptr<fabric::tcp::DirectTransport> transport);
+  Ledgers(const Ledgers&) = delete;
+  Ledgers& operator=(const Ledgers&) = delete;
+  ~Ledgers();
 
   // Replies bear the round in which they were asked for.
-  uint32_t begin_round() { return ++round_; }
+  uint32_t begin_round();
   void cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t desired);
   void read(const Seat& seat, uint32_t offset) { cas(seat, offset, 0, 0); }
   // Waits at most `limit` for replies, and may return early with none.
   std::vector<Reply> collect(Nanos limit);
   bool awaits_reply() const;  // Of this round.
 
-  // A round of its own, which waits at most `limit` for all. The words are by incarnation.
-  std::map<fabric::Incarnation, uint64_t> read_all(const Seats& seats, uint32_t offset,
-                                                   Nanos limit);
+  // A round of its own, which waits at most `limit` for all.
+  Words read_all(const Seats& seats, uint32_t offset, Nanos limit);
+  // Those whose ledgers answer within `limit`.
+  Seats answering(Seats seats, Nanos limit);
+
+  Nanos now() { return transport_->now(); }
+  // Replies that come meanwhile are dropped.
+  void pause(Nanos span);
+  // From now on `collect` returns while `source` is readable.
+  Answer<void> wake_on(const Descriptor& source) { return transport_->wake_on(source); }
 
   fabric::ClusterId cluster() const { return cluster_; }
 
@@ -77,11 +69,12 @@ class Ledgers : private fabric::Receiver {
   };
 
   NodeId link_to(const Seat& seat);
+  void poll();
   void on_reply(NodeId link, std::span<const uint64_t> words) override;
   void on_broken(NodeId link) override;
 
   const fabric::ClusterId cluster_;
-  const std::unique_ptr<fabric::tcp::DirectTransport> transport_;
+  std::unique_ptr<fabric::tcp::DirectTransport> transport_;
   std::vector<Link> links_;
   std::vector<Reply> replies_;
   uint32_t round_ = 0;

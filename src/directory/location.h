@@ -17,6 +17,7 @@ class Location {
   // the embedded store.
   static constexpr std::string_view kStoreAddressFile = "directory";
   static constexpr std::string_view kSecretFile = "secret";
+  static constexpr std::string_view kProcessesFolder = "processes";
 
   // Refuses a folder that another user could change (base/trust.h).
   static Answer<Location> resolve(const std::string& cluster);
@@ -26,6 +27,10 @@ class Location {
   std::vector<std::string> etcd_members() const;
   // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
+  // Where nodes of this host keep their life locks (membership/life_lock.h).
+  std::filesystem::path place_of_locks() const {
+    return folder_.empty() ? "/dev/shm" : folder_ / kProcessesFolder;
+  }
   // The secret is for asking the council (council.h).
   Answer<std::unique_ptr<Store>> open_store(const std::string& secret_file = "",
                                             Heed::Kind heed = Heed::kCouncil) const;

@@ -1,5 +1,5 @@
-// What stands between a node's server and its memory. A *keeper*, on another thread, opens it by
-// asking other machines whether this process is still the node (cluster/lease.h).
+// What stands between a node's server and its memory. The node's *keeper* opens it, by asking other
+// machines whether this process is still the node (membership/lease.h).
 //
 // G1: A message runs only while the lease lasts.
 // G2: A message behind a *challenge* (tcp/session.h) runs only once the keeper has asked again,
@@ -10,11 +10,8 @@
 //     about themselves, by the same verbs. The node does not know what they mean.
 #pragma once
 
-#include <sys/eventfd.h>
-
 #include <atomic>
 
-#include "base/descriptor.h"
 #include "base/time.h"
 #include "fabric/memory.h"
 
@@ -24,47 +21,44 @@ namespace farlist::fabric {
 constexpr RegionId kToTheLedger = 0xFFFE;
 constexpr size_t kLedgerBytes = size_t{64} << 10;
 
+// The clock and the waking are left to host_gate.h, or to the simulator.
 class Gate {
  public:
-  using Ticket = uint64_t;
-
-  // Unlike the monotonic clock, it goes on while the machine is suspended.
-  static Nanos now() {
-    timespec now{};
-    clock_gettime(CLOCK_BOOTTIME, &now);
-    return now.tv_sec * kSecond + now.tv_nsec;
-  }
+  using Ticket = uint64_t;  // Counts the challenges.
 
   explicit Gate(NodeMemory ledger) : ledger_(std::move(ledger)) {}
+  virtual ~Gate() = default;
+
+  virtual Nanos now() const = 0;
 
   // The server's side.
   NodeMemory& ledger() { return ledger_; }
   Ticket challenge() {
     const Ticket ticket = ++asked_;
-    eventfd_write(keepers_bell_.get(), 1);
+    wake_keeper();
     return ticket;
   }
   bool admits(Ticket ticket) const { return answered_ >= ticket && now() < open_until_; }
-  const Descriptor& servers_bell() const { return servers_bell_; }
 
   // The keeper's side. It takes the ticket and the time before it asks.
   Ticket asked() const { return asked_; }
   bool is_challenged() const { return asked_ != answered_; }
+  bool is_open() const { return now() < open_until_; }
   void open(Ticket ticket, Nanos until) {
     open_until_ = until;
     answered_ = ticket;
-    eventfd_write(servers_bell_.get(), 1);
+    wake_server();
   }
   void shut() { open_until_ = 0; }
-  const Descriptor& keepers_bell() const { return keepers_bell_; }
 
  private:
+  virtual void wake_keeper() = 0;
+  virtual void wake_server() = 0;
+
   NodeMemory ledger_;
   std::atomic<Ticket> asked_ = 0;
   std::atomic<Ticket> answered_ = 0;
   std::atomic<Nanos> open_until_ = 0;
-  const Descriptor servers_bell_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-  const Descriptor keepers_bell_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 };
 
 // One connection's way through the gate, if the node has one.

@@ -88,38 +88,6 @@ TEST_F(HandshakeTest, AHelloForADeadNodeCannotBeReaddressedToALivingOne) {
   EXPECT_EQ(node_.cipher.refusal(), Refusal::kWrongSecret);
 }
 
-TEST_F(HandshakeTest, AnErrandNeedsTheSecretAndIsTakenOnceAndNotAnswered) {
-  const Errand errand{Errand::kCallBack, 9, 0x1234'5678'9abc};
-  const PskIdentity carrier = PskIdentity::of_errand(errand, kNode, context_);
-  End<NodeCipher> other(context_, psk_identity_, recent_);
-  other.hear(End<CallerCipher>(TlsContext::create("a guess").value(), carrier).speak());
-  EXPECT_EQ(other.cipher.errand(), std::nullopt);
-
-  const std::vector<std::byte> hello = End<CallerCipher>(context_, carrier).speak();
-  EXPECT_FALSE(node_.hear(hello));
-  EXPECT_EQ(node_.cipher.errand(), errand);
-  EXPECT_TRUE(node_.speak().empty());
-
-  End<NodeCipher> again(context_, psk_identity_, recent_);
-  again.hear(hello);
-  EXPECT_EQ(again.cipher.errand(), std::nullopt);
-}
-
-TEST_F(HandshakeTest, F4_ANodeTakesOnlyErrandsForAnEarlierProcess) {
-  Identity earlier = kNode;
-  ++earlier.incarnation;
-  End<NodeCipher> node(context_, psk_identity_, recent_, earlier.incarnation);
-  node.hear(End<CallerCipher>(context_, PskIdentity::of_client(earlier, context_)).speak());
-  EXPECT_EQ(node.cipher.refusal(), Refusal::kOtherIncarnation);
-
-  const PskIdentity carrier = PskIdentity::of_errand({}, earlier, context_);
-  End<NodeCipher> heir(context_, psk_identity_, recent_, earlier.incarnation);
-  heir.hear(End<CallerCipher>(context_, carrier).speak());
-  EXPECT_EQ(heir.cipher.errand(), Errand());
-  node_.hear(End<CallerCipher>(context_, carrier).speak());
-  EXPECT_EQ(node_.cipher.errand(), std::nullopt);
-}
-
 TEST_F(HandshakeTest, ARecordedConversationIsOfNoUseASecondTime) {
   const std::vector<std::byte> hello = caller_.speak();
   ASSERT_TRUE(node_.hear(hello) && caller_.hear(node_.speak()));

@@ -16,7 +16,6 @@ namespace {
 // many unauthenticated callers arrive in between.
 constexpr size_t kMaxUnauthenticated = 4096;
 constexpr size_t kMaxFinishing = 8192;
-constexpr size_t kMaxErrands = 1024;  // Their senders try again.
 constexpr size_t kAcceptsPerTurn = 16;
 // Left for the rest of the process, which opens the directory and links to relays.
 constexpr size_t kSpareDescriptors = 16;
@@ -76,11 +75,6 @@ std::vector<Admitted> Acceptor::take_admitted() {
   return std::exchange(admitted_, {});
 }
 
-std::set<Errand> Acceptor::take_errands() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(errands_, {});
-}
-
 void Acceptor::run() {
   while (!stopping_) {
     if (is_cut_off()) {
@@ -120,7 +114,7 @@ void Acceptor::accept_some() {
     if (few_left) move_down(socket);
     const uint64_t tag = next_tag_++;
     if (!poller_.watch(socket, EPOLLIN, tag)) continue;
-    auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_, earlier_);
+    auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_);
     NodeCipher* const handshake = cipher.get();
     arrived_.push_back({tag,
                         address,
@@ -137,10 +131,6 @@ void Acceptor::handle_event(Queue::iterator caller) {
   if (!caller->connection.receive(scratch_) || !caller->connection.transmit()) {
     if (const std::optional<Refusal> refusal = caller->cipher->refusal()) {
       log_.refused("a connection from " + caller->address.host(), *refusal);
-    }
-    if (const std::optional<Errand> errand = caller->cipher->errand()) {
-      const std::scoped_lock lock(mutex_);
-      if (errands_.size() < kMaxErrands) errands_.insert(*errand);
     }
     drop(caller);
   } else if (caller->cipher->established()) {

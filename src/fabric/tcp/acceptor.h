@@ -2,8 +2,7 @@
 // meets a caller who has not proved itself. A caller is *unauthenticated* until it has sent a
 // ClientHello that was made with the secret.
 //
-// A1: Such a caller costs constant time, and no cryptography unless it can name this process,
-//     or the one whose errands this takes.
+// A1: Such a caller costs constant time, and no cryptography unless it can name this process.
 // A2: They displace only each other, the oldest first, and never take the last descriptors.
 // A3: Every caller has a few seconds to finish.
 #pragma once
@@ -11,7 +10,6 @@
 #include <atomic>
 #include <list>
 #include <mutex>
-#include <set>
 #include <thread>
 #include <unordered_map>
 #include <vector>
@@ -37,10 +35,6 @@ class Acceptor {
   // Readable when `take_admitted` has something.
   const Descriptor& doorbell() const { return doorbell_; }
   std::vector<Admitted> take_admitted();
-
-  // As in `Server`.
-  std::set<Errand> take_errands();
-  void take_errands_for(Incarnation earlier) { earlier_ = earlier; }
 
  private:
   struct Caller;
@@ -88,9 +82,6 @@ class Acceptor {
 
   std::mutex mutex_;
   std::vector<Admitted> admitted_;  // Guarded by `mutex_`.
-  std::set<Errand> errands_;        // Likewise.
-
-  std::atomic<Incarnation> earlier_ = 0;
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;

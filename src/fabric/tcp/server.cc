@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 #include <thread>
 #include <unordered_map>
 #include <vector>
@@ -55,11 +56,10 @@ class TcpServer final : public Server {
   }
 
   std::string endpoint() const override { return endpoint_; }
-  std::set<Errand> take_errands() override { return acceptor_->take_errands(); }
-  void take_errands_for(Incarnation earlier) override { acceptor_->take_errands_for(earlier); }
 
   Answer<void> start() {
-    if (gate_ != nullptr) FARLIST_TRY(poller_.watch(gate_->servers_bell(), EPOLLIN, kGateTag));
+    if (gate_ != nullptr)
+      FARLIST_TRY(poller_.watch(gate_->servers_bell().descriptor(), EPOLLIN, kGateTag));
     return poller_.watch(acceptor_->doorbell(), EPOLLIN, kAcceptorTag)
         .and_then([&] { return poller_.watch(stop_, EPOLLIN, kStopTag); })
         .and_then([&] { return start_thread([this] { serve(); }); })
@@ -113,8 +113,7 @@ class TcpServer final : public Server {
   }
 
   void let_through() {
-    eventfd_t rings = 0;
-    eventfd_read(gate_->servers_bell().get(), &rings);
+    gate_->servers_bell().silence();
     for (const uint64_t tag : std::exchange(at_the_gate_, {})) {
       const auto found = connections_.find(tag);
       if (found != connections_.end() && !answer(tag, found->second)) connections_.erase(found);
@@ -182,7 +181,7 @@ class TcpServer final : public Server {
   const Descriptor stop_{eventfd(0, EFD_CLOEXEC)};
   Poller poller_;
   const std::atomic<bool>* const cut_off_;
-  Gate* const gate_;  // May be null.
+  HostGate* const gate_;  // May be null.
   NodeMemory& memory_;
   ServerCounters& counters_;
   const std::unique_ptr<Extension> extension_;  // May be null.

@@ -34,6 +34,7 @@ constexpr Nanos kRefusalBackoff = 100 * kMillisecond;
 constexpr Nanos kStalledCheckPeriod = kMillisecond;
 constexpr size_t kReadBytes = 2 * kMaxReplyBytes;
 constexpr uint32_t kEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
+constexpr uint64_t kWakeTag = UINT64_MAX;  // Every other tag is a connection's number.
 
 struct NodeConnection {
   // Whether the node has answered all that has been flushed.
@@ -75,7 +76,10 @@ class TcpTransport final : public DirectTransport {
     connection.refusal.reset();
   }
 
-  void never_challenge() override { challenges_ = false; }
+  void keep_to_ledgers() override { keeps_to_ledgers_ = true; }
+  Answer<void> wake_on(const Descriptor& source) override {
+    return poller_.watch(source, EPOLLIN, kWakeTag);
+  }
   void doubt() override {
     for (NodeConnection& connection : connections_) connection.session.count_as_idle();
   }
@@ -87,7 +91,7 @@ class TcpTransport final : public DirectTransport {
       connection.silent_checks = connection.fruitless_checks = 0;
       ++awaiting_reply_;
     }
-    if (challenges_) connection.session.challenge_if_idle(now());
+    if (!keeps_to_ledgers_) connection.session.challenge_if_idle(now());
     connection.session.send(message);
     worked_ = true;
     if (connection.unflushed++ == 0) unflushed_.push_back(node);
@@ -121,6 +125,7 @@ class TcpTransport final : public DirectTransport {
     // If these replies end the wave, the messages that they lead to should join the next one.
     const bool in_wave = held_back_ && wave_.holds_back(now());
     for (const epoll_event& event : poller_.ready()) {
+      if (event.data.u64 == kWakeTag) continue;
       handle_event(static_cast<NodeId>(event.data.u64), event.events, receiver);
     }
     if (now() >= next_silence_check_) disconnect_silent();
@@ -142,8 +147,7 @@ class TcpTransport final : public DirectTransport {
     }
     const bool expects_reply = awaiting_reply_ > 0 && !idle_strategy_.should_sleep(began);
     const Nanos safe = expects_reply ? 0 : idle_strategy_.safe_sleep(began, limit);
-    const Nanos nap =
-        beyond_loopback_ || !challenges_ ? limit : safe;  // Ledgers are worth no spin.
+    const Nanos nap = beyond_loopback_ || keeps_to_ledgers_ ? limit : safe;
     if (nap > 0) {
       poller_.sleep(nap);
     } else {
@@ -291,7 +295,7 @@ class TcpTransport final : public DirectTransport {
   bool held_back_ = false;  // A flush has been put off until the wave ends.
   Nanos next_silence_check_ = 0;
   IdleStrategy idle_strategy_;
-  bool challenges_ = true;
+  bool keeps_to_ledgers_ = false;
   bool cold_ = false;
   bool worked_ = false;  // Since the last `wait`.
   // Whether any node is on another machine. The client then sleeps instead of spinning, which would

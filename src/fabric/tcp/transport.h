@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/answer.h"
+#include "base/descriptor.h"
 #include "fabric/transport.h"
 
 namespace farlist::fabric::tcp {
@@ -13,8 +14,11 @@ class DirectTransport : public Transport {
  public:
   // As `set_endpoint`, but the connection's number need not be the id of the node at its end.
   virtual void set_target(NodeId number, const std::string& endpoint, const Identity& wanted) = 0;
-  // For a transport that talks only to ledgers, which are outside the gate.
-  virtual void never_challenge() = 0;
+  // For a transport that talks only to ledgers. They are outside the gate, so it sends no
+  // challenges. Nor does it spin while it waits.
+  virtual void keep_to_ledgers() = 0;
+  // From now on `wait` returns while `source` is readable.
+  virtual Answer<void> wake_on(const Descriptor& source) = 0;
   // Whether something sent is neither answered nor reported broken.
   virtual bool awaits_reply(NodeId node) const = 0;
 };

@@ -1,4 +1,5 @@
-// Proof that a node's process has ended, for another on the same host (R11).
+// What a node's process leaves behind for another on the same kernel: proof that it has ended
+// (R11), its last beat, and its ledger.
 //
 // Each process locks a file that is named after its incarnation, and the kernel unlocks that
 // when the process ends. So whoever finds the file unlocked knows that it has. A file that is
@@ -7,21 +8,38 @@
 //
 // Nothing else would do. Each network namespace has every address, and virtual machines that were
 // cloned share their boot id, and the numbers of their namespaces and processes. They share the
-// lock too, so it speaks only of the process on this machine, which may be a twin (succession.h).
+// lock too, so it speaks only of the process on this machine, which may be a twin (fate.h).
+//
+//   offset 0       the latest beat that the process has sent
+//   offset 65536   its ledger, if that is kept here
 #pragma once
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "base/answer.h"
 #include "base/descriptor.h"
-#include "fabric/identity.h"
+#include "fabric/memory.h"
+#include "membership/lease_record.h"
 
 namespace farlist {
 
+// What the file of another process shows.
+struct Remains {
+  enum class Lock : uint8_t { kMissing, kHeld, kReleased };
+
+  Lock lock = Lock::kMissing;
+  // These two are read only once it is released.
+  Beat last_beat;
+  std::vector<uint64_t> ledger;  // Empty if it was kept elsewhere.
+
+  // `place` is the folder for the files.
+  static Remains of(const std::filesystem::path& place, fabric::Incarnation process);
+};
+
 class LifeLock {
  public:
-  // `place` is the folder for the files.
   LifeLock(std::filesystem::path place, fabric::Incarnation own)
       : place_(std::move(place)), own_(own) {}
   LifeLock(const LifeLock&) = delete;
@@ -34,17 +52,14 @@ class LifeLock {
   // Leaves the file to the next process, since the directory has not heard of this one's end.
   void leave() { file_.keep_open(); }
 
-  // The file holds the latest beat that its process has sent (lease.h).
-  void note_beat(uint64_t beat) const;
+  // An empty ledger that lies in the file. Fails unless the lock has been taken.
+  Answer<fabric::NodeMemory> make_ledger() const;
+  void note_beat(Beat beat) const;
 
-  // Gives that beat, if the process has ended.
-  std::optional<uint64_t> last_beat_of(fabric::Incarnation other) const;
   // For a process that the directory no longer names.
   void remove(fabric::Incarnation process) const;
 
  private:
-  std::filesystem::path file_of(fabric::Incarnation process) const;
-
   std::filesystem::path place_;
   fabric::Incarnation own_;
   Descriptor file_;

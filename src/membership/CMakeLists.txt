@@ -1,0 +1,9 @@
+add_library(farlist_membership STATIC
+  fate.cc
+  keeper.cc
+  lease.cc
+  lease_record.cc
+  life_lock.cc
+  quorums.cc
+  seating.cc)
+target_link_libraries(farlist_membership PUBLIC farlist_directory PRIVATE absl::strings)

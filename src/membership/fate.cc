@@ -1,0 +1,134 @@
+#include "membership/fate.h"
+
+#include <algorithm>
+
+#include "membership/lease.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kTimeToAnswer = kSecond;
+
+}  // namespace
+
+Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                          Beat beat) {
+  const Answer<Enrolment> held = Enrolment::of(directory, process);
+  FARLIST_TRY(held);
+  if (held->is_new) return {};
+  const auto outrun = failure("it was retired, or a copy of it on another machine has outlived it");
+  beat.word = std::max(beat.word, held->record.beat.first_of_term().word);
+  if (beat.is_outrun_by(held->record.beat.word)) return outrun;
+
+  Seats witnesses = held->record.witnesses;
+  const Answer<SeatNews> news = look_up(directory, witnesses);
+  FARLIST_TRY(news);
+  news->apply_to(witnesses);
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& witness : witnesses) ledgers.read(witness, ledger::beat_of(process.id));
+  Seats in_favour;
+  const Nanos until = ledgers.now() + kTimeToAnswer;
+  while (!is_quorum(witnesses, in_favour, /*has_record=*/true, news->ended)) {
+    if (!ledgers.awaits_reply() || ledgers.now() >= until) {
+      return failure("too few of the witnesses of node {} answer", process.id);
+    }
+    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
+      if (reply.round != round || !reply.found) continue;
+      if (beat.is_outrun_by(*reply.found)) return outrun;
+      in_favour.push_back(reply.seat);
+    }
+  }
+  return {};
+}
+
+// The record comes first, since the process could otherwise change its witnesses.
+Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
+  constexpr int kMostTries = 5;
+  Answer<Enrolment> held = Enrolment::of(directory, process);
+  FARLIST_TRY(held);
+  LeaseRecord& record = held->record;
+  Seats witnesses = record.witnesses;
+  const Answer<SeatNews> news = look_up(directory, witnesses);
+  FARLIST_TRY(news);
+  news->apply_to(witnesses);
+  const size_t needed = (witnesses.size() + 1) / 2;
+  const auto too_few = [&](size_t count) {
+    return failure(
+        "node {} cannot be stopped from here: only {} of its {} witnesses answer, so it may be "
+        "serving beside the others",
+        process.id, count, record.witnesses.size());
+  };
+  const uint32_t offset = ledger::beat_of(process.id);
+  Ledgers::Words words = ledgers.read_all(witnesses, offset, kTimeToAnswer);
+  if (words.size() < needed) return too_few(words.size());
+
+  record.beat = record.beat.last_of_term();
+  FARLIST_TRY(record.put(directory.store(), process.id));
+  const uint64_t last = record.beat.word;
+  for (int tries = 0;; ++tries) {
+    const size_t fenced =
+        std::ranges::count_if(words, [&](const auto& entry) { return entry.second >= last; });
+    if (fenced >= needed) break;
+    if (tries == kMostTries) return too_few(fenced);
+    std::erase_if(witnesses, [&](const Seat& one) { return !words.contains(one.ledger); });
+    for (const Seat& witness : witnesses) {
+      const uint64_t word = words[witness.ledger];
+      ledgers.cas(witness, offset, word, std::max(word, last));
+    }
+    words = ledgers.read_all(witnesses, offset, kTimeToAnswer);
+  }
+  ledgers.pause(Lease::kLength + Lease::kLength / 10);  // A tenth more, for a clock that runs slow.
+  return {};
+}
+
+Answer<Coroner> Coroner::open(const std::string& cluster, const std::string& secret_file) {
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  auto directory = location->open_directory(secret_file, Heed::kObjections);
+  FARLIST_TRY(directory);
+  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  FARLIST_TRY(settings);
+  Coroner coroner;
+  coroner.locks_ = location->place_of_locks();
+  coroner.is_on_one_host_ = !location->folder().empty();
+  coroner.directory_ = std::move(*directory);
+  auto ledgers = open_ledgers(*location, secret_file, *settings);
+  FARLIST_TRY(ledgers);
+  coroner.ledgers_ = std::move(*ledgers);
+  return coroner;
+}
+
+Fate Coroner::fate_of(const NodeInfo& process) {
+  if (process.ended || process.is_reservation()) return {Fate::kEnded};
+  Remains remains = Remains::of(locks_, process.incarnation);
+  if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
+  if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
+  const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat);
+  if (!is_the_node) return {Fate::kUnknown, is_the_node.error()};
+  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
+}
+
+Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last) {
+  FARLIST_TRY(check_not_a_twin(self, last));
+  return directory_->declare_ended(self);
+}
+
+Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
+  const Fate::Kind fate = fate_of(process).kind;
+  if (fate != Fate::kEnded && ledgers_) {
+    FARLIST_TRY(fence(*directory_, *ledgers_, process));
+  } else if (fate == Fate::kRunning) {
+    return failure("the process of node {} has not ended, and could serve again. End it first",
+                   process.id);
+  }
+  return directory_->declare_ended(process, for_good);
+}
+
+// The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
+// node.
+Answer<void> Coroner::check_not_a_twin(const NodeInfo& process, Beat last) {
+  if (!ledgers_ || is_on_one_host_) return {};
+  return check_latest(*directory_, *ledgers_, process, last);
+}
+
+}  // namespace farlist

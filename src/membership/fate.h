@@ -1,0 +1,66 @@
+// The one answer to "has that node's process ended?" (R11). An end means that its memory answers
+// nobody, now or later. Silence never shows that, and only these do:
+//
+//   - the directory has recorded it, for one of the next three reasons;
+//   - the process has said so itself;
+//   - its lock is released (life_lock.h);
+//   - it has been fenced (L4 of lease.h).
+//
+// A machine that is cloned while a node runs has a *twin* of that process, whose word or lock must
+// not pass for the node's. Nothing on the machine tells the two apart, but the witnesses do: the
+// node is the one that has made the latest beat.
+#pragma once
+
+#include "directory/ledgers.h"
+#include "directory/location.h"
+#include "membership/life_lock.h"
+
+namespace farlist {
+
+// Fails unless a quorum shows that no copy of the process has got beyond `beat`.
+Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                          Beat beat);
+// L4. It changes nothing unless enough witnesses answer.
+Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
+
+struct Fate {
+  enum Kind : uint8_t {
+    kEnded,
+    kRunning,  // On this kernel, though it may be stopped.
+    kUnknown,
+  };
+
+  Kind kind = kUnknown;
+  std::string doubt;  // Why its released lock does not count, if so.
+  // The words of its ledger, if it has ended and the next process may take over its seats.
+  std::vector<uint64_t> ledger;
+};
+
+// Its calls block. It works while the council lacks a majority, since it is ends that mend that.
+class Coroner {
+ public:
+  static Answer<Coroner> open(const std::string& cluster, const std::string& secret_file);
+
+  Fate fate_of(const NodeInfo& process);
+  // For the process itself, once it has stopped serving and beating.
+  Answer<void> record_own_end(const NodeInfo& self, Beat last);
+  // For an operator. It fences the process, or in a cluster without leases refuses a running one.
+  Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good);
+
+  // It fails to list the homes only if a seat objects.
+  ClusterDirectory& directory() { return *directory_; }
+  // Null in a cluster without leases.
+  Ledgers* ledgers() { return ledgers_.get(); }
+
+ private:
+  Coroner() = default;
+
+  Answer<void> check_not_a_twin(const NodeInfo& process, Beat last);
+
+  std::filesystem::path locks_;
+  std::unique_ptr<ClusterDirectory> directory_;
+  std::unique_ptr<Ledgers> ledgers_;
+  bool is_on_one_host_ = false;
+};
+
+}  // namespace farlist

@@ -1,0 +1,143 @@
+#include "membership/keeper.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/thread.h"
+#include "directory/runners.h"
+
+namespace farlist {
+
+struct Keeper::Mailbox {
+  struct Mail {
+    std::optional<RecordVisit> visit;
+    std::optional<Seats> wish;
+    std::optional<Nanos> seating_pause;
+  };
+
+  template <typename T>
+  void post(std::optional<T> Mail::*slot, T item) {
+    const std::scoped_lock lock(mutex);
+    mail.*slot = std::move(item);
+    gate->keepers_bell().ring();
+  }
+  Mail take() {
+    const std::scoped_lock lock(mutex);
+    return std::exchange(mail, {});
+  }
+
+  std::shared_ptr<fabric::HostGate> gate;
+  std::mutex mutex;
+  Mail mail;
+};
+
+Keeper::Keeper(Parts parts)
+    : parts_(std::move(parts)),
+      lease_(parts_.self.id),
+      mailbox_(std::make_shared<Mailbox>()),
+      record_{.incarnation = parts_.self.incarnation} {
+  mailbox_->gate = parts_.gate;
+}
+
+Answer<std::unique_ptr<Keeper>> Keeper::start(Parts parts, const Location& location,
+                                              const std::string& secret_file,
+                                              const ClusterSettings& settings) {
+  FARLIST_CHECK(has_leases(location, settings));
+  auto for_beats = open_ledgers(location, secret_file, settings);
+  auto for_probes = open_ledgers(location, secret_file, settings);
+  auto for_visits = location.open_directory(secret_file);
+  auto for_seating = location.open_directory(secret_file);
+  FARLIST_TRY(for_beats);
+  FARLIST_TRY(for_probes);
+  FARLIST_TRY(for_visits);
+  FARLIST_TRY(for_seating);
+  FARLIST_TRY((*for_beats)->wake_on(parts.gate->keepers_bell().descriptor()));
+
+  std::unique_ptr<Keeper> keeper(new Keeper(std::move(parts)));
+  keeper->ledgers_ = std::move(*for_beats);
+  keeper->seating_ =
+      std::make_shared<Seating>(keeper->parts_.self, std::move(*for_probes), fabric::draw_id());
+  keeper->for_visits_ = make_threaded_runner(std::move(*for_visits));
+  keeper->for_seating_ = make_threaded_runner(std::move(*for_seating));
+  Answer<std::thread> thread = start_thread([self = keeper.get()] { self->run(); });
+  FARLIST_TRY(thread);
+  keeper->thread_ = std::move(*thread);
+  return keeper;
+}
+
+Beat Keeper::stop() {
+  stopping_ = true;
+  parts_.gate->keepers_bell().ring();
+  if (thread_.joinable()) thread_.join();
+  gate().shut();
+  return lease_.beat();
+}
+
+LeaseRecord Keeper::record() const {
+  const std::scoped_lock lock(mutex_);
+  return record_;
+}
+
+void Keeper::run() {
+  constexpr std::chrono::milliseconds kCutOffNap{10};
+  log::RateLimit limit;
+  for (Nanos open_at = gate().now();;) {
+    parts_.gate->keepers_bell().silence();
+    if (stopping_) return;
+    if (parts_.cut_off) {
+      std::this_thread::sleep_for(kCutOffNap);
+      continue;
+    }
+    read_mail();
+    const Nanos idle = std::min(lease_.step(*this), tend_seats_if_due());
+    is_outrun_ = lease_.is_outrun();
+    if (gate().is_open()) open_at = gate().now();
+    if (gate().now() > open_at + kSecond && !lease_.is_outrun()) {
+      log::warn(limit, "Node {} answers nothing, since too few of its witnesses answer it.",
+                parts_.self.id);
+    }
+    for (const Ledgers::Reply& reply : ledgers_->collect(idle)) lease_.hear(reply, gate().now());
+  }
+}
+
+void Keeper::read_mail() {
+  for_visits_->poll();
+  for_seating_->poll();
+  Mailbox::Mail mail = mailbox_->take();
+  if (mail.wish) lease_.wish_for(std::move(*mail.wish));
+  if (mail.seating_pause) tend_at_ = gate().now() + *mail.seating_pause;
+  if (!mail.visit) return;
+  lease_.hear(*mail.visit, gate().now());
+  const std::scoped_lock lock(mutex_);
+  record_.beat = lease_.recorded_beat();
+  record_.witnesses = lease_.witnesses();
+}
+
+// Gives the time until it should be called again.
+Nanos Keeper::tend_seats_if_due() {
+  if (!tend_at_ || lease_.is_outrun()) return Lease::kBeatPeriod;
+  const Nanos now = gate().now();
+  const size_t missed = lease_.missed_witnesses(now);
+  const bool misses_another = missed > std::exchange(missed_witnesses_, missed);
+  if (now < *tend_at_ && !misses_another) return *tend_at_ - now;
+  tend_at_.reset();
+  auto job = [mailbox = mailbox_, seating = seating_, held = lease_.witnesses()](Directory& plain) {
+    const auto wish = [&](Seats wanted) { mailbox->post(&Mailbox::Mail::wish, std::move(wanted)); };
+    mailbox->post(&Mailbox::Mail::seating_pause,
+                  seating->tend(static_cast<ClusterDirectory&>(plain), held, wish));
+  };
+  for_seating_->submit(std::move(job), [] {});
+  return Lease::kBeatPeriod;
+}
+
+void Keeper::begin_visit(RecordVisit visit) {
+  auto job = [mailbox = mailbox_, visit = std::move(visit), self = parts_.self](Directory& plain) {
+    RecordVisit answered = visit;
+    answered.run(static_cast<ClusterDirectory&>(plain), self);
+    mailbox->post(&Mailbox::Mail::visit, std::move(answered));
+  };
+  for_visits_->submit(std::move(job), [] {});
+}
+
+}  // namespace farlist

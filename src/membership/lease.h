@@ -1,0 +1,130 @@
+// How a node proves that it is the node, and that its memory is its latest. Without that proof it
+// answers nothing (fabric/gate.h).
+//
+// Its life is a chain of *beats*, five a second. Each goes by a CAS into the ledgers of its
+// *witnesses*, which are nodes of up to four other machines. Its record in the directory names
+// them (lease_record.h).
+//
+// L1: A *quorum* is more than half of the witnesses, or else half of them and the record. So any
+//     two quorums meet, and not in the node's own machine. A sound cluster writes nothing to etcd.
+// L2: A beat's count rises only once a quorum has the last. A process that finds a beat which it
+//     has not made, with its own count or more, is *outrun*: it is an old copy of the node, and
+//     stops for good.
+// L3: A *round* asks for a quorum for the latest beat. It opens the gate until five seconds after
+//     it began, and for the challenges that had come by then.
+// L4: To *fence* a process is to put the last beat of its term into its record and half of its
+//     witnesses, and to wait five seconds. It then answers nobody, wherever it is (fate.h).
+// L5: Only the process changes its witnesses. It first makes a beat that has a quorum of the old
+//     ones and one of the new, and needs both until the record names the new. It never calls a
+//     change off, since a copy of it might complete that.
+// L6: If the others are known to have ended, the witnesses that are left and the record are a
+//     quorum.
+#pragma once
+
+#include <map>
+
+#include "directory/ledgers.h"
+#include "fabric/gate.h"
+#include "membership/lease_record.h"
+
+namespace farlist {
+
+// It never blocks, and refers to nothing. So the simulator can copy it, as a snapshot would.
+class Lease {
+ public:
+  static constexpr size_t kWitnesses = 4;
+  static constexpr Nanos kBeatPeriod = 200 * kMillisecond;
+  // It outlasts an election in etcd, whose leader may have died with a witness.
+  static constexpr Nanos kLength = 5 * kSecond;
+
+  // All that a lease acts through. keeper.h has the real one.
+  class Host {
+   public:
+    virtual fabric::Gate& gate() = 0;
+    // Its replies go to `hear`.
+    virtual Ledgers& ledgers() = 0;
+    // Has the visit run, and then handed to `hear`.
+    virtual void begin_visit(RecordVisit visit) = 0;
+    // Told of each beat before that is sent.
+    virtual void note_beat(Beat beat) = 0;
+    // Random bits that do not follow from this process's memory, so that its copies get others.
+    virtual uint64_t draw() = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  explicit Lease(NodeId self) : self_(self) {}
+
+  // Does all that is due, and gives the time until more will be. It must also be called after each
+  // challenge, and after each of the next three.
+  Nanos step(Host& host);
+  void hear(const Ledgers::Reply& reply, Nanos now);
+  void hear(const RecordVisit& visit, Nanos now);
+  // The beats begin only after the first wish. Hundreds of new nodes would otherwise all beat in
+  // etcd, and keep it too busy to take their witnesses.
+  void wish_for(Seats witnesses) { wish_ = std::move(witnesses); }
+
+  bool is_outrun() const { return is_outrun_; }
+  Beat beat() const { return beat_; }
+  // These two are what the process has last put into its record.
+  Beat recorded_beat() const { return recorded_beat_; }
+  const Seats& witnesses() const { return witnesses_; }
+  // How many of them have not answered for some beats.
+  size_t missed_witnesses(Nanos now) const;
+
+ private:
+  // L5
+  enum class Change : uint8_t { kNone, kAwaitsQuorums, kAwaitsRecord };
+
+  struct Round {
+    Nanos began = 0;
+    fabric::Gate::Ticket ticket = 0;
+    Seats in_favour;
+    bool has_record = false;
+  };
+
+  // The dealings with one process. It is sent one CAS at a time.
+  struct Contact {
+    uint64_t guess = 0;  // What its ledger holds.
+    bool is_asked = false;
+    bool is_broken = false;  // As of the last CAS.
+    Beat sent;
+    uint64_t sent_in = 0;  // The round.
+    Nanos sent_at = 0;
+    std::optional<Nanos> silent_since;
+  };
+
+  bool is_enrolled() const { return beat_ != Beat(); }
+  Seats electorate() const { return either_of(witnesses_, next_witnesses_); }
+  bool is_carried_by(const Seats& in_favour, bool has_record) const;
+
+  void enrol(Host& host, Nanos now);
+  void take_up_wish();
+  void begin_round_if_due(Host& host);
+  void end_round(fabric::Gate& gate, const Round& round);
+  Nanos canvass(Host& host, const Round& round, Nanos now);
+  void visit_if_due(Host& host, Nanos now, Seats to_look_up);
+  void forget_former_witnesses();
+
+  NodeId self_;
+  bool is_outrun_ = false;
+  Beat beat_;
+  Beat recorded_beat_;
+  Nanos next_beat_at_ = 0;
+
+  Seats witnesses_;
+  Seats next_witnesses_;  // During a change.
+  Change change_ = Change::kNone;
+  std::optional<Seats> wish_;
+  Seats ended_;
+
+  uint64_t rounds_ = 0;
+  std::optional<Round> round_;  // It lasts until it has its quorum.
+  std::map<fabric::Incarnation, Contact> contacts_;
+  Nanos usual_reply_time_ = 0;
+  bool is_visiting_ = false;
+  Nanos next_visit_at_ = 0;
+};
+
+}  // namespace farlist

@@ -1,0 +1,104 @@
+#include "membership/lease_record.h"
+
+#include <absl/strings/str_split.h>
+
+#include "base/decimal.h"
+#include "directory/records.h"
+
+namespace farlist {
+
+Answer<std::unique_ptr<Ledgers>> open_ledgers(const Location& location,
+                                              const std::string& secret_file,
+                                              const ClusterSettings& settings) {
+  if (!has_leases(location, settings)) return nullptr;
+  return location.read_secret(secret_file).and_then([&](const std::string& secret) {
+    return Ledgers::over_tcp(settings.cluster_id, secret);
+  });
+}
+
+bool is_quorum(const Seats& witnesses, const Seats& in_favour, bool has_record,
+               const Seats& ended) {
+  if (2 * count_among(in_favour, witnesses) + (has_record ? 1 : 0) > witnesses.size()) return true;
+  return has_record && count_among(either_of(in_favour, ended), witnesses) == witnesses.size();
+}
+
+std::string LeaseRecord::key(NodeId node) {
+  return fmt::format("{}{}", records::kLeasePrefix, node);
+}
+
+std::string LeaseRecord::encode() const {
+  return fmt::format("{}\t{}\t{}", incarnation, beat.word, encode_seats(witnesses));
+}
+
+Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
+  LeaseRecord lease{.version = record.version};
+  if (record.version == 0) return lease;
+  const std::vector<std::string> fields = absl::StrSplit(record.value, '\t');
+  const std::optional<Seats> witnesses =
+      fields.size() >= 3 ? decode_seats(fields[2]) : std::nullopt;
+  if (!witnesses || !parse_decimal(fields[0], lease.incarnation) ||
+      !parse_decimal(fields[1], lease.beat.word)) {
+    return failure("the directory has a damaged record of a lease");
+  }
+  lease.witnesses = *witnesses;
+  return lease;
+}
+
+Answer<void> LeaseRecord::put(Store& store, NodeId node) const {
+  const std::string value = encode();
+  const Answer<Record> held = store.put(key(node), value, version);
+  FARLIST_TRY(held);
+  if (held->value != value) return failure("the lease of node {} has just been renewed", node);
+  return {};
+}
+
+// The node's own record is read second, so that a process which has been superseded cannot take its
+// successor's.
+Answer<Enrolment> Enrolment::of(ClusterDirectory& directory, const NodeInfo& process) {
+  const Answer<LeaseRecord> held =
+      directory.store().get(LeaseRecord::key(process.id)).and_then(LeaseRecord::decode);
+  FARLIST_TRY(held);
+  if (held->incarnation == process.incarnation) return Enrolment{*held};
+  const Answer<NodeInfo> node = directory.node(process.id);
+  FARLIST_TRY(node);
+  if (node->incarnation != process.incarnation) {
+    return failure("node {} has been started again", process.id);
+  }
+  const Beat first = held->beat.first_of_next_term();
+  if (first == Beat()) return failure("node {} has used up its terms; give another --id", node->id);
+  return Enrolment{{process.incarnation, first, {}, held->version}, /*is_new=*/true};
+}
+
+Answer<SeatNews> look_up(Directory& directory, const Seats& seats) {
+  std::vector<NodeId> ids;
+  for (const Seat& seat : seats) ids.push_back(seat.node);
+  std::vector<NodeInfo> nodes;
+  for (const Answer<NodeInfo>& node : directory.node_each(ids)) {
+    FARLIST_TRY(node);
+    nodes.push_back(*node);
+  }
+  return SeatNews::of(seats, nodes);
+}
+
+void RecordVisit::run(ClusterDirectory& directory, const NodeInfo& self) {
+  Answer<Enrolment> held = Enrolment::of(directory, self);
+  if (!held) return;
+  LeaseRecord& record = held->record;
+  if (beat == Beat()) {
+    beat = record.beat.first_of_term();
+    if (!held->is_new) witnesses = record.witnesses;  // A twin may have chosen others.
+  }
+  if (beat.is_outrun_by(record.beat.word)) {
+    vote = Vote::kOutrun;
+    return;
+  }
+  if (held->is_new || record.beat != beat || record.witnesses != witnesses) {
+    record.beat = beat;
+    record.witnesses = witnesses;
+    if (!record.put(directory.store(), self.id)) return;
+  }
+  vote = Vote::kInFavour;
+  news = look_up(directory, to_look_up).value_or(SeatNews());
+}
+
+}  // namespace farlist

@@ -1,0 +1,88 @@
+// What the directory knows of a node's lease (lease.h).
+//
+//   leases/ID   incarnation, the latest beat that needed the record, witnesses
+#pragma once
+
+#include "base/bits.h"
+#include "directory/ledgers.h"
+#include "directory/location.h"
+
+namespace farlist {
+
+// Any other cluster is all on one host, and can be put back in time only as a whole.
+inline bool has_leases(const Location& location, const ClusterSettings& settings) {
+  return location.on_etcd() && settings.transport == TransportKind::kTcp;
+}
+
+// Null in a cluster without leases.
+Answer<std::unique_ptr<Ledgers>> open_ledgers(const Location& location,
+                                              const std::string& secret_file,
+                                              const ClusterSettings& settings);
+
+// High to low: | term 20 | count 32 | drawn at random 12 |. Each process of a node has a term.
+struct Beat {
+  using Term = Field<44, 20>;
+  using Serial = Field<12, 52>;  // The term and the count.
+  using Noise = Field<0, 12>;
+
+  uint64_t word = 0;
+
+  Beat next(uint64_t random) const {
+    return {Serial::put(Serial::of(word) + 1) | Noise::of(random)};
+  }
+  Beat first_of_term() const { return {Term::put(Term::of(word))}; }
+  Beat first_of_next_term() const { return {Term::put(Term::of(word) + 1)}; }
+  Beat last_of_term() const { return {first_of_next_term().word - 1}; }
+  // L2
+  bool is_outrun_by(uint64_t found) const {
+    return found != word && Serial::of(found) >= Serial::of(word);
+  }
+  bool operator==(const Beat&) const = default;
+};
+
+// L1 and L6.
+bool is_quorum(const Seats& witnesses, const Seats& in_favour, bool has_record, const Seats& ended);
+
+struct LeaseRecord {
+  fabric::Incarnation incarnation = 0;
+  Beat beat;
+  Seats witnesses;
+  uint64_t version = 0;
+
+  static std::string key(NodeId node);
+  std::string encode() const;
+  // An absent record has no incarnation.
+  static Answer<LeaseRecord> decode(const Record& record);
+  // Fails unless the store had `version`, and now has this.
+  Answer<void> put(Store& store, NodeId node) const;
+};
+
+// The record of one process of a node.
+struct Enrolment {
+  LeaseRecord record;
+  bool is_new = false;  // The directory does not have it yet, so the process has never served.
+
+  // Fails if the node has another process by now.
+  static Answer<Enrolment> of(ClusterDirectory& directory, const NodeInfo& process);
+};
+
+// Fails unless the directory answers for all of them.
+Answer<SeatNews> look_up(Directory& directory, const Seats& seats);
+
+// A lease's request for the record's vote. It blocks, so it runs beside the lease.
+struct RecordVisit {
+  enum class Vote : uint8_t { kNoAnswer, kInFavour, kOutrun };
+
+  uint64_t round = 0;
+  Beat beat;  // Zero enrols the process, and then this and `witnesses` become the record's.
+  Seats witnesses;
+  Seats to_look_up;
+
+  Vote vote = Vote::kNoAnswer;
+  SeatNews news;
+
+  // Fills in the last two.
+  void run(ClusterDirectory& directory, const NodeInfo& self);
+};
+
+}  // namespace farlist

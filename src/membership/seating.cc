@@ -1,0 +1,137 @@
+#include "membership/seating.h"
+
+#include <algorithm>
+
+#include "membership/lease.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kTimeToAnswer = 500 * kMillisecond;
+constexpr size_t kMostCandidates = 8;
+
+// The pauses double while a node is new. They end at a second for those on the council, and for
+// the others at a length that keeps the listings of the nodes to ten a second in all.
+constexpr Nanos kFirstPause = 50 * kMillisecond;
+constexpr Nanos kPauseOfTheSeated = kSecond;
+constexpr Nanos kPauseForEachNode = 100 * kMillisecond;
+
+Answer<std::vector<NodeInfo>> nodes_with_ledgers(ClusterDirectory& directory) {
+  const Answer<std::vector<Registration>> registered = directory.registrations();
+  FARLIST_TRY(registered);
+  std::vector<NodeInfo> nodes;
+  for (const Registration& one : *registered) {
+    if (one.node.ledger != 0) nodes.push_back(one.node);
+  }
+  return nodes;
+}
+
+bool has_machine(const Seats& seats, const std::string& machine) {
+  return std::ranges::any_of(seats, [&](const Seat& seat) { return seat.peer.machine == machine; });
+}
+
+// Adds seats of further machines, in order, until there are `most`.
+void fill(Seats& seats, const Seats& offered, size_t most) {
+  for (const Seat& seat : offered) {
+    if (seats.size() < most && !has_machine(seats, seat.peer.machine)) seats.push_back(seat);
+  }
+}
+
+Seats sorted(Seats seats) {
+  std::ranges::sort(seats, {}, &Seat::node);
+  return seats;
+}
+
+}  // namespace
+
+Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& wish) {
+  // The nodes come last, so that their records are no older than the seats.
+  const Answer<Record> council = directory.store().get(kCouncilKey);
+  const Answer<std::vector<NodeInfo>> nodes = nodes_with_ledgers(directory);
+  if (!nodes) return std::max(pause_, kPauseOfTheSeated);
+
+  std::vector<NodeInfo> others = *nodes;
+  std::erase_if(others, [&](const NodeInfo& node) { return node.machine == self_.machine; });
+  const Seats wanted = choose(held, std::move(others), kLeastMachines - 1, Lease::kWitnesses);
+  wish(wanted);
+  const Answer<Role> role = council.and_then(
+      [&](const Record& record) { return tend_council(directory, record, *nodes); });
+
+  const auto count = static_cast<Nanos>(nodes->size());
+  const Nanos longest = role != Role::kSeated
+                            ? std::max(kPauseOfTheSeated, count * kPauseForEachNode)
+                            : kPauseOfTheSeated;
+  pause_ = std::clamp(2 * pause_, kFirstPause, longest);
+  // A seat may have fallen silent for a moment only, and its machine is then wanted back soon.
+  if (count_among(wanted, held) < held.size()) pause_ = std::min(pause_, kPauseOfTheSeated);
+  return pause_;
+}
+
+// One seat for each machine, up to `most`. Those who answer keep their seats, and the others make
+// way, so that machines can fail in turn. But nothing is gained by going below `least`. To that
+// many it is made up from draining nodes, and then from silent ones, which may come back.
+Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most) {
+  const SeatNews news = SeatNews::of(held, nodes);
+  news.apply_to(held);
+  std::erase_if(held, [&](const Seat& seat) { return includes(news.ended, seat.ledger); });
+  std::erase_if(nodes, [](const NodeInfo& node) { return node.ended; });
+  const auto staying = [&](Seats seats) {
+    std::erase_if(seats, [&](const Seat& seat) {
+      const auto node = std::ranges::find(nodes, seat.node, &NodeInfo::id);
+      return node != nodes.end() && node->draining;
+    });
+    return seats;
+  };
+
+  const Seats present = ledgers_->answering(held, kTimeToAnswer);
+  Seats chosen = staying(present);
+  if (chosen.size() >= most) return sorted(chosen);
+
+  for (size_t left = nodes.size(); left > 1; --left) {
+    std::swap(nodes[left - 1], nodes[random_.below(left)]);
+  }
+  Seats candidates;
+  for (const NodeInfo& node : nodes) {
+    const bool may_be_needed = !node.draining || chosen.size() < least;
+    if (!may_be_needed || includes(held, node.ledger) || has_machine(chosen, node.machine))
+      continue;
+    fill(candidates, {Seat::of(node)}, kMostCandidates);
+  }
+  candidates = ledgers_->answering(std::move(candidates), kTimeToAnswer);
+  fill(chosen, staying(candidates), most);
+  for (const Seats& reserves : {present, candidates, held}) fill(chosen, reserves, least);
+  return sorted(chosen);
+}
+
+// C4. Each put counts only once the councils in its own record have heard of it. Any member
+// finishes a change that another has begun.
+Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record record,
+                                            const std::vector<NodeInfo>& nodes) {
+  Answer<Council> council = Council::decode(record);
+  FARLIST_TRY(council);
+  // The members look after the council, or hundreds of nodes would keep changing it. An outsider
+  // only asks for a vacant seat, if its machine has none.
+  Seats members = council->members();
+  const Seats ended = SeatNews::of(members, nodes).ended;
+  std::erase_if(members, [&](const Seat& seat) { return includes(ended, seat.ledger); });
+  const bool is_seated = includes(members, self_.ledger);
+  if (!is_seated && (members.size() >= Council::kSeats || has_machine(members, self_.machine))) {
+    return Role::kOutside;
+  }
+  if (council->outgoing.empty()) {
+    const Seats wanted = choose(council->seats, nodes, kLeastMachines, Council::kSeats);
+    if (wanted == council->seats || wanted.empty())
+      return is_seated ? Role::kSeated : Role::kOutside;
+    const Council joint{ledgers_->cluster(), wanted, council->seats};
+    const Answer<Record> held = directory.store().put(kCouncilKey, joint.encode(), record.version);
+    council = held.and_then(Council::decode);
+    FARLIST_TRY(council);
+    record = *held;
+  }
+  if (!std::exchange(council->outgoing, {}).empty()) {
+    FARLIST_TRY(directory.store().put(kCouncilKey, council->encode(), record.version));
+  }
+  return includes(council->seats, self_.ledger) ? Role::kSeated : Role::kOutside;
+}
+
+}  // namespace farlist

@@ -1,0 +1,41 @@
+// Who sits on the council (directory/council.h), and who is a node's witness (lease.h). Every node
+// sees to both now and then. A bad choice costs availability, and never an answer.
+#pragma once
+
+#include <functional>
+
+#include "base/random.h"
+#include "directory/council.h"
+#include "membership/lease_record.h"
+
+namespace farlist {
+
+// With fewer machines than this, nothing goes on once one of them is silent.
+constexpr size_t kLeastMachines = 3;
+
+class Seating {
+ public:
+  using Wish = std::function<void(Seats witnesses)>;
+
+  Seating(NodeInfo self, std::unique_ptr<Ledgers> ledgers, uint64_t seed)
+      : self_(std::move(self)), ledgers_(std::move(ledgers)), random_(seed) {}
+
+  // Wishes for the witnesses that the node should have in place of those `held`, and then mends the
+  // council. It blocks. Gives the time until the next call, unless a witness falls silent first.
+  Nanos tend(ClusterDirectory& directory, const Seats& held, const Wish& wish);
+
+ private:
+  // How this node stands towards the council.
+  enum class Role : uint8_t { kOutside, kSeated };
+
+  Seats choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most);
+  Answer<Role> tend_council(ClusterDirectory& directory, Record record,
+                            const std::vector<NodeInfo>& nodes);
+
+  NodeInfo self_;
+  std::unique_ptr<Ledgers> ledgers_;
+  Random random_;
+  Nanos pause_ = 0;
+};
+
+}  // namespace farlist
