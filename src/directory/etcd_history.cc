@@ -72,6 +72,14 @@ Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count) const {
           .count = own_count};
 }
 
+uint64_t next_count(uint64_t own, const Sighting& seen, const Record& first) {
+  uint64_t generation = 0;
+  if (first.key == kGenerationKey && parse_decimal(first.value, generation)) {
+    return first_count_of(generation) + 1;
+  }
+  return std::max(generation_of(own) == seen.generation() ? own : 0, seen.count) + 1;
+}
+
 std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) {
   const auto votes = [&](const Sighting& one) -> size_t {
     return std::ranges::count(answers, one.etcd_id, &Sighting::etcd_id);

@@ -66,6 +66,10 @@ struct Sighting {
   bool is_native() const { return !is_empty() && written_in == etcd_id; }
 };
 
+// The count of a write that begins with `first`, by a writer whose last had the count `own`. A put
+// of history/generation begins the generation that it names.
+uint64_t next_count(uint64_t own, const Sighting& seen, const Record& first);
+
 // Which of the members' answers a process goes by that has seen nothing, if they suffice. It
 // prefers a native state, then the etcd with the most members, and then the highest revision.
 // Members that agree count for no more, since old ones can only answer as a majority. A rebuilt

@@ -1,4 +1,5 @@
-// What a node remembers of the directory, in case that is lost. It reports this when `recover` asks.
+// What a node remembers of the directory, in case that is lost. It reports this when `recover`
+// asks.
 //
 // Each node remembers its own records. A few are *chroniclers*: those of the council, and the first
 // ones. They also follow the records of all nodes and leases, so a machine that is down is known

@@ -36,7 +36,8 @@ Answer<std::vector<Registration>> registrations_in(const Records& records) {
 
 Answer<Members> Members::find(const Report& report, Ledgers& ledgers) {
   const Answer<std::vector<Registration>> nodes = registrations_in(report.latest);
-  const Answer<Council> council = Council::decode(record_in(report.latest, std::string(kCouncilKey)));
+  const Answer<Council> council =
+      Council::decode(record_in(report.latest, std::string(kCouncilKey)));
   FARLIST_TRY(nodes);
   FARLIST_TRY(council);
   Members members(report, ledgers);
@@ -69,7 +70,8 @@ bool Members::answers(NodeId node) const {
 Ledgers::Words Members::read_all(const Seats& seats, uint32_t offset) {
   Ledgers::Words words;
   for (size_t first = 0; first < seats.size(); first += kLedgersAtOnce) {
-    const auto some = std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
+    const auto some =
+        std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
     words.merge(ledgers_.read_all({some.begin(), some.end()}, offset, kTimeToAnswer));
   }
   return words;
@@ -107,7 +109,8 @@ Answer<uint64_t> Members::void_marks(Draft& draft) {
       latest = std::max(latest, etcd::generation_of(Mark{word}.count() + 1));
     }
     const uint64_t generation = etcd::generation_for_rebuilding(latest);
-    if (generation >= etcd::kGenerations - 1) return failure("the directory has used up its generations");
+    if (generation >= etcd::kGenerations - 1)
+      return failure("the directory has used up its generations");
     const Mark own =
         Mark::of({.trace = etcd::draw_trace(), .count = etcd::first_count_of(generation) - 1});
     for (const Seat& seat : answering_) {
@@ -128,16 +131,19 @@ Answer<uint64_t> Members::void_marks(Draft& draft) {
 
 // A fence (L4) counts on the record, so the record must have its last beat again.
 Answer<LeaseRecord> Members::lease_of(const NodeInfo& node) {
-  Answer<LeaseRecord> lease = LeaseRecord::decode(record_in(report_.latest, LeaseRecord::key(node.id)));
+  Answer<LeaseRecord> lease =
+      LeaseRecord::decode(record_in(report_.latest, LeaseRecord::key(node.id)));
   FARLIST_TRY(lease);
   const Beat last = lease->beat.last_of_term();
   bool is_fenced = lease->incarnation == node.incarnation && (node.ended || lease->beat == last);
   const auto own = report_.own_leases.find(node.id);
-  if (!is_fenced && own != report_.own_leases.end() && own->second.incarnation == node.incarnation) {
+  if (!is_fenced && own != report_.own_leases.end() &&
+      own->second.incarnation == node.incarnation) {
     lease = own->second;
   }
   Seats witnesses = answering_;
-  std::erase_if(witnesses, [&](const Seat& one) { return !includes(lease->witnesses, one.ledger); });
+  std::erase_if(witnesses,
+                [&](const Seat& one) { return !includes(lease->witnesses, one.ledger); });
   for (const auto& [ledger, word] : read_all(witnesses, ledger::beat_of(node.id))) {
     is_fenced |= word == lease->beat.last_of_term().word;
   }

@@ -165,7 +165,8 @@ class HomePlanner {
     const Copy& copy = newest.copy;
     std::set<std::string> machines;
     for (const auto& [id, node] : nodes_) {
-      if (id != copy.site.node && (node.is_silent || node.has_changed)) machines.insert(node.machine);
+      if (id != copy.site.node && (node.is_silent || node.has_changed))
+        machines.insert(node.machine);
     }
     std::vector<Site> named;
     if (record_.epoch >= epoch_of(copy)) named = {record_.primary, record_.mirror, record_.standby};
@@ -242,8 +243,8 @@ std::vector<HomePlan> plan_homes(const Findings& findings) {
   for (size_t home = 0; home < kMaxHomes; ++home) {
     if (home >= std::max(made, counted) && by_home[home].empty()) break;
     // A word that counts no homes tells nothing (E7).
-    const bool may_have_entries = home < (counted != 0 ? counted : made) ||
-                                  !std::ranges::all_of(by_home[home], is_unborn);
+    const bool may_have_entries =
+        home < (counted != 0 ? counted : made) || !std::ranges::all_of(by_home[home], is_unborn);
     plans.push_back(HomePlanner(findings, home, std::move(by_home[home])).plan(may_have_entries));
   }
   return plans;

@@ -27,9 +27,9 @@ namespace farlist::recovery {
 // "Since" means since the placements were remembered (chronicle.h).
 struct NodeFinding {
   std::string machine;
-  bool is_silent = false;     // Its process may live, and has not shown its fence keys.
-  bool has_changed = false;   // It may have lost a process since.
-  bool was_called = false;    // It may have been absent from the roll call since.
+  bool is_silent = false;    // Its process may live, and has not shown its fence keys.
+  bool has_changed = false;  // It may have lost a process since.
+  bool was_called = false;   // It may have been absent from the roll call since.
 };
 
 // A region that is not spare. Its header is read only if it is a copy.

@@ -67,7 +67,8 @@ Answer<Report> gather(Draft& draft, Nanos time_for_first) {
 Answer<ClusterSettings> settings_of(const Report& report, Draft& draft) {
   const auto record = report.latest.find(std::string(records::kSettingsKey));
   if (record == report.latest.end() || report.snapshot.empty()) {
-    return failure("none of the nodes that remember the others has reported. Wake or reconnect them");
+    return failure(
+        "none of the nodes that remember the others has reported. Wake or reconnect them");
   }
   Answer<ClusterSettings> settings = records::decode_settings(record->second);
   FARLIST_TRY(settings.and_then(check_versions));
@@ -98,7 +99,11 @@ std::string name_homes(const std::vector<HomePlan>& plans, Outcome outcome) {
 class HomeRecovery {
  public:
   HomeRecovery(const Options& options, const Report& report, Draft& draft, Engine& engine)
-      : options_(options), report_(report), draft_(draft), engine_(engine), salvage_(engine.memory()) {}
+      : options_(options),
+        report_(report),
+        draft_(draft),
+        engine_(engine),
+        salvage_(engine.memory()) {}
 
   // Only reads. It passes if some of the nodes that answer do not serve.
   Answer<void> rehearse(const Members& members) {
@@ -113,13 +118,13 @@ class HomeRecovery {
   }
 
   // Requires that the directory is being rebuilt, so that it accepts no placement any more.
-  Answer<Summary> run(const Members& members, Coroner& coroner) {
+  Answer<Summary> run(const Members& members) {
     int refusals = 0;
     for (Nanos until = monotonic_now() + kPatience; monotonic_now() < until + kPatience; pause()) {
       FARLIST_TRY(draft_.check_not_overtaken());
       const Wait wait = monotonic_now() < until ? Wait::kForAll : Wait::kForNobody;
-      const Answer<std::optional<Findings>> findings =
-          recorded_nodes().and_then([&](const Records& nodes) { return look(nodes, members, wait); });
+      const Answer<std::optional<Findings>> findings = recorded_nodes().and_then(
+          [&](const Records& nodes) { return look(nodes, members, wait); });
       FARLIST_TRY(findings);
       if (!*findings) continue;
       std::vector<HomePlan> plans = plan_homes(**findings);
@@ -128,7 +133,7 @@ class HomeRecovery {
       if (const Answer<void> safe = check_safe(plans); !safe) {
         if (++refusals < kLooksBeforeRefusing) continue;
         if (!options_.gives_up_data) return tl::unexpected(safe.error());
-        for (const NodeInfo& node : silent_) FARLIST_TRY(coroner.bring_to_an_end(node, false));
+        FARLIST_TRY(retire_the_silent());
         until = monotonic_now() + kPatience;
         continue;
       }
@@ -187,7 +192,8 @@ class HomeRecovery {
       FARLIST_TRY(then);
       findings.nodes[node.id] = {
           .machine = node.machine,
-          .has_changed = then->node.incarnation != node.incarnation || then->node.ended != node.ended,
+          .has_changed =
+              then->node.incarnation != node.incarnation || then->node.ended != node.ended,
           .was_called = report_.called.contains(node.id) || is_being_called(node)};
     }
     for (const auto& [key, record] : report_.snapshot) {
@@ -208,6 +214,14 @@ class HomeRecovery {
     return findings;
   }
 
+  Answer<void> retire_the_silent() {
+    Answer<Coroner> coroner = Coroner::open(options_.cluster, options_.secret_file);
+    FARLIST_TRY(coroner);
+    for (const NodeInfo& node : silent_)
+      FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false));
+    return {};
+  }
+
   std::string silent_machines() const {
     std::set<std::string> machines;
     for (const NodeInfo& node : silent_) machines.insert(node.machine);
@@ -224,11 +238,13 @@ class HomeRecovery {
     }
     const std::string homes = name_homes(plans, Outcome::kLeftNoCopy);
     if (homes.empty() || options_.gives_up_data) return {};
-    return failure("no node has a copy of the homes {}. --give-up-data records them as lost", homes);
+    return failure("no node has a copy of the homes {}. --give-up-data records them as lost",
+                   homes);
   }
 
   Answer<Summary> record() {
-    Summary summary{.result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
+    Summary summary{
+        .result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
     std::vector<Record> wanted;
     for (auto& [id, home] : done_) {
       Placement& at = home.route.at;
@@ -243,7 +259,8 @@ class HomeRecovery {
       summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());
     }
     // The nodes may not have heard of the founding yet. It must not be begun again (R19).
-    Answer<ClusterSettings> settings = draft_.get(records::kSettingsKey).and_then(records::decode_settings);
+    Answer<ClusterSettings> settings =
+        draft_.get(records::kSettingsKey).and_then(records::decode_settings);
     FARLIST_TRY(settings);
     settings->bootstrapped |= !done_.empty();
     wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});
@@ -264,17 +281,18 @@ class HomeRecovery {
 };
 
 // A client that knows no homes, and never visits its directory.
-Answer<std::unique_ptr<Engine>> make_engine(const Location& location, const ClusterSettings& settings,
+Answer<std::unique_ptr<Engine>> make_engine(const Location& location,
+                                            const ClusterSettings& settings,
                                             const std::string& secret) {
   auto transport = fabric::make_tcp_transport(settings.cluster_id, secret);
   auto directory = location.open_directory();
   FARLIST_TRY(transport);
   FARLIST_TRY(directory);
-  auto engine = std::make_unique<Engine>(
-      std::move(*transport), make_inline_runner(std::move(*directory)),
-      EngineSettings{.geometry = Geometry(settings.region_bytes),
-                     .seed = fabric::draw_id(),
-                     .between_machines = true});
+  auto engine =
+      std::make_unique<Engine>(std::move(*transport), make_inline_runner(std::move(*directory)),
+                               EngineSettings{.geometry = Geometry(settings.region_bytes),
+                                              .seed = fabric::draw_id(),
+                                              .between_machines = true});
   engine->memory().batcher().rtt().never_be_hasty();
   return engine;
 }
@@ -299,10 +317,8 @@ Answer<Summary> rebuild(const Options& options, const Location& location, const 
   FARLIST_TRY(settings);
   const auto ledgers = Ledgers::over_tcp(settings->cluster_id, *secret);
   const auto engine = make_engine(location, *settings, *secret);
-  Answer<Coroner> coroner = Coroner::open(location, options.secret_file, *settings, "/dev/shm");
   FARLIST_TRY(ledgers);
   FARLIST_TRY(engine);
-  FARLIST_TRY(coroner);
   Answer<Members> members = with_note(Members::find(report, **ledgers), kUnchanged);
   FARLIST_TRY(members);
   HomeRecovery homes(options, report, draft, **engine);
@@ -310,7 +326,7 @@ Answer<Summary> rebuild(const Options& options, const Location& location, const 
     FARLIST_TRY(with_note(homes.rehearse(*members), kUnchanged));
     FARLIST_TRY(with_note(members->restore(draft), kHalfDone));
   }
-  return with_note(homes.run(*members, *coroner), kHalfDone);
+  return with_note(homes.run(*members), kHalfDone);
 }
 
 }  // namespace
@@ -329,7 +345,8 @@ Answer<Summary> recover(const Options& options) {
   const Answer<void> believed = check_believed(*location, options);
   const bool seems_whole = believed && !etcd::is_being_rebuilt(*generation);
 
-  const Answer<Report> report = gather(*draft, seems_whole ? kTimeBetweenReports : kTimeForFirstReport);
+  const Answer<Report> report =
+      gather(*draft, seems_whole ? kTimeBetweenReports : kTimeForFirstReport);
   FARLIST_TRY(report);
   if (seems_whole && !report->objects) return Summary{.result = Summary::Result::kWasCurrent};
   if (report->own_leases.empty()) {

@@ -25,9 +25,9 @@ namespace farlist::recovery {
 struct Options {
   std::string cluster;
   std::string secret_file;
-  // Where no record is safe, retire the silent nodes and record homes as unproven or lost. It is off
-  // because that can lose entries, which only an operator may decide. Give it if the machines are
-  // gone for good (journal/recover.md).
+  // Where no record is safe, retire the silent nodes and record homes as unproven or lost. It is
+  // off because that can lose entries, which only an operator may decide. Give it if the machines
+  // are gone for good (journal/recover.md).
   bool gives_up_data = false;
 };
 

@@ -50,7 +50,8 @@ Answer<Report> Report::decode(const std::string& text) {
     if (words.size() != 4 || !parse_decimal(words[2], number)) return damaged;
     const std::string& section = words[0];
     if (section == "latest" || section == "snapshot") {
-      (section == "latest" ? report.latest : report.snapshot)[words[1]] = {words[1], words[3], number};
+      (section == "latest" ? report.latest : report.snapshot)[words[1]] = {words[1], words[3],
+                                                                           number};
     } else if (section == "objects") {
       report.objects = number != 0;
     } else if (section == "called" && number < fabric::kMaxNodes) {
@@ -87,7 +88,8 @@ Answer<void> send_report(Store& store, const Record& request, NodeId from, const
   const std::string text = report.encode();
   size_t pages = 0;
   for (; pages * kPageBytes < text.size(); ++pages) {
-    FARLIST_TRY(overwrite(store, page_key(from, pages), text.substr(pages * kPageBytes, kPageBytes)));
+    FARLIST_TRY(
+        overwrite(store, page_key(from, pages), text.substr(pages * kPageBytes, kPageBytes)));
   }
   FARLIST_TRY(overwrite(store, fmt::format("{}{}", kReportPrefix, from),
                         fmt::format("{} {}", request.value, pages)));

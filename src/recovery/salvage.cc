@@ -61,7 +61,8 @@ Task<> Salvage::work_off(std::vector<HomePlan>& plans, std::vector<Salvaged>& do
 Task<bool> Salvage::move_on(const HomePlan& plan) {
   FARLIST_CHECK(plan.outcome != Outcome::kNeedsSilent);
   for (const Copy& rival : plan.rivals) {
-    if (const bool freed = co_await regions_.rekey(rival, FenceKey::free()); !freed) co_return false;
+    if (const bool freed = co_await regions_.rekey(rival, FenceKey::free()); !freed)
+      co_return false;
   }
   if (plan.next.at.lost()) co_return true;
   if (plan.outcome == Outcome::kFailOver) co_return co_await fail_over(plan);
@@ -87,7 +88,8 @@ Task<bool> Salvage::move_pair(Route next, Copy primary, Copy mirror) {
   Route staying = next.staying();
   staying.at.epoch -= 2;
   // A copy that awaits its opening may still have the key of a filling pair, which is full.
-  const bool fills = primary.key.stage() == Stage::kFilling && primary.key.epoch() == mirror.key.epoch();
+  const bool fills =
+      primary.key.stage() == Stage::kFilling && primary.key.epoch() == mirror.key.epoch();
   bool is_ready = false;
   if (fills) {
     is_ready = co_await filler_.fill(primary, mirror);
@@ -118,7 +120,8 @@ Task<bool> Salvage::move_lone_copy(const HomePlan& plan) {
   Copy kept = plan.kept;
   if (plan.outcome == Outcome::kEmpty) {
     // Under another nonce, since the home's maker may still be writing blanks.
-    const FenceKey own = FenceKey::reserved(plan.next.home, 1, memory_.random().below(FenceKey::kNonces));
+    const FenceKey own =
+        FenceKey::reserved(plan.next.home, 1, memory_.random().below(FenceKey::kNonces));
     if (const bool taken = co_await regions_.rekey(kept, own); !taken) co_return false;
     kept.key = own;
     if (const bool cleared = co_await regions_.clear(kept, 0); !cleared) co_return false;

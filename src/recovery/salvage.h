@@ -1,7 +1,7 @@
 // The work of recovery.h on the nodes' memory: reading the fence keys, and carrying out a plan.
 //
-// Clients fail homes over meanwhile, and whoever has paused may go on at any time. So each step is a
-// CAS from the key that the plan was made for (R2), and leaves keys from which plan.h can go on.
+// Clients fail homes over meanwhile, and whoever has paused may go on at any time. So each step is
+// a CAS from the key that the plan was made for (R2), and leaves keys from which plan.h can go on.
 //
 // A pair serves throughout. It stays (B8), stays in the next epoch, and is opened in the one after
 // that. The lost directory can have accepted only the same pair for the next epoch, so a paused

@@ -30,7 +30,9 @@ class Plan : public testing::Test {
       findings_.regions.push_back({copy.as_it_is(), StandbyNote(noted).word()});
     }
   }
-  void count_homes(size_t homes) { findings_.regions[0].era_word = EraWord().next(homes, false).word; }
+  void count_homes(size_t homes) {
+    findings_.regions[0].era_word = EraWord().next(homes, false).word;
+  }
   NodeFinding& node(Site site) { return findings_.nodes[site.node]; }
   HomePlan plan() const { return plan_homes(findings_).at(0); }
 

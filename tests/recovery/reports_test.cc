@@ -1,5 +1,7 @@
 #include "recovery/reports.h"
 
+#include <algorithm>
+
 #include <gtest/gtest.h>
 
 #include "directory/rebased_store.h"
