@@ -97,9 +97,12 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t least, siz
       continue;
     fill(candidates, {Seat::of(node)}, kMostCandidates);
   }
-  candidates = ledgers_->answering(std::move(candidates), kTimeToAnswer);
-  fill(chosen, staying(candidates), most);
-  for (const Seats& reserves : {present, candidates, held}) fill(chosen, reserves, least);
+  const Seats willing = ledgers_->answering(candidates, kTimeToAnswer);
+  fill(chosen, staying(willing), most);
+  for (const Seats& reserves : {present, willing, held}) fill(chosen, reserves, least);
+  // A silent newcomer costs nothing as long as the others have a quorum without it.
+  const size_t answering = count_among(either_of(present, willing), chosen);
+  if (answering + 1 == least) fill(chosen, candidates, least);
   return sorted(chosen);
 }
 
