@@ -111,6 +111,7 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   FARLIST_TRY(require_silence());
   FARLIST_TRY(require_absence(directory, node));
   FARLIST_TRY(require_silence());
+  FARLIST_TRY(coroner->check_not_beating(node));
   if (ledgers != nullptr && !gives_up_data) {
     FARLIST_TRY(require_dispensable(directory, *observer, *ledgers, id));
   }

@@ -53,6 +53,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       // each announcement raises the barrier, and so fails the proposals that it is waiting for.
       const fabric::Incarnation asked = last->incarnation;
       if (asked != claimed.incarnation || last->heir_since != claimed.heir_since) {
+        FARLIST_TRY(parts_.coroner.check_not_beating(*last));
         last = parts_.directory.announce_heir(*last);
         if (last && last->incarnation != asked) continue;
         if (last) claimed = *last;

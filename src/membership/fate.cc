@@ -9,7 +9,40 @@ namespace {
 
 constexpr Nanos kTimeToAnswer = kSecond;
 
+// With the processes that now serve their ledgers.
+struct Witnesses {
+  Seats seats;
+  Seats ended;
+
+  static Answer<Witnesses> of(ClusterDirectory& directory, const LeaseRecord& record) {
+    return look_up(directory, record.witnesses).map([&](const SeatNews& news) {
+      Witnesses witnesses{record.witnesses, news.ended};
+      news.apply_to(witnesses.seats);
+      return witnesses;
+    });
+  }
+};
+
 }  // namespace
+
+bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
+  const Answer<Witnesses> witnesses =
+      Enrolment::of(directory, process).and_then([&](const Enrolment& held) {
+        return Witnesses::of(directory, held.record);
+      });
+  if (!witnesses || witnesses->seats.empty()) return false;
+  const auto read = [&] {
+    return ledgers.read_all(witnesses->seats, ledger::beat_of(process.id), 2 * Lease::kBeatPeriod);
+  };
+  const Ledgers::Words before = read();
+  if (before.empty()) return false;
+  ledgers.pause(3 * Lease::kBeatPeriod);
+  return std::ranges::any_of(read(), [&](const auto& now) {
+    const auto earlier = before.find(now.first);
+    const bool is_a_fence = now.second == Beat{now.second}.last_of_term().word;
+    return earlier != before.end() && earlier->second != now.second && !is_a_fence;
+  });
+}
 
 Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
                           Beat beat) {
@@ -20,15 +53,14 @@ Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
   beat.word = std::max(beat.word, held->record.beat.first_of_term().word);
   if (beat.is_outrun_by(held->record.beat.word)) return outrun;
 
-  Seats witnesses = held->record.witnesses;
-  const Answer<SeatNews> news = look_up(directory, witnesses);
-  FARLIST_TRY(news);
-  news->apply_to(witnesses);
+  const Answer<Witnesses> found = Witnesses::of(directory, held->record);
+  FARLIST_TRY(found);
+  const auto& [witnesses, ended] = *found;
   const uint32_t round = ledgers.begin_round();
   for (const Seat& witness : witnesses) ledgers.read(witness, ledger::beat_of(process.id));
   Seats in_favour;
   const Nanos until = ledgers.now() + kTimeToAnswer;
-  while (!is_quorum(witnesses, in_favour, /*has_record=*/true, news->ended)) {
+  while (!is_quorum(witnesses, in_favour, /*has_record=*/true, ended)) {
     if (!ledgers.awaits_reply() || ledgers.now() >= until) {
       return failure("too few of the witnesses of node {} answer", process.id);
     }
@@ -47,10 +79,9 @@ Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo
   Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
   LeaseRecord& record = held->record;
-  Seats witnesses = record.witnesses;
-  const Answer<SeatNews> news = look_up(directory, witnesses);
-  FARLIST_TRY(news);
-  news->apply_to(witnesses);
+  Answer<Witnesses> found = Witnesses::of(directory, record);
+  FARLIST_TRY(found);
+  Seats& witnesses = found->seats;
   const size_t needed = (witnesses.size() + 1) / 2;
   const auto too_few = [&](size_t count) {
     return failure(
@@ -106,6 +137,15 @@ Fate Coroner::fate_of(const NodeInfo& process) {
   const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat);
   if (!is_the_node) return {Fate::kUnknown, is_the_node.error()};
   return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
+}
+
+Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
+  if (!ledgers_ || !is_seen_beating(*directory_, *ledgers_, process)) return {};
+  return failure(
+      "node {} is still running, at {}: its witnesses hear it, although this host does not. "
+      "Nothing "
+      "changed; mend the network",
+      process.id, process.endpoint);
 }
 
 Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last) {

@@ -17,6 +17,8 @@
 
 namespace farlist {
 
+// Watches its witnesses for most of a second. False proves nothing.
+bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 // Fails unless a quorum shows that no copy of the process has got beyond `beat`.
 Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
                           Beat beat);
@@ -42,6 +44,8 @@ class Coroner {
   static Answer<Coroner> open(const std::string& cluster, const std::string& secret_file);
 
   Fate fate_of(const NodeInfo& process);
+  // Fails if the process `is_seen_beating`. For those who are about to do it harm.
+  Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped serving and beating.
   Answer<void> record_own_end(const NodeInfo& self, Beat last);
   // For an operator. It fences the process, or in a cluster without leases refuses a running one.
