@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
+#include "directory/rebased_store.h"
 #include "directory/records.h"
 
 namespace farlist {
@@ -136,7 +137,8 @@ Answer<void> Hearing::look_up(const Seats& members, Mark own, Count& count) {
   FARLIST_TRY(state);
   std::vector<NodeInfo> nodes;
   for (const etcd::Stored& record : state->records) {
-    if (const auto held = records::decode_registration(record)) nodes.push_back(held->node);
+    if (const auto held = records::decode_registration(without_base(record)))
+      nodes.push_back(held->node);
   }
   const SeatNews news = SeatNews::of(members, nodes);
   count.ended = news.ended;

@@ -11,6 +11,7 @@
 namespace farlist::recovery {
 namespace {
 
+constexpr Nanos kShortestPause = 15 * kMillisecond;
 // So a chronicler reads at most a thousand records a second of each kind.
 constexpr Nanos kPausePerRecord = kMillisecond;
 // The repairs that follow a change of a node take some seconds, so the pauses double up to this.
@@ -24,6 +25,10 @@ Nanos pause_after(const Records& records) {
 
 bool is_being_called(const NodeInfo& node) {
   return node.missed_calls >= RollCall::kCallsUntilAbsent / 2;
+}
+
+Nanos Chronicle::pause() {
+  return pause_ = std::clamp(2 * pause_, kShortestPause, RollCall::kAnswerPeriod);
 }
 
 void Chronicle::keep(ClusterDirectory& directory, const Answer<NodeInfo>& record,

@@ -25,7 +25,10 @@ class Chronicle {
   Chronicle(NodeId self, std::unique_ptr<Store> unheeding)
       : self_(self), unheeding_(std::move(unheeding)) {}
 
-  // To be called twice a second, right after `directory` was asked for the node's record.
+  // The time until `keep` is to be called next. It is short at first, so that a new node soon has
+  // something to report.
+  Nanos pause();
+  // To be called right after `directory` was asked for the node's record.
   void keep(ClusterDirectory& directory, const Answer<NodeInfo>& record, const LeaseRecord& lease);
 
  private:
@@ -38,6 +41,7 @@ class Chronicle {
   const std::unique_ptr<Store> unheeding_;
   Report memory_;
   Record answered_;  // The latest request.
+  Nanos pause_ = 0;
   Nanos read_at_ = 0;
   Nanos snapshot_taken_at_ = 0;
   Nanos snapshot_pause_ = 0;

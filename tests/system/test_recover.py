@@ -21,9 +21,11 @@ class Recovering(Floor):
         self.await_protection()
         self.trade()
 
+    def status(self):
+        return super().status() | {"janitors": [{"pid": self.janitor.pid}]}
+
     def await_protection(self):
-        standbys_are_due = len(self.listen) > 2
-        self.await_status(lambda s: not s["homes_without_mirror"] and not (standbys_are_due and s["homes_without_standby"]))
+        self.await_status(lambda status: not status["homes_without_mirror"] and not status["homes_without_standby"])
 
     def trade(self, count=40):
         for price in range(len(self.prices), len(self.prices) + count):
@@ -120,7 +122,6 @@ def test_what_became_of_nodes_after_the_backup_is_remembered(cluster):
     cluster.keep_disk("backup")
     cluster.signal(signal.SIGSTOP, retired := 3)
     cluster.await_status(lambda s: not s["nodes"][retired]["homes"] and not s["homes_without_mirror"])
-    cluster.await_protection()
     cluster.run("retire", "--node", retired)
     silent = cluster.join()
     cluster.come_back(0, "backup")
