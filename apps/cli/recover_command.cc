@@ -14,7 +14,7 @@ void print(const recovery::Summary& summary) {
   fmt::print("The directory is rebuilt, with {} homes. The janitors will give them standbys.\n",
              summary.homes);
   if (!summary.silent.empty())
-    fmt::print("No home relies on {}, which is silent.\n", summary.silent);
+    fmt::print("These machines are silent, and may come back: {}.\n", summary.silent);
   if (summary.alone != 0) {
     fmt::print("{} homes have one copy, and take no writes until they have a mirror.\n",
                summary.alone);

@@ -1,6 +1,7 @@
 add_library(farlist_recovery STATIC
   chronicle.cc
   draft.cc
+  home_recovery.cc
   members.cc
   plan.cc
   recovery.cc

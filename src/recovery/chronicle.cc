@@ -35,8 +35,8 @@ void Chronicle::keep(ClusterDirectory& directory, const Answer<NodeInfo>& record
                      const LeaseRecord& lease) {
   // A process without a beat may have joined an old state, of which it must tell nothing.
   if (lease.beat == Beat()) return;
-  const Store::Condition condition = directory.store().condition();
   if (record) std::ignore = read(directory.store(), *record);
+  const Store::Condition condition = directory.store().condition();
   if (condition == Store::Condition::kSound) return;
   static log::RateLimit limit;
   if (const Answer<void> sent = report_if_asked(condition, lease); !sent) {

@@ -9,9 +9,6 @@
 namespace farlist::recovery {
 namespace {
 
-// The lost directory can be one epoch ahead of a copy that is current.
-constexpr uint32_t kLead = 2;
-
 bool is_copy(FenceKey key) { return key.state() > FenceKey::kStandby; }
 
 // A pair that is sealed while it fills has keys without roles. But the header tells them apart.

@@ -57,6 +57,9 @@ enum class Outcome : uint8_t {
   kNeedsSilent,  // Nothing is safe.
 };
 
+// The lost directory can be one epoch ahead of a copy that is current, so a home moves on by two.
+constexpr uint32_t kLead = 2;
+
 struct HomePlan {
   Outcome outcome = Outcome::kNeedsSilent;
   // What is to be recorded. Its epoch is above any that the lost directory can have accepted, so

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/decimal.h"
+#include "directory/records.h"
 
 namespace farlist::recovery {
 namespace {
@@ -20,6 +21,12 @@ uint64_t age_of(const Records& snapshot) {
   uint64_t sum = 0;
   for (const auto& [key, record] : snapshot) sum += record.version;
   return sum;
+}
+
+fabric::ClusterId cluster_of(const Report& report) {
+  const auto record = report.latest.find(std::string(records::kSettingsKey));
+  if (record == report.latest.end()) return 0;
+  return records::decode_settings(record->second).value_or(ClusterSettings()).cluster_id;
 }
 
 }  // namespace
@@ -115,6 +122,9 @@ Answer<void> collect_reports(Store& store, const Record& request, Report& all) {
     }
     Answer<Report> report = Report::decode(text);
     FARLIST_TRY(report);
+    if (!all.latest.empty() && !report->latest.empty() && cluster_of(all) != cluster_of(*report)) {
+      return failure("node {} is of another cluster than some others that use this name. Stop the nodes that are left over", node);
+    }
     all.merge(std::move(*report));
   }
   return {};

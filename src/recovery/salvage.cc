@@ -22,7 +22,7 @@ Task<std::optional<Salvage::Sight>> Salvage::look(std::vector<NodeInfo> nodes) {
   const std::vector<Inventory> inventories = co_await regions_.inventory(std::move(nodes));
   Sight sight;
   for (const auto& [node, keys] : inventories) {
-    sight.answered.push_back(node.id);
+    sight.answered.insert(node.id);
     for (size_t region = 0; region < keys.size(); ++region) {
       const Copy copy{{node.id, static_cast<RegionId>(region)}, keys[region]};
       if (!copy.key.spare()) sight.regions.push_back({copy});
@@ -74,7 +74,7 @@ Task<bool> Salvage::move_on(const HomePlan& plan) {
 Task<bool> Salvage::fail_over(const HomePlan& plan) {
   FARLIST_CHECK(plan.other.has_value());
   Route filling = plan.next;
-  filling.at.epoch -= 2;
+  filling.at.epoch -= kLead;
   filling.stage = Stage::kFilling;
   const Copy primary = filling.primary();
   const Copy mirror = filling.mirror();
@@ -86,7 +86,7 @@ Task<bool> Salvage::fail_over(const HomePlan& plan) {
 
 Task<bool> Salvage::move_pair(Route next, Copy primary, Copy mirror) {
   Route staying = next.staying();
-  staying.at.epoch -= 2;
+  staying.at.epoch -= kLead;
   // A copy that awaits its opening may still have the key of a filling pair, which is full.
   const bool fills =
       primary.key.stage() == Stage::kFilling && primary.key.epoch() == mirror.key.epoch();

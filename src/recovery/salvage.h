@@ -9,6 +9,8 @@
 // once the directory names it, since nothing but the directory keeps two lone copies apart.
 #pragma once
 
+#include <set>
+
 #include "mirror/memory.h"
 #include "recovery/plan.h"
 
@@ -26,7 +28,7 @@ class Salvage {
       : memory_(memory), regions_(memory.regions()), filler_(memory.filler()) {}
 
   struct Sight {
-    std::vector<NodeId> answered;
+    std::set<NodeId> answered;
     std::vector<RegionFinding> regions;
   };
   // Gives nothing if some copy changed its key meanwhile.

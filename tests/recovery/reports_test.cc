@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/rebased_store.h"
+#include "directory/records.h"
 #include "recovery/draft.h"
 
 namespace farlist::recovery {
@@ -113,6 +114,17 @@ TEST_F(Rebuilding, ReportsOfManyPagesAreMergedByVersion) {
   EXPECT_EQ(all.latest["council"], early.latest["council"]);
   EXPECT_EQ(all.snapshot, late.snapshot);
   EXPECT_EQ(all.called, late.called);
+}
+
+TEST_F(Rebuilding, ReportsOfTwoClustersAreNotMerged) {
+  const Record request{std::string(kRequestKey), "1", 1};
+  for (const NodeId node : {1, 2}) {
+    const ClusterSettings settings{.cluster_id = node};
+    const Record record{std::string(records::kSettingsKey), records::encode(settings), 1};
+    ASSERT_TRUE(send_report(raw_, request, node, {.latest = {{record.key, record}}}));
+  }
+  Report all;
+  EXPECT_FALSE(collect_reports(raw_, request, all));
 }
 
 TEST(Report, ADamagedOneIsRefused) {

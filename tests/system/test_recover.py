@@ -1,5 +1,6 @@
 """`recover` rebuilds an etcd that has lost its data or was restored, while clients stay connected."""
 
+import os
 import secrets
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import time
 
 import pytest
 from harness import Cluster, eventually, free_address, inserts, send, walk_lines
+from test_etcd import guarded_etcd  # noqa: F401
 from test_etcd_disks import PRICES, Floor
 
 
@@ -25,7 +27,7 @@ class Recovering(Floor):
         return super().status() | {"janitors": [{"pid": self.janitor.pid}]}
 
     def await_protection(self):
-        self.await_status(lambda status: not status["homes_without_mirror"] and not status["homes_without_standby"])
+        self.await_status(lambda status: status["survives_next_failure"] and not status["homes_without_standby"])
 
     def trade(self, count=40):
         for price in range(len(self.prices), len(self.prices) + count):
@@ -52,6 +54,9 @@ class Recovering(Floor):
 
     def generation(self):
         return int(self.etcdctl(0, "get", "/farlist/floor/history/generation", "--print-value-only").stdout or 0)
+
+    def fallbacks(self):
+        return self.etcdctl(0, "get", "--prefix", "/farlist/floor/homes/").stdout.count(b"fallback")
 
     def assert_whole(self):
         assert self.script(["walk a"]) == walk_lines(self.prices)
@@ -107,7 +112,7 @@ def test_three_machines_of_which_one_is_frozen(cluster):
     cluster.come_back(0, "empty")
     cluster.signal(signal.SIGSTOP, 2)
     eventually(lambda: "answers nothing" in cluster.log_of(0))
-    assert "m2, which is silent" in cluster.recover()
+    assert "may come back: m2." in cluster.recover()
     cluster.assert_whole()
     cluster.signal(signal.SIGCONT, 2)
     cluster.await_share(2)
@@ -194,3 +199,41 @@ def test_machines_that_are_given_up_leave_homes_lost_and_never_serve_again(clust
     assert [cluster.nodes[node["id"]].wait() for node in pair] == [2, 2]
     cluster.run("accept", "--last-copy")
     cluster.await_status(lambda status: status["homes_lost"] and not status["homes_unproven"])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("goes_alone_first", [False, True])
+def test_one_of_two_machines_keeps_the_silent_one_as_its_fallback(cluster, goes_alone_first):
+    cluster.start_etcd(1)
+    cluster.found(nodes=2)
+    cluster.start("node", "--witness", "--id", 2, "--machine", "w", "--listen", free_address())
+    cluster.await_status(lambda status: status["witnesses"] and status["survives_next_failure"])
+    if goes_alone_first:
+        cluster.signal(signal.SIGSTOP, 1)
+        eventually(lambda: cluster.fallbacks() == cluster.status()["homes"])
+        time.sleep(5)  # The nodes have then read the homes' records again.
+    cluster.come_back(0, "empty")
+    cluster.signal(signal.SIGSTOP, 1)
+    assert "have one copy" in cluster.recover()
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+    assert cluster.fallbacks() == cluster.status()["homes"]
+
+    cluster.signal(signal.SIGKILL, 0)
+    cluster.signal(signal.SIGCONT, 1)
+    cluster.start_node(0)
+    cluster.await_share(0)
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+
+
+@pytest.mark.long
+def test_an_etcd_with_tls_and_a_password_is_rebuilt(guarded_etcd):  # noqa: F811
+    for machine in "abc":
+        guarded_etcd.start("node", "--machine", machine, "--memory-mib", 4)
+    guarded_etcd.run("init", "--nodes", 3, "--memory-mib", 4)
+    guarded_etcd.perform(["create a", *inserts("a", PRICES)])
+    files = {"cacert": "CA", "cert": "CERT", "key": "KEY"}
+    access = [f"--{option}={os.environ[f'FARLIST_ETCD_{name}_FILE']}" for option, name in files.items()]
+    member = f"--endpoints={guarded_etcd.address.split('/')[2]}"
+    subprocess.check_call(["etcdctl", member, *access, "--user=trader:sesame", "del", "--prefix", "/farlist/floor/"])
+    assert "is rebuilt" in guarded_etcd.run("recover")
+    assert guarded_etcd.script(["walk a"]) == walk_lines(PRICES)

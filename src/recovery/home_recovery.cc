@@ -1,0 +1,198 @@
+#include "recovery/home_recovery.h"
+
+#include <thread>
+
+#include "directory/records.h"
+#include "membership/fate.h"
+#include "mirror/transcript.h"
+#include "recovery/chronicle.h"
+
+namespace farlist::recovery {
+namespace {
+
+constexpr Nanos kPause = 50 * kMillisecond;
+// For the nodes to get their leases back, and then as long again for the homes to hold still.
+constexpr Nanos kPatience = 20 * kSecond;
+// Keys that were read while a client changed them can look worse than they are.
+constexpr int kLooksBeforeRefusing = 3;
+constexpr size_t kMostHomesNamed = 20;
+
+std::string name_homes(const std::vector<HomePlan>& plans, Outcome outcome) {
+  std::vector<HomeId> homes;
+  for (const HomePlan& plan : plans) {
+    if (plan.outcome == outcome) homes.push_back(plan.next.home);
+  }
+  const size_t unnamed = homes.size() - std::min(homes.size(), kMostHomesNamed);
+  homes.resize(homes.size() - unnamed);
+  return fmt::format("{}{}", fmt::join(homes, ", "),
+                     unnamed == 0 ? "" : fmt::format(" and {} more", unnamed));
+}
+
+}  // namespace
+
+Answer<void> HomeRecovery::rehearse() {
+  Answer<void> verdict;
+  for (int looks = 0; looks < kLooksBeforeRefusing && !parts_.options.gives_up_data; ++looks) {
+    const Answer<std::optional<Findings>> findings = look(parts_.report.latest, Wait::kForAll);
+    FARLIST_TRY(findings);
+    const std::optional<Findings>& found = *findings;
+    if (!found) return {};
+    if (verdict = check_safe(plan_homes(*found)); verdict) break;
+  }
+  return verdict;
+}
+
+Answer<Summary> HomeRecovery::run() {
+  int refusals = 0;
+  for (Nanos until = monotonic_now() + kPatience; monotonic_now() < until + kPatience;
+       std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
+    const Wait wait = monotonic_now() < until ? Wait::kForAll : Wait::kForNobody;
+    const Answer<std::optional<Findings>> findings =
+        recorded_nodes().and_then([&](const Records& nodes) { return look(nodes, wait); });
+    FARLIST_TRY(findings);
+    // After the look, so that a later run replaces every key that this one may go on to change.
+    FARLIST_TRY(parts_.draft.check_not_overtaken());
+    const std::optional<Findings>& found = *findings;
+    if (!found) continue;
+    std::vector<HomePlan> plans = plan_homes(*found);
+    std::erase_if(plans, [&](const HomePlan& plan) { return done_.contains(plan.next.home); });
+    if (const Answer<void> safe = check_safe(plans); !safe) {
+      if (++refusals < kLooksBeforeRefusing) continue;
+      if (!parts_.options.gives_up_data) return tl::unexpected(safe.error());
+      FARLIST_TRY(retire_the_silent());
+      until = std::max(until, monotonic_now());
+      continue;
+    }
+    const size_t due = plans.size();
+    std::vector<Salvaged> moved = parts_.engine.run(salvage_.carry_out(std::move(plans)));
+    for (Salvaged& home : moved) done_[home.route.home] = std::move(home);
+    if (moved.size() == due) return record();
+    if (!moved.empty()) until = std::max(until, monotonic_now());
+  }
+  return failure("some homes keep changing, or their nodes keep falling silent");
+}
+
+Answer<Records> HomeRecovery::recorded_nodes() {
+  return parts_.draft.list(records::kNodePrefix).map([](const std::vector<Record>& listed) {
+    Records nodes;
+    for (const Record& record : listed) nodes[record.key] = record;
+    return nodes;
+  });
+}
+
+Answer<std::optional<Findings>> HomeRecovery::look(const Records& records, Wait wait) {
+  const Answer<std::vector<Registration>> nodes = registrations_in(records);
+  Answer<std::vector<Placement>> remembered = remembered_placements();
+  FARLIST_TRY(nodes);
+  FARLIST_TRY(remembered);
+  Findings findings{.remembered = std::move(*remembered)};
+  std::vector<NodeInfo> asked;
+  for (const auto& [node, process] : *nodes) {
+    if (node.regions == 0) continue;
+    const Answer<NodeFinding> known = recall(node);
+    FARLIST_TRY(known);
+    findings.nodes[node.id] = *known;
+    // Anew each time, which ends any suspicion of it.
+    if (!node.ended) parts_.engine.memory().batcher().introduce(asked.emplace_back(node));
+  }
+  std::optional<Salvage::Sight> sight = parts_.engine.run(salvage_.look(asked));
+  if (!sight) return std::nullopt;
+  silent_.clear();
+  for (const NodeInfo& node : asked) {
+    if (sight->answered.contains(node.id)) continue;
+    if (wait == Wait::kForAll && parts_.members.answers(node.id)) return std::nullopt;
+    findings.nodes[node.id].is_silent = true;
+    silent_.push_back(node);
+  }
+  findings.regions = std::move(sight->regions);
+  return findings;
+}
+
+Answer<std::vector<Placement>> HomeRecovery::remembered_placements() {
+  // No record of the old state may be left, not even of a home that only that state has.
+  const Answer<std::vector<Record>> held = parts_.draft.list(records::kHomePrefix);
+  FARLIST_TRY(held);
+  std::vector<Placement> placements(std::min(held->size(), kMaxHomes));
+  for (const auto& [key, record] : parts_.report.snapshot) {
+    if (!key.starts_with(records::kHomePrefix)) continue;
+    const Answer<HomeId> home = records::decode_home(record);
+    const Answer<Placement> placement = records::decode_placement(record);
+    FARLIST_TRY(home);
+    FARLIST_TRY(placement);
+    if (*home >= placements.size()) placements.resize(*home + 1);
+    placements[*home] = *placement;
+  }
+  return placements;
+}
+
+Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
+  const Report& report = parts_.report;
+  NodeFinding finding{.machine = node.machine,
+                      .has_changed = true,
+                      .was_called = report.called.contains(node.id) || is_being_called(node)};
+  const auto record = report.snapshot.find(records::node_key(node.id));
+  if (record == report.snapshot.end()) return finding;
+  return records::decode_registration(record->second).map([&](const Registration& then) {
+    finding.has_changed = then.node.incarnation != node.incarnation || then.node.ended != node.ended;
+    return finding;
+  });
+}
+
+Answer<void> HomeRecovery::check_safe(const std::vector<HomePlan>& plans) const {
+  if (const std::string homes = name_homes(plans, Outcome::kNeedsSilent); !homes.empty()) {
+    return failure(
+        "the current copies of the homes {} may be on machines that do not answer: {}. Wake or "
+        "reconnect those, and run this again. If they are gone for good, --give-up-data retires "
+        "them, and leaves those homes unproven or lost",
+        homes, silent_machines());
+  }
+  const std::string homes = name_homes(plans, Outcome::kLeftNoCopy);
+  if (homes.empty() || parts_.options.gives_up_data) return {};
+  return failure("no node has a copy of the homes {}. --give-up-data records them as lost", homes);
+}
+
+Answer<void> HomeRecovery::retire_the_silent() {
+  Answer<Coroner> coroner = Coroner::open(parts_.options.cluster, parts_.options.secret_file);
+  FARLIST_TRY(coroner);
+  for (const NodeInfo& node : silent_) {
+    FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false));
+  }
+  return {};
+}
+
+std::string HomeRecovery::silent_machines() const {
+  std::set<std::string> machines;
+  for (const NodeInfo& node : silent_) machines.insert(node.machine);
+  return fmt::format("{}", fmt::join(machines, ", "));
+}
+
+Answer<Summary> HomeRecovery::record() {
+  Draft& draft = parts_.draft;
+  Summary summary{.result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
+  std::vector<Record> wanted;
+  for (auto& [id, home] : done_) {
+    Placement& at = home.route.at;
+    if (home.transcript.size() > Transcript::kMostBytes / done_.size()) at.fallback = {};
+    if (at.fallback.exists()) {
+      const records::Transcript transcript{at.fallback.epoch, std::move(home.transcript)};
+      wanted.push_back({records::transcript_key(id, at), records::encode(transcript)});
+    }
+    wanted.push_back({records::home_key(id), records::encode(at), at.epoch});
+    summary.lost += static_cast<size_t>(at.lost());
+    summary.unproven += static_cast<size_t>(at.unproven);
+    summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());
+  }
+  // The nodes may not have heard of the founding yet. It must not be begun again (R19).
+  Answer<ClusterSettings> settings = draft.get(records::kSettingsKey).and_then(records::decode_settings);
+  FARLIST_TRY(settings);
+  settings->bootstrapped |= !done_.empty();
+  wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});
+  FARLIST_TRY(draft.put(wanted));
+  const Answer<uint64_t> generation = draft.generation();
+  FARLIST_TRY(generation);
+  if (!etcd::is_being_rebuilt(*generation)) return failure("etcd has changed under this run");
+  FARLIST_TRY(draft.begin_generation(*generation + 1));
+  return summary;
+}
+
+}  // namespace farlist::recovery

@@ -1,0 +1,48 @@
+// The second half of recovery.h: looking, planning and moving on until every home is done, and then
+// recording them all.
+#pragma once
+
+#include "client/engine.h"
+#include "recovery/members.h"
+#include "recovery/recovery.h"
+#include "recovery/salvage.h"
+
+namespace farlist::recovery {
+
+class HomeRecovery {
+ public:
+  struct Parts {
+    const Options& options;
+    const Report& report;
+    const Members& members;
+    Draft& draft;
+    Engine& engine;
+  };
+
+  explicit HomeRecovery(const Parts& parts) : parts_(parts), salvage_(parts.engine.memory()) {}
+
+  // Only reads, and fails if `run` would refuse. It cannot tell while some nodes lack their leases.
+  Answer<void> rehearse();
+  // Requires that the directory is being rebuilt, so that it accepts no placement any more.
+  Answer<Summary> run();
+
+ private:
+  enum class Wait : uint8_t { kForAll, kForNobody };  // Of the nodes whose ledgers have answered.
+
+  Answer<Records> recorded_nodes();
+  // Gives nothing if it is worth looking again.
+  Answer<std::optional<Findings>> look(const Records& records, Wait wait);
+  Answer<std::vector<Placement>> remembered_placements();
+  Answer<NodeFinding> recall(const NodeInfo& node) const;
+  Answer<void> check_safe(const std::vector<HomePlan>& plans) const;
+  Answer<void> retire_the_silent();
+  std::string silent_machines() const;
+  Answer<Summary> record();
+
+  const Parts parts_;
+  Salvage salvage_;
+  std::vector<NodeInfo> silent_;  // As of the last look.
+  std::map<HomeId, Salvaged> done_;
+};
+
+}  // namespace farlist::recovery
