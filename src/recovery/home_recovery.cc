@@ -133,7 +133,8 @@ Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
   const auto record = report.snapshot.find(records::node_key(node.id));
   if (record == report.snapshot.end()) return finding;
   return records::decode_registration(record->second).map([&](const Registration& then) {
-    finding.has_changed = then.node.incarnation != node.incarnation || then.node.ended != node.ended;
+    finding.has_changed =
+        then.node.incarnation != node.incarnation || then.node.ended != node.ended;
     return finding;
   });
 }
@@ -168,7 +169,8 @@ std::string HomeRecovery::silent_machines() const {
 
 Answer<Summary> HomeRecovery::record() {
   Draft& draft = parts_.draft;
-  Summary summary{.result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
+  Summary summary{
+      .result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
   std::vector<Record> wanted;
   for (auto& [id, home] : done_) {
     Placement& at = home.route.at;
@@ -183,7 +185,8 @@ Answer<Summary> HomeRecovery::record() {
     summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());
   }
   // The nodes may not have heard of the founding yet. It must not be begun again (R19).
-  Answer<ClusterSettings> settings = draft.get(records::kSettingsKey).and_then(records::decode_settings);
+  Answer<ClusterSettings> settings =
+      draft.get(records::kSettingsKey).and_then(records::decode_settings);
   FARLIST_TRY(settings);
   settings->bootstrapped |= !done_.empty();
   wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});

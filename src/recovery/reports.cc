@@ -123,7 +123,10 @@ Answer<void> collect_reports(Store& store, const Record& request, Report& all) {
     Answer<Report> report = Report::decode(text);
     FARLIST_TRY(report);
     if (!all.latest.empty() && !report->latest.empty() && cluster_of(all) != cluster_of(*report)) {
-      return failure("node {} is of another cluster than some others that use this name. Stop the nodes that are left over", node);
+      return failure(
+          "node {} is of another cluster than some others that use this name. Stop the nodes that "
+          "are left over",
+          node);
     }
     all.merge(std::move(*report));
   }
