@@ -14,7 +14,9 @@ namespace {
 constexpr Nanos kShortestPause = 15 * kMillisecond;
 // So a chronicler reads at most a thousand records a second of each kind.
 constexpr Nanos kPausePerRecord = kMillisecond;
-// The repairs that follow a change of a node take some seconds, so the pauses double up to this.
+// The pauses between snapshots double while nothing changes. They stay short while a node is being
+// called, since its homes may then go on alone at any time.
+constexpr Nanos kSnapshotPauseInTrouble = 2 * kSecond;
 constexpr Nanos kLongestSnapshotPause = 64 * kSecond;
 
 Nanos pause_after(const Records& records) {
@@ -76,7 +78,7 @@ Answer<void> Chronicle::read_all(Store& store) {
   for (const Record& record : *nodes) {
     const Answer<Registration> one = records::decode_registration(record);
     FARLIST_TRY(one);
-    if (is_being_called(one->node)) called.insert(one->node.id);
+    if (is_being_called(one->node) && !one->node.ended) called.insert(one->node.id);
     const auto then = memory_.snapshot.find(record.key);
     if (then == memory_.snapshot.end() || then->second != record) snapshot_pause_ = 0;
     memory_.latest[record.key] = record;
@@ -85,6 +87,7 @@ Answer<void> Chronicle::read_all(Store& store) {
     if (LeaseRecord::decode(record)) memory_.latest[record.key] = record;
   }
   memory_.called.insert(called.begin(), called.end());
+  if (!called.empty()) snapshot_pause_ = std::min(snapshot_pause_, kSnapshotPauseInTrouble);
   const Nanos pause = std::max(snapshot_pause_, pause_after(memory_.snapshot));
   if (monotonic_now() < snapshot_taken_at_ + pause) return {};
   FARLIST_TRY(take_snapshot(store, *nodes));
@@ -102,6 +105,7 @@ Answer<void> Chronicle::take_snapshot(Store& store, const std::vector<Record>& n
     FARLIST_TRY(records::decode_placement(record));
     snapshot[record.key] = record;
   }
+  if (snapshot != memory_.snapshot) snapshot_pause_ = 0;
   memory_.snapshot = std::move(snapshot);
   snapshot_taken_at_ = monotonic_now();
   snapshot_pause_ = std::clamp(2 * snapshot_pause_, kSecond / 2, kLongestSnapshotPause);

@@ -95,16 +95,16 @@ Answer<std::optional<Findings>> HomeRecovery::look(const Records& records, Wait 
     // Anew each time, which ends any suspicion of it.
     if (!node.ended) parts_.engine.memory().batcher().introduce(asked.emplace_back(node));
   }
-  std::optional<Salvage::Sight> sight = parts_.engine.run(salvage_.look(asked));
-  if (!sight) return std::nullopt;
+  Salvage::Sight sight = parts_.engine.run(salvage_.look(asked));
+  if (sight.is_torn) return std::nullopt;
   silent_.clear();
   for (const NodeInfo& node : asked) {
-    if (sight->answered.contains(node.id)) continue;
+    if (sight.answered.contains(node.id)) continue;
     if (wait == Wait::kForAll && parts_.members.answers(node.id)) return std::nullopt;
     findings.nodes[node.id].is_silent = true;
     silent_.push_back(node);
   }
-  findings.regions = std::move(sight->regions);
+  findings.regions = std::move(sight.regions);
   return findings;
 }
 

@@ -18,7 +18,7 @@ FenceKey last_key_of(const HomePlan& plan) {
 
 }  // namespace
 
-Task<std::optional<Salvage::Sight>> Salvage::look(std::vector<NodeInfo> nodes) {
+Task<Salvage::Sight> Salvage::look(std::vector<NodeInfo> nodes) {
   const std::vector<Inventory> inventories = co_await regions_.inventory(std::move(nodes));
   Sight sight;
   for (const auto& [node, keys] : inventories) {
@@ -35,7 +35,8 @@ Task<std::optional<Salvage::Sight>> Salvage::look(std::vector<NodeInfo> nodes) {
     batch.add(region.copy, kTimeless, &region.note).read(header::kStandby).read(header::kEra);
   }
   if (batch.size() == 0) co_return sight;
-  if (const bool served = co_await batch.run(); !served) co_return std::nullopt;
+  const bool served = co_await batch.run();
+  sight.is_torn = !served;
   co_return sight;
 }
 

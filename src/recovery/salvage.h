@@ -30,9 +30,9 @@ class Salvage {
   struct Sight {
     std::set<NodeId> answered;
     std::vector<RegionFinding> regions;
+    bool is_torn = false;  // Some copy changed its key, or fell silent, before its header was read.
   };
-  // Gives nothing if some copy changed its key meanwhile.
-  Task<std::optional<Sight>> look(std::vector<NodeInfo> nodes);
+  Task<Sight> look(std::vector<NodeInfo> nodes);
 
   // Requires plans that are safe. Leaves out the homes that have changed since, or whose nodes have
   // fallen silent. Those need another look.

@@ -11,6 +11,9 @@ from harness import Cluster, eventually, free_address, inserts, send, walk_lines
 from test_etcd import guarded_etcd  # noqa: F401
 from test_etcd_disks import PRICES, Floor
 
+# A node reads the other nodes' records twice a second, and shows nobody that it has.
+CHRONICLE_S = 3
+
 
 class Recovering(Floor):
     """It has one list, and a gateway that stays connected and knows what the list must hold."""
@@ -28,6 +31,7 @@ class Recovering(Floor):
 
     def await_protection(self):
         self.await_status(lambda status: status["survives_next_failure"] and not status["homes_without_standby"])
+        time.sleep(CHRONICLE_S)
 
     def trade(self, count=40):
         for price in range(len(self.prices), len(self.prices) + count):
@@ -208,10 +212,11 @@ def test_one_of_two_machines_keeps_the_silent_one_as_its_fallback(cluster, goes_
     cluster.found(nodes=2)
     cluster.start("node", "--witness", "--id", 2, "--machine", "w", "--listen", free_address())
     cluster.await_status(lambda status: status["witnesses"] and status["survives_next_failure"])
+    time.sleep(CHRONICLE_S)
     if goes_alone_first:
         cluster.signal(signal.SIGSTOP, 1)
         eventually(lambda: cluster.fallbacks() == cluster.status()["homes"])
-        time.sleep(5)  # The nodes have then read the homes' records again.
+        time.sleep(2 * CHRONICLE_S)
     cluster.come_back(0, "empty")
     cluster.signal(signal.SIGSTOP, 1)
     assert "have one copy" in cluster.recover()
