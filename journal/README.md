@@ -37,6 +37,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |
 | [directory](directory.md) | The embedded directory, and etcd |
+| [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |
 | [tls](tls.md) | Who is at the other end: identities, encryption, floods and versions |
 | [waiting](waiting.md) | Spinning, yielding and sleeping |

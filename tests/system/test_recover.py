@@ -126,6 +126,23 @@ def test_three_machines_of_which_one_is_frozen(cluster):
 
 
 @pytest.mark.long
+def test_homes_that_are_filling_lose_nothing_when_a_second_machine_falls_silent(cluster):
+    """The silent one has the standby of some, and the copy that was kept of others."""
+    cluster.begin(nodes=4)
+    cluster.come_back(0, "empty")
+    cluster.signal(signal.SIGSTOP, 0)
+    time.sleep(2)  # The janitor fails homes over, and cannot renew them.
+    cluster.trade()
+    cluster.signal(signal.SIGCONT, 0)
+    cluster.signal(signal.SIGSTOP, 1)
+    cluster.recover()
+    cluster.assert_whole()
+    cluster.signal(signal.SIGCONT, 1)
+    cluster.await_share(1)
+    cluster.assert_whole()
+
+
+@pytest.mark.long
 def test_what_became_of_nodes_after_the_backup_is_remembered(cluster):
     cluster.begin(nodes=4)
     cluster.keep_disk("backup")
