@@ -1,6 +1,6 @@
 #include "cluster/retirement.h"
 
-#include <algorithm>
+#include <map>
 #include <thread>
 
 #include "client/connect.h"
@@ -44,36 +44,37 @@ Answer<void> require_absence(ClusterDirectory& directory, NodeInfo seen) {
   return {};
 }
 
-// A home can do without the node if it has another copy, and all its other nodes answer. This asks
-// their ledgers, since they may have lost their leases for want of this very node.
-Answer<void> require_dispensable(ClusterDirectory& directory, const Observer& observer,
-                                 Ledgers& ledgers, NodeId id) {
+// Whether what the fence keys show of the home is enough for it to go on.
+bool has_current_copy(const Sighting& seen) {
+  const auto& [home, at, stage] = seen.record;
+  if (seen.key_at(at.fallback.site).is_fallback_of(home, at)) return true;
+  const Copies copies = seen.copies();
+  return (copies.primary || copies.mirror) && seen.protection() != Protection::kUnproven;
+}
+
+// That a home's other nodes answer is not enough, since one that has been started again has
+// nothing. They are probed past their gates: they may lack their leases for want of this very node.
+Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
   const Answer<std::vector<Placement>> placements = directory.placements();
   FARLIST_TRY(placements);
-  std::map<NodeId, bool> known{{Site::kNowhere, true}, {id, true}};
-  const auto answers = [&](Site site) {
-    const auto [entry, is_new] = known.try_emplace(site.node);
-    if (!is_new) return entry->second;
-    const Answer<NodeInfo> node = directory.node(site.node);
-    return entry->second =
-               node && !node->ended && !ledgers.answering({Seat::of(*node)}, kSecond).empty();
+  const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
+  FARLIST_TRY(nodes);
+  std::map<NodeId, Seat> others;
+  for (const NodeInfo& node : *nodes) {
+    if (node.id != id && !node.ended) others[node.id] = Seat::of(node);
+  }
+  const auto key_at = [&](Site site) {
+    const auto other = others.find(site.node);
+    if (other == others.end()) return FenceKey();
+    const std::optional<uint64_t> word = ledgers.probe(other->second, site.region, kSecond);
+    if (!word) others.erase(other);
+    return FenceKey(word.value_or(0));
   };
-  // A node that has been started again answers too, and has nothing.
-  const auto is_seen_gone = [&](const Placement& at) {
-    const auto home = static_cast<HomeId>(&at - placements->data());
-    const Copies copies = observer.copies(home);
-    const bool is_seen = observer.answers(at.primary.node) || observer.answers(at.mirror.node);
-    return is_seen && ((!copies.primary && !copies.mirror) ||
-                       observer.protection(home) == Protection::kUnproven);
-  };
-  const auto is_at_stake = [&](const Placement& at) {
-    if (at.needs(id) && is_seen_gone(at)) return true;
-    const auto is_elsewhere = [&](Site site) { return site.exists() && site.node != id; };
-    const std::array copies{at.primary, at.mirror, at.fallback.site};
-    return at.needs(id) && !(std::ranges::any_of(copies, is_elsewhere) &&
-                             std::ranges::all_of(copies, answers) && answers(at.standby));
-  };
-  const auto homes = std::ranges::count_if(*placements, is_at_stake);
+  size_t homes = 0;
+  for (size_t home = 0; home < placements->size(); ++home) {
+    const Route record{static_cast<HomeId>(home), (*placements)[home]};
+    if (record.at.needs(id) && !has_current_copy({record, record, key_at})) ++homes;
+  }
   if (homes == 0) return {};
   return failure(
       "node {} may have the last current copy of {} homes. If it is only paused or cut off, wake "
@@ -113,7 +114,7 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   FARLIST_TRY(require_silence());
   FARLIST_TRY(coroner->check_not_beating(node));
   if (ledgers != nullptr && !gives_up_data) {
-    FARLIST_TRY(require_dispensable(directory, *observer, *ledgers, id));
+    FARLIST_TRY(require_dispensable(directory, *ledgers, id));
   }
   return coroner->bring_to_an_end(node, for_good);
 }

@@ -19,6 +19,14 @@ struct [[gnu::packed]] Request {
   uint64_t expected;
   uint64_t desired;
 };
+
+struct [[gnu::packed]] Probe {
+  uint32_t id;
+  uint32_t reply_bytes = 64;
+  fabric::ChainHeader address{.fence_key = 0, .era = 0, .region = fabric::kOnlyProbes, .verbs = 0};
+  fabric::ChainHeader chain;
+};
+
 constexpr size_t kReplyWords = 4;  // The id, two results of the access check, and what was found.
 
 }  // namespace
@@ -76,9 +84,14 @@ void Ledgers::cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t
                         .verb = fabric::Verb(fabric::Verb::kCas, offset).bits(),
                         .expected = expected,
                         .desired = desired};
+  send(seat, expected, std::as_bytes(std::span(&request, 1)));
+}
+
+// Requires that the message bears the next id.
+void Ledgers::send(const Seat& seat, uint64_t expected, std::span<const std::byte> message) {
   const NodeId link = link_to(seat);
   links_[link].open.emplace_back(next_id_++, Reply{seat, expected, std::nullopt, round_});
-  transport_->send(link, std::as_bytes(std::span(&request, 1)));
+  transport_->send(link, message);
 }
 
 std::vector<Ledgers::Reply> Ledgers::collect(Nanos limit) {
@@ -99,6 +112,20 @@ bool Ledgers::awaits_reply() const {
 Ledgers::Words Ledgers::read_all(const Seats& seats, uint32_t offset, Nanos limit) {
   const uint32_t round = begin_round();
   for (const Seat& seat : seats) read(seat, offset);
+  return await_words(round, limit);
+}
+
+// No region has the fence key that is sent, so each tells its own.
+std::optional<uint64_t> Ledgers::probe(const Seat& seat, fabric::RegionId region, Nanos limit) {
+  const uint32_t round = begin_round();
+  const Probe request{.id = next_id_,
+                      .chain = {.fence_key = UINT64_MAX, .era = 0, .region = region, .verbs = 0}};
+  send(seat, 0, std::as_bytes(std::span(&request, 1)));
+  const Words words = await_words(round, limit);
+  return words.empty() ? std::nullopt : std::optional(words.begin()->second);
+}
+
+Ledgers::Words Ledgers::await_words(uint32_t round, Nanos limit) {
   Words words;
   for (const Nanos until = now() + limit; awaits_reply() && now() < until;) {
     for (const Reply& reply : collect(until - now())) {

@@ -52,6 +52,8 @@ class Ledgers final : private fabric::Receiver {
   Words read_all(const Seats& seats, uint32_t offset, Nanos limit);
   // Those whose ledgers answer within `limit`.
   Seats answering(Seats seats, Nanos limit);
+  // The fence key of a region of the seat's node, even if that has no lease (G5).
+  std::optional<uint64_t> probe(const Seat& seat, fabric::RegionId region, Nanos limit);
 
   Nanos now() { return transport_->now(); }
   // Replies that come meanwhile are dropped.
@@ -69,6 +71,8 @@ class Ledgers final : private fabric::Receiver {
   };
 
   NodeId link_to(const Seat& seat);
+  void send(const Seat& seat, uint64_t expected, std::span<const std::byte> message);
+  Words await_words(uint32_t round, Nanos limit);
   void poll();
   void on_reply(NodeId link, std::span<const uint64_t> words) override;
   void on_broken(NodeId link) override;

@@ -8,6 +8,7 @@
 // G3: Other messages wait. So the gate can delay an answer, and never change one.
 // G4: The *ledger* is outside the gate. It is one more region, in which others keep a few words
 //     about themselves, by the same verbs. The node does not know what they mean.
+// G5: So are probes that say so. They show fence keys that may be stale, and only `retire` asks.
 #pragma once
 
 #include <atomic>
@@ -19,6 +20,8 @@ namespace farlist::fabric {
 
 // A message is for the ledger if its first chain names this region. The ledger is then region 0.
 constexpr RegionId kToTheLedger = 0xFFFE;
+// A message whose first chain names this one passes the gate, and must have no verbs.
+constexpr RegionId kOnlyProbes = 0xFFFD;
 constexpr size_t kLedgerBytes = size_t{64} << 10;
 
 // The clock and the waking are left to host_gate.h, or to the simulator.

@@ -3,11 +3,11 @@
 namespace farlist::fabric::tcp {
 namespace {
 
-bool is_for_the_ledger(std::span<const std::byte> message) {
+RegionId first_region_of(std::span<const std::byte> message) {
   ChainHeader first{};
-  if (message.size() < sizeof(MessageHeader) + sizeof first) return false;
+  if (message.size() < sizeof(MessageHeader) + sizeof first) return 0;
   std::memcpy(&first, message.data() + sizeof(MessageHeader), sizeof first);
-  return first.region == kToTheLedger;
+  return first.region;
 }
 
 }  // namespace
@@ -22,11 +22,12 @@ Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& 
       pass.challenge();
       continue;
     }
-    const bool is_exempt = pass.ledger() != nullptr && is_for_the_ledger(*frame);  // G4
+    const RegionId first = pass.ledger() != nullptr ? first_region_of(*frame) : 0;
+    const bool is_exempt = first == kToTheLedger || first == kOnlyProbes;  // G4, G5
     if (!is_exempt && !pass.is_valid()) return Served::kUpToTheGate;
-    NodeMemory& memory = is_exempt ? *pass.ledger() : regions;
+    NodeMemory& memory = first == kToTheLedger ? *pass.ledger() : regions;
     const std::optional<CheckedMessage> message = memory.check(*frame);
-    if (!message) break;
+    if (!message || (first == kOnlyProbes && message->verbs != 0)) break;
     std::byte* reply = buffers.out.reserve_frame(message->reply_words * sizeof(uint64_t));
     const size_t words = memory.run(*message, reinterpret_cast<uint64_t*>(reply));
     buffers.out.commit_frame(words * sizeof(uint64_t));
