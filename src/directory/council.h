@@ -64,6 +64,8 @@ class Hearing {
 
   // C1, for an answer whose state has this council and this latest write.
   Answer<Verdict> hold(const Council& council, const etcd::Sighting& write);
+  // Before the store turns to a history that may lack what it has seen (C2).
+  void forget_history() { guesses_.clear(); }
 
  private:
   struct Count {
