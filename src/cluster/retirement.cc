@@ -112,7 +112,8 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   FARLIST_TRY(require_absence(directory, node));
   FARLIST_TRY(require_silence());
   FARLIST_TRY(coroner->check_not_beating(node));
-  if (ledgers != nullptr && !gives_up_data) {
+  // A process that had only just been killed has let go of its lock by now.
+  if (ledgers != nullptr && !gives_up_data && coroner->fate_of(node).kind != Fate::kEnded) {
     FARLIST_TRY(require_dispensable(directory, *observer, *ledgers, id));
   }
   return coroner->bring_to_an_end(node, for_good);

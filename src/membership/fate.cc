@@ -158,8 +158,10 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
   if (fate != Fate::kEnded && ledgers_) {
     FARLIST_TRY(fence(*directory_, *ledgers_, process));
   } else if (fate == Fate::kRunning) {
-    return failure("the process of node {} has not ended, and could serve again. End it first",
-                   process.id);
+    return failure(
+        "node {} is only paused or cut off: its process has not ended, and could serve again. "
+        "Wake it, or end it first",
+        process.id);
   }
   return directory_->declare_ended(process, for_good);
 }
