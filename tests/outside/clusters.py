@@ -17,6 +17,7 @@ class Cluster:
     """Someone else's cluster: only its traders are within reach."""
 
     network = None
+    memory_mib = MEMORY_MIB
 
     def __init__(self, options, folder, random):
         self.options, self.folder, self.random = options, folder, random
@@ -182,6 +183,7 @@ class SplitCluster(Cluster):
 
     ETCD_MEMBERS = 3
     JANITORS = 2
+    WITNESS_ID = 50
     FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
     def start(self):
@@ -191,18 +193,23 @@ class SplitCluster(Cluster):
         self.network.create()
         for machine in self.network.hosts:
             self.set_clock(machine, 0)
-        secret = self.folder / "secret"
-        secret.touch(0o600)
-        secret.write_text(secrets.token_hex(32))
-        self.environment["FARLIST_SECRET_FILE"] = str(secret)
+        self.make_secret()
         self.start_etcd()
         for number in range(self.options.nodes):
             machine = self.machines[number % len(self.machines)]
             self.processes.append(Node(self, number, machine, self.new_address(machine)))
         self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", MEMORY_MIB,
                      *relay_words(self.options), *(["--relay-always"] if self.options.relay_columns else []))
+        if self.options.machines == 2:  # Without a witness, neither could go on alone.
+            self.add_witness(self.network.hosts[2])
         for number in range(self.JANITORS):
             self.add("janitor", number, self.machines[-1 - number], self.command("janitor"))
+
+    def make_secret(self):
+        secret = self.folder / "secret"
+        secret.touch(0o600)
+        secret.write_text(secrets.token_hex(32))
+        self.environment["FARLIST_SECRET_FILE"] = str(secret)
 
     def new_address(self, machine):
         return f"{self.network.address(machine)}:{next(self.ports)}"
@@ -224,6 +231,11 @@ class SplitCluster(Cluster):
         name = f"{role}{number}"
         self.processes.append(
             Process(role, name, machine, lambda: self.spawn(name, machine, command).pid))
+
+    def add_witness(self, host):
+        self.add("witness", 0, host, self.command("node", "--witness", "--id", self.WITNESS_ID,
+                                                  "--machine", host, "--listen", self.new_address(host)))
+        wait_until(lambda: (self.status() or {}).get("survives_next_failure"), "the witness has its seats")
 
     def host_of_trader(self, number):
         return f"m{number}"

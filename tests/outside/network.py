@@ -25,7 +25,7 @@ class Network:
         return f"farlist-outside-{os.getpid()}-{host or 'hub'}"
 
     def address(self, host):
-        return f"192.0.2.{self.hosts.index(host) + 1}"
+        return f"192.0.2.{self.hosts.index(host) + 1}" if host else self.HUB_ADDRESS
 
     def inside(self, host, command):
         return ["ip", "netns", "exec", self.namespace(host), *command]
@@ -35,6 +35,7 @@ class Network:
         ip("netns", "add", hub)
         ip("-n", hub, "link", "add", "name", "switch", "up", "type", "bridge")
         ip("-n", hub, "address", "add", f"{self.HUB_ADDRESS}/24", "dev", "switch")
+        ip("-n", hub, "link", "set", "lo", "up")
         for host in self.hosts:
             own = self.namespace(host)
             ip("netns", "add", own)
@@ -59,6 +60,12 @@ class Network:
     def mute(self, host):
         for other in [*self.hosts, None]:
             self.drop(other, f"ip saddr {self.address(host)}")
+
+    def isolate(self, island):
+        """These hosts no longer reach any other. Earlier cuts stay."""
+        addresses = ", ".join(map(self.address, island))
+        for host in [*self.hosts, None]:
+            self.drop(host, f"ip saddr {'!=' if host in island else ''} {{ {addresses} }}")
 
     def heal(self):
         for host in [*self.hosts, None]:

@@ -87,7 +87,7 @@ class Node(Process):
 
     def begin_life(self):
         self.name = f"node{self.number}"
-        words = ["--id", self.number, "--machine", self.label, "--memory-mib", MEMORY_MIB]
+        words = ["--id", self.number, "--machine", self.label, "--memory-mib", self.cluster.memory_mib]
         words += ["--listen", self.listen] if self.listen else []
         command = [*own_pids(), *self.cluster.command("node", *words)]
         self.child = self.cluster.spawn(self.name, self.machine, command)
@@ -110,7 +110,8 @@ class Node(Process):
 class Trader(Process):
     """Each life has a record and a seed of its own."""
 
-    def __init__(self, cluster, name, machine, calls_per_s):
+    def __init__(self, cluster, name, machine, calls_per_s, deadline_ms=None):
+        self.options = [deadline_ms] if deadline_ms else []
         self.cluster, self.calls_per_s, self.lives = cluster, calls_per_s, 0
         super().__init__("trader", name, machine, self.begin_life)
 
@@ -120,7 +121,7 @@ class Trader(Process):
         self.calls = Path(f"{stem}.calls")
         seed = self.cluster.random.getrandbits(63)
         command = [self.cluster.programs / "outside_trader", self.cluster.address, stem, seed]
-        self.child = self.cluster.spawn(self.name, self.machine, [*command, self.calls_per_s])
+        self.child = self.cluster.spawn(self.name, self.machine, [*command, self.calls_per_s, *self.options])
         return self.child.pid
 
     def progress(self):

@@ -1,6 +1,6 @@
 // A client that fights other traders over a fixed set of keys, and records every call and answer.
 //
-//   outside_trader CLUSTER RECORD SEED CALLS_PER_S
+//   outside_trader CLUSTER RECORD SEED CALLS_PER_S [DEADLINE_MS]
 //
 // It trades until SIGTERM. With a rate of 0 it reads every list once instead.
 #include <algorithm>
@@ -354,14 +354,16 @@ class Trader {
 
 int main(int argc, char** argv) {
   using namespace outside;
-  if (argc != 5) {
-    std::cerr << "usage: outside_trader CLUSTER RECORD SEED CALLS_PER_S\n";
+  if (argc != 5 && argc != 6) {
+    std::cerr << "usage: outside_trader CLUSTER RECORD SEED CALLS_PER_S [DEADLINE_MS]\n";
     return 2;
   }
   std::signal(SIGTERM, [](int) { stopping = 1; });
   const Record record(argv[2], /*create=*/true);
-  auto client = farlist::AsyncClient::connect(argv[1]);
-  for (; !client; client = farlist::AsyncClient::connect(argv[1])) {
+  farlist::Options options;
+  if (argc == 6) options.deadline = std::chrono::milliseconds(std::stoi(argv[5]));
+  auto client = farlist::AsyncClient::connect(argv[1], options);
+  for (; !client; client = farlist::AsyncClient::connect(argv[1], options)) {
     std::cerr << client.error() << '\n';
     if (stopping) return 0;
     std::this_thread::sleep_for(100ms);

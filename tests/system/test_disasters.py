@@ -63,7 +63,7 @@ def test_retire_refuses_a_node_that_misses_the_roll_call_and_still_serves(nft, u
     cut_operator_off(nft, cluster.status()["nodes"][:1])
     for member in Path(cluster.address, "directory").read_text().split("/")[2].split(","):
         nft(f"add rule inet t out meta skgid {GROUP + 1} tcp dport {member.rpartition(':')[2]} drop")
-    assert "janitors still use" in operate(cluster, "retire", "--node", 0, exits=2)
+    assert "its witnesses hear it" in operate(cluster, "retire", "--node", 0, exits=2)
 
 
 @pytest.mark.long

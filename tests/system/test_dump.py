@@ -224,7 +224,7 @@ def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(d
         distant.nodes[node].kill()
     distant.janitor.send_signal(signal.SIGCONT)
     with ThreadPoolExecutor() as threads:
-        list(threads.map(lambda node: distant.run("retire", "--node", node), doomed))
+        list(threads.map(lambda node: distant.run("retire", "--node", node, "--give-up-data"), doomed))
     distant.await_status(lambda status: not status["homes_out_of_reach"])
     distant.run("accept", "--last-copy")
     distant.await_mirrors()

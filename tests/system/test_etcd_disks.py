@@ -317,9 +317,9 @@ def test_homes_that_have_moved_to_nodes_which_an_old_etcd_lacks_are_not_given_up
     assert old.status()["homes_lost"] == 0
     time.sleep(3)  # For the janitor to free the last regions. Any that is left makes it easier.
     old.come_back(0, "old")
-    gateway = old.shell(deadline_ms=3000)
-    assert gateway.ask("find a 1 0 0").startswith("error unavailable")
-    assert old.status()["homes_lost"] == 0
+    assert "gone back in time" in old.run("shell", stdin=b"find a 1 0 0\n", exits=2)
+    assert "gone back in time" in old.run("status", exits=2)
 
     old.come_back(0, "disk0")
+    assert old.status()["homes_lost"] == 0
     assert old.script(["walk a"]) == walk_lines(PRICES)

@@ -126,7 +126,8 @@ def test_a_janitor_does_not_take_the_directorys_word_that_a_process_has_ended(up
     send(signal.SIGSTOP, [node])
     cluster.await_mirrors()
     time.sleep(1)  # Many of the janitors' looks at a silent node.
-    assert subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).endswith("false\n")
+    has_ended = subprocess.check_output([*etcdctl, "get", "--print-value-only", key], text=True).split("\t")[7]
+    assert has_ended == "false"
     subprocess.check_output([*etcdctl, "put", key, record])  # Else `status` would not ask the node.
     send(signal.SIGCONT, [node])
     cluster.await_share(0)

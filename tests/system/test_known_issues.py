@@ -9,12 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from apart import child_of, fail_if_namespaces_are_required, unshare_command
+from apart import fail_if_namespaces_are_required, unshare_command
+from deployment import deploy  # noqa: F401
 from harness import PATIENCE_S, eventually, send
 from test_founding import cluster  # noqa: F401
 from test_one_sided_cuts import GROUP, IN_GROUP
-from test_succession import NAMES, Newcomer, found_and_kill_node_0, reboot_node_0
-from test_twins import CONTAINER, hosts  # noqa: F401
+from test_succession import Newcomer, found_and_kill_node_0, reboot_node_0
 
 
 class StillThere(Exception):
@@ -22,54 +22,6 @@ class StillThere(Exception):
 
 
 known_issue = pytest.mark.xfail(strict=True, raises=StillThere, reason="a known issue of the README")
-
-
-@known_issue
-@pytest.mark.long
-def test_retired_nodes_that_live_on_acknowledge_nothing_that_others_miss(cluster):  # noqa: F811
-    """The two sides of the partition take turns: while one runs, the other is stopped."""
-    if not unshare_command():  # `retire` would see that the nodes are only stopped.
-        fail_if_namespaces_are_required("this host allows no pid namespace")
-        pytest.skip("this host allows no pid namespace")
-
-    def start_apart(number):
-        options = ["--id", number, "--machine", f"m{number}", "--memory-mib", 4]
-        return {"pid": child_of(cluster.start("node", *options, through=unshare_command()))}
-
-    etcd = {"pid": cluster.children[0].pid}
-    *island, last = map(start_apart, range(3))
-    cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)
-    janitor = [{"pid": cluster.start("janitor").pid}]
-    cluster.perform(f"create {name}" for name in NAMES)
-    gateway, reader = cluster.shell(), cluster.shell()
-    for shell in gateway, reader:
-        assert {shell.ask(f"find {name} 1 0 0") for name in NAMES} == {"absent"}
-
-    def is_protected(status):
-        return not status["homes_without_standby"] and not status["homes_without_mirror"]
-
-    def stop_janitor_at_rest():
-        send(signal.SIGCONT, janitor)
-        cluster.await_status(is_protected)
-        send(signal.SIGSTOP, janitor)
-        return is_protected(cluster.status())
-
-    eventually(stop_janitor_at_rest)
-    send(signal.SIGKILL, janitor)
-
-    send(signal.SIGSTOP, island)
-    retirements = [cluster.start("retire", "--node", number) for number in range(2)]
-    assert [retirement.wait() for retirement in retirements] == [0, 0]
-    cluster.run("accept", "--last-copy")
-
-    send(signal.SIGSTOP, [etcd, last])
-    send(signal.SIGCONT, island)
-    acknowledged = [name for name in NAMES if gateway.ask(f"insert {name} 1 0 0 1") == "ok"]
-
-    send(signal.SIGSTOP, island)
-    send(signal.SIGCONT, [etcd, last])
-    if missed := [name for name in acknowledged if reader.ask(f"find {name} 1 0 0") == "absent"]:
-        raise StillThere(f"{len(missed)} of {len(acknowledged)} acknowledged inserts are absent")
 
 
 def within_ten_seconds(holds):
@@ -132,14 +84,16 @@ def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up
 
 
 @known_issue
-def test_machines_that_were_cloned_together_do_not_vouch_for_each_other(hosts):  # noqa: F811
-    newcomer = hosts.restart_twin()
-    with hosts.container() as inside:  # It stands for a second clone, in one network with the first.
-        eventually(Newcomer(hosts, hosts.folder, 3, "--listen", f"{CONTAINER}:7400", through=inside).has_served)
-        for _ in range(120):
-            time.sleep(0.5)
-            if newcomer.has_served():
-                raise StillThere
+@pytest.mark.long
+def test_three_of_four_machines_that_crash_together_come_back(deploy):  # noqa: F811
+    """The fourth has its copies still. But the others lack the witnesses to prove their ends, or to be retired."""
+    four = deploy(4)
+    four.kill(0, 1, 2)
+    for node in range(3):
+        four.start_node(node)
+    if not within_ten_seconds(lambda: any(map(four.has_served, range(3)))):
+        if four.start("retire", "--node", 0, "--give-up-data").wait() != 0:
+            raise StillThere("nothing can be started or retired")
 
 
 @known_issue

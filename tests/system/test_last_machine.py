@@ -92,6 +92,8 @@ def test_the_last_machine_serves_walks_finds_and_a_dump(up, apart, transport, ma
 @pytest.mark.parametrize("directory", ["embedded", long("etcd")])
 def test_the_last_machine_serves_without_janitors_while_the_others_are_only_paused(up, directory):
     cluster = up(apart=True, transport="tcp", directory=directory)
+    if directory == "etcd":
+        cluster.add_witness()
     status = cluster.status()
     cluster.perform(["create a", *inserts("a", range(3000))])
     send(signal.SIGSTOP, status["nodes"][:1])
@@ -110,6 +112,8 @@ def test_the_last_machine_serves_without_janitors_while_the_others_are_only_paus
 @pytest.mark.parametrize("transport, directory", [("tcp", "etcd"), long("shm", "embedded")])
 def test_a_long_pause_and_then_the_crash_of_the_other_machine_lose_nothing(up, apart, transport, directory):
     cluster = up(apart=apart, nodes=2, transport=transport, directory=directory)
+    if directory == "etcd":
+        cluster.add_witness()
     paused, doomed = cluster.status()["nodes"]
     cluster.perform(["create a", *inserts("a", range(3000))])
     send(signal.SIGSTOP, [paused])

@@ -1,10 +1,11 @@
 """The end of a node's twin, on a clone of its machine, does not pass for the node's own (R11).
 
-No machine is cloned. A twin differs from the node only in that the node's address does not lead to it. So a real
-node is made a twin by routing its address into the void, which is how the others see a silent original.
+No machine is cloned. A twin differs from the node only in that the witnesses have a later beat than its own. So a real
+node is made a twin by putting one into their ledgers, as an original that has outlived it would have.
 """
 
 import contextlib
+import os
 import secrets
 import signal
 import subprocess
@@ -22,7 +23,10 @@ from test_succession import Newcomer
 
 NEAR, FAR, FAR_NODES = "198.51.100.1", "198.51.100.2", "192.0.2.1"
 CONTAINER = "203.0.113.2"
+THIRD_GATEWAY, THIRD = "203.0.113.129", "203.0.113.130"
 ETCD = f"http://{NEAR}:2379"
+# See membership/life_lock.h, directory/ledgers.h and membership/lease_record.h.
+OWN_BEAT_IN_LOCK, BEATS_IN_LOCK, ONE_BEAT = 0, (64 << 10) + 64, 1 << 12
 PROXY = """
 import select, socket, socketserver, sys
 class Forward(socketserver.BaseRequestHandler):
@@ -55,12 +59,27 @@ def naming_far_host(address, file):
     return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', str(file)]
 
 
-def free_lock_of(node):
-    """Replaces the lock of a running node by one that nobody holds, as on a clone where its twin has ended."""
+def lock_of(node):
     files = (link.resolve() for link in Path(f"/proc/{node.pid}/fd").iterdir())
     [lock] = {file for file in files if file.name.startswith("farlist-node-")}
+    return lock
+
+
+def free_lock_of(node):
+    """Replaces the lock of a running node by one that nobody holds, as on a clone where its twin has ended."""
+    lock = lock_of(node)
     lock.unlink()
     lock.touch(0o600)
+
+
+def read_word(file, offset):
+    with open(file, "rb") as words:
+        return int.from_bytes(os.pread(words.fileno(), 8, offset), sys.byteorder)
+
+
+def write_word(file, offset, word):
+    with open(file, "r+b") as words:
+        os.pwrite(words.fileno(), word.to_bytes(8, sys.byteorder), offset)
 
 
 class TwoHosts(Cluster):
@@ -80,6 +99,8 @@ class TwoHosts(Cluster):
         self.nodes = [self.start_far_node(number).process for number in range(2)]
         self.near_node = Newcomer(self, self.folder, 2, "--listen", f"{NEAR}:7400").process
         self.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)  # So nodes have no links.
+        self.await_status(lambda status: status["survives_next_failure"])
+        self.locks = [lock_of(node) for node in [*self.nodes, self.near_node]]
 
     def start_far_node(self, number):
         host, *options = {
@@ -102,14 +123,25 @@ class TwoHosts(Cluster):
             subprocess.run([*self.far, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True)
             yield inside
 
-    def restart_twin(self):
-        """Makes node 0 a twin, and kills it. Gives the newcomer, which waits."""
-        self.lead_to_far_host(False)
+    def make_twin(self, number):
+        """Freezes the node, and gives the last beat of its supposed original."""
+        send(signal.SIGSTOP, [{"pid": self.nodes[number].pid}])
+        beat = read_word(self.locks[number], OWN_BEAT_IN_LOCK) + 100 * ONE_BEAT
+        for witness in self.locks:
+            write_word(witness, BEATS_IN_LOCK + 8 * number, beat)
+        return beat
+
+    def unmake_twins(self, *numbers):
+        """So the processes that have ended were the nodes after all. Their own ledgers are mended first."""
+        beats = {number: read_word(self.locks[number], OWN_BEAT_IN_LOCK) for number in numbers}
+        for witness in self.locks:
+            for number, beat in beats.items():
+                write_word(witness, BEATS_IN_LOCK + 8 * number, beat)
+
+    def kill_twin(self):
+        self.make_twin(0)
         self.nodes[0].kill()
         self.nodes[0].wait()
-        newcomer = self.start_far_node(0)
-        assert newcomer.waits()
-        return newcomer
 
     def has_ended(self, number):
         return self.status()["nodes"][number]["retired"]
@@ -141,9 +173,11 @@ def hosts(tmp_path, monkeypatch, request):
 @pytest.mark.parametrize("hosts", ["plain", "binds any address", "own name is loopback", "behind a proxy"], indirect=True)
 @pytest.mark.parametrize("end", ["kill", "terminate"])
 def test_the_end_of_a_nodes_twin_does_not_pass_for_its_own(hosts, end):
-    hosts.lead_to_far_host(False)
+    for number in range(2):
+        hosts.make_twin(number)
     for twin in hosts.nodes:
         getattr(twin, end)()
+        twin.send_signal(signal.SIGCONT)
     for twin in hosts.nodes:
         twin.wait()
     newcomers = [hosts.start_far_node(number) for number in range(2)]
@@ -153,29 +187,36 @@ def test_the_end_of_a_nodes_twin_does_not_pass_for_its_own(hosts, end):
     time.sleep(1)
     assert not any(newcomer.has_served() for newcomer in newcomers)
     assert hosts.status()["homes_lost"] == 0
+    assert not hosts.has_ended(0) and not hosts.has_ended(1)
 
-    hosts.lead_to_far_host(True)  # So they were the nodes after all.
+    if end == "kill":
+        hosts.unmake_twins(0, 1)
+    else:  # A twin that has learnt what it is may leave no lock.
+        for number in range(2):
+            hosts.run("retire", "--node", number, "--give-up-data")
     eventually(lambda: all(newcomer.has_served() for newcomer in newcomers))
 
 
-@pytest.mark.parametrize("caller", ["a member", "a stranger"])
-def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts, caller):
-    newcomer = hosts.restart_twin()
+@pytest.mark.parametrize("neighbour", ["a member", "a stranger", "a second clone"])
+def test_a_container_on_a_clone_does_not_vouch_for_the_twin(hosts, neighbour):
+    hosts.kill_twin()
+    newcomer = hosts.start_far_node(0)
+    assert newcomer.waits()
     with hosts.container() as inside:
-        eventually(Newcomer(hosts, hosts.folder, 3, "--listen", f"{CONTAINER}:7400", machine="m0", through=inside).has_served)
-        if caller == "a stranger":
+        machine = "m3" if neighbour == "a second clone" else "m0"
+        eventually(Newcomer(hosts, hosts.folder, 3, "--listen", f"{CONTAINER}:7400", machine=machine, through=inside).has_served)
+        if neighbour == "a stranger":
             inside += ["env", f"FARLIST_SECRET_FILE={private_file(hosts.folder / 'guess', secrets.token_hex())}"]
         for _ in range(30):
             hosts.start("status", through=inside, stdout=subprocess.DEVNULL).wait()
             time.sleep(0.5)
         assert not newcomer.has_served()
-        hosts.lead_to_far_host(True)
+        hosts.unmake_twins(0)
         eventually(newcomer.has_served)
 
 
-def test_a_call_back_that_a_stranger_passes_on_vouches_for_nobody_at_another_address(hosts):
-    hosts.nodes[0].kill()
-    hosts.nodes[0].wait()
+def test_calls_that_a_stranger_passes_on_vouch_for_nobody_at_another_address(hosts):
+    hosts.kill_twin()
     hosts.children.append(subprocess.Popen([*hosts.far, sys.executable, "-c", PROXY, FAR_NODES, "7400"], stderr=subprocess.DEVNULL))
     elsewhere = Newcomer(hosts, hosts.folder, 0, "--listen", "127.0.0.1:7400", "--advertise", FAR, through=hosts.far)
     assert elsewhere.waits()
@@ -184,26 +225,29 @@ def test_a_call_back_that_a_stranger_passes_on_vouches_for_nobody_at_another_add
 
 
 def test_a_living_twin_does_not_send_the_successor_of_a_crashed_node_away(hosts):
-    """Node 0 lives on as the twin. Its address goes to a third host, and its lock is replaced by a free one."""
-    twin = hosts.nodes[0]
-    free_lock_of(twin)
+    """Node 0 lives on as the twin. Its original was on a third host, where it has left its lock."""
+    twin, locks = hosts.nodes[0], hosts.folder / "locks"
+    last_beat = hosts.make_twin(0)
+    locks.mkdir(0o700)
+    name = hosts.locks[0].name.rsplit("-", 2)[0]
+    lock = locks / f"{name}-{locks.stat().st_dev:x}-{locks.stat().st_ino:x}"
+    lock.touch(0o600)
+    write_word(lock, OWN_BEAT_IN_LOCK, last_beat)
     with host() as (original, pid):
         ip(hosts.near, f"link add third type veth peer name third netns {pid}", "link set third up",
-           f"route replace {FAR_NODES} dev third src {NEAR}")
-        ip(original, f"address add {FAR_NODES}/32 dev third", "link set third up", "route add default dev third")
-        sponsor = [{"pid": hosts.near_node.pid}]
-        send(signal.SIGSTOP, sponsor)  # So that the twin is the first to speak.
-        successor = Newcomer(hosts, hosts.folder, 0, "--listen", f"{FAR_NODES}:7400", through=original)
-        eventually(lambda: "answers through the directory" in successor.log.read_text())
-        send(signal.SIGCONT, sponsor)
-        hosts.start("janitor")
+           f"address add {THIRD_GATEWAY}/24 dev third")
+        ip(original, f"address add {THIRD}/24 dev third", "link set third up", f"route add default via {THIRD_GATEWAY}")
+        subprocess.run([*hosts.near, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"], check=True)
+        ip(hosts.far, f"route add {THIRD} via {NEAR}")
+        original += ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', str(locks)]
+        twin.send_signal(signal.SIGCONT)
+        successor = Newcomer(hosts, hosts.folder, 0, "--listen", f"{THIRD}:7400", through=original)
         eventually(lambda: successor.has_served() or successor.process.poll() is not None)
         assert successor.has_served()
         assert twin.wait() != 0
 
 
 def test_a_living_node_sends_a_newcomer_at_another_address_away_whatever_its_lock_says(hosts):
-    """No sponsor would ever call that newcomer, so it has nothing to wait for."""
     free_lock_of(hosts.nodes[0])
     hosts.lead_to_far_host(False)
     newcomer = Newcomer(hosts, hosts.folder, 0, "--listen", f"{NEAR}:7410")
@@ -219,14 +263,26 @@ def test_a_crashed_node_comes_back_beside_a_paused_one_though_no_client_calls(ho
     eventually(hosts.start_far_node(0).has_served)
 
 
-def test_nodes_that_have_all_crashed_sponsor_each_other(hosts):
-    for node in [*hosts.nodes, hosts.near_node]:
+def test_nodes_that_have_crashed_together_come_back_beside_one_that_remembers(hosts):
+    for node in hosts.nodes:
         node.kill()
         node.wait()
-    first = hosts.start_far_node(0)
-    assert first.waits()
-    second = Newcomer(hosts, hosts.folder, 2, "--listen", f"{NEAR}:7400")
-    eventually(lambda: first.has_served() and second.has_served())
+    newcomers = [hosts.start_far_node(number) for number in range(2)]
+    eventually(lambda: all(newcomer.has_served() for newcomer in newcomers))
+
+
+def test_machines_that_were_cloned_together_do_not_vouch_for_each_other(hosts):
+    """All that two clones see is that their nodes have ended, and that the third machine is silent."""
+    send(signal.SIGSTOP, [{"pid": hosts.near_node.pid}])
+    for node in hosts.nodes:
+        node.kill()
+        node.wait()
+    newcomers = [hosts.start_far_node(number) for number in range(2)]
+    assert all(newcomer.waits() for newcomer in newcomers)
+    time.sleep(10)
+    assert not any(newcomer.has_served() for newcomer in newcomers)
+    send(signal.SIGCONT, [{"pid": hosts.near_node.pid}])
+    eventually(lambda: all(newcomer.has_served() for newcomer in newcomers))
 
 
 def test_a_drained_node_records_its_end_though_nobody_calls_it(hosts):

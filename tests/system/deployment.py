@@ -1,0 +1,163 @@
+"""A cluster on TCP and etcd that is founded by hand, as docs/deploy.md says. So its nodes hold leases.
+
+Node N is on machine mN. No janitor records a node's end, as those of `up` do.
+"""
+
+import secrets
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+import harness
+from harness import Cluster, eventually, free_address, inserts, send, walk_lines
+from test_etcd import private_file
+
+NAMES = [f"list{n}" for n in range(60)]  # Enough for a list in nearly every home.
+LEASE_S = 5
+FIRST_GROUP = 54400
+
+
+def group_of(machine):
+    """A firewall knows a machine's processes by this."""
+    return FIRST_GROUP + machine
+
+
+def on_machine(machine):
+    return ["setpriv", f"--regid={group_of(machine)}", "--clear-groups"]
+
+
+def outlast_leases():
+    time.sleep(LEASE_S + 1)
+
+
+def pids(processes):
+    return [{"pid": process.pid} for process in processes]
+
+
+class Deployment(Cluster):
+    def __init__(self, folder):
+        self.folder, self.member, self.peer = folder, free_address(), free_address()
+        super().__init__(f"etcd://{self.member}/floor")
+        self.nodes, self.listen, self.etcd, self.janitor = {}, {}, None, None
+        self.prices = []  # Those that every list holds.
+
+    def start_etcd(self, disk="disk"):
+        if self.etcd:
+            self.etcd.kill()
+            self.etcd.wait()
+        line = f"""etcd --data-dir={self.folder / disk} --listen-peer-urls=http://{self.peer}
+            --listen-client-urls=http://{self.member} --advertise-client-urls=http://{self.member}"""
+        self.etcd = subprocess.Popen([*harness.WRAPPER, *line.split()], stderr=subprocess.DEVNULL)
+        self.children.append(self.etcd)
+        ask = [*harness.WRAPPER, "etcdctl", f"--endpoints={self.member}", "get", "any"]
+        eventually(lambda: subprocess.run(ask, capture_output=True).returncode == 0)
+
+    def back_up_etcd(self, disk):
+        send(signal.SIGSTOP, pids([self.etcd]))
+        shutil.copytree(self.folder / "disk", self.folder / disk, ignore=shutil.ignore_patterns("*.tmp"))
+        send(signal.SIGCONT, pids([self.etcd]))
+
+    def start_node(self, node, is_witness=False, through=()):
+        options = ["--id", node, "--machine", f"m{node}", "--listen", self.listen.setdefault(node, free_address())]
+        options += ["--witness"] if is_witness else ["--memory-mib", 4]
+        if harness.WRAPPER:
+            through = [*on_machine(node), *through]
+        with open(self.folder / f"node{node}.log", "w") as log:
+            self.nodes[node] = self.start("node", *options, stderr=log, through=through)
+
+    def log_of(self, node):
+        return (self.folder / f"node{node}.log").read_text()
+
+    def has_served(self, node):
+        assert self.nodes[node].poll() is None, self.log_of(node)
+        return " serves " in self.log_of(node)
+
+    def start_janitor(self):
+        with open(self.folder / "janitor.log", "a") as log:
+            self.janitor = self.start("janitor", stderr=log)
+
+    def found(self, machines):
+        self.start_etcd()
+        for node in range(machines):
+            self.start_node(node)
+        self.run("init", "--nodes", machines, "--memory-mib", 4, "--relay-columns", 0)
+        self.start_janitor()
+        self.perform(f"create {name}" for name in NAMES)
+        self.trade()
+        if machines > 2:
+            self.await_protection()
+
+    def freeze(self, *nodes):
+        send(signal.SIGSTOP, pids(self.nodes[node] for node in nodes))
+
+    def thaw(self, *nodes):
+        send(signal.SIGCONT, pids(self.nodes[node] for node in nodes))
+
+    def kill(self, *nodes):
+        self.freeze(*nodes)  # So that they fail together.
+        for node in nodes:
+            self.nodes[node].kill()
+            self.nodes[node].wait()
+
+    def await_protection(self):
+        return self.await_status(lambda status: status["survives_next_failure"])
+
+    def end_janitor_at_rest(self):
+        """At a moment when every home has two copies and a standby, and every node some copies."""
+
+        def is_at_rest(status):
+            is_spread = all(node["homes"] for node in status["nodes"])
+            return is_spread and status["survives_next_failure"] and not status["homes_without_standby"]
+
+        def stop_at_rest():
+            send(signal.SIGCONT, pids([self.janitor]))
+            self.await_status(is_at_rest)
+            send(signal.SIGSTOP, pids([self.janitor]))
+            return is_at_rest(self.status())
+
+        eventually(stop_at_rest)
+        self.janitor.kill()
+        self.janitor.wait()
+
+    def trade(self):
+        """A new client adds an entry to every list. Gives its price."""
+        self.prices.append(len(self.prices))
+        self.perform(line for name in NAMES for line in inserts(name, self.prices[-1:]))
+        return self.prices[-1]
+
+    def assert_whole(self):
+        assert self.script(f"walk {name}" for name in NAMES) == walk_lines(self.prices) * len(NAMES)
+
+    def gateway(self, **how):
+        """A shell that has opened every list."""
+        shell = self.shell(**how)
+        for name in NAMES:
+            eventually(lambda: shell.ask(f"find {name} 0 0 0") == "ok 0")
+        return shell
+
+
+def ask_all(shells, lines):
+    """The shells share the lines, since each error takes a deadline. Gives the answers in order."""
+    for number, line in enumerate(lines):
+        shells[number % len(shells)].tell(line)
+    return [shells[number % len(shells)].hear() for number in range(len(lines))]
+
+
+@pytest.fixture
+def deploy(tmp_path, monkeypatch):
+    """Founds a cluster of some machines, with one entry in each list. A test that cuts it asks for `nft` first."""
+    monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
+    cluster = Deployment(tmp_path)
+
+    def found(machines):
+        cluster.found(machines)
+        return cluster
+
+    yield found
+    cluster.end_children()
+    for log in tmp_path.glob("*.log"):
+        text = log.read_text()
+        assert not any(sign in text for sign in ("farlist bug", "Sanitizer", "runtime error")), text

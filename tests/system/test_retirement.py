@@ -1,0 +1,87 @@
+"""`retire` of nodes that may live on: what it refuses, and that it makes itself true."""
+
+import signal
+import subprocess
+
+import pytest
+
+from deployment import NAMES, ask_all, deploy, group_of, on_machine, pids  # noqa: F401
+from harness import eventually, send
+
+
+def retire_together(cluster, nodes, *options):
+    retirements = [cluster.start("retire", "--node", node, *options, stderr=subprocess.PIPE) for node in nodes]
+    return [(retirement.communicate()[1], retirement.returncode) for retirement in retirements]
+
+
+def test_retire_refuses_a_node_that_it_cannot_fence_even_if_data_may_go(deploy):  # noqa: F811
+    cluster = deploy(4)
+    cluster.freeze(0, 1, 2)
+    assert "of its 3 witnesses answer" in cluster.run("retire", "--node", 0, "--give-up-data", exits=2)
+    cluster.thaw(0, 1, 2)
+    assert not any(node["retired"] for node in cluster.await_protection()["nodes"])
+    cluster.assert_whole()
+    assert all(node.poll() is None for node in cluster.nodes.values())
+
+
+def test_retire_refuses_what_may_be_a_last_copy(deploy):  # noqa: F811
+    cluster = deploy(3)
+    cluster.end_janitor_at_rest()
+    cluster.freeze(0, 1)
+    for said, code in retire_together(cluster, [0, 1]):
+        assert code == 2 and "--give-up-data" in said, said
+    cluster.thaw(0, 1)
+    cluster.start_janitor()
+    assert not any(node["retired"] for node in cluster.await_protection()["nodes"])
+    cluster.assert_whole()
+    assert all(node.poll() is None for node in cluster.nodes.values())
+
+
+@pytest.mark.sanitized
+def test_a_frozen_node_that_is_retired_costs_nothing_and_exits_when_it_wakes(deploy):  # noqa: F811
+    cluster = deploy(3)
+    cluster.freeze(0)
+    cluster.await_mirrors()
+    cluster.run("retire", "--node", 0)
+    cluster.trade()
+    cluster.thaw(0)
+    assert cluster.nodes[0].wait() == 2 and "retired" in cluster.log_of(0)
+    cluster.assert_whole()
+
+
+def test_without_leases_retire_refuses_a_process_that_has_not_ended(up, transport):
+    """Nothing could keep it from serving again."""
+    cluster = up(transport=transport)
+    paused = cluster.status()["nodes"][:1]
+    send(signal.SIGSTOP, paused)
+    cluster.await_mirrors()
+    assert "end it first" in cluster.run("retire", "--node", 0, "--give-up-data", exits=2)
+    send(signal.SIGKILL, paused)
+    cluster.run("retire", "--node", 0)
+
+
+def test_retired_nodes_that_live_on_answer_nothing_though_their_client_is_cut_off_with_them(nft, deploy):  # noqa: F811
+    """The two are frozen until they are retired. They wake with what they knew, and reach only each other."""
+    cluster = deploy(3)
+    island = 0, 1
+    gateways = [cluster.gateway(deadline_ms=200, through=on_machine(0)) for _ in range(4)]
+    cluster.end_janitor_at_rest()
+
+    ports = ", ".join(cluster.listen[node].rpartition(":")[2] for node in island)
+    groups = ", ".join(str(group_of(node)) for node in island)
+    cluster.freeze(*island)
+    nft("add table inet t; add chain inet t out { type filter hook output priority 0; }")
+    nft(f"add rule inet t out meta skgid {{ {groups} }} tcp sport != {{ {ports} }} tcp dport != {{ {ports} }} drop")
+    nft(f"add rule inet t out meta skgid != {{ {groups} }} tcp dport {{ {ports} }} drop")
+    assert [code for _, code in retire_together(cluster, island, "--give-up-data")] == [0, 0]
+    cluster.run("accept", "--last-copy")
+
+    cluster.thaw(*island)
+    answers = ask_all(gateways, [call for name in NAMES for call in (f"find {name} 0 0 0", f"insert {name} 9 0 0 9")])
+    assert all(answer.startswith(("error unavailable", "error unknown")) for answer in answers), set(answers)
+
+    send(signal.SIGKILL, pids(gateway.process for gateway in gateways))
+    nft("flush ruleset")
+    eventually(lambda: all(cluster.nodes[node].poll() == 2 for node in island))
+    cluster.start_janitor()
+    cluster.await_status(lambda status: status["homes_lost"])
