@@ -1,9 +1,6 @@
 #include "directory/etcd_history.h"
 
 #include <algorithm>
-#include <map>
-#include <mutex>
-#include <random>
 #include <tuple>
 #include <vector>
 
@@ -13,40 +10,10 @@
 #include "base/no_fork.h"
 
 namespace farlist::etcd {
-namespace {
-
-// A trace is never removed, so this bounds their room in etcd, to a few MB.
-constexpr uint32_t kTraces = 1 << 16;
-
-uint64_t draw() {
-  std::random_device entropy;
-  return std::uniform_int_distribution<uint64_t>()(entropy);
-}
-
-struct Memory {
-  static Memory& get() {
-    static auto* const memory = new Memory();  // Never destroyed, since threads may outlive main.
-    return *memory;
-  }
-
-  Sighting& latest_like(const std::string& url, const Sighting& sighting) {
-    const auto [known, is_new] = by_origin.try_emplace(sighting.origin, sighting);
-    if (is_new || !origins.contains(url)) origins[url] = sighting.origin;
-    return known->second;
-  }
-
-  std::mutex mutex;
-  std::map<uint64_t, Sighting> by_origin;
-  std::map<std::string, uint64_t> origins;  // By URL.
-};
-
-}  // namespace
 
 std::string trace_key(uint32_t trace) { return fmt::format("{}trace/{}", kHistoryPrefix, trace); }
 
 std::string trace_value(uint64_t count) { return fmt::format("{:020}", count); }
-
-uint32_t draw_trace() { return draw() % kTraces; }
 
 Answer<Sighting> Sighting::decode(uint64_t etcd_id, std::span<const Stored> head) {
   Sighting sighting{.etcd_id = etcd_id};
@@ -65,8 +32,8 @@ std::string Sighting::head() const {
   return fmt::format("{}\t{}\t{}\t{}", origin, written_in, trace, count);
 }
 
-Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count) const {
-  return {.origin = is_empty() ? draw() : origin,
+Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count, uint64_t new_origin) const {
+  return {.origin = is_empty() ? new_origin : origin,
           .written_in = etcd_id,
           .trace = own_trace,
           .count = own_count};
@@ -85,40 +52,54 @@ std::optional<size_t> choose(std::span<const Sighting> answers, size_t members) 
   return best - answers.begin();
 }
 
-Sighting latest_like(const std::string& url, const Sighting& sighting) {
+Sightings& Sightings::of_this_process() {
+  const NoFork no_fork;
+  static auto* const own = new Sightings();  // Never destroyed, since threads may outlive main.
+  return *own;
+}
+
+Sightings::Sightings(const Sightings& other) {
+  const std::scoped_lock lock(other.mutex_);
+  by_origin_ = other.by_origin_;
+  origins_ = other.origins_;
+}
+
+Sighting& Sightings::entry_for(const std::string& url, const Sighting& sighting) {
+  const auto [known, is_new] = by_origin_.try_emplace(sighting.origin, sighting);
+  if (is_new || !origins_.contains(url)) origins_[url] = sighting.origin;
+  return known->second;
+}
+
+Sighting Sightings::latest_like(const std::string& url, const Sighting& sighting) {
   if (sighting.is_empty()) return sighting;
   const NoFork no_fork;
-  Memory& memory = Memory::get();
-  const std::scoped_lock lock(memory.mutex);
-  return memory.latest_like(url, sighting);
+  const std::scoped_lock lock(mutex_);
+  return entry_for(url, sighting);
 }
 
 // Revisions only order what two stores have read at the same time.
-void share(const std::string& url, const Sighting& sighting, const Sighting& before) {
+void Sightings::share(const std::string& url, const Sighting& sighting, const Sighting& before) {
   if (sighting.is_empty()) return;
   const NoFork no_fork;
-  Memory& memory = Memory::get();
-  const std::scoped_lock lock(memory.mutex);
-  Sighting& latest = memory.latest_like(url, sighting);
+  const std::scoped_lock lock(mutex_);
+  Sighting& latest = entry_for(url, sighting);
   if (sighting.etcd_id != latest.etcd_id || sighting.generation() < latest.generation()) return;
   if (latest == before || sighting.revision > latest.revision) latest = sighting;
 }
 
-void adopt(const std::string& url, const Sighting& sighting) {
+void Sightings::adopt(const std::string& url, const Sighting& sighting) {
   const NoFork no_fork;
-  Memory& memory = Memory::get();
-  const std::scoped_lock lock(memory.mutex);
-  Sighting& latest = memory.latest_like(url, sighting);
+  const std::scoped_lock lock(mutex_);
+  Sighting& latest = entry_for(url, sighting);
   if (sighting.generation() > latest.generation()) latest = sighting;
 }
 
-std::optional<Sighting> recall(const std::string& url) {
+std::optional<Sighting> Sightings::recall(const std::string& url) {
   const NoFork no_fork;
-  Memory& memory = Memory::get();
-  const std::scoped_lock lock(memory.mutex);
-  const auto origin = memory.origins.find(url);
-  if (origin == memory.origins.end()) return std::nullopt;
-  return memory.by_origin[origin->second];
+  const std::scoped_lock lock(mutex_);
+  const auto origin = origins_.find(url);
+  if (origin == origins_.end()) return std::nullopt;
+  return by_origin_[origin->second];
 }
 
 }  // namespace farlist::etcd

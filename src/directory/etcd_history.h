@@ -20,6 +20,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,12 +35,14 @@ constexpr std::string_view kHistoryPrefix = "history/";
 constexpr std::string_view kHeadKey = "history/head";
 constexpr std::string_view kGenerationKey = "history/generation";
 
+// A trace is never removed, so this bounds their room in etcd, to a few MB.
+constexpr uint32_t kTraces = 1 << 16;
+
 constexpr uint64_t generation_of(uint64_t count) { return count >> 36; }
 constexpr uint64_t first_count_of(uint64_t generation) { return generation << 36; }
 
 std::string trace_key(uint32_t trace);
 std::string trace_value(uint64_t count);  // Its bytes sort as the counts do.
-uint32_t draw_trace();
 
 struct Sighting {
   uint64_t etcd_id = 0;     // Of the etcd that has answered.
@@ -53,8 +57,9 @@ struct Sighting {
   // `head` has the head's record, or nothing.
   static Answer<Sighting> decode(uint64_t etcd_id, std::span<const Stored> head);
   std::string head() const;
-  // What a write that leaves this trace makes of it, but for the revision.
-  Sighting followed_by(uint32_t own_trace, uint64_t own_count) const;
+  // What a write that leaves this trace makes of it, but for the revision. The first write gives
+  // the history `new_origin`.
+  Sighting followed_by(uint32_t own_trace, uint64_t own_count, uint64_t new_origin) const;
 
   uint64_t generation() const { return generation_of(count); }
   bool is_empty() const { return revision == 0; }
@@ -68,14 +73,29 @@ struct Sighting {
 // member may win, and serves as well (J4). An empty state or a copy needs half of all `members`.
 std::optional<size_t> choose(std::span<const Sighting> answers, size_t members);
 
-// The sightings of all of a process's stores are shared. This gives the latest of the history of
-// `sighting`, which is that one if the history is new.
-Sighting latest_like(const std::string& url, const Sighting& sighting);
-// Adds a sighting from a state that has the write of `before`.
-void share(const std::string& url, const Sighting& sighting, const Sighting& before);
-// J5. Replaces what this process has seen.
-void adopt(const std::string& url, const Sighting& sighting);
-// The latest sighting of the latest history that this process has found at `url`.
-std::optional<Sighting> recall(const std::string& url);
+// What all of a process's stores have seen. Any thread may use it.
+class Sightings {
+ public:
+  static Sightings& of_this_process();
+
+  Sightings() = default;
+  Sightings(const Sightings& other);
+
+  // The latest of the history of `sighting`, which is that one if the history is new.
+  Sighting latest_like(const std::string& url, const Sighting& sighting);
+  // Adds a sighting from a state that has the write of `before`.
+  void share(const std::string& url, const Sighting& sighting, const Sighting& before);
+  // J5. Replaces what this process has seen.
+  void adopt(const std::string& url, const Sighting& sighting);
+  // The latest sighting of the latest history that this process has found at `url`.
+  std::optional<Sighting> recall(const std::string& url);
+
+ private:
+  Sighting& entry_for(const std::string& url, const Sighting& sighting);
+
+  mutable std::mutex mutex_;
+  std::map<uint64_t, Sighting> by_origin_;
+  std::map<std::string, uint64_t> origins_;  // By URL.
+};
 
 }  // namespace farlist::etcd

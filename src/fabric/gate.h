@@ -42,6 +42,8 @@ class Gate {
 
   // The keeper's side. It takes the ticket and the time before it asks.
   Ticket asked() const { return asked_; }
+  Ticket answered() const { return answered_; }
+  Nanos open_until() const { return open_until_; }
   bool is_challenged() const { return asked_ != answered_; }
   bool is_open() const { return now() < open_until_; }
   void open(Ticket ticket, Nanos until) {
