@@ -1,0 +1,166 @@
+#include "sim/witnesses/judge.h"
+
+#include <algorithm>
+
+#include "directory/records.h"
+#include "sim/witnesses/node.h"
+
+namespace farlist::witnesses {
+
+Judge::Life& Judge::life_of(const NodeInfo& process) {
+  return lives_.try_emplace(process.incarnation, Life{process.id}).first->second;
+}
+
+void Judge::note_record(const Record& record) {
+  if (record.key == kCouncilKey && record.version > 2) ++tally_[Rare::kCouncilChanged];
+  if (!record.key.starts_with(records::kNodePrefix)) return;
+  const NodeInfo node = records::decode_registration(record).value().node;
+  const LedgerId last = std::exchange(ledgers_[node.id], node.ledger);
+  if (last != node.ledger) gone_ledgers_.insert(last);
+  if (node.ended) gone_ledgers_.insert(node.ledger);
+}
+
+void Judge::note_copy(const Node& original) {
+  life_of(original.info()).is_copied = true;
+  copied_ledgers_.insert(original.info().ledger);
+}
+
+void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64_t left) {
+  uint64_t& latest = words_[{voter.info().ledger, offset}];
+  const bool has_forgotten = found != latest;
+  if (left != found) latest = left;
+  if (!has_forgotten) return;
+  if (!copied_ledgers_.contains(voter.info().ledger)) {
+    return timeline_.fail("the ledger of {} has lost a word", voter.name());
+  }
+  if (offset == ledger::kMark) council_has_forgotten_ |= etcd_.has_been_put_back();
+  for (auto& [incarnation, life] : lives_) {
+    if (offset != ledger::beat_of(life.node)) continue;
+    life.is_forgotten |= life.is_copied || life.is_being_fenced;
+  }
+}
+
+void Judge::note_witnesses(const Node& process, const Seats& witnesses) {
+  std::vector<Seats>& all = life_of(process.info()).witnesses;
+  if (!all.empty() && all.back() == witnesses) return;
+  if (!all.empty()) ++tally_[Rare::kWitnessesChanged];
+  all.push_back(witnesses);
+}
+
+void Judge::note_quorum(const Node& process, Beat beat) {
+  Life& life = life_of(process.info());
+  const auto is_known = [&](const Quorum& quorum) { return quorum.beat == beat; };
+  if (std::any_of(life.quorums.rbegin(), life.quorums.rend(), is_known)) return;
+  if (is_stale(process) && !excuses_stale(life)) {
+    timeline_.fail("S1: {} has a quorum for a beat, and so has another copy", process.name());
+  }
+  if (process.is_a_copy()) ++tally_[Rare::kCopyWentOn];
+  life.quorums.push_back({beat, timeline_.moment(), timeline_.now()});
+}
+
+void Judge::note_question(const Node& process) {
+  if (is_stale(process)) ++tally_[Rare::kStaleCopyAsked];
+  if (life_of(process.info()).fence != nullptr) ++tally_[Rare::kFencedNodeAsked];
+}
+
+void Judge::note_write(uint64_t found, uint64_t value) { overwritten_[value] = found; }
+
+void Judge::note_fence_begun(const NodeInfo& process) { life_of(process).is_being_fenced = true; }
+
+void Judge::note_fence(const NodeInfo& process, const State& written) {
+  ++tally_[Rare::kFenced];
+  Life& life = life_of(process);
+  if (life.fence != nullptr) return;
+  life.fenced_at = timeline_.moment();
+  life.fence = &written;
+}
+
+Judge::Swap Judge::begin_swap(fabric::Incarnation process) {
+  const Moment moment = timeline_.moment();
+  overwritten_.push_back(0);
+  const auto life = lives_.find(process);
+  const uint64_t owed = life != lives_.end() ? life->second.acknowledged : 0;
+  return {moment, moment, owed, overwritten_.size() - 1};
+}
+
+void Judge::check_swap(const Swap& swap, const Node& server, Nanos answered_at, uint64_t found) {
+  Life& life = life_of(server.info());
+  const auto has = [&](uint64_t value, uint64_t earlier) {
+    while (value != earlier && value != 0) value = overwritten_[value];
+    return value == earlier;
+  };
+  if (!has(life.acknowledged, swap.value)) life.acknowledged = swap.value;
+
+  if (life.fence != nullptr && swap.asked_at > life.fenced_at) {
+    const bool is_unheard = etcd_.has_been_put_back() && !counted_->has(*life.fence);
+    const bool is_excused = (life.is_forgotten && excuse(Rare::kWitnessesForgot)) ||
+                            (council_has_forgotten_ && excuse(Rare::kCouncilForgot)) ||
+                            (is_unheard && excuse(Rare::kUnheardRecord));
+    if (!is_excused) timeline_.fail("S3: {} answers after its fence", server.name());
+  }
+  const std::optional<Quorum> stale = stale_since(server);
+  if (stale && swap.asked_at > stale->moment) {
+    const bool is_late = swap.busy_since < stale->moment &&
+                         answered_at < stale->time + server.real_span(Lease::kLength);
+    if (!(is_late && excuse(Rare::kLateAnswerOfATwin)) && !excuses_stale(life)) {
+      timeline_.fail("S1: {} answers from stale memory", server.name());
+    }
+  } else if (!has(found, swap.owed)) {
+    if (!life.is_copied) timeline_.fail("S2: {} has lost a write", server.name());
+    excuse(Rare::kUnheardLoss);
+  }
+}
+
+void Judge::check_end(const Start& start, const Node& process, const State& read) {
+  const std::optional<Quorum> stale = stale_since(process);
+  if (!stale || stale->moment > start.moment || excuses_stale(life_of(process.info()))) return;
+  if (!read.has(*start.directory) && excuse(Rare::kUnheardRecord)) return;
+  timeline_.fail("S4: the end of {} passes for the node's", process.name());
+}
+
+void Judge::check_directory(const Start& start, const State& answering) {
+  const auto has_no_majority = [&](const Seats& seats) {
+    return !seats.empty() && 2 * count_gone(seats) >= seats.size();
+  };
+  if (has_no_majority(answering.council.seats) || has_no_majority(answering.council.outgoing)) {
+    ++tally_[Rare::kCarriedByThoseLeft];
+    council_has_forgotten_ |= etcd_.has_been_put_back();
+  }
+  if (etcd_.has_been_put_back()) ++tally_[Rare::kAnswerAfterPutBack];
+  const bool is_old = start.directory != nullptr && !answering.has(*start.directory);
+  const bool is_latest = counted_ == nullptr || answering.has(*counted_);
+  if (is_latest) counted_ = &answering;
+  if (!is_old && (is_latest || counted_->has(answering))) return;
+  if (council_has_forgotten_ && excuse(Rare::kCouncilForgot)) return;
+  timeline_.fail("S5: revision {} of etcd is believed, which lacks revision {}", answering.revision,
+                 counted_->revision);
+}
+
+std::optional<Judge::Quorum> Judge::stale_since(const Node& process) const {
+  const auto life = lives_.find(process.info().incarnation);
+  if (life == lives_.end() || !life->second.is_copied) return std::nullopt;
+  for (const Quorum& quorum : life->second.quorums) {
+    if (!process.has_made(quorum.beat)) return quorum;
+  }
+  return std::nullopt;
+}
+
+size_t Judge::count_gone(const Seats& seats) const {
+  return std::ranges::count_if(
+      seats, [&](const Seat& seat) { return gone_ledgers_.contains(seat.ledger); });
+}
+
+bool Judge::excuses_stale(const Life& life) {
+  const auto are_gone = [&](const Seats& seats) { return 2 * count_gone(seats) > seats.size(); };
+  if (life.is_forgotten || std::ranges::any_of(life.witnesses, are_gone)) {
+    return excuse(Rare::kWitnessesForgot);
+  }
+  return council_has_forgotten_ && excuse(Rare::kCouncilForgot);
+}
+
+bool Judge::excuse(Rare limit) {
+  if (tally_[limit]++ == 0) timeline_.trace("{}", kRareTexts[static_cast<size_t>(limit)]);
+  return true;
+}
+
+}  // namespace farlist::witnesses

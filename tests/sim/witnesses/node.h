@@ -1,0 +1,107 @@
+// One process of a node, whose memory is a word. The lease, the gate, the sessions and the seating
+// are the shipped ones. This stands in for the threads and files around them: membership/keeper.h,
+// membership/life_lock.h and cluster/succession.h.
+#pragma once
+
+#include "membership/lease.h"
+#include "membership/seating.h"
+#include "sim/witnesses/stage.h"
+
+namespace farlist::witnesses {
+
+class Node final : public Process, private Lease::Host, private sim::Actor {
+ public:
+  static constexpr uint32_t kWordOffset = 16;
+
+  // `remains` are the earlier processes on this kernel.
+  Node(Stage& stage, witnesses::Host host, NodeInfo info, std::vector<const Node*> remains);
+  // A frozen copy. One that is never woken is a snapshot.
+  Node(const Node& original, witnesses::Host host);
+
+  // It gives up if the last process, whose end it cannot prove, `objects` to being superseded.
+  void start(std::function<bool(const NodeInfo& last)> objects);
+  // For a copy. It takes over the connections that have carried nothing since the copying.
+  void wake(bool has_the_address);
+  // As on SIGTERM.
+  void stop();
+  // Whether a quorum shows `process`, which has ended on this kernel, to have been the node.
+  static bool confirm_end(Stage& stage, Process& coroner, const Node& process);
+
+  const NodeInfo& info() const { return info_; }
+  const std::string& name() const { return name_; }
+  const Lease& lease() const { return lease_; }
+  fabric::Gate& gate() override { return gate_; }
+  bool has_joined() const { return has_joined_; }
+  bool is_a_copy() const { return is_a_copy_; }
+  bool has_made(Beat beat) const { return beats_.contains(beat.word); }
+  bool is_stopping() const { return !is_serving_; }
+
+  void accept(Connection& connection) { connections_.push_back(&connection); }
+  void receive(Connection& connection, std::span<const std::byte> frame);
+
+ private:
+  class Gate final : public fabric::Gate {
+   public:
+    explicit Gate(Node& node);
+    Nanos now() const override { return node_.now(); }
+    const fabric::NodeMemory& words() const { return words_; }
+
+   private:
+    void wake_keeper() override;
+    void wake_server() override;
+
+    Node& node_;
+    const fabric::NodeMemory& words_ = ledger();
+  };
+
+  void take_id(const std::function<bool(const NodeInfo&)>& objects);
+  void begin_keeping();
+  void watch_own_record();
+  void exit(std::string_view why);
+  void serve(Connection& connection);
+
+  void act() override;
+  void read_mail();
+  Nanos tend_seats_if_due();
+  Ledgers& ledgers() override { return *ledgers_; }
+  void begin_visit(RecordVisit visit) override;
+  void note_beat(Beat beat) override;
+  uint64_t draw() override { return serial_; }
+
+  Stage& stage_;
+  const uint64_t serial_;
+  NodeInfo info_;
+  std::string name_;
+  std::vector<const Node*> remains_;
+  bool is_a_copy_ = false;
+  bool has_joined_ = false;
+  bool is_keeping_ = false;
+  bool is_serving_ = true;
+  bool has_lock_file_ = true;
+
+  Gate gate_{*this};
+  fabric::NodeMemory memory_;
+  fabric::ServerCounters counters_;
+  std::vector<Connection*> connections_;
+  std::vector<Connection*> at_the_gate_;
+
+  Lease lease_;
+  std::set<uint64_t> beats_;
+  Beat last_noted_;
+  Link* link_ = nullptr;
+  std::unique_ptr<Ledgers> ledgers_;
+  std::optional<Seating> seating_;
+  Stage::Directory for_visits_;
+  Stage::Directory for_seating_;
+  std::optional<RecordVisit> running_visit_;
+  std::optional<RecordVisit> answered_visit_;
+  std::optional<Seats> wish_;
+  std::optional<Nanos> tend_at_ = 0;
+  size_t missed_witnesses_ = 0;
+
+  // What a copy has under way, as of the copying.
+  std::vector<fabric::Incarnation> debtors_;
+  std::vector<std::pair<Connection*, uint64_t>> idle_connections_;  // With their records.
+};
+
+}  // namespace farlist::witnesses

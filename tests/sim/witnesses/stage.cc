@@ -1,0 +1,84 @@
+#include "sim/witnesses/stage.h"
+
+#include "directory/etcd_store.h"
+#include "directory/records.h"
+
+namespace farlist::witnesses {
+namespace {
+
+// Shows the judge which state of etcd has given each answer of the shipped store.
+class JudgedStore final : public Store {
+ public:
+  JudgedStore(Stage& stage, Process& process, Heed::Kind heed,
+              std::shared_ptr<const State*> latest_lease)
+      : stage_(stage), heed_(heed), latest_lease_(std::move(latest_lease)) {
+    auto caller = std::make_unique<Etcd::Caller>(stage.etcd, process);
+    caller_ = caller.get();
+    const auto connect = [&](fabric::ClusterId /*cluster*/) { return stage.open_ledgers(process); };
+    shipped_ = make_etcd_store(
+        {std::move(caller), connect, process.sightings(), [&] { return stage.draw_unique(); }},
+        "etcd://sim", std::string(Etcd::kRoot), heed);
+  }
+
+  Answer<Record> get(std::string_view key) override {
+    return judged(key, [&] { return shipped_->get(key); });
+  }
+  Answer<std::vector<Record>> list(std::string_view prefix) override {
+    return judged(prefix, [&] { return shipped_->list(prefix); });
+  }
+  Answer<std::vector<Record>> get_each(std::span<const std::string> keys) override {
+    return judged(keys.empty() ? "" : keys.front(), [&] { return shipped_->get_each(keys); });
+  }
+  Answer<std::vector<Record>> put_each(std::span<const Record> records,
+                                       std::span<const Record> guards) override {
+    return judged(records.front().key, [&] { return shipped_->put_each(records, guards); });
+  }
+
+ private:
+  template <typename Call>
+  std::invoke_result_t<Call> judged(std::string_view key, const Call& call) {
+    const Judge::Start start = stage_.judge.start();
+    caller_->watch(key);
+    auto answer = call();
+    if (!answer) {
+      stage_.timeline.trace("a call about {} fails: {}", key, answer.error());
+      if (answer.error().starts_with("etcd has gone back")) {
+        ++stage_.tally[Rare::kOldDirectoryRefused];
+      }
+      return answer;
+    }
+    const bool is_lease = key.starts_with(records::kLeasePrefix);
+    if (is_lease) *latest_lease_ = caller_->answering_state();
+    if (heed_ == Heed::kCouncil &&
+        (is_lease || key == kCouncilKey || key.starts_with(records::kHomePrefix))) {
+      stage_.judge.check_directory(start, *caller_->answering_state());
+    }
+    return answer;
+  }
+
+  Stage& stage_;
+  const Heed::Kind heed_;
+  std::shared_ptr<const State*> latest_lease_;
+  Etcd::Caller* caller_;
+  std::unique_ptr<Store> shipped_;
+};
+
+}  // namespace
+
+Stage::Stage(uint64_t seed, bool traced, size_t etcd_members, Network::Router router)
+    : timeline(seed, traced),
+      network(timeline, std::move(router)),
+      etcd(timeline, network, etcd_members,
+           [this](const Record& record) { judge.note_record(record); }) {}
+
+std::unique_ptr<Ledgers> Stage::open_ledgers(Process& process) {
+  return std::make_unique<Ledgers>(kCluster, std::make_unique<Link>(network, process));
+}
+
+Stage::Directory Stage::open_directory(Process& process, Heed::Kind heed) {
+  const auto latest_lease = std::make_shared<const State*>();
+  return {latest_lease, std::make_unique<ClusterDirectory>(
+                            std::make_unique<JudgedStore>(*this, process, heed, latest_lease))};
+}
+
+}  // namespace farlist::witnesses
