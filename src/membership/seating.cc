@@ -52,7 +52,11 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
 
   std::vector<NodeInfo> others = *nodes;
   std::erase_if(others, [&](const NodeInfo& node) { return node.machine == self_.machine; });
-  const Seats wanted = choose(held, std::move(others), kLeastMachines - 1, Lease::kWitnesses);
+  const auto is_a_quorum = [&](const Seats& in_favour, const Seats& ended) {
+    return is_quorum(held, in_favour, /*has_record=*/true, ended);
+  };
+  const Seats wanted =
+      choose(held, std::move(others), {kLeastMachines - 1, Lease::kWitnesses, is_a_quorum});
   wish(wanted);
   const Answer<Role> role = council.and_then(
       [&](const Record& record) { return tend_council(directory, record, *nodes); });
@@ -70,7 +74,9 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
 // One seat for each machine, up to `most`. Those who answer keep their seats, and the others make
 // way, so that machines can fail in turn. But nothing is gained by going below `least`. To that
 // many it is made up from draining nodes, and then from silent ones, which may come back.
-Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most) {
+Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body) {
+  const auto& [least, most, is_carried_by] = body;
+  Seats unchanged = held;
   const SeatNews news = SeatNews::of(held, nodes);
   news.apply_to(held);
   std::erase_if(held, [&](const Seat& seat) { return includes(news.ended, seat.ledger); });
@@ -84,6 +90,9 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, size_t least, siz
   };
 
   const Seats present = ledgers_->answering(held, kTimeToAnswer);
+  // No change can be made without a quorum. And it may be this node that is cut off, in which case
+  // it would unseat sound machines as soon as it is back.
+  if (!is_carried_by(present, news.ended)) return unchanged;
   Seats chosen = staying(present);
   if (chosen.size() >= most) return sorted(chosen);
 
@@ -122,7 +131,9 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
     return Role::kOutside;
   }
   if (council->outgoing.empty()) {
-    const Seats wanted = choose(council->seats, nodes, kLeastMachines, Council::kSeats);
+    const auto is_a_majority = std::bind_front(&Council::is_carried_by, &*council);
+    const Seats wanted =
+        choose(council->seats, nodes, {kLeastMachines, Council::kSeats, is_a_majority});
     if (wanted == council->seats || wanted.empty())
       return is_seated ? Role::kSeated : Role::kOutside;
     const Council joint{ledgers_->cluster(), wanted, council->seats};

@@ -27,8 +27,14 @@ class Seating {
  private:
   // How this node stands towards the council.
   enum class Role : uint8_t { kOutside, kSeated };
+  // The council, or the node's witnesses.
+  struct Body {
+    size_t least = 0;
+    size_t most = 0;
+    std::function<bool(const Seats& in_favour, const Seats& ended)> is_carried_by;
+  };
 
-  Seats choose(Seats held, std::vector<NodeInfo> nodes, size_t least, size_t most);
+  Seats choose(Seats held, std::vector<NodeInfo> nodes, const Body& body);
   Answer<Role> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
 
