@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanos kTimeToAnswer = 500 * kMillisecond;
 constexpr size_t kMostCandidates = 8;
+constexpr Nanos kLongestDispute = 60 * kSecond;
 
 // The pauses double while a node is new. They end at a second for those on the council, and for
 // the others at a length that keeps the listings of the nodes to ten a second in all.
@@ -75,7 +76,7 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
 // way, so that machines can fail in turn. But nothing is gained by going below `least`. To that
 // many it is made up from draining nodes, and then from silent ones, which may come back.
 Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body) {
-  const auto& [least, most, is_carried_by] = body;
+  const auto& [least, most, is_carried_by, disputed] = body;
   Seats unchanged = held;
   const SeatNews news = SeatNews::of(held, nodes);
   news.apply_to(held);
@@ -89,11 +90,14 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
     return seats;
   };
 
-  const Seats present = ledgers_->answering(held, kTimeToAnswer);
+  const Seats present = answering(held);
   // No change can be made without a quorum. And it may be this node that is cut off, in which case
   // it would unseat sound machines as soon as it is back.
   if (!is_carried_by(present, news.ended)) return unchanged;
   Seats chosen = staying(present);
+  for (const Seat& seat : staying(held)) {
+    if (includes(disputed, seat.ledger)) fill(chosen, {seat}, most);
+  }
   if (chosen.size() >= most) return sorted(chosen);
 
   for (size_t left = nodes.size(); left > 1; --left) {
@@ -106,13 +110,30 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
       continue;
     fill(candidates, {Seat::of(node)}, kMostCandidates);
   }
-  const Seats willing = ledgers_->answering(candidates, kTimeToAnswer);
+  const Seats willing = answering(candidates);
   fill(chosen, staying(willing), most);
   for (const Seats& reserves : {present, willing, held}) fill(chosen, reserves, least);
   // A silent newcomer costs nothing as long as the others have a quorum without it.
   const size_t answering = count_among(either_of(present, willing), chosen);
   if (answering + 1 == least) fill(chosen, candidates, least);
   return sorted(chosen);
+}
+
+Seats Seating::answering(const Seats& seats) {
+  Seats present = ledgers_->answering(seats, kTimeToAnswer);
+  for (const Seat& seat : present) unseated_at_.erase(seat.peer.incarnation);
+  return present;
+}
+
+// A process that is back on the council, and still silent to the node that took it off, answers
+// somebody else. Its seat is *disputed*. That node leaves it alone for a while, or the two would
+// undo each other's changes every second for as long as the network is cut between them.
+Seats Seating::disputed_among(Seats seats) {
+  const Nanos oldest = ledgers_->now() - kLongestDispute;
+  std::erase_if(unseated_at_, [&](const auto& entry) { return entry.second < oldest; });
+  std::erase_if(seats,
+                [&](const Seat& seat) { return !unseated_at_.contains(seat.peer.incarnation); });
+  return seats;
 }
 
 // C4. Each put counts only once the councils in its own record have heard of it. Any member
@@ -133,14 +154,20 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
   if (council->outgoing.empty()) {
     const auto is_a_majority = std::bind_front(&Council::is_carried_by, &*council);
     const Seats wanted =
-        choose(council->seats, nodes, {kLeastMachines, Council::kSeats, is_a_majority});
+        choose(council->seats, nodes,
+               {kLeastMachines, Council::kSeats, is_a_majority, disputed_among(council->seats)});
     if (wanted == council->seats || wanted.empty())
       return is_seated ? Role::kSeated : Role::kOutside;
+
     const Council joint{ledgers_->cluster(), wanted, council->seats};
     const Answer<Record> held = directory.store().put(kCouncilKey, joint.encode(), record.version);
     council = held.and_then(Council::decode);
     FARLIST_TRY(council);
     record = *held;
+    for (const Seat& seat : joint.outgoing) {
+      const bool is_unseated = record.value == joint.encode() && !includes(wanted, seat.ledger);
+      if (is_unseated) unseated_at_[seat.peer.incarnation] = ledgers_->now();
+    }
   }
   if (!std::exchange(council->outgoing, {}).empty()) {
     FARLIST_TRY(directory.store().put(kCouncilKey, council->encode(), record.version));

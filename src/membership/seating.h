@@ -32,9 +32,12 @@ class Seating {
     size_t least = 0;
     size_t most = 0;
     std::function<bool(const Seats& in_favour, const Seats& ended)> is_carried_by;
+    Seats disputed;  // They count as answering.
   };
 
   Seats choose(Seats held, std::vector<NodeInfo> nodes, const Body& body);
+  Seats answering(const Seats& seats);
+  Seats disputed_among(Seats seats);
   Answer<Role> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
 
@@ -42,6 +45,8 @@ class Seating {
   std::unique_ptr<Ledgers> ledgers_;
   Random random_;
   Nanos pause_ = 0;
+  // When this node took each process off the council, unless that has answered it since.
+  std::map<fabric::Incarnation, Nanos> unseated_at_;
 };
 
 }  // namespace farlist
