@@ -62,6 +62,8 @@ void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machi
 
 Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   FARLIST_TRY(check_reachable(options));
+  Readiness readiness;
+  FARLIST_TRY(readiness.start(options.cluster, options.secret_file));
   FARLIST_TRY(await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed));
   const StopSignals stop;
   const auto directory = open_directory(options.cluster, options.secret_file);
@@ -69,7 +71,12 @@ Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
   FARLIST_TRY(node);
   if (!machine_is_given) warn_of_shared_kernel(**directory, (*node)->info().machine);
-  return (*node)->run(**directory, stop);
+  readiness.has_joined((*node)->info().id);
+  Departure departure(
+      {options.cluster, options.secret_file, (*node)->cluster_id(), (*node)->info()}, stop,
+      readiness);
+  FARLIST_TRY(departure.start());
+  return (*node)->run(**directory, departure);
 }
 
 }  // namespace

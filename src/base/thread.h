@@ -2,14 +2,18 @@
 // processes. That is an error like any other, and no reason to end the process.
 #pragma once
 
+#include <condition_variable>
 #include <csignal>
 #include <future>
 #include <memory>
+#include <mutex>
+#include <stop_token>
 #include <system_error>
 #include <thread>
 #include <utility>
 
 #include "base/answer.h"
+#include "base/time.h"
 
 namespace farlist {
 
@@ -30,6 +34,15 @@ Answer<Thread> start_thread(Body body) {
   }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return thread;
+}
+
+// Gives whether the thread is to go on.
+inline bool sleep_unless_stopped(Nanos span, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, std::chrono::nanoseconds(span),
+                                         [] { return false; });
+  return !stop.stop_requested();
 }
 
 // Runs `job`, which returns an Answer, on a thread of its own. Unlike that of std::async, the

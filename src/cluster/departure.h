@@ -1,0 +1,54 @@
+// What a node does about stop signals. After the first it goes on serving until it has handed on
+// what it holds (handover.h). After the second it ends, whatever it holds.
+//
+// The signals are taken by a thread that waits for nothing else. The kernel merges two that are
+// pending, and a visit to the directory may take many seconds.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "cluster/handover.h"
+#include "cluster/readiness.h"
+#include "cluster/stop_signals.h"
+
+namespace farlist {
+
+class Departure {
+ public:
+  Departure(Leaver leaver, const StopSignals& signals, Readiness& readiness)
+      : leaver_(std::move(leaver)), signals_(signals), readiness_(readiness) {}
+  Departure(const Departure&) = delete;
+  Departure& operator=(const Departure&) = delete;
+  ~Departure();
+
+  // Begins to take the signals.
+  Answer<void> start();
+  // Waits until the node is to stop serving, but no longer than `limit`. Gives whether it is.
+  bool is_due_within(Nanos limit);
+  // To be called when the node's record says that it is leaving. If this process has had no signal,
+  // then a twin wrote that, and would leave the node drained for good. So it is taken back.
+  void disown_stray_notice(ClusterDirectory& directory);
+
+ private:
+  void listen();
+  void hand_over(const std::stop_token& stop);
+  void raise(bool& flag);
+
+  const Leaver leaver_;
+  const StopSignals& signals_;
+  Readiness& readiness_;
+
+  std::mutex writing_;  // Held by whoever may change `leaving` in the node's record.
+  std::mutex mutex_;    // For all that follows.
+  std::condition_variable changed_;
+  bool is_signalled_ = false;
+  bool is_due_ = false;
+  bool is_closing_ = false;  // No handover may begin any more.
+  bool is_closed_ = false;   // And none runs.
+  std::jthread handover_;
+  std::thread listener_;
+};
+
+}  // namespace farlist
