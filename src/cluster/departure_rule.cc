@@ -73,6 +73,9 @@ std::string DepartureStep::reason() const {
     return fmt::format("{} homes have yet to move off it, which takes room on two other machines",
                        homes);
   }
+  if (kind == kAwaitVoters) {
+    return "the others need its vote, until a node that is silent answers or is retired";
+  }
   if (kind == kAwaitVerdict) {
     return fmt::format("it has the last copies of {} homes that await `farlist accept`", homes);
   }

@@ -52,10 +52,11 @@ struct DepartureStep {
     // For these two it must not be leaving, since it has to take copies.
     kAwaitTurn,     // Node `rival` is leaving.
     kAwaitMirrors,  // `homes` are short of a copy.
-    // For these three it stays leaving.
+    // For the rest it stays leaving.
     kAwaitMoves,     // `homes` have yet to move away.
     kAwaitPartners,  // `homes` could not do without it.
     kAwaitVerdict,   // `homes` are unproven, and it has their last copies.
+    kAwaitVoters,  // The homes could do without it, but a quorum could not (membership/quorums.h).
   };
 
   Kind kind = kEnd;

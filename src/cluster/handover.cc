@@ -63,6 +63,9 @@ Answer<DepartureStep> Handover::take_step() {
     return DepartureStep{DepartureStep::kEnd};  // Nobody counts on this process any more.
   }
   const DepartureStep step = next_departure_step(*view, note_progress(*view));
+  if (step.kind == DepartureStep::kEnd && view->is_founded && record.ledger != 0) {
+    return weigh_own_vote();
+  }
   if (step.kind == DepartureStep::kAnnounce) {
     // Each notice differs from the last, so that a withdrawal which got no answer cannot land
     // later.
@@ -96,13 +99,28 @@ Answer<DepartureView> Handover::look(ClusterDirectory& directory, bool is_founde
   for (const Placement& at : *placements) view.homes.push_back({at});
   if (view.homes_that_need(view.self.id) == 0) return view;
 
-  const Answer<const Observer*> observer = lookout_.observe();
+  const Answer<Observer*> observer = lookout_.observe();
   FARLIST_TRY(observer);
   for (auto& [record, answers] : view.nodes) answers = (*observer)->answers(record.id);
   for (HomeId home = 0; auto& [at, settled] : view.homes) {
     settled = is_settled(**observer, home++, at);
   }
   return view;
+}
+
+// The last step, once the homes can do without the node. Its next process has no vote until a
+// quorum seats it, so a cluster that stopped for want of this one would stay so after its return.
+Answer<DepartureStep> Handover::weigh_own_vote() {
+  const Answer<Observer*> observer = lookout_.observe();
+  FARLIST_TRY(observer);
+  const Answer<Quorums> without = (*observer)->survey_quorums(leaver_.node.id);
+  FARLIST_TRY(without);
+  if (without->are_whole()) return DepartureStep{DepartureStep::kEnd};
+  const Answer<Quorums> with = (*observer)->survey_quorums();
+  FARLIST_TRY(with);
+  const bool is_needed = !without->has_council ||
+                         without->nodes_without_quorum.size() > with->nodes_without_quorum.size();
+  return DepartureStep{is_needed ? DepartureStep::kAwaitVoters : DepartureStep::kEnd};
 }
 
 Patience Handover::note_progress(const DepartureView& view) {
@@ -120,7 +138,7 @@ void Handover::tell(const Answer<DepartureStep>& step) {
   if (std::exchange(told_, kind) == kind && now < tell_again_at_) return;
   tell_again_at_ = now + kTellingPeriod;
   const std::string reason =
-      step ? step->reason() : "it cannot tell whether any home needs it: " + step.error();
+      step ? step->reason() : "it cannot tell whether it is needed: " + step.error();
   notify_service_manager(ServiceState::kStopping, "Waiting to stop: " + reason);
   if (kind == DepartureStep::kAwaitMoves || kind == DepartureStep::kAwaitTurn) {
     log::info("Node {} waits to stop: {}.", leaver_.node.id, reason);

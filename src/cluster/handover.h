@@ -31,6 +31,7 @@ class Handover {
  private:
   Answer<DepartureStep> take_step();
   Answer<DepartureView> look(ClusterDirectory& directory, bool is_founded);
+  Answer<DepartureStep> weigh_own_vote();
   Patience note_progress(const DepartureView& view);
   void tell(const Answer<DepartureStep>& step);
 

@@ -29,7 +29,7 @@ Answer<ClusterDirectory*> Lookout::directory() {
   return directory_.get();
 }
 
-Answer<const Observer*> Lookout::observe() {
+Answer<Observer*> Lookout::observe() {
   if (!observer_) {
     Answer<Observer> connected = Observer::connect(cluster_, secret_file_);
     FARLIST_TRY(connected);

@@ -16,7 +16,7 @@ class Lookout {
 
   Answer<ClusterDirectory*> directory();
   // The cluster as it is during this call. Requires that it is founded.
-  Answer<const Observer*> observe();
+  Answer<Observer*> observe();
   // From now on it runs a client, on a thread of its own. Like any client, that does the upkeep
   // only if no janitor does (upkeep/janitor.h).
   void stand_in_for_janitors();

@@ -95,9 +95,9 @@ Answer<void> Readiness::check_ready(Lookout& lookout) const {
   const NodeId node = node_;
   if (node == Site::kNowhere) return failure("it has not joined the cluster; its log says why");
 
-  const Answer<const Observer*> seen = lookout.observe();
+  const Answer<Observer*> seen = lookout.observe();
   FARLIST_TRY(seen);
-  const Observer& observer = **seen;
+  Observer& observer = **seen;
   const auto is_shown = [node](const Registration& one) { return one.node.id == node; };
   if (std::ranges::any_of(observer.nodes(), is_shown) && !observer.answers(node)) {
     return failure("it does not answer at its own address");
@@ -108,6 +108,12 @@ Answer<void> Readiness::check_ready(Lookout& lookout) const {
                                       observer.protection(home) >= Protection::kUnmirrored);
   }
   if (unmirrored != 0) return failure("{} homes lack a second copy", unmirrored);
+  if (!observer.has_leases()) return {};
+  const Answer<Quorums> quorums = observer.survey_quorums();
+  FARLIST_TRY(quorums);
+  if (!quorums->are_whole() || quorums->are_being_seated()) {
+    return failure("the nodes have too few votes to outlast a failure");
+  }
   return {};
 }
 

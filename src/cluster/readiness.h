@@ -1,6 +1,6 @@
-// Tells a service manager when a node is *ready*: it serves, and every home has two copies, so that
-// the next machine may be taken away. A node of a cluster that is not founded is ready at once, or
-// whoever starts it would never get to `farlist init`.
+// Tells a service manager when a node is *ready*: it serves, every home has two copies, and the
+// votes are seated, so that the next machine may be taken away. A node of a cluster that is not
+// founded is ready at once, or whoever starts it would never get to `farlist init`.
 #pragma once
 
 #include <atomic>

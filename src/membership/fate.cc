@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wait_until.h"
 #include "membership/lease.h"
 
 namespace farlist {
@@ -108,8 +109,17 @@ Fate Coroner::fate_of(const NodeInfo& process) {
   return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
 }
 
-Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last) {
-  FARLIST_TRY(check_not_a_twin(self, last));
+// Its witnesses may be stopping in the same instant. So each serves its ledger until it has had its
+// own answer, and one that has gone gets a moment to record that.
+Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
+                                     const std::function<void()>& stop_serving) {
+  Answer<void> is_the_node;
+  std::ignore = wait_until(kTimeToAnswer, [&] {
+    is_the_node = check_not_a_twin(self, last);
+    return is_the_node.has_value();
+  });
+  stop_serving();
+  FARLIST_TRY(is_the_node);
   return directory_->declare_ended(self);
 }
 

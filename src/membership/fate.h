@@ -42,8 +42,9 @@ class Coroner {
   static Answer<Coroner> open(const std::string& cluster, const std::string& secret_file);
 
   Fate fate_of(const NodeInfo& process);
-  // For the process itself, once it has stopped serving and beating.
-  Answer<void> record_own_end(const NodeInfo& self, Beat last);
+  // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
+  Answer<void> record_own_end(const NodeInfo& self, Beat last,
+                              const std::function<void()>& stop_serving);
   // For an operator. It fences the process, or in a cluster without leases refuses a running one.
   Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good);
 

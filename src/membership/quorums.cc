@@ -70,7 +70,8 @@ Quorums Quorums::of(const Council& council, std::span<const NodeInfo> nodes,
 
 // The nodes come last, so that their records are no older than the seats.
 Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
-                                std::span<const fabric::Incarnation> heard_from) {
+                                std::span<const fabric::Incarnation> heard_from,
+                                std::optional<NodeId> as_if_ended) {
   const Answer<Council> council = directory.store().get(kCouncilKey).and_then(Council::decode);
   FARLIST_TRY(council);
   const Answer<std::vector<Record>> listed = directory.store().list(records::kLeasePrefix);
@@ -84,7 +85,8 @@ Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
   Seats doubtful;
   for (const auto& [node, process] : *registered) {
     nodes.push_back(node);
-    if (node.ended || node.ledger == 0) continue;
+    nodes.back().ended |= node.id == as_if_ended;
+    if (nodes.back().ended || node.ledger == 0) continue;
     const bool is_heard = std::ranges::count(heard_from, node.incarnation) != 0;
     (is_heard ? answering : doubtful).push_back(Seat::of(node));
     const auto record = std::ranges::find(*listed, LeaseRecord::key(node.id), &Record::key);

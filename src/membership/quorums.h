@@ -22,9 +22,11 @@ struct Quorums {
   // `leases` is by node, and may lack those that have not enrolled.
   static Quorums of(const Council& council, std::span<const NodeInfo> nodes,
                     const std::map<NodeId, LeaseRecord>& leases, Seats answering);
-  // Blocks. It asks no node that the caller has just heard from.
+  // Blocks. It asks no node that the caller has just heard from. With `as_if_ended`, it tells
+  // how things would stand once that node had stopped in order.
   static Answer<Quorums> survey(ClusterDirectory& directory, Ledgers& ledgers,
-                                std::span<const fabric::Incarnation> heard_from = {});
+                                std::span<const fabric::Incarnation> heard_from = {},
+                                std::optional<NodeId> as_if_ended = {});
 };
 
 }  // namespace farlist

@@ -125,7 +125,7 @@ def test_a_node_waits_for_etcd_unless_it_has_a_second_signal(found):
     cluster.end_member(0)
     for node in 0, 1:
         cluster.nodes[node].terminate()
-        await_words(cluster, node, "cannot tell whether any home needs it")
+        await_words(cluster, node, "cannot tell whether it is needed")
     stop(cluster, 1)
     assert cluster.nodes[0].poll() is None
     cluster.come_back(0, "disk0")
@@ -144,6 +144,33 @@ def test_a_node_that_fails_in_its_turn_keeps_nobody_waiting(found, fate):
     cluster.start("janitor")
     stop(cluster, 1)
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
+
+
+def test_a_witness_stays_while_its_vote_is_needed(found):
+    cluster = found(2)
+    with open(cluster.folder / "node2.log", "w") as log:
+        cluster.nodes[2] = cluster.start("node", "--witness", "--id=2", "--machine=m2", stderr=log)
+    eventually(lambda: cluster.etcdctl(0, "get", "/farlist/floor/council").stdout, lambda seats: b"m2" in seats)
+    cluster.await_mirrors()
+    paused = [{"pid": cluster.nodes[0].pid}]
+    send(signal.SIGSTOP, paused)
+    cluster.nodes[2].terminate()
+    await_words(cluster, 2, "need its vote")
+    send(signal.SIGCONT, paused)
+    assert cluster.nodes[2].wait(PATIENCE_S) == 0
+    assert_nothing_lost(cluster)
+
+
+def test_a_whole_cluster_stops_at_the_second_signal(found):
+    cluster = found(3)
+    end_janitor(cluster)
+    for process in cluster.nodes.values():
+        process.terminate()
+    for node in cluster.nodes:
+        await_words(cluster, node, "has a signal")
+    for process in cluster.nodes.values():
+        process.terminate()
+    assert [process.wait(PATIENCE_S) for process in cluster.nodes.values()] == [0, 0, 0]
 
 
 def test_a_restart_leaves_an_operators_drain_as_it_was(found):
