@@ -111,8 +111,8 @@ Answer<uint64_t> Members::void_marks(Draft& draft) {
     const uint64_t generation = etcd::generation_for_rebuilding(latest);
     if (generation >= etcd::kGenerations - 1)
       return failure("the directory has used up its generations");
-    const Mark own =
-        Mark::of({.trace = etcd::draw_trace(), .count = etcd::first_count_of(generation) - 1});
+    const Mark own = Mark::of({.trace = static_cast<uint32_t>(fabric::draw_id() % etcd::kTraces),
+                               .count = etcd::first_count_of(generation) - 1});
     for (const Seat& seat : answering_) {
       auto mark = marks.find(seat.ledger);
       while (mark != marks.end() && Mark{mark->second}.count() < own.count()) {
