@@ -17,35 +17,20 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
 
-// A node in another pid namespace stands for one on another machine, and is left to the roll call.
-void record_ends(Coroner& coroner, ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
-    const std::optional<Registration> last = directory.registration(node).value_or(std::nullopt);
-    if (!last || last->node.ended || last->process.state() != ProcessIdentity::State::kEnded)
-      continue;
-    if (coroner.fate_of(last->node).kind != Fate::kEnded) continue;
-    // This changes nothing if a new incarnation has registered since `last` was read.
-    if (!directory.declare_ended(last->node)) continue;
-    log::warn("The process of node {}, incarnation {:016x}, has ended.", node,
-              last->node.incarnation);
-  }
-}
-
 // `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
 // that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
 // for an operator. The directory may block, so it is left to another thread.
-Task<> supervise(Memory& memory, std::shared_ptr<Coroner> coroner,
-                 std::shared_ptr<ClusterDirectory> directory) {
+Task<> supervise(Memory& memory, std::shared_ptr<Coroner> coroner) {
   for (std::future<Answer<void>> recording;;) {
     co_await memory.scheduler().sleep(kSupervisionPeriod);
     if (recording.valid() && recording.wait_for(0s) != std::future_status::ready) continue;
-    std::vector<NodeId> silent;
+    std::vector<NodeInfo> silent;
     for (const NodeInfo& node : memory.homes().nodes()) {
-      if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node.id);
+      if (!node.ended && memory.batcher().suspected(node.id)) silent.push_back(node);
     }
     if (silent.empty()) continue;
-    recording = answer_soon([coroner, directory, silent] {
-      record_ends(*coroner, *directory, silent);
+    recording = answer_soon([coroner, silent] {
+      for (const NodeInfo& node : silent) coroner->record_end_if_seen(node.id, node.incarnation);
       return Answer<void>();
     });
   }
@@ -66,13 +51,10 @@ Answer<void> serve_as_janitor(const std::string& cluster, const Options& options
   (*engine)->become_janitor();
   log::info("This janitor serves the cluster {}.", cluster);
   if (index) {
-    auto directory = open_directory(cluster);
-    FARLIST_TRY(directory);
     Answer<Coroner> coroner = Coroner::open(cluster, options.secret_file);
     FARLIST_TRY(coroner);
-    (*engine)->scheduler().spawn(supervise((*engine)->memory(),
-                                           std::make_shared<Coroner>(std::move(*coroner)),
-                                           std::move(*directory)));
+    (*engine)->scheduler().spawn(
+        supervise((*engine)->memory(), std::make_shared<Coroner>(std::move(*coroner))));
   }
   for (;;) {
     if (!(*engine)->poll()) (*engine)->wait(kSecond);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/wait_until.h"
 #include "membership/lease.h"
 
@@ -144,8 +145,7 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
   if (!ledgers_ || !is_seen_beating(*directory_, *ledgers_, process)) return {};
   return failure(
       "node {} is still running, at {}: its witnesses hear it, although this host does not. "
-      "Nothing "
-      "changed; mend the network",
+      "Nothing changed; mend the network",
       process.id, process.endpoint);
 }
 
@@ -161,6 +161,18 @@ Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
   stop_serving();
   FARLIST_TRY(is_the_node);
   return directory_->declare_ended(self);
+}
+
+// A process in another pid namespace stands for one on another machine, and is left to the roll
+// call.
+void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
+  if (Remains::of(locks_, process).lock != Remains::Lock::kReleased) return;
+  const std::optional<Registration> last = directory_->registration(node).value_or(std::nullopt);
+  if (!last || last->node.ended || last->node.incarnation != process) return;
+  if (last->process.state() != ProcessIdentity::State::kEnded) return;
+  // The last step changes nothing if a new process has registered meanwhile.
+  if (fate_of(last->node).kind != Fate::kEnded || !directory_->declare_ended(last->node)) return;
+  log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
 Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {

@@ -49,6 +49,8 @@ class Coroner {
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
   Answer<void> record_own_end(const NodeInfo& self, Beat last,
                               const std::function<void()>& stop_serving);
+  // For any neighbour on the same kernel. It asks nobody unless the process's lock is released.
+  void record_end_if_seen(NodeId node, fabric::Incarnation process);
   // For an operator. It fences the process, or in a cluster without leases refuses a running one.
   Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good);
 

@@ -74,7 +74,7 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
 
 // One seat for each machine, up to `most`. Those who answer keep their seats, and the others make
 // way, so that machines can fail in turn. But nothing is gained by going below `least`. To that
-// many it is made up from draining nodes, and then from silent ones, which may come back.
+// many it is made up from silent ones, which may come back.
 Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body) {
   const auto& [least, most, is_carried_by, disputed] = body;
   Seats unchanged = held;
@@ -82,20 +82,13 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
   news.apply_to(held);
   std::erase_if(held, [&](const Seat& seat) { return includes(news.ended, seat.ledger); });
   std::erase_if(nodes, [](const NodeInfo& node) { return node.ended; });
-  const auto staying = [&](Seats seats) {
-    std::erase_if(seats, [&](const Seat& seat) {
-      const auto node = std::ranges::find(nodes, seat.node, &NodeInfo::id);
-      return node != nodes.end() && node->draining;
-    });
-    return seats;
-  };
 
   const Seats present = answering(held);
   // No change can be made without a quorum. And it may be this node that is cut off, in which case
   // it would unseat sound machines as soon as it is back.
   if (!is_carried_by(present, news.ended)) return unchanged;
-  Seats chosen = staying(present);
-  for (const Seat& seat : staying(held)) {
+  Seats chosen = present;
+  for (const Seat& seat : held) {
     if (includes(disputed, seat.ledger)) fill(chosen, {seat}, most);
   }
   if (chosen.size() >= most) return sorted(chosen);
@@ -105,14 +98,12 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
   }
   Seats candidates;
   for (const NodeInfo& node : nodes) {
-    const bool may_be_needed = !node.draining || chosen.size() < least;
-    if (!may_be_needed || includes(held, node.ledger) || has_machine(chosen, node.machine))
-      continue;
+    if (includes(held, node.ledger) || has_machine(chosen, node.machine)) continue;
     fill(candidates, {Seat::of(node)}, kMostCandidates);
   }
   const Seats willing = answering(candidates);
-  fill(chosen, staying(willing), most);
-  for (const Seats& reserves : {present, willing, held}) fill(chosen, reserves, least);
+  fill(chosen, willing, most);
+  fill(chosen, held, least);
   // A silent newcomer costs nothing as long as the others have a quorum without it.
   const size_t answering = count_among(either_of(present, willing), chosen);
   if (answering + 1 == least) fill(chosen, candidates, least);
