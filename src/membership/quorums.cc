@@ -10,6 +10,8 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kTimeToAnswer = 300 * kMillisecond;
+// For a node that has just been heard from, and so is probably only slow.
+constexpr Nanos kTimeToConfirm = 1500 * kMillisecond;
 
 Seats only(Seats seats, const Seats& wanted) {
   std::erase_if(seats, [&](const Seat& seat) { return !includes(wanted, seat.ledger); });
@@ -82,17 +84,21 @@ Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
   std::map<NodeId, LeaseRecord> leases;
   Seats answering;
   Seats doubtful;
+  Seats to_confirm;
+  const Seats members = council->members();
   for (const auto& [node, process] : *registered) {
     nodes.push_back(node);
     if (node.ended || node.ledger == 0) continue;
     const bool is_heard = std::ranges::count(heard_from, node.incarnation) != 0;
-    (is_heard ? answering : doubtful).push_back(Seat::of(node));
+    Seats& heard = includes(members, node.ledger) ? to_confirm : answering;
+    (is_heard ? heard : doubtful).push_back(Seat::of(node));
     const auto record = std::ranges::find(*listed, LeaseRecord::key(node.id), &Record::key);
     if (record == listed->end()) continue;
     const Answer<LeaseRecord> lease = LeaseRecord::decode(*record);
     FARLIST_TRY(lease);
     leases[node.id] = *lease;
   }
+  answering = either_of(std::move(answering), ledgers.answering(to_confirm, kTimeToConfirm));
   return of(*council, nodes, leases,
             either_of(std::move(answering), ledgers.answering(doubtful, kTimeToAnswer)));
 }

@@ -22,7 +22,8 @@ struct Quorums {
   // `leases` is by node, and may lack those that have not enrolled.
   static Quorums of(const Council& council, std::span<const NodeInfo> nodes,
                     const std::map<NodeId, LeaseRecord>& leases, Seats answering);
-  // Blocks. It asks no node that the caller has just heard from.
+  // Blocks. Of the nodes that the caller has just heard from, it asks only the council's. They may
+  // have been heard through relays, which carry no votes.
   static Answer<Quorums> survey(ClusterDirectory& directory, Ledgers& ledgers,
                                 std::span<const fabric::Incarnation> heard_from = {});
 };
