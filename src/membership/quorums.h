@@ -23,9 +23,11 @@ struct Quorums {
   static Quorums of(const Council& council, std::span<const NodeInfo> nodes,
                     const std::map<NodeId, LeaseRecord>& leases, Seats answering);
   // Blocks. Of the nodes that the caller has just heard from, it asks only the council's. They may
-  // have been heard through relays, which carry no votes.
+  // have been heard through relays, which carry no votes. With `as_if_ended`, it tells how things
+  // would stand once that node had stopped in order.
   static Answer<Quorums> survey(ClusterDirectory& directory, Ledgers& ledgers,
-                                std::span<const fabric::Incarnation> heard_from = {});
+                                std::span<const fabric::Incarnation> heard_from = {},
+                                std::optional<NodeId> as_if_ended = {});
 };
 
 }  // namespace farlist
