@@ -23,8 +23,34 @@ size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 
 void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
   const Nanos since = scheduler_.exact_active_time();
-  queue_.push({waiter, &ticket.refused, since, ticket.key}, ticket.is_insert);
+  if (ticket.held) {
+    ticket.waiter = waiter;
+    ticket.since = since;
+    return;
+  }
+  queue_.push({waiter, &ticket.refused, since}, ticket.is_insert);
   awaits_turn_ = true;
+}
+
+// The calls before it in its key's line have ended.
+void Admission::release(Ticket& follower) {
+  const CallQueue::Call call{follower.waiter, &follower.refused, follower.since};
+  const Nanos now = scheduler_.exact_active_time();
+  if (call.since < now - longest_wait()) return refuse(call, now);
+  if (must_queue(follower)) {
+    queue_.push_follower(call, follower.is_insert);
+    awaits_turn_ = true;
+    return;
+  }
+  count_wait(call, now);
+  begin(call.waiter);
+}
+
+void Admission::refuse(const CallQueue::Call& call, Nanos now) {
+  count_wait(call, now);
+  ++scheduler_.stats().calls_refused;
+  *call.refused = true;
+  scheduler_.wake(call.waiter);
 }
 
 void Admission::take_turn() {
@@ -38,12 +64,8 @@ void Admission::take_turn() {
   judge_overload(now);
   if (queue_.empty()) return;
 
-  const Nanos longest_wait = memory_.deadline() - memory_.deadline() / 4;  // I1
-  while (const std::optional<CallQueue::Call> late = queue_.take_older_than(now - longest_wait)) {
-    count_wait(*late, now);
-    ++scheduler_.stats().calls_refused;
-    *late->refused = true;
-    scheduler_.wake(late->waiter);
+  while (const std::optional<CallQueue::Call> late = queue_.take_older_than(now - longest_wait())) {
+    refuse(*late, now);
   }
   const size_t inserts_held = excess(queue_.inserts(), room_for_inserts());
   const Nanos stale_before = overloaded_ ? now - stale_after_ : INT64_MIN;

@@ -16,6 +16,9 @@
 // leave room for cancels. The window is then tighter, or each wave of slots that come free would
 // start a wave of inserts, whose queues would delay the next.
 //
+// Before all that, a call waits for the client's earlier calls for its key (key_order.h). It needs
+// no timer meanwhile, since their deadlines come before its own.
+//
 // call_queue.h says which call is next. A call is *stale* once it has waited for an eighth of its
 // deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
 // has none. Only then does it serve the newest calls first.
@@ -25,6 +28,7 @@
 
 #include "client/call_queue.h"
 #include "client/call_window.h"
+#include "client/key_order.h"
 #include "slots/allocator.h"
 
 namespace farlist {
@@ -32,8 +36,11 @@ namespace farlist {
 class Admission {
  public:
   // Each call has one, from when it is made until it ends.
-  struct Ticket {
-    uint64_t key = 0;  // As in CallQueue::Call.
+  struct Ticket : KeyOrder::Place {
+    // These two are set only if it is held.
+    TaskFrame waiter;
+    Nanos since = 0;
+    bool has_key = false;  // Otherwise it stands in no line.
     bool is_insert = false;
     bool refused = false;
   };
@@ -54,19 +61,21 @@ class Admission {
     // Even a call that need not wait lets others run first. Those that begin together then share
     // the wait for their prefetches.
     void await_suspend(TaskFrame waiter) const {
-      const bool waits = !admission.has_room() || !admission.queue_.empty() ||
-                         (ticket.is_insert && admission.slots_.is_short());
-      if (waits) return admission.enqueue(waiter, ticket);
+      if (ticket.has_key) admission.order_.join(ticket);
+      if (ticket.held || admission.must_queue(ticket)) return admission.enqueue(waiter, ticket);
       admission.begin(waiter);
     }
     bool await_resume() const { return !ticket.refused; }
   };
   // Gives whether the call may begin. Either way it must `leave` as it ends.
   Enter enter(Ticket& ticket) { return {{}, *this, ticket}; }
-  void leave(const Ticket& ticket) {
-    if (ticket.refused) return;
-    --begun_;
-    awaits_turn_ = true;
+  void leave(Ticket& ticket) {
+    if (!ticket.refused) {
+      --begun_;
+      awaits_turn_ = true;
+    }
+    if (!ticket.has_key) return;
+    order_.leave(ticket, [this](KeyOrder::Place& next) { release(static_cast<Ticket&>(next)); });
   }
 
   // Wakes the calls that begin or fail in this turn, whose replies must have been taken in.
@@ -81,6 +90,12 @@ class Admission {
     scheduler_.wake(waiter);
   }
   void enqueue(TaskFrame waiter, Ticket& ticket);
+  void release(Ticket& follower);
+  void refuse(const CallQueue::Call& call, Nanos now);
+  bool must_queue(const Ticket& ticket) const {
+    return !has_room() || !queue_.empty() || (ticket.is_insert && slots_.is_short());
+  }
+  Nanos longest_wait() const { return memory_.deadline() - memory_.deadline() / 4; }  // I1
   bool has_room() const { return room_ != 0 && begun_ < most_begun_; }
   size_t steps_of_turn(Nanos now) const;
   size_t room_for_inserts() const;
@@ -103,6 +118,7 @@ class Admission {
   bool awaits_turn_ = false;      // Whether a waiting call may find room in the next turn.
   // When the last turn began, if it left calls waiting for nothing but the next.
   std::optional<Nanos> cut_short_at_;
+  KeyOrder order_;
   CallQueue queue_;
   size_t size_when_fresh_ = 0;  // Of the queue, when it last had no stale call.
   size_t begun_when_fresh_ = 0;

@@ -5,15 +5,16 @@
 // *stale* (Maurer, "Fail at scale", 2015). Under overload some calls then wait in vain, and the
 // others are as quick as ever.
 //
-// I1: The calls for one key leave in the order in which they came.
+// A *follower* has first waited for earlier calls for its key (key_order.h), and that time counts
+// towards its age. It is never passed over for being old, or overload would let an insert through
+// and refuse the cancel behind it.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
 #include <deque>
 #include <optional>
+#include <queue>
 
 #include "runtime/scheduler.h"
 
@@ -27,53 +28,49 @@ class CallQueue {
     TaskFrame waiter;
     bool* refused = nullptr;
     Nanos since = 0;
-    uint64_t key = 0;  // A hash of its list and key. Zero if it has none.
   };
 
   bool empty() const { return size_ == 0; }
   size_t inserts() const { return inserts_; }
   size_t size() const { return size_; }
+  // Followers do not count, since their age says nothing of this queue.
   bool has_older_than(Nanos time) const {
-    return size_ != 0 && std::ranges::any_of(lines_, [&](const Line& line) {
-             return !line.records.empty() && line.records.front().call.since < time;
+    return size_ != 0 && std::ranges::any_of(kinds_, [&](const Calls& calls) {
+             return !calls.in_order.empty() && calls.in_order.front().since < time;
            });
   }
   bool has_others() const { return size_ > inserts_; }
-  void push(const Call& call, bool is_insert);
+  // Requires that no call in the queue is newer, but for followers.
+  void push(const Call& call, bool is_insert) { add(is_insert).in_order.push_back(call); }
+  void push_follower(const Call& call, bool is_insert) { add(is_insert).followers.push(call); }
   // Requires that there is one that may leave. A call is stale if it came before `stale_before`.
   Call take_next(Nanos stale_before, bool inserts_may_leave);
   std::optional<Call> take_older_than(Nanos time);
 
  private:
   enum Kind : uint8_t { kInsert, kOther };
-  struct Place {
-    uint64_t number : 63;  // Among all the calls of its kind.
-    uint64_t kind : 1;
-    bool operator==(const Place&) const = default;
+  struct IsNewer {
+    bool operator()(const Call& a, const Call& b) const { return a.since > b.since; }
   };
-  struct Record {
-    Call call;
-    Place next_for_key{};
-    bool gone = false;  // It has left from the middle of its line.
-  };
-  // The calls of one kind. Neither end is gone.
-  struct Line {
-    std::deque<Record> records;
-    uint64_t first_number = 0;
-  };
-  struct CallsForKey {
-    Place first;
-    Place last;
+  // The calls of one kind.
+  struct Calls {
+    std::deque<Call> in_order;
+    std::priority_queue<Call, std::vector<Call>, IsNewer> followers;
   };
 
-  Record& at(Place place) {
-    Line& line = lines_[place.kind];
-    return line.records[place.number - line.first_number];
+  Calls& add(bool is_insert) {
+    ++size_;
+    if (is_insert) ++inserts_;
+    return kinds_[is_insert ? kInsert : kOther];
   }
+  Call take_follower(Kind kind);
   Call take_from_end(Kind kind, bool newest);
+  void count_out(Kind kind) {
+    --size_;
+    if (kind == kInsert) --inserts_;
+  }
 
-  std::array<Line, 2> lines_;
-  absl::flat_hash_map<uint64_t, CallsForKey> by_key_;
+  std::array<Calls, 2> kinds_;
   size_t size_ = 0;
   size_t inserts_ = 0;
   uint32_t inserts_passed_over_ = 0;

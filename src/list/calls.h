@@ -30,6 +30,8 @@ class Calls {
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
+  // Afterwards every CAS that was sent earlier to update the key has taken effect, or never will.
+  Task<> shut_out_late_changes(Attempt attempt, List list, const Key& key);
 
   Clearer& clearer() { return clearer_; }
   Closer& closer() { return closer_; }

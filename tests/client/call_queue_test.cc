@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/random.h"
@@ -15,8 +16,9 @@ class Model {
  public:
   bool empty() const { return calls_.empty(); }
   size_t inserts() const { return of_kind(true).size(); }
-  void push(Nanos since, uint64_t key, bool is_insert) {
-    calls_.push_back({since, key, is_insert});
+  void push(Nanos since, bool is_follower, bool is_insert) {
+    calls_.insert(std::ranges::upper_bound(calls_, since, {}, &Call::since),
+                  {since, is_follower, is_insert});
   }
 
   Nanos take_next(Nanos stale_before, bool inserts_may_leave) {
@@ -24,7 +26,10 @@ class Model {
     passed_over_ = inserts_turn ? 0 : passed_over_ + 1;
     const std::vector<Call> line =
         of_kind(inserts_turn && inserts_may_leave && !of_kind(true).empty());
-    return take(line.front().since < stale_before ? line.back() : line.front());
+    const auto oldest = std::ranges::find(line, false, &Call::is_follower);
+    if (oldest == line.end() || oldest->since >= stale_before) return take(line.front());
+    const auto follower = std::ranges::find(line, true, &Call::is_follower);
+    return take(follower != line.end() ? *follower : line.back());
   }
 
   std::vector<Nanos> take_all_older_than(Nanos time) {
@@ -36,7 +41,7 @@ class Model {
  private:
   struct Call {
     Nanos since;
-    uint64_t key;
+    bool is_follower;
     bool is_insert;
   };
 
@@ -46,12 +51,8 @@ class Model {
     return line;
   }
   Nanos take(Call chosen) {
-    const auto first = std::ranges::find_if(calls_, [&](const Call& call) {
-      return call.since == chosen.since || (chosen.key != 0 && call.key == chosen.key);
-    });
-    const Nanos since = first->since;
-    calls_.erase(first);
-    return since;
+    calls_.erase(std::ranges::find(calls_, chosen.since, &Call::since));
+    return chosen.since;
   }
 
   std::vector<Call> calls_;
@@ -65,11 +66,12 @@ std::vector<Nanos> take_all_older_than(CallQueue& queue, Nanos time) {
   return taken;
 }
 
-TEST(CallQueue, I1_AgreesWithAModel) {
+TEST(CallQueue, AgreesWithAModel) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    const uint64_t keys = 1 + random.below(32);
+    const uint64_t follower_odds = 1 + random.below(32);
+    std::set<Nanos> used;  // So that no two calls have the same time.
     const auto stale_after = static_cast<Nanos>(random.below(100));
     CallQueue queue;
     Model model;
@@ -79,10 +81,13 @@ TEST(CallQueue, I1_AgreesWithAModel) {
         const Nanos time = now - static_cast<Nanos>(random.below(200));
         ASSERT_EQ(take_all_older_than(queue, time), model.take_all_older_than(time));
       } else if (model.empty() || random.one_in(4) != is_filling) {
-        const uint64_t key = random.below(keys);
+        const bool is_follower = random.one_in(follower_odds);
         const bool is_insert = random.one_in(2);
-        queue.push({.since = now, .key = key}, is_insert);
-        model.push(now, key, is_insert);
+        Nanos since = is_follower ? now - static_cast<Nanos>(random.below(100)) : now;
+        while (!used.insert(since).second) --since;
+        if (is_follower) queue.push_follower({.since = since}, is_insert);
+        if (!is_follower) queue.push({.since = since}, is_insert);
+        model.push(since, is_follower, is_insert);
       } else {
         const bool inserts_may_leave = !queue.has_others() || !random.one_in(4);
         ASSERT_EQ(queue.take_next(now - stale_after, inserts_may_leave).since,

@@ -20,6 +20,13 @@ History::Call& Caller::begin(std::string_view verb, History::Subject subject, ui
   return call;
 }
 
+History::Call& Caller::begin_in_order(std::string_view verb, History::Subject subject,
+                                      uint64_t before, std::optional<uint64_t> after) {
+  History::Call& call = begin(verb, subject, before, after);
+  if (history_.keep_in_order(call)) ++world_.tally()[Rare::kOverlap];
+  return call;
+}
+
 template <typename T>
 Result<T> Caller::end(History::Call& call, Result<T> result, Error refusal) {
   world_.timeline().trace("p{} ends #{}: {}", process_.id, call.step.began,
@@ -80,18 +87,18 @@ Task<Result<std::vector<std::string>>> Caller::names() {
 }
 
 Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value) {
-  History::Call& call = begin("insert", {list.id, key}, kNothing, value);
+  History::Call& call = begin_in_order("insert", {list.id, key}, kNothing, value);
   co_return end(call, co_await watch("insert", process_.client().insert(list, key, value)),
                 Error::kExists);
 }
 
 Task<Result<void>> Caller::cancel(Handle handle) {
-  History::Call& call = begin("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
+  History::Call& call = begin_in_order("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
   co_return end(call, co_await watch("cancel", process_.client().cancel(handle)), Error::kAbsent);
 }
 
 Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, uint64_t value) {
-  History::Call& call = begin("replace", {list.id, key}, expected, value);
+  History::Call& call = begin_in_order("replace", {list.id, key}, expected, value);
   const Result<Replaced> result =
       co_await watch("replace", process_.client().replace(list, key, expected, value));
   if (result && (result->done ? result->value != value : result->value == expected)) {
@@ -105,7 +112,7 @@ Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, ui
 }
 
 Task<Result<uint64_t>> Caller::find(List list, Key key) {
-  History::Call& call = begin("find", {list.id, key}, kAnyValue, std::nullopt);
+  History::Call& call = begin_in_order("find", {list.id, key}, kAnyValue, std::nullopt);
   const Result<uint64_t> result = co_await watch("find", process_.client().find(list, key));
   if (result) call.step.before = *result;
   co_return end(call, result, Error::kAbsent);

@@ -38,6 +38,9 @@ class Caller {
   }
   History::Call& begin(std::string_view verb, History::Subject subject, uint64_t before,
                        std::optional<uint64_t> after);
+  // The same for a call on an entry's key.
+  History::Call& begin_in_order(std::string_view verb, History::Subject subject, uint64_t before,
+                                std::optional<uint64_t> after);
   // `refusal` is the error that says that the key was not as the call needed it.
   template <typename T>
   Result<T> end(History::Call& call, Result<T> result, Error refusal);

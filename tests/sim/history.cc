@@ -41,12 +41,44 @@ std::string show(List list) {
 History::Call& History::begin(ProcessId process, Subject subject, uint64_t before,
                               std::optional<uint64_t> after) {
   const Step step{.began = timeline_.moment(), .before = before, .after = after, .certain = false};
-  return calls_.emplace_back(Call{process, subject, step, after.has_value()});
+  return calls_.emplace_back(Call{process, subject, step, after.has_value(), after.has_value()});
+}
+
+bool History::keep_in_order(Call& call) {
+  std::vector<Call*>& line = lines_[{call.process, call.subject}];
+  line.push_back(&call);
+  return line.size() > 1;
+}
+
+// The calls that must come after this one count as beginning only now. So the check allows no order
+// in which they come first.
+void History::leave_line(Call& call) {
+  const auto found = lines_.find({call.process, call.subject});
+  if (found == lines_.end()) return;
+  bool is_later = false;
+  for (Call* other : found->second) {
+    is_later |= other == &call;
+    if (other == &call || (!other->is_update && !call.is_update)) continue;
+    if (is_later) {
+      other->step.began = timeline_.moment();
+    } else if (call.step.certain) {
+      timeline_.fail("p{}'s call on {} overtook an earlier one", call.process,
+                     show(call.subject.second));
+    }
+  }
+  std::erase(found->second, &call);
+  if (found->second.empty()) lines_.erase(found);
+  if (!call.step.certain) return;
+  // What lands from now on no longer excuses an earlier update for taking effect after this call.
+  std::erase_if(doubts_, [&](const Call* doubt) {
+    return doubt->process == call.process && doubt->subject == call.subject;
+  });
 }
 
 void History::took_effect(Call& call) {
   call.step.ended = timeline_.moment();
   call.step.certain = call.counts = true;
+  leave_line(call);
 }
 
 void History::only_saw(Call& call, uint64_t value) {
@@ -57,6 +89,7 @@ void History::only_saw(Call& call, uint64_t value) {
 
 void History::failed(Call& call, Error error) {
   call.step.ended = timeline_.moment();
+  leave_line(call);
   if (error != Error::kUnknown) {
     call.counts = false;
   } else if (call.step.after) {

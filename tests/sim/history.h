@@ -20,6 +20,7 @@ class History {
     Subject subject;
     Step step;
     bool counts = true;
+    bool is_update = false;
   };
   // One batch of a walk, which claims to be all there was from `from` to just before `until`.
   struct Walk {
@@ -36,6 +37,9 @@ class History {
 
   // An update is in doubt until it ends in one of the ways below.
   Call& begin(ProcessId process, Subject subject, uint64_t before, std::optional<uint64_t> after);
+  // Says that the call, which has just begun, is to come after its process's earlier ones for the
+  // key, even those that are open or in doubt (O1, O2). Gives whether any is open.
+  bool keep_in_order(Call& call);
   void took_effect(Call& call);
   void only_saw(Call& call, uint64_t value);
   void failed(Call& call, Error error);
@@ -50,11 +54,14 @@ class History {
   void check();
 
  private:
+  void leave_line(Call& call);
   void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
 
   Timeline& timeline_;
   std::deque<Call> calls_;
   std::vector<Call*> doubts_;
+  // The open calls that are kept in order, oldest first.
+  std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> lines_;
   std::vector<Walk> walks_;
 };
 

@@ -290,7 +290,7 @@ class ManyCalls : public testing::Test {
 };
 
 // Each leaves the value as it is, so none is answered by another's success.
-TEST_F(ManyCalls, DISABLED_ReplaceOneKey) {
+TEST_F(ManyCalls, ReplaceOneKey) {
   const size_t failed =
       make(500, [this] { return client_.replace(story_.list(), at(10), 10, 10); });
   EXPECT_EQ(failed, 0U) << "replaces have failed";

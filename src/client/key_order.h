@@ -1,0 +1,97 @@
+// Keeps a client's calls for one key in the order in which they were made (O1).
+//
+// The open calls for a key stand in a *line*. A call is *held* until all before it have left, but
+// finds that stand together go on together. Lines are linked through the calls' own frames, so a
+// call allocates nothing, and joins and leaves in constant time.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "base/random.h"
+#include "farlist/types.h"
+
+namespace farlist {
+
+class KeyOrder {
+ public:
+  // One call's place in its line. It must stay where it is from `join` until `leave`.
+  struct Place {
+    Key key;
+    List list;
+    bool is_update = false;
+    bool held = false;
+    Place* ahead = nullptr;
+    Place* behind = nullptr;
+    Place* next_in_bucket = nullptr;  // Of the last in a line: the last of another line.
+  };
+
+  // Puts the call at the end of its line, and sets `held`.
+  void join(Place& place) {
+    Place** link = link_to_last(place);
+    if (*link == nullptr) [[likely]] {
+      *link = &place;
+      if (++lines_ * kBucketsForALine > buckets_.size()) grow();
+      return;
+    }
+    place.ahead = std::exchange(*link, &place);
+    place.ahead->behind = &place;
+    place.next_in_bucket = place.ahead->next_in_bucket;
+    place.held = must_wait(place);
+  }
+
+  // Takes out a call that is not held, and calls `release` for each that is no longer held now.
+  template <typename Release>
+  void leave(Place& place, const Release& release) {
+    if (place.ahead != nullptr) place.ahead->behind = place.behind;
+    if (place.behind == nullptr) [[likely]]
+      return remove_last(place);
+    place.behind->ahead = place.ahead;
+    for (Place* next = place.behind; next != nullptr && next->held && !must_wait(*next);
+         next = next->behind) {
+      next->held = false;
+      release(*next);
+    }
+  }
+
+ private:
+  // So few buckets are in use that a call seldom touches another's frame, which is not cached.
+  static constexpr size_t kBucketsForALine = 8;
+  static constexpr size_t kFirstBuckets = 64;
+
+  static bool must_wait(const Place& place) {
+    const Place* const ahead = place.ahead;
+    return ahead != nullptr && (place.is_update || ahead->is_update || ahead->held);
+  }
+  // The pointer to the last call for this place's key, or else the null one that ends its bucket.
+  Place** link_to_last(const Place& place) {
+    Place** link = &buckets_[hash(place) & (buckets_.size() - 1)];
+    while (*link != nullptr && ((*link)->key != place.key || (*link)->list != place.list)) {
+      link = &(*link)->next_in_bucket;
+    }
+    return link;
+  }
+  void remove_last(Place& place) {
+    Place** const link = link_to_last(place);
+    if (place.ahead != nullptr) {
+      place.ahead->next_in_bucket = place.next_in_bucket;
+      *link = place.ahead;
+    } else {
+      *link = place.next_in_bucket;
+      --lines_;
+    }
+  }
+  // Each field has a factor of its own. Otherwise keys whose price falls as their time rises would
+  // all share a bucket.
+  static uint64_t hash(const Place& place) {
+    const Key& key = place.key;
+    return mix(static_cast<uint64_t>(key.price) * 0x9e3779b97f4a7c15 +
+               key.time * 0xc2b2ae3d27d4eb4f + key.id * 0x165667b19e3779f9 + place.list.id);
+  }
+  void grow();
+
+  std::vector<Place*> buckets_ = std::vector<Place*>(kFirstBuckets);  // A power of two.
+  size_t lines_ = 0;
+};
+
+}  // namespace farlist
