@@ -22,23 +22,21 @@ size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 }  // namespace
 
 void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
-  const Nanos since = scheduler_.exact_active_time();
   if (ticket.held) {
     ticket.waiter = waiter;
-    ticket.since = since;
     return;
   }
-  queue_.push({waiter, &ticket.refused, since}, ticket.is_insert);
+  queue_.push({waiter, &ticket.refused, memory_.began(ticket)}, ticket.is_insert());
   awaits_turn_ = true;
 }
 
-// The calls before it in its key's line have ended.
+// The calls before it in its key's convoy have ended.
 void Admission::release(Ticket& follower) {
-  const CallQueue::Call call{follower.waiter, &follower.refused, follower.since};
+  const CallQueue::Call call{follower.waiter, &follower.refused, memory_.began(follower)};
   const Nanos now = scheduler_.exact_active_time();
   if (call.since < now - longest_wait()) return refuse(call, now);
   if (must_queue(follower)) {
-    queue_.push_follower(call, follower.is_insert);
+    queue_.push_follower(call, follower.is_insert());
     awaits_turn_ = true;
     return;
   }

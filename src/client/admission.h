@@ -29,20 +29,22 @@
 #include "client/call_queue.h"
 #include "client/call_window.h"
 #include "client/key_order.h"
+#include "client/meter.h"
 #include "slots/allocator.h"
 
 namespace farlist {
 
 class Admission {
  public:
-  // Each call has one, from when it is made until it ends.
-  struct Ticket : KeyOrder::Place {
-    // These two are set only if it is held.
-    TaskFrame waiter;
-    Nanos since = 0;
-    bool has_key = false;  // Otherwise it stands in no line.
-    bool is_insert = false;
+  // A call's operation, with all that its admission needs. Its deadline tells when it was made.
+  struct Ticket : Operation, KeyOrder::Place {
+    Ticket(Memory& memory, CallKind kind) : Operation(memory, 0, Urgency::kNow), kind(kind) {}
+    bool has_key() const { return access != KeyOrder::Access::kNone; }
+    bool is_insert() const { return kind == CallKind::kInsert; }
+
+    CallKind kind;
     bool refused = false;
+    TaskFrame waiter;  // While it is held.
   };
 
   Admission(Memory& memory, const Allocator& slots, bool between_machines)
@@ -61,7 +63,7 @@ class Admission {
     // Even a call that need not wait lets others run first. Those that begin together then share
     // the wait for their prefetches.
     void await_suspend(TaskFrame waiter) const {
-      if (ticket.has_key) admission.order_.join(ticket);
+      if (ticket.has_key()) admission.order_.join(ticket);
       if (ticket.held || admission.must_queue(ticket)) return admission.enqueue(waiter, ticket);
       admission.begin(waiter);
     }
@@ -74,7 +76,7 @@ class Admission {
       --begun_;
       awaits_turn_ = true;
     }
-    if (!ticket.has_key) return;
+    if (!ticket.has_key()) return;
     order_.leave(ticket, [this](KeyOrder::Place& next) { release(static_cast<Ticket&>(next)); });
   }
 
@@ -93,7 +95,7 @@ class Admission {
   void release(Ticket& follower);
   void refuse(const CallQueue::Call& call, Nanos now);
   bool must_queue(const Ticket& ticket) const {
-    return !has_room() || !queue_.empty() || (ticket.is_insert && slots_.is_short());
+    return !has_room() || !queue_.empty() || (ticket.is_insert() && slots_.is_short());
   }
   Nanos longest_wait() const { return memory_.deadline() - memory_.deadline() / 4; }  // I1
   bool has_room() const { return room_ != 0 && begun_ < most_begun_; }

@@ -1,7 +1,7 @@
 // Keeps a client's calls for one key in the order in which they were made (O1).
 //
-// The open calls for a key stand in a *line*. A call is *held* until all before it have left, but
-// finds that stand together go on together. Lines are linked through the calls' own frames, so a
+// The open calls for a key stand in a *convoy*. A call is *held* until all before it have left, but
+// finds that stand together go on together. Convoys are linked through the calls' own frames, so a
 // call allocates nothing, and joins and leaves in constant time.
 #pragma once
 
@@ -15,23 +15,26 @@ namespace farlist {
 
 class KeyOrder {
  public:
-  // One call's place in its line. It must stay where it is from `join` until `leave`.
+  // What a call does with its key. One that has none stands in no convoy.
+  enum class Access : uint8_t { kNone, kFind, kUpdate };
+
+  // One call's place in its convoy. It must stay where it is from `join` until `leave`.
   struct Place {
     Key key;
-    List list;
-    bool is_update = false;
-    bool held = false;
     Place* ahead = nullptr;
     Place* behind = nullptr;
-    Place* next_in_bucket = nullptr;  // Of the last in a line: the last of another line.
+    Place* next_in_bucket = nullptr;  // Of the last in a convoy: the last of another convoy.
+    List list;
+    Access access = Access::kNone;
+    bool held = false;
   };
 
-  // Puts the call at the end of its line, and sets `held`.
+  // Puts the call at the end of its convoy, and sets `held`.
   void join(Place& place) {
     Place** link = link_to_last(place);
     if (*link == nullptr) [[likely]] {
       *link = &place;
-      if (++lines_ * kBucketsForALine > buckets_.size()) grow();
+      if (++convoys_ * kBucketsForAConvoy > buckets_.size()) grow();
       return;
     }
     place.ahead = std::exchange(*link, &place);
@@ -56,12 +59,13 @@ class KeyOrder {
 
  private:
   // So few buckets are in use that a call seldom touches another's frame, which is not cached.
-  static constexpr size_t kBucketsForALine = 8;
+  static constexpr size_t kBucketsForAConvoy = 8;
   static constexpr size_t kFirstBuckets = 64;
 
   static bool must_wait(const Place& place) {
     const Place* const ahead = place.ahead;
-    return ahead != nullptr && (place.is_update || ahead->is_update || ahead->held);
+    if (ahead == nullptr) return false;
+    return place.access == Access::kUpdate || ahead->access == Access::kUpdate || ahead->held;
   }
   // The pointer to the last call for this place's key, or else the null one that ends its bucket.
   Place** link_to_last(const Place& place) {
@@ -78,7 +82,7 @@ class KeyOrder {
       *link = place.ahead;
     } else {
       *link = place.next_in_bucket;
-      --lines_;
+      --convoys_;
     }
   }
   // Each field has a factor of its own. Otherwise keys whose price falls as their time rises would
@@ -91,7 +95,7 @@ class KeyOrder {
   void grow();
 
   std::vector<Place*> buckets_ = std::vector<Place*>(kFirstBuckets);  // A power of two.
-  size_t lines_ = 0;
+  size_t convoys_ = 0;
 };
 
 }  // namespace farlist

@@ -9,12 +9,13 @@
 namespace farlist {
 namespace {
 
+using Access = KeyOrder::Access;
 using Calls = std::list<KeyOrder::Place>;  // Oldest first.
 
 bool follows_a_conflict(const Calls& calls, Calls::const_iterator call) {
   return std::any_of(calls.begin(), call, [&](const KeyOrder::Place& earlier) {
     return earlier.list == call->list && earlier.key == call->key &&
-           (earlier.is_update || call->is_update);
+           (earlier.access == Access::kUpdate || call->access == Access::kUpdate);
   });
 }
 
@@ -31,7 +32,7 @@ TEST(KeyOrder, O1_HoldsJustTheCallsThatFollowAConflict) {
       if (calls.empty() || random.one_in(4) != is_filling) {
         calls.push_back({.key = {static_cast<int64_t>(random.below(prices)), 0, random.below(2)},
                          .list = {static_cast<uint32_t>(random.below(2))},
-                         .is_update = random.one_in(3)});
+                         .access = random.one_in(3) ? Access::kUpdate : Access::kFind});
         order.join(calls.back());
         if (calls.back().held) waiting.insert(&calls.back());
       } else {

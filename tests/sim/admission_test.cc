@@ -82,7 +82,7 @@ TEST_F(Admitting, CallsForOneKeyKeepTheirOrder) {
   cancel(12);
   insert(12);
   find(12);
-  EXPECT_THAT(answers(), ElementsAre("i10 ok", "i12 ok", "c12 ok", "i12 ok", "i11 ok", "f12 ok"));
+  EXPECT_THAT(answers(), ElementsAre("i10 ok", "i11 ok", "i12 ok", "c12 ok", "i12 ok", "f12 ok"));
 }
 
 TEST_F(AdmittingOnSlowLink, CallsThatFindNoRoomFailInTimeAndChangeNothing) {

@@ -45,16 +45,16 @@ History::Call& History::begin(ProcessId process, Subject subject, uint64_t befor
 }
 
 bool History::keep_in_order(Call& call) {
-  std::vector<Call*>& line = lines_[{call.process, call.subject}];
-  line.push_back(&call);
-  return line.size() > 1;
+  std::vector<Call*>& convoy = convoys_[{call.process, call.subject}];
+  convoy.push_back(&call);
+  return convoy.size() > 1;
 }
 
 // The calls that must come after this one count as beginning only now. So the check allows no order
 // in which they come first.
-void History::leave_line(Call& call) {
-  const auto found = lines_.find({call.process, call.subject});
-  if (found == lines_.end()) return;
+void History::leave_convoy(Call& call) {
+  const auto found = convoys_.find({call.process, call.subject});
+  if (found == convoys_.end()) return;
   bool is_later = false;
   for (Call* other : found->second) {
     is_later |= other == &call;
@@ -67,7 +67,7 @@ void History::leave_line(Call& call) {
     }
   }
   std::erase(found->second, &call);
-  if (found->second.empty()) lines_.erase(found);
+  if (found->second.empty()) convoys_.erase(found);
   if (!call.step.certain) return;
   // What lands from now on no longer excuses an earlier update for taking effect after this call.
   std::erase_if(doubts_, [&](const Call* doubt) {
@@ -78,7 +78,7 @@ void History::leave_line(Call& call) {
 void History::took_effect(Call& call) {
   call.step.ended = timeline_.moment();
   call.step.certain = call.counts = true;
-  leave_line(call);
+  leave_convoy(call);
 }
 
 void History::only_saw(Call& call, uint64_t value) {
@@ -89,7 +89,7 @@ void History::only_saw(Call& call, uint64_t value) {
 
 void History::failed(Call& call, Error error) {
   call.step.ended = timeline_.moment();
-  leave_line(call);
+  leave_convoy(call);
   if (error != Error::kUnknown) {
     call.counts = false;
   } else if (call.step.after) {

@@ -54,14 +54,14 @@ class History {
   void check();
 
  private:
-  void leave_line(Call& call);
+  void leave_convoy(Call& call);
   void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
 
   Timeline& timeline_;
   std::deque<Call> calls_;
   std::vector<Call*> doubts_;
   // The open calls that are kept in order, oldest first.
-  std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> lines_;
+  std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> convoys_;
   std::vector<Walk> walks_;
 };
 

@@ -145,7 +145,7 @@ TEST_F(InOrderOnSlowLink, FindsOfOneKeyAndCallsForOthersDoNotWaitForEachOther) {
   EXPECT_LE(timeline_.now() - began, 30 * kRoundTrip);
 }
 
-TEST_F(InOrderOnSlowLink, LineThatIsTooLongIsRefusedInTimeAndLeavesNoTrace) {
+TEST_F(InOrderOnSlowLink, ConvoyThatIsTooLongIsRefusedInTimeAndLeavesNoTrace) {
   constexpr uint64_t kCalls = 200;
   const Nanos began = timeline_.now();
   for (uint64_t i = 0; i < kCalls; ++i) replace(10, 10 + i, 11 + i);
