@@ -28,3 +28,4 @@ The first call after an `unknown` takes a search and a CAS more.
 
 **Test.** `sim/key_order_test.cc`, `client/key_order_test.cc`, `ManyCalls.ReplaceOneKey` and `ClientTest.CallsForOneKeyTakeEffect*`. The simulator's history now demands the order in every schedule.
 Four schedules in ten have several calls of one client open for one key, and without O1 the third fails. `safeguards.py` takes out both rules.
+Only the stories notice the loss of O2: 12,000 schedules of the narrow simulator did not.

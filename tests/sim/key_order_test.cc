@@ -28,27 +28,11 @@ class InOrder : public testing::Test {
     answers_.emplace_back();
     process_.spawn(await(answers_.size() - 1, std::move(call)));
   }
+  bool is_idle() const { return open_ == 0; }
   // Of the calls since it was last asked.
   std::vector<std::string> answers() {
-    story_.run_until([this] { return open_ == 0; });
+    story_.run_until([this] { return is_idle(); });
     return std::exchange(answers_, {});
-  }
-
-  // The call ends `unknown`, while both halves of its CAS are still on their way.
-  void leave_in_doubt(const std::function<void()>& call) {
-    story_.befall(caller_, story_.link_on_mirror(), Fate::kHeld);
-    story_.befall(caller_, story_.link_on_primary(), Fate::kHeld);
-    call();
-    story_.await_cues();
-    process_.cut_from_directory = true;
-    process_.mute.set();
-    story_.run_until([this] { return !answers_.front().empty(); });
-    process_.mute.reset();
-    process_.cut_from_directory = false;
-  }
-  void let_it_land() {
-    story_.world().network().release();
-    story_.await_cues();
   }
 
   Story story_;
@@ -86,9 +70,26 @@ class InOrderOnSlowLink : public InOrder {
   InOrderOnSlowLink() : InOrder(kRoundTrip / 2) {}
 };
 
-class InOrderOnTwoMachines : public InOrder {
+// With two machines and no directory, no failover can stop a late CAS by changing the fence keys.
+class InOrderAfterADoubt : public InOrder {
  protected:
-  InOrderOnTwoMachines() : InOrder(Story::kLatency, 2) {}
+  InOrderAfterADoubt() : InOrder(Story::kLatency, 2) {}
+
+  // The call ends `unknown`, while both halves of its CAS are still on their way.
+  void leave_in_doubt(const std::function<void()>& call) {
+    story_.befall(caller_, story_.link_on_mirror(), Fate::kHeld);
+    story_.befall(caller_, story_.link_on_primary(), Fate::kHeld);
+    call();
+    story_.await_cues();
+    process_.cut_from_directory = true;
+    process_.mute.set();
+    story_.run_until([this] { return is_idle(); });
+    process_.mute.reset();
+  }
+  void let_it_land() {
+    story_.world().network().release();
+    story_.await_cues();
+  }
 };
 
 TEST_F(InOrder, O1_CancelRightBehindItsInsertFindsIt) {
@@ -207,7 +208,7 @@ TEST_F(InOrder, CallsBehindOneThatReachesNobodyEndByTheirDeadlines) {
   EXPECT_THAT(answers(), Each("unavailable"));  // The story times every call.
 }
 
-TEST_F(InOrder, O2_InsertInDoubtCannotLandBehindItsCancel) {
+TEST_F(InOrderAfterADoubt, O2_InsertInDoubtCannotLandBehindItsCancel) {
   leave_in_doubt([this] { insert(20); });
   cancel(20);
   EXPECT_THAT(answers(), ElementsAre("unknown", "absent"));
@@ -216,7 +217,7 @@ TEST_F(InOrder, O2_InsertInDoubtCannotLandBehindItsCancel) {
   EXPECT_EQ(process_.engine().doubts().size(), 0U);
 }
 
-TEST_F(InOrder, O2_CancelInDoubtCannotLandBehindTheNextInsert) {
+TEST_F(InOrderAfterADoubt, O2_CancelInDoubtCannotLandBehindTheNextInsert) {
   leave_in_doubt([this] { cancel(10); });
   insert(10);
   EXPECT_THAT(answers(), ElementsAre("unknown", "exists"));
@@ -224,7 +225,7 @@ TEST_F(InOrder, O2_CancelInDoubtCannotLandBehindTheNextInsert) {
   EXPECT_EQ(story_.walk(), (Prices{10, 30}));
 }
 
-TEST_F(InOrder, O2_ReplaceInDoubtCannotLandBehindAFind) {
+TEST_F(InOrderAfterADoubt, O2_ReplaceInDoubtCannotLandBehindAFind) {
   leave_in_doubt([this] { replace(10, 10, 11); });
   find(10);
   EXPECT_THAT(answers(), ElementsAre("unknown", "10"));
@@ -233,7 +234,7 @@ TEST_F(InOrder, O2_ReplaceInDoubtCannotLandBehindAFind) {
   EXPECT_THAT(answers(), ElementsAre("10"));
 }
 
-TEST_F(InOrder, O2_InsertInDoubtThatLandsJustInTimeIsCancelled) {
+TEST_F(InOrderAfterADoubt, O2_InsertInDoubtThatLandsJustInTimeIsCancelled) {
   leave_in_doubt([this] { insert(20); });
   story_.pause_before(caller_, story_.link_on_mirror());
   cancel(20);
@@ -244,10 +245,9 @@ TEST_F(InOrder, O2_InsertInDoubtThatLandsJustInTimeIsCancelled) {
   EXPECT_EQ(story_.walk(), (Prices{10, 30}));
 }
 
-TEST_F(InOrder, O2_DoubtOutlivesACallThatFailsToEndIt) {
+TEST_F(InOrderAfterADoubt, O2_DoubtOutlivesACallThatFailsToEndIt) {
   leave_in_doubt([this] { insert(20); });
   story_.before(caller_, story_.link_on_mirror(), [this] {
-    process_.cut_from_directory = true;
     process_.mute.set();
     return Fate::kLost;
   });
@@ -256,7 +256,7 @@ TEST_F(InOrder, O2_DoubtOutlivesACallThatFailsToEndIt) {
   EXPECT_EQ(process_.engine().doubts().size(), 1U);
 }
 
-TEST_F(InOrder, O2_DoubtIsForgottenOnceItsCasIsTooOldToLand) {
+TEST_F(InOrderAfterADoubt, O2_DoubtIsForgottenOnceItsCasIsTooOldToLand) {
   leave_in_doubt([this] { insert(20); });
   EXPECT_THAT(answers(), ElementsAre("unknown"));
   for (int i = 0; i < 100 && process_.engine().doubts().size() != 0; ++i) {
@@ -269,8 +269,9 @@ TEST_F(InOrder, O2_DoubtIsForgottenOnceItsCasIsTooOldToLand) {
   EXPECT_EQ(story_.walk(), (Prices{10, 30}));
 }
 
-TEST_F(InOrderOnTwoMachines, O2_LastMachineAnswersAFindOfAKeyInDoubt) {
+TEST_F(InOrderAfterADoubt, O2_LastMachineAnswersAFindOfAKeyInDoubt) {
   leave_in_doubt([this] { insert(20); });
+  process_.cut_from_directory = false;
   story_.kill(story_.placement(story_.slot_of(10)).mirror);
   find(20);
   EXPECT_THAT(answers(), ElementsAre("unknown", "absent"));
