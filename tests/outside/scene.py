@@ -79,7 +79,10 @@ class Scene(SplitCluster):
         addresses = ", ".join(map(self.network.address, island))
         for host in self.network.hosts:
             self.network.nft(host, "flush ruleset")
-        self.network.nft(None, f"flush chain ip cut arriving; add rule ip cut arriving ip saddr {{ {addresses} }} tcp dport 2379 drop")
+        self.network.nft(
+            None,
+            f"flush chain ip cut arriving; add rule ip cut arriving ip saddr {{ {addresses} }} tcp dport 2379 drop",
+        )
 
     def await_node(self, number):
         """Until `status` shows its latest process."""

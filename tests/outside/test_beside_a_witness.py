@@ -151,7 +151,9 @@ def regions_on_node_1(scene):
     """{home: (its epoch, the regions that its copies have there)}"""
     words = ["etcdctl", f"--endpoints={scene.etcd}", "get", "--prefix", "/farlist/outside/homes/", "-w", "fields"]
     homes = {}
-    for home, epoch, value in re.findall(r'homes/(\d+)".*?"Version" : (\d+)\n"Value" : "(.*?)"', scene.run(words).stdout, re.S):
+    for home, epoch, value in re.findall(
+        r'homes/(\d+)".*?"Version" : (\d+)\n"Value" : "(.*?)"', scene.run(words).stdout, re.S
+    ):
         fields = [int(field) for field in re.findall(r"\d+", value)]
         homes[int(home)] = int(epoch), [fields[at + 1] for at in (0, 2) if fields[at] == 1]
     assert homes

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required, unshare_command
-from deployment import deploy  # noqa: F401
+from deployment import NAMES, deploy  # noqa: F401
 from harness import PATIENCE_S, eventually, send
 from test_founding import cluster  # noqa: F401
 from test_one_sided_cuts import GROUP, IN_GROUP
@@ -94,6 +94,28 @@ def test_three_of_four_machines_that_crash_together_come_back(deploy):  # noqa: 
     if not within_ten_seconds(lambda: any(map(four.has_served, range(3)))):
         if four.start("retire", "--node", 0, "--give-up-data").wait() != 0:
             raise StillThere("nothing can be started or retired")
+
+
+@known_issue
+@pytest.mark.long
+def test_a_node_that_has_read_a_write_to_an_old_etcd_uses_the_true_one_again(deploy):  # noqa: F811
+    """It has slept since the backup, so nothing warns it. It then takes the true disk for the one that has gone back."""
+    trio = deploy(3)
+    trio.freeze(0)
+    trio.back_up_etcd("backup")
+    trio.await_mirrors()
+    trio.start_etcd("backup")
+    trio.thaw(0)
+    trio.run("drain", "--node", 0, "--wait-s", 0, exits=2)  # This write needs no hearing.
+    time.sleep(10)  # The node reads its record twice a second.
+    trio.start_etcd("disk")
+    trio.await_share(0)
+    trio.await_protection()
+    trio.freeze(1)  # So node 0 needs the vote of its record.
+    gateway = trio.shell(deadline_ms=1000)
+    if not within_ten_seconds(lambda: all(gateway.ask(f"find {name} 0 0 0") == "ok 0" for name in NAMES)):
+        assert "gone back in time" in trio.log_of(0)
+        raise StillThere("a failure was not survived, though status had said that it would be")
 
 
 @known_issue

@@ -82,6 +82,14 @@ def write_word(file, offset, word):
         os.pwrite(words.fileno(), word.to_bytes(8, sys.byteorder), offset)
 
 
+def outrun(number, locks):
+    """Puts a later beat than a frozen node's own into the ledgers of all nodes, and gives it."""
+    beat = read_word(locks[number], OWN_BEAT_IN_LOCK) + 100 * ONE_BEAT
+    for witness in locks:
+        write_word(witness, BEATS_IN_LOCK + 8 * number, beat)
+    return beat
+
+
 class TwoHosts(Cluster):
     """Nodes 0 and 1 are on the far host. That reaches all else from another address than theirs, as through NAT."""
 
@@ -126,10 +134,7 @@ class TwoHosts(Cluster):
     def make_twin(self, number):
         """Freezes the node, and gives the last beat of its supposed original."""
         send(signal.SIGSTOP, [{"pid": self.nodes[number].pid}])
-        beat = read_word(self.locks[number], OWN_BEAT_IN_LOCK) + 100 * ONE_BEAT
-        for witness in self.locks:
-            write_word(witness, BEATS_IN_LOCK + 8 * number, beat)
-        return beat
+        return outrun(number, self.locks)
 
     def unmake_twins(self, *numbers):
         """So the processes that have ended were the nodes after all. Their own ledgers are mended first."""
