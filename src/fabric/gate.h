@@ -8,6 +8,7 @@
 // G3: Other messages wait. So the gate can delay an answer, and never change one.
 // G4: The *ledger* is outside the gate. It is one more region, in which others keep a few words
 //     about themselves, by the same verbs. The node does not know what they mean.
+// G5: So are probes that say so. They show fence keys that may be stale, and only `retire` asks.
 #pragma once
 
 #include <atomic>
@@ -19,6 +20,8 @@ namespace farlist::fabric {
 
 // A message is for the ledger if its first chain names this region. The ledger is then region 0.
 constexpr RegionId kToTheLedger = 0xFFFE;
+// A message whose first chain names this one passes the gate, and must have no verbs.
+constexpr RegionId kOnlyProbes = 0xFFFD;
 constexpr size_t kLedgerBytes = size_t{64} << 10;
 
 // The clock and the waking are left to host_gate.h, or to the simulator.
@@ -42,6 +45,8 @@ class Gate {
 
   // The keeper's side. It takes the ticket and the time before it asks.
   Ticket asked() const { return asked_; }
+  Ticket answered() const { return answered_; }
+  Nanos open_until() const { return open_until_; }
   bool is_challenged() const { return asked_ != answered_; }
   bool is_open() const { return now() < open_until_; }
   void open(Ticket ticket, Nanos until) {
