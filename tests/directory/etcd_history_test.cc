@@ -33,14 +33,14 @@ TEST(SharedSightings, CanBeRecalledByAChildThatWasForkedBesideAThread) {
   const std::string url = "etcd://nowhere";
   std::atomic<bool> has_begun = false;
   const std::jthread thread([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) has_begun = !recall(url);
+    while (!stop.stop_requested()) has_begun = !Sightings::of_this_process().recall(url);
   });
   while (!has_begun) std::this_thread::yield();
   for (int i = 0; i < 50; ++i) {
     const pid_t child = fork();
     if (child == 0) {
       alarm(30);
-      _exit(recall(url) ? 1 : 0);
+      _exit(Sightings::of_this_process().recall(url) ? 1 : 0);
     }
     int status = -1;
     ASSERT_EQ(waitpid(child, &status, 0), child);
