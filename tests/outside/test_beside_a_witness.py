@@ -151,9 +151,8 @@ def regions_on_node_1(scene):
     """{home: (its epoch, the regions that its copies have there)}"""
     words = ["etcdctl", f"--endpoints={scene.etcd}", "get", "--prefix", "/farlist/outside/homes/", "-w", "fields"]
     homes = {}
-    for home, epoch, value in re.findall(
-        r'homes/(\d+)".*?"Version" : (\d+)\n"Value" : "(.*?)"', scene.run(words).stdout, re.S
-    ):
+    pattern = r'homes/(\d+)".*?"Version" : (\d+)\n"Value" : "(.*?)"'
+    for home, epoch, value in re.findall(pattern, scene.run(words).stdout, re.S):
         fields = [int(field) for field in re.findall(r"\d+", value)]
         homes[int(home)] = int(epoch), [fields[at + 1] for at in (0, 2) if fields[at] == 1]
     assert homes
@@ -161,7 +160,7 @@ def regions_on_node_1(scene):
 
 
 def supersede_until_a_home_is_in_its_old_region(stage):
-    """That is chance, so it gives up after five scenes. Gives the scene, the old process, a gateway on its host, and the lists."""
+    """That is chance, so the fifth scene is taken as it is. Gives the old process too, and a gateway on its host."""
     for _ in range(5):
         scene = stage(machines=2, memory_mib=4)
         before = regions_on_node_1(scene)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required, unshare_command
-from deployment import NAMES, deploy  # noqa: F401
+from deployment import NAMES, deploy, outlast_leases  # noqa: F401
 from harness import PATIENCE_S, eventually, send
 from test_founding import cluster  # noqa: F401
 from test_one_sided_cuts import GROUP, IN_GROUP
@@ -112,8 +112,9 @@ def test_a_node_that_has_read_a_write_to_an_old_etcd_uses_the_true_one_again(dep
     trio.await_share(0)
     trio.await_protection()
     trio.freeze(1)  # So node 0 needs the vote of its record.
+    outlast_leases()
     gateway = trio.shell(deadline_ms=1000)
-    if not within_ten_seconds(lambda: all(gateway.ask(f"find {name} 0 0 0") == "ok 0" for name in NAMES)):
+    if not within_ten_seconds(lambda: all(gateway.ask(f"insert {name} 7 0 0 7") in ("ok", "exists") for name in NAMES)):
         assert "gone back in time" in trio.log_of(0)
         raise StillThere("a failure was not survived, though status had said that it would be")
 
