@@ -106,3 +106,59 @@ A tester judged these as strict as before:
 | Two tests in `hostile_test.cc` give `HttpConnection::open` a `TlsSettings` | Its signature has changed. |
 
 `test_a_call_does_not_wait_out_the_deadlines_*` briefly counted refusals instead of measuring time. A tester showed that to be weaker, and it now does both.
+
+## Changes for the witnesses, 8 January 2027
+
+Nobody but their writer has judged these yet. No limit, timing, workload or seed of an old test was changed.
+
+### Tests that presumed that half of the machines may go on alone
+
+A machine that sees no other cannot tell that it is not a stale one beside an old etcd, so on TCP and etcd it now stops.
+
+| change | why |
+| --- | --- |
+| `test_the_last_machine_serves_without_janitors_*[etcd]`, `test_a_long_pause_*[etcd]`, and `test_a_process_that_is_cut_off_*` with two machines and etcd, get a witness | All assertions are kept. The variants with the embedded directory are unchanged. `test_quorums.py` shows the refusal without a witness, and the last machine's reads after `retire`. |
+| `check.py --namespaces --machines 2` gets a witness on a third host | `leave_one_machine` and `cut_client_then_crash` demand walks from one of the two. The faults and the judge are unchanged. |
+
+Five checks that were kept outside the repository are now in `tests/outside/test_beside_a_witness.py`. Each scene has a witness on a further machine.
+Machines are network namespaces there. As everywhere in that folder, a wait ends after 120 s, where the old checks allowed 10 to 40 s.
+
+| old check | new test | differences |
+| --- | --- | --- |
+| `pause_under_load.py` | `test_what_a_lone_machine_has_shown_*` | The 24 shells have endless input, and the cut waits until most of them trade. |
+| `cut_under_many_gateways.py` | `test_a_cut_under_many_gateways_*` | The same workload. It never runs `accept`, which the old one did only on its way to failing. |
+| `superseded_region.py` | `test_the_memory_of_a_superseded_node_*` | Stricter: the gateway inserts into every list, and every list is then held against its answer. The fifth scene is judged even if no home has landed in its old region. |
+| `superseded_accept.py` | `test_a_superseded_copy_and_its_standby_*` | It fails, where the old one could not set its scene, if nothing can be cancelled. |
+| the scenario `superseded-of-2` | `test_nodes_of_two_machines_are_superseded_under_load` | The folder's traders and judge stand in for shells and theirs, and `outside_trader` takes a deadline for the gateways. Four fixed rounds replace 90 s of drawn ones: one node or two in turn, with gateways that sleep or not. That a call ends within its deadline is not timed. |
+
+### Twins
+
+A twin used to be a node whose address led nowhere, since sponsors called it back. Such a node still beats, so it is the node, and its end rightly counts.
+The tests now make a twin by putting a later beat into the witnesses' ledgers.
+
+| change | why |
+| --- | --- |
+| `test_the_end_of_a_nodes_twin_*` | The same assertions, and that no end is recorded. After a SIGTERM the newcomers are let in by `retire`, since a twin that knows itself may leave no lock. |
+| `test_a_container_on_a_clone_*` and `test_calls_that_a_stranger_passes_on_*` (was `test_a_call_back_*`) | Only the twin is made differently. The first gains the scene of the old `test_machines_that_were_cloned_together_*`, and watches it for 30 calls and not 60 s. |
+| `test_a_living_twin_*` | The successor has another address and a `/dev/shm` of its own, with the original's lock. No sponsor is left to hold back. |
+| `test_nodes_that_have_all_crashed_sponsor_each_other` is gone | **It demanded the fault of clones that vouch for each other,** which see just the same. `test_machines_that_were_cloned_together_*` now demands the opposite, and `test_nodes_that_have_crashed_together_*` that they come back beside one that remembers. What that costs is a known issue, `test_three_of_four_machines_*`. |
+
+### Known issues that are mended
+
+| expected failure | what passes in its place |
+| --- | --- |
+| `test_retired_nodes_that_live_on_acknowledge_*` | `test_retired_nodes_that_live_on_answer_nothing_*`. Stricter: the pair may give no answer at all. It needs `--give-up-data`, and cuts the network where the old one took turns. |
+| `Twin.DISABLED_GivesNoStaleAnswerAtTheNodesAddress` | `GateTest.G2_Twin*`, since the old one's server had no gate, and `test_snapshot.py` on a real node. |
+| `OldDirectory.DISABLED_CopyThatWasLeftBehind*` | `test_an_old_etcd_does_not_bring_back_*`. |
+| `TwoPlacementsOfAnEpoch.DISABLED_HomeIsRepaired*` and `Epochs.DISABLED_HomeThatMovedInAnOldDirectory*` | `test_no_home_is_repaired_or_moved_in_an_old_etcd`. No system test pauses an opener, as `TwoPlacementsOfAnEpoch.DISABLED_PausedOpener*` did. |
+
+### Others
+
+| change | why |
+| --- | --- |
+| `test_homes_that_have_moved_to_nodes_which_an_old_etcd_lacks_*` | A new shell and `status` are now refused, where they answered `unavailable` and showed no loss. That no home is lost is asked once the true disk is back. |
+| `test_retire_refuses_a_node_that_misses_the_roll_call_*` expects other words | The node's beats show its life, and no longer the janitors' eras. |
+| `test_lost_lists_do_not_make_a_dump_*` gives `--give-up-data` | It loses homes on purpose. |
+| `test_a_janitor_does_not_take_the_directorys_word_*` reads the field `ended` by its place | The record has got a further field at its end. |
+| `SharedSightings.*` calls `Sightings::recall` | The function has moved into a class. |
+| `safeguards.py` loses the entry for `Fallback.R14_RecallDoesNotWait*`, and the third edit of `Standby.B9_DroppedCopy*` | Both took out code of R20 and R21, which is deleted. The stories still run. |

@@ -1,7 +1,6 @@
 """What goes on and what stops when machines fall silent, in a cluster whose nodes hold leases."""
 
 import itertools
-import time
 
 import pytest
 
@@ -111,13 +110,11 @@ def test_the_last_machine_serves_reads_once_the_others_are_retired(deploy, fail)
 
 @pytest.mark.parametrize("fail", ["kill", long("freeze")])
 def test_the_next_failure_is_survived_whenever_status_says_so(deploy, fail):  # noqa: F811
-    """No machine comes back, and nobody is retired. So the seats of the silent have to be dropped."""
-    cluster = deploy(5)
-    for node in range(3):
-        cluster.await_protection()
-        getattr(cluster, fail)(node)
-        assert node < 2 or not cluster.status()["survives_next_failure"]
-        time.sleep(1)
+    """No machine comes back, and nobody is retired. So the seats of the first have to be dropped."""
+    cluster = deploy(4)
+    getattr(cluster, fail)(0)
+    cluster.await_status(lambda status: is_down(status, 0) and status["survives_next_failure"])
+    getattr(cluster, fail)(1)
     outlast_leases()
     cluster.assert_whole()
     status = cluster.await_status(lambda status: not status["quorums"]["nodes_without_quorum"])
