@@ -11,3 +11,7 @@ target_link_libraries(witness_sim PUBLIC farlist_membership nlohmann_json::nlohm
 
 add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
+
+farlist_test(witness_story_test
+  SOURCES council_test.cc lease_test.cc seats_test.cc
+  LIBRARIES witness_sim)

@@ -25,16 +25,16 @@ Answer<uint32_t> visit_home(ClusterDirectory& directory, bool raises, uint32_t n
 
 class Cluster::Trader final : private fabric::Receiver {
  public:
-  Trader(Stage& stage, Process& process, const NodeInfo& target)
-      : stage_(stage), link_(stage.network, process), target_(target.incarnation) {
+  Trader(Cluster& cluster, Process& process, const NodeInfo& target)
+      : cluster_(cluster), link_(cluster.network, process), target_(target.incarnation) {
     link_.set_target(0, target.endpoint, target.peer().identity(kCluster, target.id));
   }
 
   // False if the connection breaks, as it does after a second of silence.
   bool swap() {
-    const Nanos now = stage_.timeline.now();
+    const Nanos now = cluster_.timeline.now();
     const Moment busy_since = swap_.busy_since;
-    swap_ = stage_.judge.begin_swap(target_);
+    swap_ = cluster_.judge.begin_swap(target_);
     // The time is not the session's constant, so that a change of that is noticed.
     const bool is_busy = has_answer_ && now - asked_at_ < 200 * kMillisecond;
     if (is_busy && link_.connection(0) != nullptr) swap_.busy_since = busy_since;
@@ -51,12 +51,13 @@ class Cluster::Trader final : private fabric::Receiver {
  private:
   void on_reply(NodeId /*number*/, std::span<const uint64_t> reply) override {
     has_answer_ = true;
-    stage_.judge.check_swap(swap_, *connection_->answered_by, connection_->answered_at,
-                            reply.back());
+    ++cluster_.swaps_answered_;
+    cluster_.judge.check_swap(swap_, *connection_->answered_by, connection_->answered_at,
+                              reply.back());
   }
   void on_broken(NodeId /*number*/) override {}
 
-  Stage& stage_;
+  Cluster& cluster_;
   Link link_;
   const fabric::Incarnation target_;
   const Connection* connection_ = nullptr;
@@ -70,14 +71,6 @@ Cluster::Cluster(uint64_t seed, Shape shape, bool traced)
             [this](NodeId id, Host caller) { return listener(id, caller); }),
       shape_(shape),
       slots_(shape.machines + shape.extra_nodes) {}
-
-template <typename Job>
-Cluster::Outcome<std::invoke_result_t<Job, Process&>> Cluster::run_once(Host host, Job job) {
-  auto outcome = std::make_shared<std::optional<std::invoke_result_t<Job, Process&>>>();
-  Process& process = make(timeline, host);
-  spawn(process, [outcome, job, &process] { outcome->emplace(job(process)); });
-  return outcome;
-}
 
 bool Cluster::found() {
   await(run_once(kOperatorHost, [this](Process& process) {

@@ -52,7 +52,16 @@ class Cluster : public Stage {
 
   // A client that swaps the word of that process for ever, with a pause after each swap.
   Process& trade(const NodeInfo& target, Host host, std::function<Nanos()> pause);
-  // The rest are each done once, by a new process.
+  uint64_t swaps_answered() const { return swaps_answered_; }
+
+  // These are each done once, by a new process.
+  template <typename Job>
+  Outcome<std::invoke_result_t<Job, Process&>> run_once(Host host, Job job) {
+    auto outcome = std::make_shared<std::optional<std::invoke_result_t<Job, Process&>>>();
+    Process& process = make(timeline, host);
+    spawn(process, [outcome, job, &process] { outcome->emplace(job(process)); });
+    return outcome;
+  }
   Outcome<bool> swap(const NodeInfo& target, Host host = kClientHost);
   Outcome<Answer<uint32_t>> read_epoch(Host host = kClientHost);
   Outcome<Answer<uint32_t>> raise_epoch(Host host = kClientHost);
@@ -79,11 +88,10 @@ class Cluster : public Stage {
 
   Node* listener(NodeId id, Host caller);
   bool objects(const NodeInfo& last, Host heir);
-  template <typename Job>
-  Outcome<std::invoke_result_t<Job, Process&>> run_once(Host host, Job job);
 
   Shape shape_;
   std::vector<Slot> slots_;
+  uint64_t swaps_answered_ = 0;
 };
 
 }  // namespace farlist::witnesses

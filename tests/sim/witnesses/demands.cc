@@ -44,6 +44,23 @@ void demand_service(Cluster& cluster, Hosts failed, Nanos span) {
   }
 }
 
+void demand_relay(Cluster& cluster, int crashes) {
+  Timeline& timeline = cluster.timeline;
+  for (int turn = 0; turn < crashes && !timeline.stopped(); ++turn) {
+    const Host machine = turn % cluster.machines();
+    for (const NodeId id : cluster.nodes_of(machine)) cluster.set_state(id, Process::State::kEnded);
+    const auto are_up = [&] {
+      for (NodeId id = 0; id < cluster.nodes(); ++id) {
+        if (cluster.machine_of(id) != machine && !cluster.node(id).gate().is_open()) return false;
+      }
+      return true;
+    };
+    if (!timeline.run_until(are_up, 2 * kSecond)) timeline.fail("a successor has no lease");
+    demand_service(cluster, only(machine), timeline.dice().spread(kMillisecond, 3 * kSecond));
+    for (const NodeId id : cluster.nodes_of(machine)) cluster.start(id);
+  }
+}
+
 void demand_recovery(Cluster& cluster, Nanos limit) {
   const auto has_recovered = [&](const Quorums& quorums) {
     bool are_open = true;

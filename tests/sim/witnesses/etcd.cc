@@ -135,6 +135,7 @@ std::string Etcd::evaluate(const Step& step, const Disk& disk, Puts& puts) {
 }
 
 std::string Etcd::run(const Step& transaction, size_t member) {
+  ++transactions_;
   Disk& disk = *members_[member];
   Puts puts;
   const std::string answer = evaluate(transaction, disk, puts);

@@ -71,6 +71,7 @@ class Etcd {
   const std::deque<State>& states() const { return states_; }
   const State& state(size_t member = 0) const { return *members_[member]->state; }
   size_t members() const { return members_.size(); }
+  uint64_t transactions() const { return transactions_; }
   bool has_been_put_back() const { return has_been_put_back_; }
 
   void put_back(const State& state);
@@ -115,6 +116,7 @@ class Etcd {
   std::deque<State> states_{1};
   std::vector<std::shared_ptr<Disk>> members_;
   std::unordered_map<std::string, Step> requests_;  // Most are made again and again.
+  uint64_t transactions_ = 0;
   bool has_been_put_back_ = false;
 };
 

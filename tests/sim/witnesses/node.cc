@@ -200,7 +200,11 @@ void Node::receive(Connection& connection, std::span<const std::byte> frame) {
   const uint32_t offset = offset_in(frame);
   const uint64_t found = word_of(gate_.ledger(), offset);
   serve(connection);
-  stage_.judge.note_vote(*this, offset, found, word_of(gate_.ledger(), offset));
+  const uint64_t left = word_of(gate_.ledger(), offset);
+  if (offset == ledger::kMark && left != found) {
+    timeline().trace("{} has the mark {}/{}", name_, Mark{left}.trace(), Mark{left}.count());
+  }
+  stage_.judge.note_vote(*this, offset, found, left);
 }
 
 void Node::serve(Connection& connection) {
@@ -249,14 +253,16 @@ Nanos Node::tend_seats_if_due() {
   if (now() < *tend_at_ && !misses_another) return *tend_at_ - now();
   tend_at_.reset();
   stage_.spawn(*this, [this, held = lease_.witnesses()] {
-    const Nanos pause = seating_->tend(*for_seating_, held, [this](Seats wanted) {
-      wish_ = std::move(wanted);
-      timeline().wake(*this, 0);
-    });
+    const Nanos pause = seating_->tend(*for_seating_, held, std::bind_front(&Node::wish_for, this));
     tend_at_ = now() + pause;
     timeline().wake(*this, 0);
   });
   return Lease::kBeatPeriod;
+}
+
+void Node::wish_for(Seats witnesses) {
+  wish_ = std::move(witnesses);
+  timeline().wake(*this, 0);
 }
 
 void Node::begin_visit(RecordVisit visit) {

@@ -34,7 +34,12 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   bool has_joined() const { return has_joined_; }
   bool is_a_copy() const { return is_a_copy_; }
   bool has_made(Beat beat) const { return beats_.contains(beat.word); }
+  bool is_visiting() const { return running_visit_.has_value(); }
   bool is_stopping() const { return !is_serving_; }
+
+  bool awaits_votes() const { return !link_->debtors().empty(); }
+  // In place of the seating's wish.
+  void wish_for(Seats witnesses);
 
   void accept(Connection& connection) { connections_.push_back(&connection); }
   void receive(Connection& connection, std::span<const std::byte> frame);

@@ -1,5 +1,7 @@
 #include "sim/witnesses/schedule.h"
 
+#include <algorithm>
+
 #include "sim/witnesses/demands.h"
 #include "sim/witnesses/saboteur.h"
 
@@ -8,8 +10,8 @@ namespace {
 
 using Cut = Network::Cut;
 
-enum class Kind : uint8_t { kInTurn, kWeather, kLopsided, kHavoc };
-constexpr std::array kKindNames{"in turn", "weather", "lopsided", "havoc"};
+enum class Kind : uint8_t { kInTurn, kRelay, kWeather, kLopsided, kHavoc };
+constexpr std::array kKindNames{"in turn", "relay", "weather", "lopsided", "havoc"};
 
 // Gives what brings the machine back.
 std::function<void()> fail_machine(Cluster& cluster, Host machine) {
@@ -20,7 +22,12 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
     const Cut cut{only(machine), ~only(machine)};
     cluster.timeline.trace("machine {} is cut off", machine);
     cluster.network.cut(cut);
-    return [&cluster, cut] { cluster.network.mend(cut); };
+    return [&cluster, cut, ids] {
+      cluster.network.mend(cut);
+      // A call to etcd that was lost meanwhile has up to 8 s. `Quorums` cannot see that.
+      const auto is_back = [&](NodeId id) { return !cluster.node(id).is_visiting(); };
+      cluster.timeline.run_until([&] { return std::ranges::all_of(ids, is_back); }, 9 * kSecond);
+    };
   }
   for (const NodeId id : ids) {
     way == 5 ? cluster.node(id).stop() : cluster.set_state(id, static_cast<Process::State>(way));
@@ -41,13 +48,29 @@ void fail_in_turn(Cluster& cluster) {
   Timeline& timeline = cluster.timeline;
   sim::Dice& dice = timeline.dice();
   std::map<Host, std::function<void()>> away;
+  Hosts have_been_away = 0;
+  const auto bring_one_back = [&] {
+    const auto back = std::next(away.begin(), dice.below(away.size()));
+    timeline.trace("machine {} comes back", back->first);
+    have_been_away |= only(back->first);
+    away.extract(back).mapped()();
+  };
   for (int turn = 0; turn < 4 && !timeline.stopped(); ++turn) {
     const auto are_safe = [&](const Quorums& quorums) {
+      // Most of a node's witnesses may have failed while it was away itself. It needs them back.
+      const auto was_away = [&](NodeId id) {
+        return (have_been_away & only(cluster.machine_of(id))) != 0;
+      };
+      if (!away.empty() && std::ranges::any_of(quorums.nodes_without_quorum, was_away)) {
+        bring_one_back();
+        return false;
+      }
       return quorums.survive_a_failure && quorums.machines + away.size() == cluster.machines();
     };
     if (!cluster.await_quorums(are_safe, 20 * kSecond)) {
       return timeline.fail("the next failure would still not be survived");
     }
+    have_been_away = 0;
     Hosts failed = 0;
     for (NodeId id = 0; id < cluster.nodes(); ++id) {
       if (!cluster.node(id).has_joined()) failed |= only(cluster.machine_of(id));
@@ -60,9 +83,7 @@ void fail_in_turn(Cluster& cluster) {
     demand_service(cluster, failed, dice.spread(100 * kMillisecond, 4 * kSecond));
     ++cluster.tally[Rare::kFailureSurvived];
     while (!away.empty() && (cluster.machines() - away.size() < kLeastMachines || dice.one_in(3))) {
-      const auto back = std::next(away.begin(), dice.below(away.size()));
-      timeline.trace("machine {} comes back", back->first);
-      away.extract(back).mapped()();
+      bring_one_back();
     }
   }
 }
@@ -104,13 +125,13 @@ void cut_on_one_side(Cluster& cluster) {
 
 Verdict run_schedule(uint64_t seed, bool traced) {
   sim::Dice dice(mix(seed + 1));
-  constexpr std::array kKinds{Kind::kInTurn,   Kind::kInTurn, Kind::kWeather, Kind::kWeather,
-                              Kind::kLopsided, Kind::kHavoc,  Kind::kHavoc,   Kind::kHavoc,
-                              Kind::kHavoc,    Kind::kHavoc};
+  constexpr std::array kKinds{Kind::kInTurn,  Kind::kInTurn,   Kind::kRelay, Kind::kWeather,
+                              Kind::kWeather, Kind::kLopsided, Kind::kHavoc, Kind::kHavoc,
+                              Kind::kHavoc,   Kind::kHavoc,    Kind::kHavoc};
   constexpr std::array<size_t, 10> kMachines{2, 3, 3, 3, 3, 4, 4, 5, 6, 7};
   const Kind kind = dice.among(kKinds);
-  const size_t machines =
-      std::max(dice.among(kMachines), kind == Kind::kInTurn ? kLeastMachines : 0);
+  size_t machines = dice.among(kMachines);
+  if (kind == Kind::kRelay || (kind == Kind::kInTurn && machines == 2)) machines = kLeastMachines;
   const Shape shape{.machines = machines,
                     .extra_nodes = dice.one_in(3) ? dice.below(4) : 0,
                     .has_witness = machines > 2 && dice.one_in(4),
@@ -123,6 +144,8 @@ Verdict run_schedule(uint64_t seed, bool traced) {
     cluster.timeline.fail("the cluster is not founded");
   } else if (kind == Kind::kInTurn) {
     fail_in_turn(cluster);
+  } else if (kind == Kind::kRelay) {
+    demand_relay(cluster, 6);
   } else if (kind == Kind::kLopsided) {
     cut_on_one_side(cluster);
   } else {

@@ -2,6 +2,7 @@
 //
 //   in turn   One machine fails after another, each as soon as `Quorums` says that it may. All
 //             other nodes and the directory must go on answering.
+//   relay     Three machines crash in turn, each at the instant at which the last is started again.
 //   weather   Faults overlap, but no ledger is lost unnoticed. Afterwards the cluster must serve
 //             again by itself, and come to rest.
 //   lopsided  A cut that works in one direction only stays. The seats must stop changing.

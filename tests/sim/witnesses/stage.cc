@@ -11,7 +11,7 @@ class JudgedStore final : public Store {
  public:
   JudgedStore(Stage& stage, Process& process, Heed::Kind heed,
               std::shared_ptr<const State*> latest_lease)
-      : stage_(stage), heed_(heed), latest_lease_(std::move(latest_lease)) {
+      : stage_(stage), host_(process.host()), heed_(heed), latest_lease_(std::move(latest_lease)) {
     auto caller = std::make_unique<Etcd::Caller>(stage.etcd, process);
     caller_ = caller.get();
     const auto connect = [&](fabric::ClusterId /*cluster*/) { return stage.open_ledgers(process); };
@@ -41,7 +41,7 @@ class JudgedStore final : public Store {
     caller_->watch(key);
     auto answer = call();
     if (!answer) {
-      stage_.timeline.trace("a call about {} fails: {}", key, answer.error());
+      stage_.timeline.trace("a call from host {} about {} fails: {}", host_, key, answer.error());
       if (answer.error().starts_with("etcd has gone back")) {
         ++stage_.tally[Rare::kOldDirectoryRefused];
       }
@@ -51,12 +51,16 @@ class JudgedStore final : public Store {
     if (is_lease) *latest_lease_ = caller_->answering_state();
     if (heed_ == Heed::kCouncil &&
         (is_lease || key == kCouncilKey || key.starts_with(records::kHomePrefix))) {
-      stage_.judge.check_directory(start, *caller_->answering_state());
+      const State& state = *caller_->answering_state();
+      if (stage_.etcd.has_been_put_back())
+        stage_.timeline.trace("host {} believes revision {} about {}", host_, state.revision, key);
+      stage_.judge.check_directory(start, state);
     }
     return answer;
   }
 
   Stage& stage_;
+  const Host host_;
   const Heed::Kind heed_;
   std::shared_ptr<const State*> latest_lease_;
   Etcd::Caller* caller_;

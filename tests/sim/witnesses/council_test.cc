@@ -1,0 +1,167 @@
+// The rules of the council (directory/council.h), and those of etcd's history that it rests on.
+#include "sim/witnesses/story.h"
+
+namespace farlist::witnesses {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Host kOtherClient = Cluster::kClientHost + 1;
+
+// Gives a state in which the home's epoch is 1, and leaves it at 2.
+const State& outdated_state(Story& story) {
+  EXPECT_EQ(story.raised_epoch(), 1);
+  const State& old = story.etcd.state();
+  EXPECT_EQ(story.raised_epoch(), 2);
+  return old;
+}
+
+TEST(Council, C1_NewClientRefusesAnOldDiskAndTakesTheTrueOne) {
+  Story story({.machines = 3});
+  const State& old = outdated_state(story);
+  const State& latest = story.etcd.state();
+  story.etcd.put_back(old);
+  const Answer<uint32_t> refused = story.await(story.read_epoch()).value();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), HasSubstr("gone back in time"));
+  story.run_for(2 * Lease::kLength);
+  EXPECT_TRUE(story.answers(0));
+  story.etcd.put_back(latest);
+  EXPECT_EQ(story.epoch(), 2);
+}
+
+TEST(Council, C1_HalfOfTheSeatsAreNotEnough) {
+  Story story({.machines = 4});
+  story.network.cut({kClients, only(2) | only(3)});
+  EXPECT_EQ(story.raised_epoch(), 0);
+}
+
+TEST(Council, C1_RestoredNodeBelievesNoOldRecordOfItsLease) {
+  Story story({.machines = 3});
+  const Node& snapshot = story.snapshot(0);
+  const State& old = story.etcd.state();
+  story.network.cut({only(0), only(2)});
+  story.run_for(kSecond);
+  ASSERT_TRUE(story.answers(0));
+  story.run_for(kSecond);
+  story.network.mend_all();
+  story.network.cut({only(0), only(1)});
+  // Seat 2 has heard of the later records, though not of the later beats.
+  story.etcd.put_back(old);
+  story.restore(snapshot);
+  story.run_for(kSecond);
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Council, C2_OldDiskIsRefusedThoughItsCountsHaveOvertakenTheMarks) {
+  Story story({.machines = 3});
+  story.etcd.put_back(outdated_state(story));
+  story.await(story.run_once(kOtherClient, [&](Process& process) {
+    const Stage::Directory directory = story.open_directory(process);
+    for (int i = 0; i < 10; ++i) EXPECT_TRUE(directory->set_draining(0, i % 2 == 0));
+    return true;
+  }));
+  EXPECT_EQ(story.epoch(), 0);
+}
+
+TEST(Council, C3_ClientTurnsAwayFromAMemberThatHasPartedFromTheOthers) {
+  Story story({.machines = 3, .etcd_members = 3});
+  story.etcd.put_back_one(1, outdated_state(story));
+  // It then has the highest revision, so that a new process prefers it.
+  story.network.cut({kMachines, kEtcd});
+  story.await(story.run_once(kOtherClient, [&](Process& process) {
+    Etcd::Caller caller(story.etcd, process);
+    caller.turn_to(1);
+    const std::string put = R"({"success": [{"request_put": {"key": "L2Zhcmxpc3Qvc2ltL3g="}}]})";
+    const auto accept = [](const HttpAnswer& /*answer*/) { return Answer<void>(); };
+    return caller.call_once({kSecond, 1000, [&] { return put; }, accept});
+  }));
+  for (int client = 0; client < 6; ++client) EXPECT_EQ(story.epoch(), 2);
+}
+
+TEST(Council, C4_MajorityOfTheNewSeatsAloneIsNotEnough) {
+  Story story({.machines = 7});
+  const Council old = story.council();
+  const Council joint{old.cluster, story.seats_on(0x7F & ~story.hosts_of(old.seats)), old.seats};
+  story.network.cut({kMachines, kEtcd});
+  story.await(story.run_once(kOtherClient, [&](Process& process) {
+    const Stage::Directory directory = story.open_directory(process);
+    Store& store = directory->store();
+    return store.put(kCouncilKey, joint.encode(), store.get(kCouncilKey)->version);
+  }));
+  ASSERT_EQ(story.raised_epoch(), 1);
+  story.network.cut({kClients, story.hosts_of(old.seats)});
+  EXPECT_EQ(story.epoch(), 0);
+}
+
+TEST(Council, C4_DiskFromBeforeAChangeIsRefusedByTheSeatsThatItNames) {
+  Story story({.machines = 7});
+  ASSERT_EQ(story.raised_epoch(), 1);
+  const State& old = story.etcd.state();
+  const Seats first = story.council().seats;
+  for (const Seat& seat : {first[0], first[1]}) {
+    story.set_state(seat.node, Is::kPaused);
+    story.run_for(4 * kSecond);
+    EXPECT_FALSE(includes(story.council().members(), seat.ledger));
+  }
+  ASSERT_EQ(story.raised_epoch(), 2);
+  story.etcd.put_back(old);
+  for (const Seat& seat : first) story.set_state(seat.node, Is::kRunning);
+  EXPECT_EQ(story.epoch(), 0);
+}
+
+TEST(Council, C5_LastSeatCarriesItOnlyOnceTheOthersHaveEnded) {
+  Story story({.machines = 3});
+  ASSERT_EQ(story.raised_epoch(), 1);
+  story.set_state(1, Is::kVanished);
+  story.set_state(2, Is::kVanished);
+  ASSERT_TRUE(story.retires(1));
+  EXPECT_EQ(story.epoch(), 0);
+  ASSERT_TRUE(story.retires(2));
+  EXPECT_EQ(story.epoch(), 1);
+}
+
+TEST(Council, C6_TrueDiskProvesNothingOfTheOldDisksAnswer) {
+  Story story({.machines = 3});
+  story.network.cut({kMachines, kEtcd});
+  const State& old = outdated_state(story);
+  const State& latest = story.etcd.state();
+  story.etcd.put_back(old);
+  const auto epoch = story.read_epoch();
+  const uint64_t answered = story.etcd.transactions() + 2;  // The first only reads the head.
+  story.run_until([&] { return story.etcd.transactions() == answered; });
+  story.etcd.put_back(latest);
+  EXPECT_EQ(story.await(epoch), 2);
+}
+
+TEST(Council, J2_ProcessThatHasSeenAWriteNeedsNobodyToRefuseAnOldDisk) {
+  Story story({.machines = 3});
+  const State& old = outdated_state(story);
+  const auto is_believed = story.run_once(kOtherClient, [&](Process& process) {
+    EXPECT_TRUE(story.open_directory(process)->node(0));
+    story.etcd.put_back(old);
+    return story.open_directory(process)->node(0).has_value();
+  });
+  EXPECT_EQ(story.await(is_believed), false);
+}
+
+// Without the council, the operator's writes can be lost with no seat that answers the wiser.
+TEST(Limits, RetirementThatNoMajorityHasHeardOfIsUndoneWithEtcd) {
+  Story story({.machines = 3});
+  story.network.cut({only(0) | only(2), only(1) | kOperator});
+  story.run_for(kSecond);
+  story.set_state(0, Is::kPaused);
+  story.set_state(2, Is::kPaused);
+  story.run_for(100 * kMillisecond);
+  const State& old = story.etcd.state();
+  ASSERT_TRUE(story.retires(0));
+  story.etcd.put_back(old);
+  story.set_state(0, Is::kRunning);
+  story.set_state(2, Is::kRunning);
+  story.run_for(2 * kSecond);
+  EXPECT_TRUE(story.answers(0));
+  EXPECT_EQ(story.tally[Rare::kUnheardRecord], 1);
+}
+
+}  // namespace
+}  // namespace farlist::witnesses

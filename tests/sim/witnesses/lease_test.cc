@@ -1,0 +1,270 @@
+// The rules of the gate (fabric/gate.h) and of the lease (membership/lease.h).
+#include "sim/witnesses/story.h"
+
+namespace farlist::witnesses {
+namespace {
+
+constexpr Host kClone = Cluster::kCloneHosts;  // Of machine 0.
+constexpr Host kOtherClient = Cluster::kClientHost + 1;
+
+void run_until_a_beat_is_sent(Story& story) {
+  const Beat last = story.node(0).lease().beat();
+  story.run_until([&] { return story.node(0).lease().beat() != last; });
+}
+
+// Gives a snapshot of node 0 that lacks a write.
+const Node& outdated_snapshot(Story& story) {
+  const Node& snapshot = story.snapshot(0);
+  EXPECT_TRUE(story.answers(0));
+  story.run_for(2 * Lease::kBeatPeriod);
+  return snapshot;
+}
+
+TEST(Gate, G1_NodeWithoutWitnessesStopsAnsweringABusyClient) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  story.isolate(0, kClients);
+  story.run_for(Lease::kLength - kSecond);
+  EXPECT_TRUE(story.trades_within(100 * kMillisecond));
+  story.run_for(kSecond);
+  EXPECT_FALSE(story.trades_within(3 * kSecond));
+}
+
+TEST(Gate, G2_RestoredNodeAnswersNoNewClient) {
+  Story story({.machines = 3});
+  const Node& snapshot = outdated_snapshot(story);
+  story.isolate(0, kClients);
+  EXPECT_TRUE(story.restore(snapshot).gate().is_open());
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Gate, G2_RestoredNodeAnswersNoClientWhoseConnectionWasIdle) {
+  Story story({.machines = 3});
+  story.trade(story.node(0).info(), kOtherClient, [] { return 700 * kMillisecond; });
+  ASSERT_TRUE(story.trades_within(kSecond));
+  const Node& snapshot = outdated_snapshot(story);
+  story.isolate(0, kClients);
+  story.restore(snapshot);
+  EXPECT_FALSE(story.trades_within(500 * kMillisecond));
+  EXPECT_GT(story.tally[Rare::kStaleCopyAsked], 0);
+}
+
+TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
+  Story story({.machines = 3});
+  run_until_a_beat_is_sent(story);
+  story.set_state(0, Is::kFrozen);
+  ASSERT_TRUE(story.retires(0));
+  const auto swapped = story.swap(story.node(0).info());
+  story.run_for(100 * kMillisecond);
+  story.isolate(0, kClients);
+  story.set_state(0, Is::kRunning);
+  EXPECT_EQ(story.await(swapped), false);
+}
+
+TEST(Gate, G3_MessageWaitsUntilTheWitnessesAreBack) {
+  Story story({.machines = 3});
+  const Cut cut = story.isolate(0, kClients);
+  const auto swapped = story.swap(story.node(0).info());
+  EXPECT_EQ(story.await(swapped, 500 * kMillisecond), std::nullopt);
+  story.network.mend(cut);
+  EXPECT_EQ(story.await(swapped), true);
+}
+
+TEST(Gate, G4_NodesWhoseLeasesHaveAllRunOutVoteForEachOther) {
+  Story story({.machines = 3});
+  for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kPaused);
+  story.run_for(2 * Lease::kLength);
+  for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kRunning);
+  demand_recovery(story, 2 * kSecond);
+}
+
+TEST(Lease, L1_SoundClusterWritesNothingToEtcdAndNeedsNone) {
+  Story story({.machines = 4, .extra_nodes = 3});
+  const size_t writes = story.etcd.states().size();
+  story.trade(story.node(0).info(), kOtherClient, [] { return 300 * kMillisecond; });
+  story.run_for(10 * kSecond);
+  EXPECT_EQ(story.etcd.states().size(), writes);
+  story.etcd.health = Etcd::Health::kSilent;
+  story.run_for(2 * Lease::kLength);
+  EXPECT_TRUE(story.answers(1));
+}
+
+TEST(Lease, L1_HalfOfTheWitnessesAreAQuorumOnlyWithTheRecord) {
+  Story story({.machines = 3});
+  story.set_state(2, Is::kPaused);
+  EXPECT_TRUE(story.answers(0));
+  story.etcd.health = Etcd::Health::kRefusesWrites;
+  story.run_for(2 * Lease::kBeatPeriod);
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Lease, L1_TwinsThatHaveAWitnessEachMeetInTheRecord) {
+  Story story({.machines = 5});
+  const Node& snapshot = story.snapshot(0);
+  story.network.cut({only(0), only(3) | only(4)});
+  story.run_for(kSecond);
+  EXPECT_TRUE(story.answers(0));
+  story.network.cut({only(kClone), only(1) | only(2)});
+  // The clone's own ledger is its third seat on the council.
+  story.clone(snapshot, only(kOtherClient));
+  story.set_state(0, Is::kPaused);
+  story.run_for(300 * kMillisecond);
+  EXPECT_FALSE(story.answers(0, kOtherClient));
+  EXPECT_TRUE(story.clone_of(0)->lease().is_outrun());
+}
+
+TEST(Lease, L2_CloneStopsForGoodAndTheOriginalGoesOn) {
+  Story story({.machines = 3});
+  const Node& clone = story.clone(outdated_snapshot(story), only(kOtherClient));
+  EXPECT_FALSE(story.answers(0, kOtherClient));
+  EXPECT_TRUE(clone.lease().is_outrun());
+  EXPECT_TRUE(story.answers(0));
+}
+
+TEST(Lease, L2_RestoredNodeDoesNotCatchUpWhileItIsCutOff) {
+  Story story({.machines = 3});
+  const Node& snapshot = outdated_snapshot(story);
+  const Cut cut = story.isolate(0, 0);
+  const Node& restored = story.restore(snapshot);
+  story.run_for(3 * kSecond);
+  story.network.mend(cut);
+  EXPECT_FALSE(story.answers(0));
+  EXPECT_TRUE(restored.lease().is_outrun());
+}
+
+TEST(Lease, L2_OnlyOneOfTwoTwinsWithTheSameCountGoesOn) {
+  Story story({.machines = 4});
+  run_until_a_beat_is_sent(story);
+  story.run_for(10 * kMillisecond);
+  const Node& clone = story.clone(story.snapshot(0), 0);
+  story.run_for(kSecond);
+  EXPECT_TRUE(clone.lease().is_outrun() || story.node(0).lease().is_outrun());
+}
+
+TEST(Lease, L3_LateVotesDoNotLengthenTheLease) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  const Cut replies{kMachines | kEtcd, only(0), Cut::kPackets};
+  run_until_a_beat_is_sent(story);
+  story.network.cut(replies);
+  story.run_for(kMillisecond);
+  story.network.cut({only(0), kMachines | kEtcd, Cut::kPackets});
+  const auto retired = story.retire(0);
+  story.run_for(750 * kMillisecond);
+  story.network.mend(replies);
+  ASSERT_TRUE(story.await(retired)->has_value());
+  EXPECT_FALSE(story.trades_within(kSecond));
+}
+
+TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
+  Story story({.machines = 3});
+  story.node(0).set_clock_rate(92);
+  story.trade_busily(0);
+  story.isolate(0, kClients);
+  ASSERT_TRUE(story.retires(0));
+  EXPECT_FALSE(story.trades_within(kSecond));
+}
+
+TEST(Lease, L4_FenceStopsANodeThatHasAllItsWitnessesButNoEtcd) {
+  Story story({.machines = 3});
+  story.network.cut({only(0), kEtcd});
+  ASSERT_TRUE(story.retires(0));
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Lease, L4_FenceStopsANodeThatHasTheOtherWitnessAndEtcd) {
+  Story story({.machines = 3});
+  story.network.cut({only(0) | only(2), only(1) | kOperator});
+  story.run_for(kSecond);
+  ASSERT_TRUE(story.answers(0));
+  story.set_state(0, Is::kPaused);  // Or it would keep renewing its record.
+  ASSERT_TRUE(story.retires(0));
+  story.set_state(0, Is::kRunning);
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Lease, L4_FenceThatReachesTooFewWitnessesChangesNothing) {
+  Story story({.machines = 4});
+  story.isolate(Cluster::kOperatorHost, only(1) | kEtcd);
+  EXPECT_FALSE(story.retires(0));
+  story.set_state(2, Is::kPaused);
+  EXPECT_TRUE(story.answers(0));
+}
+
+TEST(Lease, L5_NewWitnessesAloneAreNoQuorum) {
+  Story story({.machines = 7});
+  const Hosts old = story.hosts_of(story.node(0).lease().witnesses());
+  story.network.cut({only(0), old});
+  story.node(0).wish_for(story.seats_on(0x7E & ~old));
+  story.run_for(kSecond);
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Lease, L5_OldWitnessesAloneAreNoQuorumOnceTheRecordMayNameTheNew) {
+  Story story({.machines = 7});
+  const Hosts next = 0x7E & ~story.hosts_of(story.node(0).lease().witnesses());
+  story.node(0).wish_for(story.seats_on(next));
+  story.run_until([&, before = &story.etcd.state()] { return &story.etcd.state() != before; });
+  story.network.cut({only(0), next | kEtcd});
+  ASSERT_TRUE(story.retires(0));
+  EXPECT_FALSE(story.answers(0));
+}
+
+TEST(Lease, L6_LastOfTwoMachinesServesOnlyOnceTheOtherHasEnded) {
+  Story story({.machines = 2});
+  story.set_state(1, Is::kVanished);
+  EXPECT_FALSE(story.answers(0));
+  EXPECT_FALSE(story.quorums().are_whole());
+  ASSERT_TRUE(story.retires(1));
+  story.run_for(2 * kSecond);
+  EXPECT_TRUE(story.answers(0));
+}
+
+TEST(Fate, EndOfATwinDoesNotPassForTheNodes) {
+  Story story({.machines = 3});
+  Node& clone = story.clone(outdated_snapshot(story), 0);
+  clone.become(Is::kEnded);
+  EXPECT_EQ(story.await(story.record_end(clone)), false);
+  story.set_state(0, Is::kEnded);
+  EXPECT_EQ(story.await(story.record_end(story.node(0))), true);
+}
+
+TEST(Fate, EndOfATwinIsRefusedByTheRecordIfItsWitnessIsBehind) {
+  Story story({.machines = 3});
+  const Node& snapshot = story.snapshot(0);
+  story.network.cut({only(0), only(2)});
+  story.run_for(kSecond);
+  story.network.cut({only(kClone), only(1)});
+  Node& clone = story.clone(snapshot, 0);
+  clone.become(Is::kEnded);
+  EXPECT_EQ(story.await(story.record_end(clone)), false);
+}
+
+TEST(Limits, RestoreWithinABeatLosesWhatNoWitnessHasHeardOf) {
+  Story story({.machines = 3});
+  run_until_a_beat_is_sent(story);
+  story.run_for(10 * kMillisecond);
+  const Node& snapshot = story.snapshot(0);
+  ASSERT_TRUE(story.answers(0));
+  story.restore(snapshot);
+  EXPECT_TRUE(story.answers(0));
+  EXPECT_EQ(story.tally[Rare::kUnheardLoss], 1);
+}
+
+// Its lease lasts, but it makes no beat that anybody hears of.
+TEST(Limits, RestoreLosesSecondsOfWritesIfTheNodeWasCutOffFromItsWitnesses) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  const Cut cut = story.isolate(0, kClients);
+  story.run_for(2 * Lease::kBeatPeriod);
+  const Node& snapshot = story.snapshot(0);
+  story.run_for(4 * kSecond);
+  ASSERT_TRUE(story.trades_within(100 * kMillisecond));
+  story.restore(snapshot);
+  story.network.mend(cut);
+  EXPECT_TRUE(story.answers(0));
+  EXPECT_GT(story.tally[Rare::kUnheardLoss], 0);
+}
+
+}  // namespace
+}  // namespace farlist::witnesses

@@ -1,0 +1,105 @@
+// How seats pass on (directory/seats.h and membership/seating.h), so that machines can fail in
+// turn.
+#include "sim/witnesses/schedule.h"
+#include "sim/witnesses/story.h"
+
+namespace farlist::witnesses {
+namespace {
+
+using testing::SizeIs;
+
+TEST(Seats, SuccessorOfACrashTakesOverTheLedgerAndItsSeats) {
+  Story story({.machines = 3});
+  const LedgerId ledger = story.node(0).info().ledger;
+  story.set_state(0, Is::kEnded);
+  story.start(0);
+  story.set_state(1, Is::kVanished);
+  story.run_for(3 * kSecond);
+  EXPECT_EQ(story.node(0).info().ledger, ledger);
+  demand_service(story, only(1), kSecond);
+}
+
+TEST(Seats, ThreeMachinesCrashEachAsTheLastIsStartedAgain) {
+  Story story({.machines = 3, .extra_nodes = 2});
+  demand_relay(story, 12);
+  EXPECT_GE(story.tally[Rare::kTakeOver], 12);
+}
+
+TEST(Seats, RebootedNodeHasNoVoteUntilItIsSeatedAgain) {
+  Story story({.machines = 3});
+  const LedgerId ledger = story.node(0).info().ledger;
+  story.set_state(0, Is::kVanished);
+  story.start(0);
+  story.run_until([&] { return story.node(0).has_joined(); });
+  EXPECT_NE(story.node(0).info().ledger, ledger);
+  EXPECT_FALSE(story.quorums().survive_a_failure);
+  demand_recovery(story, 5 * kSecond);
+  story.set_state(1, Is::kVanished);
+  demand_service(story, only(1), 2 * Lease::kLength);
+}
+
+TEST(Seats, SevenMachinesVanishOneByOneDownToTwo) {
+  Story story({.machines = 7});
+  Hosts failed = 0;
+  for (NodeId id = 0; id < 5; ++id) {
+    ASSERT_TRUE(story.await_quorums(&Quorums::survive_a_failure, 5 * kSecond));
+    story.set_state(id, Is::kVanished);
+    demand_service(story, failed |= only(id), kSecond);
+  }
+  story.run_for(5 * kSecond);
+  EXPECT_FALSE(story.quorums().survive_a_failure);
+}
+
+TEST(Seats, WitnessLetsOneOfTwoMachinesGoOn) {
+  Story story({.machines = 3, .has_witness = true});
+  story.set_state(0, Is::kVanished);
+  demand_service(story, only(0), 2 * Lease::kLength);
+}
+
+TEST(Seats, LostQuorumsComeBackByThemselves) {
+  Story story({.machines = 4});
+  const Cut halves{only(0) | only(1), ~(only(0) | only(1))};
+  story.network.cut(halves);
+  story.run_for(20 * kSecond);
+  EXPECT_FALSE(story.quorums().are_whole());
+  story.network.mend(halves);
+  demand_recovery(story, 15 * kSecond);
+  demand_rest(story, 15 * kSecond);
+}
+
+TEST(Seats, NodeThatWasCutOffUnseatsNoSoundMachine) {
+  Story story({.machines = 5});
+  // The cut begins once the node has read the council, and ends once it has found all seats silent.
+  story.network.cut({kMachines & ~only(0), kEtcd});
+  story.run_for(kMillisecond);
+  const Seats seats = story.council().seats;
+  for (int tries = 0; tries < 10; ++tries) {
+    const uint64_t read = story.etcd.transactions() + 2;
+    story.run_until([&] { return story.etcd.transactions() >= read; });
+    const Cut cut{only(0), kMachines, Cut::kCalls};
+    story.network.cut(cut);
+    story.run_for(1200 * kMillisecond);
+    story.network.mend(cut);
+    story.run_for(3 * kSecond);
+    ASSERT_EQ(story.council().seats, seats);
+  }
+  EXPECT_THAT(story.node(0).lease().witnesses(), SizeIs(4));
+}
+
+TEST(Seats, CouncilDoesNotFlapWhileOneMemberCannotCallAnother) {
+  Story story({.machines = 5});
+  const uint64_t changes = story.tally[Rare::kCouncilChanged];
+  story.network.cut({only(0), only(1), Cut::kCalls});
+  story.run_for(50 * kSecond);
+  EXPECT_LE(story.tally[Rare::kCouncilChanged] - changes, 4);  // Each change is two writes.
+  story.set_state(1, Is::kVanished);
+  story.run_for(3 * kSecond);
+  EXPECT_THAT(story.council().seats, SizeIs(4));
+}
+
+TEST(WitnessSimulator, SeedReplaysExactly) {
+  for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
+}
+
+}  // namespace
+}  // namespace farlist::witnesses
