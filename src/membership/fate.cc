@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wait_until.h"
 #include "membership/lease.h"
 
 namespace farlist {
@@ -148,8 +149,17 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
       process.id, process.endpoint);
 }
 
-Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last) {
-  FARLIST_TRY(check_not_a_twin(self, last));
+// Its witnesses may be stopping in the same instant. So each serves its ledger until it has had its
+// own answer, and one that has gone gets a moment to record that.
+Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
+                                     const std::function<void()>& stop_serving) {
+  Answer<void> is_the_node;
+  std::ignore = wait_until(kTimeToAnswer, [&] {
+    is_the_node = check_not_a_twin(self, last);
+    return is_the_node.has_value();
+  });
+  stop_serving();
+  FARLIST_TRY(is_the_node);
   return directory_->declare_ended(self);
 }
 
@@ -158,8 +168,10 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
   if (fate != Fate::kEnded && ledgers_) {
     FARLIST_TRY(fence(*directory_, *ledgers_, process));
   } else if (fate == Fate::kRunning) {
-    return failure("the process of node {} has not ended, and could serve again. End it first",
-                   process.id);
+    return failure(
+        "node {} is only paused or cut off: its process has not ended, and could serve again. "
+        "Wake it, or end it first",
+        process.id);
   }
   return directory_->declare_ended(process, for_good);
 }
