@@ -11,6 +11,7 @@
 // J2: A transaction does nothing unless the sighting's trace is there, with at least its count.
 //     A state that has lost the write can get such a trace only from a writer that has drawn the
 //     same N by chance: the one that wrote it has sighted it, or has drawn another.
+//     A store tests its own latest sighting too, if that is another than its process's.
 // J3: No answer is taken from an etcd with another id than the sighting's.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.

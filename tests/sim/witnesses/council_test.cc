@@ -145,6 +145,30 @@ TEST(Council, J2_ProcessThatHasSeenAWriteNeedsNobodyToRefuseAnOldDisk) {
   EXPECT_EQ(story.await(is_believed), false);
 }
 
+// The slow call's answer is of the other history, and has the highest revision that the process
+// has seen. The first store must not go by that alone, and then replace the marks that it has left.
+TEST(Council, J2_StoreKeepsToItsOwnWriteThoughAnotherOfItsProcessHasMetAnOldDisk) {
+  Story story({.machines = 3});
+  story.network.cut({kMachines, kEtcd});
+  const State& old = story.etcd.state();
+  const auto is_believed = story.run_once(kOtherClient, [&](Process& process) {
+    const Stage::Directory own = story.open_directory(process);
+    EXPECT_TRUE(own->placement(0));
+    const Cut cut = story.isolate(kOtherClient, 0);
+    story.spawn(process, [&] { EXPECT_TRUE(story.open_directory(process)->node(0)); });
+    Fiber::sleep(kMillisecond);
+    story.network.mend(cut);
+    EXPECT_TRUE(own->advance(0, {1, {0, 0}, {1, 0}}));
+    story.etcd.put_back(old);
+    story.run_once(Cluster::kOperatorHost, [&](Process& other) {
+      return story.open_directory(other)->set_draining(0, true);
+    });
+    Fiber::sleep(2 * kSecond);
+    return own->placement(0).has_value();
+  });
+  EXPECT_EQ(story.await(is_believed), false);
+}
+
 // Without the council, the operator's writes can be lost with no seat that answers the wiser.
 TEST(Limits, RetirementThatNoMajorityHasHeardOfIsUndoneWithEtcd) {
   Story story({.machines = 3});
