@@ -53,8 +53,7 @@ void Connection::shake_hands() {
   if (node == nullptr || node->state() == Process::State::kVanished ||
       !network_.joins(caller_, node->host())) {
     up_.wake_after(kRetransmission);
-  } else if (node->is_dead() || node->is_stopping() ||
-             node->info().incarnation != wanted_.incarnation) {
+  } else if (!node->listens() || node->info().incarnation != wanted_.incarnation) {
     reset(node->host());
   } else if (!node->holds_up(up_)) {
     move_to(*node);
@@ -70,8 +69,7 @@ void Connection::pump_up() {
   const bool is_off = server_->state() == Process::State::kVanished && listener == server_;
   if (is_off || !network_.carries_request(caller_, callee_)) {
     if (!is_hung_up() || !dice.one_in(16)) up_.wake_after(kRetransmission);
-  } else if (server_->is_dead() || server_->is_stopping() ||
-             dice.strikes(network_.weather.reset_odds)) {
+  } else if (!server_->listens() || dice.strikes(network_.weather.reset_odds)) {
     reset(callee_);
   } else if (!server_->holds_up(up_)) {
     for (const std::vector<std::byte>& frame : std::exchange(up_.frames, {})) {

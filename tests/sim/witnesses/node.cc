@@ -165,7 +165,7 @@ void Node::watch_own_record() {
   for (;;) {
     Fiber::sleep(timeline().dice().between(kSecond / 2, 6 * kSecond));
     const Answer<NodeInfo> record = directory->node(info_.id);
-    if (!is_serving_) return;
+    if (is_stopping_) return;
     if (record && record->incarnation != info_.incarnation) return exit("it is superseded");
     if (record && record->ended) return exit("it is retired");
     if (lease_.is_outrun()) return exit("it is outrun");
@@ -179,14 +179,20 @@ void Node::exit(std::string_view why) {
 }
 
 void Node::stop() {
-  if (is_dead() || !std::exchange(is_serving_, false)) return;
+  if (is_dead() || std::exchange(is_stopping_, true)) return;
   timeline().trace("{} is told to stop", name_);
   if (!has_joined_) return become(State::kEnded);
   is_keeping_ = false;
   gate_.shut();
   stage_.spawn(*this, [this] {
-    const bool is_recorded = confirm_end(stage_, *this, *this) &&
-                             stage_.open_directory(*this, Heed::kObjections)->declare_ended(info_);
+    bool is_the_node = false;
+    for (const Nanos until = now() + kSecond; !is_the_node && now() < until;) {
+      is_the_node = confirm_end(stage_, *this, *this);
+      if (!is_the_node) Fiber::sleep(kPause);
+    }
+    has_server_ = false;
+    const bool is_recorded =
+        is_the_node && stage_.open_directory(*this, Heed::kObjections)->declare_ended(info_);
     is_recorded ? exit("it was told to") : become(State::kEnded);
   });
 }

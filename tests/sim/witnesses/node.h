@@ -35,7 +35,8 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   bool is_a_copy() const { return is_a_copy_; }
   bool has_made(Beat beat) const { return beats_.contains(beat.word); }
   bool is_visiting() const { return running_visit_.has_value(); }
-  bool is_stopping() const { return !is_serving_; }
+  bool is_stopping() const { return is_stopping_; }
+  bool listens() const { return !is_dead() && has_server_; }
 
   bool awaits_votes() const { return !link_->debtors().empty(); }
   // In place of the seating's wish.
@@ -81,7 +82,8 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   bool is_a_copy_ = false;
   bool has_joined_ = false;
   bool is_keeping_ = false;
-  bool is_serving_ = true;
+  bool is_stopping_ = false;
+  bool has_server_ = true;
   bool has_lock_file_ = true;
 
   Gate gate_{*this};

@@ -24,7 +24,9 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
     cluster.network.cut(cut);
     return [&cluster, cut, ids] {
       cluster.network.mend(cut);
-      // A call to etcd that was lost meanwhile has up to 8 s. `Quorums` cannot see that.
+      // `Quorums` cannot see the calls that were lost meanwhile. Those to a ledger take a second to
+      // be given up, and those to etcd up to 8 s.
+      cluster.timeline.run_for(1200 * kMillisecond);
       const auto is_back = [&](NodeId id) { return !cluster.node(id).is_visiting(); };
       cluster.timeline.run_until([&] { return std::ranges::all_of(ids, is_back); }, 9 * kSecond);
     };
