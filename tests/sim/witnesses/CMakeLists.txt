@@ -15,3 +15,12 @@ target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 farlist_test(witness_story_test
   SOURCES council_test.cc lease_test.cc seats_test.cc
   LIBRARIES witness_sim)
+
+# From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
+if(FARLIST_SANITIZERS)
+  add_test(NAME witness_sim COMMAND farlist_witness_sim --schedules 100)
+else()
+  foreach(part RANGE 2)
+    add_test(NAME witness_sim_${part} COMMAND farlist_witness_sim --schedules 800)
+  endforeach()
+endif()

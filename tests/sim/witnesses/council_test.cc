@@ -16,6 +16,15 @@ const State& outdated_state(Story& story) {
   return old;
 }
 
+// The nodes' records need no hearing, so a new process can write them to any state.
+void write_unheard(Story& story) {
+  story.await(story.run_once(kOtherClient, [&](Process& process) {
+    const Stage::Directory directory = story.open_directory(process);
+    for (int i = 0; i < 10; ++i) EXPECT_TRUE(directory->set_draining(0, i % 2 == 0));
+    return true;
+  }));
+}
+
 TEST(Council, C1_NewClientRefusesAnOldDiskAndTakesTheTrueOne) {
   Story story({.machines = 3});
   const State& old = outdated_state(story);
@@ -36,7 +45,7 @@ TEST(Council, C1_HalfOfTheSeatsAreNotEnough) {
   EXPECT_EQ(story.raised_epoch(), 0);
 }
 
-TEST(Council, C1_RestoredNodeBelievesNoOldRecordOfItsLease) {
+TEST(Council, C1_CloneBelievesNoOldRecordOfItsLease) {
   Story story({.machines = 3});
   const Node& snapshot = story.snapshot(0);
   const State& old = story.etcd.state();
@@ -44,11 +53,11 @@ TEST(Council, C1_RestoredNodeBelievesNoOldRecordOfItsLease) {
   story.run_for(kSecond);
   ASSERT_TRUE(story.answers(0));
   story.run_for(kSecond);
-  story.network.mend_all();
-  story.network.cut({only(0), only(1)});
+  story.set_state(0, Is::kPaused);
+  story.network.cut({only(Cluster::kCloneHosts), only(1)});
   // Seat 2 has heard of the later records, though not of the later beats.
   story.etcd.put_back(old);
-  story.restore(snapshot);
+  story.clone(snapshot, kClients);
   story.run_for(kSecond);
   EXPECT_FALSE(story.answers(0));
 }
@@ -56,26 +65,20 @@ TEST(Council, C1_RestoredNodeBelievesNoOldRecordOfItsLease) {
 TEST(Council, C2_OldDiskIsRefusedThoughItsCountsHaveOvertakenTheMarks) {
   Story story({.machines = 3});
   story.etcd.put_back(outdated_state(story));
-  story.await(story.run_once(kOtherClient, [&](Process& process) {
-    const Stage::Directory directory = story.open_directory(process);
-    for (int i = 0; i < 10; ++i) EXPECT_TRUE(directory->set_draining(0, i % 2 == 0));
-    return true;
-  }));
+  write_unheard(story);
   EXPECT_EQ(story.epoch(), 0);
 }
 
-TEST(Council, C3_ClientTurnsAwayFromAMemberThatHasPartedFromTheOthers) {
+TEST(Council, C3_NewClientTurnsAwayFromAnOldMemberThatHasTheHighestRevision) {
   Story story({.machines = 3, .etcd_members = 3});
-  story.etcd.put_back_one(1, outdated_state(story));
-  // It then has the highest revision, so that a new process prefers it.
   story.network.cut({kMachines, kEtcd});
-  story.await(story.run_once(kOtherClient, [&](Process& process) {
-    Etcd::Caller caller(story.etcd, process);
-    caller.turn_to(1);
-    const std::string put = R"({"success": [{"request_put": {"key": "L2Zhcmxpc3Qvc2ltL3g="}}]})";
-    const auto accept = [](const HttpAnswer& /*answer*/) { return Answer<void>(); };
-    return caller.call_once({kSecond, 1000, [&] { return put; }, accept});
-  }));
+  const State& old = outdated_state(story);
+  const State& latest = story.etcd.state();
+  story.etcd.put_back(old);
+  write_unheard(story);
+  const State& parted = story.etcd.state();
+  story.etcd.put_back(latest);
+  story.etcd.put_back_one(1, parted);
   for (int client = 0; client < 6; ++client) EXPECT_EQ(story.epoch(), 2);
 }
 

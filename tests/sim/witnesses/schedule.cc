@@ -34,7 +34,7 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
   for (const NodeId id : ids) {
     way == 5 ? cluster.node(id).stop() : cluster.set_state(id, static_cast<Process::State>(way));
   }
-  return [&cluster, ids] {
+  return [&cluster, ids, way] {
     for (const NodeId id : ids) {
       Node& node = cluster.node(id);
       if (node.is_stopping())
@@ -42,6 +42,8 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
       cluster.set_state(id, Process::State::kRunning);
       cluster.start(id);
     }
+    // Nor can it see a change of witnesses that a paused node has yet to finish.
+    if (way <= 2) cluster.timeline.run_for(300 * kMillisecond);
   };
 }
 

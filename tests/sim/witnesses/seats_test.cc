@@ -72,7 +72,7 @@ TEST(Seats, NodeThatWasCutOffUnseatsNoSoundMachine) {
   // The cut begins once the node has read the council, and ends once it has found all seats silent.
   story.network.cut({kMachines & ~only(0), kEtcd});
   story.run_for(kMillisecond);
-  const Seats seats = story.council().seats;
+  const uint64_t changes = story.tally[Rare::kCouncilChanged];
   for (int tries = 0; tries < 10; ++tries) {
     const uint64_t read = story.etcd.transactions() + 2;
     story.run_until([&] { return story.etcd.transactions() >= read; });
@@ -81,7 +81,7 @@ TEST(Seats, NodeThatWasCutOffUnseatsNoSoundMachine) {
     story.run_for(1200 * kMillisecond);
     story.network.mend(cut);
     story.run_for(3 * kSecond);
-    ASSERT_EQ(story.council().seats, seats);
+    ASSERT_EQ(story.tally[Rare::kCouncilChanged], changes);
   }
   EXPECT_THAT(story.node(0).lease().witnesses(), SizeIs(4));
 }
