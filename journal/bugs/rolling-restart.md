@@ -34,13 +34,21 @@ Four things were not obvious:
 A cluster whose keys were deleted looks like an etcd that has lost its disk, which `recover` rebuilds from the nodes. So its nodes wait too.
 So do those of a cluster without lists, since nothing mends a lost home.
 
-**Cost.** A stop takes as long as a drain. The restart of three nodes of 1 GiB, with 896 homes, took TIMES,
-on three cores of a crowded host, with one janitor. The time is that from SIGTERM to the exit. Each node has one more thread, which sleeps.
-Nothing on the data path has changed.
+**Cost.** A stop takes as long as its moves. Each node has one more thread, which sleeps. Updates and walks are unchanged.
+These are the times from SIGTERM to the exit, as three nodes of 1 GiB with 896 homes were restarted without a pause. They ran over TCP and etcd with one janitor, on three cores of a crowded host.
 
-**Also tried.** Clusters of two, three and five machines got SIGTERMs for a minute, each time on a random set of nodes, while a client inserted. Each node came back after 0 to 2 s.
-In some runs a node was also paused every few seconds, or killed every 15 s. In 190 orderly stops nothing was lost. Without those faults, no call failed on three or five machines.
-Of machines that wait together, the one with the least name tends to go first. So under such endless restarts one waited for 57 s.
+| moves | first node | second | third |
+| --- | --- | --- | --- |
+| one at a time, as in a drain | 24 s | 28 s | 26 s |
+| the same, while other tests ran on those cores | 28 s | 66 s | 70 s |
+| eight side by side, in two runs | 5 s, 7 s | 9 s, 11 s | 8 s, 12 s |
+
+So janitors make eight moves at once for a node that is leaving. If their receiver falls silent, eight homes then wait for it and not one.
+An operator's drain still makes one at a time.
+
+**Also tried.** Clusters of two, three and five machines got SIGTERMs for 40 s, each time on a random set of nodes, while a client inserted. Each node came back after 0 to 2 s.
+In some runs a node was also paused every few seconds, or killed every 15 s. In 99 orderly stops nothing was lost. Without those faults, no call failed on three or five machines.
+Of machines that wait together, the one with the least name tends to go first. So under such endless restarts one has waited for 57 s.
 
 **Tests.** `tests/system/test_restart.py`, which includes the floor through a rolling restart of five machines, `Departure.*` and `DirectoryTest.R23_*`.
-The simulator does not run the rule.
+The simulator does not run the rule. It passed 1,500 schedules in a build that made the moves of every drain side by side.
