@@ -82,6 +82,25 @@ Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, 
       id, homes);
 }
 
+// For a node that cannot be fenced, as when its witnesses have all been restarted since it died. If
+// no home needs it, it can do no more harm than a superseded one, and is given up in the same steps
+// (R11). Only the whole council's word will do for that.
+Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, bool for_good) {
+  const auto require_unneeded = [&]() -> Answer<void> {
+    const Answer<std::vector<Placement>> homes = directory.placements();
+    FARLIST_TRY(homes);
+    if (std::ranges::none_of(*homes, [&](const Placement& at) { return at.needs(node.id); }))
+      return {};
+    return failure("homes still need it");
+  };
+  FARLIST_TRY(require_unneeded());
+  const Answer<NodeInfo> claimed = directory.announce_heir(node);
+  FARLIST_TRY(claimed);
+  if (claimed->incarnation != node.incarnation) return failure("it has just been started again");
+  FARLIST_TRY(require_unneeded());
+  return directory.declare_ended_as_heir(*claimed, for_good);
+}
+
 }  // namespace
 
 // The record is read first, so that a process that starts meanwhile is not the one retired.
@@ -117,7 +136,14 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   if (ledgers != nullptr && !gives_up_data && coroner->fate_of(node).kind != Fate::kEnded) {
     FARLIST_TRY(require_dispensable(directory, *ledgers, id));
   }
-  return coroner->bring_to_an_end(node, for_good);
+  Answer<void> ended = coroner->bring_to_an_end(node, for_good);
+  if (ended || ledgers == nullptr) return ended;
+  const auto strict = open_directory(cluster, secret_file);
+  FARLIST_TRY(strict);
+  FARLIST_TRY(compatible_settings(**strict));
+  return end_if_unneeded(**strict, node, for_good).or_else([&](const std::string&) {
+    return ended;
+  });
 }
 
 }  // namespace farlist

@@ -66,7 +66,7 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
     if (!count.unweighed.empty() && may_decide && weighings++ < kMostWeighings) {
       FARLIST_TRY(weigh(own, count));
     } else if (is_slow && !std::exchange(has_looked_up, true)) {
-      FARLIST_TRY(look_up(members, own, count));
+      FARLIST_TRY(look_up(members, count));
     } else if (!ledgers_->awaits_reply() || waited >= kLongestHearing) {
       return count.against.empty() ? Verdict::kTooFewAnswer : Verdict::kGoneBack;
     } else {  // Only this counts as waiting, since the seats are not to blame for a slow etcd.
@@ -129,7 +129,7 @@ Answer<void> Hearing::weigh(Mark own, Count& count) {
 
 // Finds out which seats have ended (C5). Those that have moved, or whose connections broke, are
 // asked again.
-Answer<void> Hearing::look_up(const Seats& members, Mark own, Count& count) {
+Answer<void> Hearing::look_up(const Seats& members, Count& count) {
   std::vector<std::string> keys;
   for (const Seat& seat : members) keys.push_back(records::node_key(seat.node));
   const Answer<Reading> state = read_(keys);
@@ -141,7 +141,9 @@ Answer<void> Hearing::look_up(const Seats& members, Mark own, Count& count) {
   const SeatNews news = SeatNews::of(members, nodes);
   count.ended = news.ended;
   for (const Seat& seat : either_of(news.moved, count.broken)) {
-    if (!includes(news.ended, seat.ledger)) raise(seat, guesses_[seat.ledger], own);
+    // C2. The guess may be later than the answer, if it is from a weighing.
+    if (!includes(news.ended, seat.ledger))
+      raise(seat, guesses_[seat.ledger], Mark::of(state->head));
   }
   return {};
 }

@@ -78,7 +78,7 @@ class Hearing {
 
   static void hear(Ledgers::Reply reply, Mark own, Count& count);
   Answer<void> weigh(Mark own, Count& count);
-  Answer<void> look_up(const Seats& members, Mark own, Count& count);
+  Answer<void> look_up(const Seats& members, Count& count);
   void raise(const Seat& seat, uint64_t expected, Mark mark);
 
   Connect connect_;

@@ -85,3 +85,20 @@ def test_retired_nodes_that_live_on_answer_nothing_though_their_client_is_cut_of
     eventually(lambda: all(cluster.nodes[node].poll() == 2 for node in island))
     cluster.start_janitor()
     cluster.await_status(lambda status: status["homes_lost"])
+
+
+@pytest.mark.long
+def test_retire_gives_up_an_unneeded_node_whose_witnesses_have_all_been_restarted(deploy):  # noqa: F811
+    cluster = deploy(4)
+    cluster.freeze(3)  # Unlike a kill, this leaves no proof on this host.
+    for node in 0, 1:
+        cluster.await_protection()
+        for stop in signal.SIGTERM, signal.SIGINT:  # There is no room to hand on its copies.
+            cluster.nodes[node].send_signal(stop)
+        assert cluster.nodes[node].wait() == 0
+        cluster.start_node(node)
+        eventually(lambda: cluster.has_served(node))
+    cluster.await_protection()
+    cluster.run("retire", "--node", 3)
+    assert cluster.status()["nodes"][3]["retired"]
+    cluster.assert_whole()

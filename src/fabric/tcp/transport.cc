@@ -100,7 +100,7 @@ class TcpTransport final : public DirectTransport {
   void flush() override {
     if (unflushed_.empty()) return;
     const Nanos began = now();
-    if (wave_.holds_back(began)) {
+    if (!keeps_to_ledgers_ && wave_.holds_back(began)) {
       held_back_ = true;
       return;
     }

@@ -15,7 +15,7 @@ class DirectTransport : public Transport {
   // As `set_endpoint`, but the connection's number need not be the id of the node at its end.
   virtual void set_target(NodeId number, const std::string& endpoint, const Identity& wanted) = 0;
   // For a transport that talks only to ledgers. They are outside the gate, so it sends no
-  // challenges. Nor does it spin while it waits.
+  // challenges. Nor does it hold messages back, or spin while it waits.
   virtual void keep_to_ledgers() = 0;
   // From now on `wait` returns while `source` is readable.
   virtual Answer<void> wake_on(const Descriptor& source) = 0;
