@@ -10,13 +10,13 @@ set(MOST_FILES_IN_A_UNIT 13)
 # Sets OUT to what TEXT declares outside classes and functions, which clang-format puts in the first column.
 function(declared_names text out)
   string(REGEX MATCHALL "\n[A-Za-z][^][\n(={;]*" heads "${text}")
-  list(FILTER heads EXCLUDE REGEX "^\n(namespace|template|static_assert|[A-Z_]+$)")
+  list(FILTER heads EXCLUDE REGEX "^\n(namespace|template|static_assert|using .*::|[A-Z_]+$)")
   list(TRANSFORM heads REPLACE "( final.*| : .*| +)$" "")
   list(TRANSFORM heads REPLACE ".*[\n *&]" "")
   set(${out} ${heads} PARENT_SCOPE)
 endfunction()
 
-# Puts each source into the first unit of its folder that has room for it, and none of its names.
+# Puts each source into the first unit that has room for it, and none of its names.
 function(group_into_units target)
   get_target_property(target_folder ${target} SOURCE_DIR)
   get_target_property(sources ${target} SOURCES)
@@ -33,8 +33,12 @@ function(group_into_units target)
       string(REGEX REPLACE "\n[^\n]*${renamed}" "\n" text "${text}")
     endif()
     declared_names("${text}" names)
-    cmake_path(GET source PARENT_PATH folder)
-    cmake_path(GET folder FILENAME folder)
+    set(folder own)
+    cmake_path(IS_PREFIX target_folder ${source} is_own)
+    if(NOT is_own)  # As in the narrow simulator, which has the sources of many layers.
+      cmake_path(GET source PARENT_PATH folder)
+      cmake_path(GET folder FILENAME folder)
+    endif()
     foreach(number RANGE 999)
       set(unit ${folder}_${number})
       set(others ${names_of_${unit}})
@@ -74,10 +78,15 @@ function(group_targets_under folder)
   endforeach()
 endfunction()
 
-# The data path ships as it was measured, file by file. Safeguards.py too then has less to compile again.
+# The data path ships as it was measured, file by file. A mutation test then compiles only one, too.
 if(CMAKE_BUILD_TYPE STREQUAL Release AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   set_target_properties(farlist_mirror farlist_slots farlist_index farlist_list farlist_upkeep farlist_engine
     PROPERTIES UNITY_BUILD OFF)
+endif()
+
+# Inlined, its `operator new` would change what it counts.
+if(TARGET cost_meter)
+  set_target_properties(cost_meter PROPERTIES UNITY_BUILD OFF)
 endif()
 
 # Each command has a struct of this name.
