@@ -54,16 +54,16 @@ confine() {
 }
 
 # Tests of real processes have limits in real time. A priority would not protect them, since their threads
-# yield while they wait, and a compiler then keeps the core. So they get half of the cores to themselves.
+# yield while they wait, and a compiler then keeps the core. So they get 3 in 8 cores to themselves.
 # On a small machine they wait for all else to end.
 reserve_cores() {
-  local pid half=$((${#CORES[@]} / 2))
+  local pid shared=$((${#CORES[@]} * 5 / 8))
   if ((${#CORES[@]} < FEWEST_CORES_TO_SHARE)); then
     wait
     return
   fi
-  confine $$ "${CORES[@]:half}"
-  for pid in "${lanes[@]}"; do confine "$pid" "${CORES[@]:0:half}"; done
+  confine $$ "${CORES[@]:shared}"
+  for pid in "${lanes[@]}"; do confine "$pid" "${CORES[@]:0:shared}"; done
 }
 
 release_cores() { confine $$ "${CORES[@]}"; }
