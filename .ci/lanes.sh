@@ -79,7 +79,9 @@ run_timed() {
 run_named() {
   local stage
   for stage in "$@"; do
-    declare -F "stage_$stage" >/dev/null || { echo "There is no stage $stage." >&2 && exit 2; }
+    declare -F "stage_$stage" >/dev/null && continue
+    echo "There is no stage $stage, only" $(compgen -A function stage_ | cut -d_ -f2-) >&2
+    exit 2
   done
   for stage in $(for stage in "$@"; do build_for "$stage" && echo "$stage"; done | sort -u); do
     lane 0 "$stage"
