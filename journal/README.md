@@ -54,6 +54,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [library](library.md) | The public surface |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | What g++ 12 miscompiles, and what debug information costs |
+| [ci-time](ci-time.md) | From 43 minutes to about 20: units, lanes and reserved cores |
 
 ## Bugs
 

@@ -102,7 +102,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
   nor checked in 21 overloaded runs that counted leaks while their processes were being paused.
 - The floor reports `lost` if a list is only `unavailable` three times during its final reading.
-- CI takes about 40 minutes. The narrow simulator's 8,000 schedules take 12 of them under the sanitizers.
 - With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
