@@ -11,6 +11,7 @@ set_target_properties(farlist_python PROPERTIES
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/farlist)
 
 configure_file(pyproject.toml.in pyproject.toml @ONLY)
-foreach(file __init__.py _log.py _native.pyi client.py errors.py py.typed)
+foreach(file __init__.py _calls.py _lists.py _log.py _native.pyi _values.py aio.py client.py
+    errors.py py.typed)
   configure_file(farlist/${file} farlist/${file} COPYONLY)
 endforeach()

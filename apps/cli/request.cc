@@ -1,5 +1,7 @@
 #include "cli/request.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <array>
 #include <concepts>
@@ -10,22 +12,37 @@
 namespace farlist::cli {
 namespace {
 
-using Kind = Request::Kind;
 using Words = std::vector<std::string_view>;
 
-// These usage lines are both shown to people and used by the parser. A word in brackets is
-// optional.
-constexpr std::array<std::pair<Kind, std::string_view>, 6> kForms = {{
-    {Kind::kCreate, "create LIST"},
-    {Kind::kInsert, "insert LIST PRICE TIME ID VALUE"},
-    {Kind::kCancel, "cancel LIST PRICE TIME ID"},
-    {Kind::kFind, "find LIST PRICE TIME ID"},
-    {Kind::kReplace, "replace LIST PRICE TIME ID OLD NEW"},
-    {Kind::kWalk, "walk LIST [LIMIT]"},
-}};
+constexpr std::string_view kBlanks = " \t\r";
+
+std::string ok(const Reply& /*reply*/, uint64_t /*rows*/) { return "ok"; }
+std::string ok_value(const Reply& reply, uint64_t /*rows*/) {
+  return fmt::format("ok {}", reply.value);
+}
+std::string end_count(const Reply& /*reply*/, uint64_t rows) { return fmt::format("end {}", rows); }
+
+std::string entry_lines(const Reply& reply) {
+  std::string lines;
+  for (const auto& [key, value] : reply.rows_of<farlist_entry>()) {
+    lines += fmt::format("entry {} {} {} {}\n", key.price, key.time, key.id, value);
+  }
+  return lines;
+}
+
+constexpr bool kReads = true;
+constexpr bool kUpdates = false;
+
+constexpr auto kForms = std::to_array<Form>({
+    {"create LIST", FARLIST_CREATE, Reach::kList, kUpdates, ok},
+    {"insert LIST PRICE TIME ID VALUE", FARLIST_INSERT, Reach::kKey, kUpdates, ok},
+    {"cancel LIST PRICE TIME ID", FARLIST_CANCEL, Reach::kKey, kUpdates, ok},
+    {"find LIST PRICE TIME ID", FARLIST_FIND, Reach::kKey, kReads, ok_value},
+    {"replace LIST PRICE TIME ID OLD NEW", FARLIST_REPLACE, Reach::kKey, kUpdates, ok},
+    {"walk LIST [LIMIT]", FARLIST_SCAN, Reach::kList, kReads, end_count, entry_lines},
+});
 
 Words split(std::string_view text) {
-  constexpr std::string_view kBlanks = " \t\r";
   Words words;
   for (size_t from = text.find_first_not_of(kBlanks); from != std::string_view::npos;) {
     const size_t to = text.find_first_of(kBlanks, from);
@@ -43,42 +60,84 @@ Answer<void> parse_number(std::string_view role, std::string_view word, Number& 
 }
 
 Answer<void> parse_word(std::string_view role, std::string_view word, Request& request) {
-  if (role == "PRICE") return parse_number(role, word, request.key.price);
-  if (role == "TIME") return parse_number(role, word, request.key.time);
-  if (role == "ID") return parse_number(role, word, request.key.id);
-  if (role == "OLD") return parse_number(role, word, request.expected);
-  if (role == "VALUE" || role == "NEW") return parse_number(role, word, request.value);
-  if (role == "[LIMIT]") return parse_number("LIMIT", word, request.limit);
-  if (role == "LIST") request.list = word;  // The library validates the name.
+  farlist_request& call = request.call;
+  if (role == "PRICE") return parse_number(role, word, call.key.price);
+  if (role == "TIME") return parse_number(role, word, call.key.time);
+  if (role == "ID") return parse_number(role, word, call.key.id);
+  if (role == "OLD") return parse_number(role, word, call.expected);
+  if (role == "VALUE" || role == "NEW") return parse_number(role, word, call.value);
+  if (role == "[LIMIT]") return parse_number("LIMIT", word, call.limit);
+  if (role == "LIST") {
+    request.list = word;
+    set_name(call, word);  // The library validates the name.
+  }
   return {};
 }
 
 }  // namespace
 
+std::string_view strip(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const size_t comment = line.find('#');
+  const bool has_comment = comment <= kLongestRequest;
+  if (!has_comment && line.size() > kLongestRequest) return line;  // Its end is not known.
+  std::string_view text = line.substr(0, comment);
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  // Within a word it may be a slip, and what is before it would name another order.
+  if (has_comment && !text.empty() && kBlanks.find(text.back()) == std::string_view::npos) {
+    return line;
+  }
+  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
+  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
+}
+
 Answer<Request> parse_request(std::string_view line) {
   if (line.size() > kLongestRequest) return failure("a line has at most {} bytes", kLongestRequest);
   const Words words = split(line);
-  const auto* form = std::ranges::find_if(kForms, [&](const auto& one) {
-    return !words.empty() && one.second.substr(0, one.second.find(' ')) == words.front();
+  const auto* form = std::ranges::find_if(kForms, [&](const Form& one) {
+    return !words.empty() && is_word(words.front(), one.usage.substr(0, one.usage.find(' ')));
   });
-  if (form == kForms.end()) {
-    return failure("the commands are create, insert, cancel, find, replace and walk");
-  }
+  if (form == kForms.end()) return failure("there is no such command; `help` lists them");
 
-  const Words roles = split(form->second);
+  const Words roles = split(form->usage);
   const size_t required = roles.size() - (roles.back().starts_with('[') ? 1 : 0);
   if (words.size() < required || words.size() > roles.size()) {
-    return failure("the form is: {}", form->second);
+    return failure("the form is: {}", form->usage);
   }
-  Request request{.kind = form->first};
+  Request request{.form = form, .call = {.call = form->call, .limit = UINT64_MAX}};
   for (size_t i = 1; i < words.size(); ++i) FARLIST_TRY(parse_word(roles[i], words[i], request));
   return request;
 }
 
+bool is_word(std::string_view text, std::string_view word) {
+  return absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
+}
+
+bool may_overlap(const Request& a, const Request& b) {
+  if (a.form->only_reads && b.form->only_reads) return true;
+  // The client itself keeps the calls for one key in order.
+  return a.list != b.list || (a.form->reach == Reach::kKey && b.form->reach == Reach::kKey);
+}
+
+std::string last_line(const Form& form, const Reply& reply, uint64_t rows) {
+  const char* const code = farlist_code(reply.status);
+  switch (reply.status) {
+    case FARLIST_OK:
+      return form.last_line(reply, rows);
+    case FARLIST_EXISTS:
+    case FARLIST_ABSENT:
+      return code;
+    case FARLIST_DIFFERS:
+      return fmt::format("{} {}", code, reply.value);
+    default:
+      return fmt::format("error {} {}", code, farlist_explain(reply.status));
+  }
+}
+
 std::string request_usage() {
   std::string usage;
-  for (const auto& [kind, form] : kForms) usage += fmt::format("  {}\n", form);
-  return usage;
+  for (const Form& form : kForms) usage += fmt::format("  {}\n", form.usage);
+  return usage + "  help\n  quit\n";
 }
 
 }  // namespace farlist::cli

@@ -5,6 +5,7 @@
         asks.insert((995, 1, 7), 100)
         print(asks.to_numpy()["value"].sum())
 
+`farlist.aio` has the same calls for asyncio.
 Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
@@ -17,6 +18,7 @@ from .errors import (
     Error,
     Exists,
     Full,
+    Incomplete,
     Invalid,
     Lost,
     NoSuchList,
@@ -34,6 +36,7 @@ __all__ = [
     "Error",
     "Exists",
     "Full",
+    "Incomplete",
     "Invalid",
     "Key",
     "List",

@@ -1,5 +1,8 @@
 """Why a call did not do what it was asked. Only `Unknown` leaves any doubt."""
 
+from collections.abc import Sequence
+from typing import Any
+
 
 class Error(Exception):
     """The base of farlist's exceptions."""
@@ -50,6 +53,30 @@ class Unknown(Error):
 
 class Lost(Error):
     """Every copy of something needed is gone. Nothing changed; retrying is useless."""
+
+
+class Incomplete(Error):
+    """Some calls of a batch failed, and the others took effect.
+
+    `errors` has each failure under its position in the batch. `results` is what the
+    batch would have returned, with None at those positions.
+    """
+
+    def __init__(self, errors: dict[int, Error], results: Sequence[Any]) -> None:
+        super().__init__(errors)
+        self.errors = errors
+        self.results = [None if i in errors else one for i, one in enumerate(results)]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Incomplete, (self.errors, self.results)
+
+    def __repr__(self) -> str:
+        return f"Incomplete({str(self)!r})"
+
+    def __str__(self) -> str:
+        index, error = next(iter(self.errors.items()))
+        count = f"{len(self.errors)} of {len(self.results)} calls failed"
+        return f"{count}; the first, at position {index}: {error}"
 
 
 _BY_CODE = {

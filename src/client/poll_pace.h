@@ -47,6 +47,8 @@ class PollPace {
 
   // How much of the coming absence is the caller's habit, and so counts towards deadlines.
   Nanos usual_absence() const { return left_calls_open_ ? usual_ : 0; }
+  // How long a caller's own loop may be told to sleep, without that passing for an absence.
+  Nanos longest_sleep() const { return has_open_calls() ? kShortestAbsence / 2 : INT64_MAX; }
 
  private:
   // A caller that is quicker gets 20 round trips into an attempt. A `create` needs up to 14.

@@ -35,6 +35,11 @@ class Delayed final : public Transport {
     if (!held_.empty()) limit = std::min(limit, held_.front().due - inner_->now());
     if (limit > 0) inner_->wait(limit);
   }
+  int descriptor() const override { return inner_->descriptor(); }
+  Nanos idle_for() override {
+    const Nanos idle = inner_->idle_for();
+    return held_.empty() ? idle : std::min(idle, held_.front().due - inner_->now());
+  }
 
   bool try_another_path(NodeId node) override {
     const bool changed = inner_->try_another_path(node);

@@ -57,6 +57,31 @@ def test_the_risk_checker_sees_what_the_gateway_left(examples, up, transport):
     assert report == f"ACME.asks: 500 orders worth {worth}\n"
 
 
+def build_c(source, program, prefix):
+    libraries = next(prefix.rglob("libfarlist.so")).parent
+    flags = run("env", f"PKG_CONFIG_PATH={libraries}/pkgconfig", "pkg-config", "--cflags", "--libs", "farlist")
+    strict = ["-std=c99", "-pedantic", "-Wall", "-Werror"]
+    run("cc", *strict, source, "-o", program, *flags.split(), f"-Wl,-rpath,{libraries}")
+    return program
+
+
+def test_the_gateway_in_c_leaves_what_the_one_in_cxx_does(prefix, up, transport, tmp_path):
+    cluster, gateway = up(transport=transport), build_c(ROOT / "examples/gateway.c", tmp_path / "gateway", prefix)
+    assert run(gateway, cluster.address) == "1000 orders, 0 failed\n"
+    assert sorted(int(line.split()[3]) for line in cluster.script(["walk ACME.asks"])[:-1]) == list(range(0, 1000, 2))
+
+
+def test_the_c_in_the_guide_compiles_and_runs(prefix, up, tmp_path):
+    (tmp_path / "main.c").write_text(code_in("docs/library.md", "c").replace("/tmp/book", up().address))
+    assert run(build_c(tmp_path / "main.c", tmp_path / "main", prefix)) == "-995 x 100\n"
+
+
+def test_the_library_has_all_that_the_c_header_declares(prefix):
+    declared = set(re.findall(r"(farlist_\w+)\(", (prefix / "include/farlist/c.h").read_text()))
+    symbols = run("nm", "--dynamic", "--defined-only", next(prefix.rglob("libfarlist.so")))
+    assert set(re.findall(r" (farlist_\w+)", symbols)) == declared
+
+
 @pytest.mark.parametrize("document", ["README.md", "docs/library.md"])
 def test_the_code_in_the_documents_compiles_and_runs(prefix, up, tmp_path, document):
     code = code_in(document, "cpp").replace("/tmp/book", up().address)

@@ -42,6 +42,8 @@ class Poller {
   std::span<const epoll_event> ready();
   // Returns early when something is ready.
   void sleep(Nanos limit) const;
+  // Readable while something is ready.
+  int descriptor() const { return epoll_.get(); }
 
  private:
   explicit Poller(Descriptor epoll);

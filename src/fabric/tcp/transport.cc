@@ -144,6 +144,14 @@ class TcpTransport final : public DirectTransport {
   }
   bool take_cold() override { return std::exchange(cold_, false); }
 
+  int descriptor() const override { return poller_.descriptor(); }
+  Nanos idle_for() override {
+    if (!broken_.empty()) return 0;
+    if (held_back_) return wave_.holds_back(now()) ? wave_.deadline() - now() : 0;
+    if (awaiting_reply_ == 0) return INT64_MAX;
+    return unflushed_.empty() ? kSilenceCheckPeriod : kStalledCheckPeriod;
+  }
+
   bool awaits_reply(NodeId node) const override {
     return node < connections_.size() && connections_[node].session.awaits_reply();
   }

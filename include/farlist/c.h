@@ -1,0 +1,141 @@
+// farlist for C, and for the languages that bind to it. `pkg-config --cflags --libs farlist`.
+//
+// Every call is a request, which gets one reply. A program may wait for one (farlist_call) or for
+// many (farlist_call_many), or collect them in an event loop (farlist_submit). Requests and replies
+// are copied, and nothing calls back but the log.
+//
+// A call means what AsyncClient's of the same name does (async_client.h). A client belongs to one
+// thread at a time, and must be neither used nor closed in the child of a fork().
+#ifndef FARLIST_C_H
+#define FARLIST_C_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+// NOLINTBEGIN(modernize-use-using)
+
+// Only FARLIST_UNKNOWN leaves any doubt. After the others but FARLIST_OK, nothing has changed.
+enum farlist_status {
+  FARLIST_OK = 0,
+  FARLIST_EXISTS = 1,        // The key, or the list's name, is taken.
+  FARLIST_ABSENT = 2,        // There is no such entry.
+  FARLIST_INVALID = 3,       // The request is malformed.
+  FARLIST_NO_SUCH_LIST = 4,  // No list has this name or number.
+  FARLIST_FULL = 5,          // No free memory. Cancels make room.
+  FARLIST_UNAVAILABLE = 6,   // Needed memory was out of reach until the deadline. Retry.
+  FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Repeat it.
+  FARLIST_LOST = 8,          // Every sound copy of something needed is gone. Do not retry.
+  FARLIST_DIFFERS = 64,      // The entry holds the reply's `value`, and not what was expected.
+};
+
+// Each with the fields of the request that it reads, and then those of the reply that it sets.
+enum farlist_call_kind {
+  FARLIST_CREATE = 1,      // name -> list
+  FARLIST_OPEN = 2,        // name -> list
+  FARLIST_NAMES = 3,       // -> rows of farlist_name, sorted
+  FARLIST_INSERT = 4,      // list, key, value
+  FARLIST_CANCEL = 5,      // list, key
+  FARLIST_REPLACE = 6,     // list, key, expected, value -> value
+  FARLIST_FIND = 7,        // list, key -> value
+  FARLIST_FIRST = 8,       // list -> key, value
+  FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
+  FARLIST_SCAN_FROM = 10,  // The same from `key` on.
+  FARLIST_SETTLE = 11,
+};
+
+// Ascending by price, then time, then id. Every value is allowed. A bid list negates its prices.
+typedef struct farlist_key {
+  int64_t price;
+  uint64_t time;
+  uint64_t id;
+} farlist_key;
+
+typedef struct farlist_entry {
+  farlist_key key;
+  uint64_t value;
+} farlist_entry;
+
+// 1 to 32 of A-Za-z0-9._- and a zero. There is room for more, so that a longer name which is cut to
+// fit is refused, and not taken for another.
+typedef char farlist_name[40];
+
+typedef struct farlist_request {
+  uint64_t tag;   // Yours. It comes back in the reply.
+  uint32_t call;  // A farlist_call_kind.
+  uint32_t list;  // From a reply. Valid in any client, for as long as the cluster lives.
+  farlist_key key;
+  uint64_t value;
+  uint64_t expected;
+  uint64_t limit;  // The most rows. Zero sets no limit.
+  farlist_name name;
+} farlist_request;
+
+typedef struct farlist_reply {
+  uint64_t tag;
+  uint32_t status;  // A farlist_status.
+  uint32_t list;
+  farlist_key key;
+  uint64_t value;
+  // A scan is one batch of a walk, and may be short of its limit. If `more` is 1, go on with
+  // FARLIST_SCAN_FROM at `key`. Rows that come with an error are a correct beginning.
+  uint64_t more;
+  uint64_t row_count;
+  // The client's. Valid until its next farlist_call, farlist_call_many, farlist_poll or end.
+  const void* rows;
+} farlist_reply;
+
+// As Options in types.h. Zero or null gives the default.
+typedef struct farlist_options {
+  uint64_t deadline_ms;
+  uint64_t cache_bytes;
+  const char* secret_file;
+  const char* metrics_listen;
+} farlist_options;
+
+typedef struct farlist_client farlist_client;
+
+// `cluster` is a cluster's folder, or etcd://HOST:PORT[,HOST:PORT...]/NAME. `options` may be null.
+// On failure it returns null, and writes why into `error`, as snprintf would.
+farlist_client* farlist_connect(const char* cluster, const farlist_options* options, char* error,
+                                size_t error_size);
+// Waits for the calls that are open, drops their replies, and settles. `client` may be null.
+void farlist_close(farlist_client* client);
+
+// Waits for one call. Returns its status. `reply` may be null.
+uint32_t farlist_call(farlist_client* client, const farlist_request* request, farlist_reply* reply);
+// Makes any number of calls, 64 at a time and in order, and waits for all. `replies[i]` answers
+// `requests[i]`. Returns how many are not FARLIST_OK. If no call is answered for a whole deadline,
+// those that have not begun are FARLIST_UNAVAILABLE at once.
+size_t farlist_call_many(farlist_client* client, const farlist_request* requests,
+                         farlist_reply* replies, size_t count);
+
+// Makes calls, and waits for none. Their replies come from farlist_poll, in any order.
+void farlist_submit(farlist_client* client, const farlist_request* requests, size_t count);
+// Never blocks. Takes the open calls further, and hands over up to `room` replies, whose number it
+// returns.
+size_t farlist_poll(farlist_client* client, farlist_reply* replies, size_t room);
+// A descriptor that is readable whenever farlist_poll is due, as AsyncClient::descriptor. It is the
+// client's, so neither read nor close it. Negative if the process can open no more.
+int farlist_descriptor(farlist_client* client);
+// For a loop that has nothing else to watch: returns once farlist_poll may be due, or `limit_us`
+// has passed.
+void farlist_wait(farlist_client* client, uint64_t limit_us);
+
+// A status as the shell prints it, such as "no_such_list", and as a sentence. Both are static.
+const char* farlist_code(uint32_t status);
+const char* farlist_explain(uint32_t status);
+
+// As set_log_sink and flush_log in log.h. `level` is 0 for information, 1 for a warning and 2 for
+// an error. The sink runs on a thread of the library's, and may be null.
+typedef void (*farlist_log_sink)(void* context, int level, const char* text);
+void farlist_set_log_sink(farlist_log_sink sink, void* context);
+void farlist_flush_log(void);
+
+// NOLINTEND(modernize-use-using)
+#ifdef __cplusplus
+}
+#endif
+#endif

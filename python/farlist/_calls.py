@@ -1,0 +1,232 @@
+"""What each call sends, and what its replies mean, for both kinds of client.
+
+A call here does no waiting. It yields the requests of farlist/c.h, packed, and is
+sent their replies. client.py and aio.py wait in their own ways.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Callable, Generator, Iterable, Iterator
+from typing import Final, TypeVar
+
+import numpy as np
+
+from . import _native
+from ._values import (
+    ENTRY_DTYPE,
+    UNSIGNED,
+    AnyEntry,
+    AnyKey,
+    Array,
+    Entry,
+    checked,
+    checked_key,
+)
+from .errors import Differs, Error, Incomplete, Invalid, from_code
+
+T = TypeVar("T")
+
+# The status, list, price, time, id, value, more and rows of a farlist_reply.
+Reply = tuple[int, int, int, int, int, int, int, bytes]
+_STATUS: Final = 0
+_LIST: Final = 1
+_VALUE: Final = 5
+_ROWS: Final = 7
+
+Steps = Generator[bytes, list[Reply], T]
+
+# As in farlist/c.h.
+_CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
+_SCAN_FROM, _SETTLE = 10, 11
+_OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
+_NAME = struct.Struct("40s")
+_ENTRY = struct.Struct("=qQQQ")
+_REQUEST = struct.Struct(f"=8xIIqQQQQQ{_NAME.format}")
+assert _REQUEST.size == _native.REQUEST_BYTES
+
+# Batches begin small, so that a walk which stops near the best price reads little
+# that it does not use. They grow until the library finds them long enough.
+_FIRST_BATCH = 64
+_BATCH_GROWTH = 4
+
+
+def _request(
+    call: int,
+    of: int = 0,
+    key: AnyKey = (0, 0, 0),
+    value: int = 0,
+    expected: int = 0,
+    limit: int = 0,
+    name: bytes = b"",
+) -> bytes:
+    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, name)
+
+
+def _named(call: int, name: str) -> bytes:
+    if not isinstance(name, str):
+        raise TypeError(f"a list's name is a str, not {type(name).__name__}")
+    if not name.isascii() or "\0" in name:  # The library checks the rest.
+        raise Invalid(_native.explain(_INVALID))
+    return _request(call, name=name.encode())
+
+
+def _error(reply: Reply) -> Error:
+    status = reply[_STATUS]
+    if status == _DIFFERS:
+        return Differs(reply[_VALUE])
+    return from_code(_native.code(status), _native.explain(status))
+
+
+def _one(request: bytes, allowed: int = _OK) -> Steps[Reply]:
+    (reply,) = yield request
+    if reply[_STATUS] not in (_OK, allowed):
+        raise _error(reply)
+    return reply
+
+
+def _results(replies: list[Reply], read: Callable[[Reply], T], allowed: int = _OK) -> list[T]:
+    errors = {index: _error(reply) for index, reply in enumerate(replies) if reply[_STATUS] not in (_OK, allowed)}
+    results = [read(reply) for reply in replies]
+    if errors:
+        raise Incomplete(errors, results)
+    return results
+
+
+def _updates(requests: Iterable[bytes]) -> Steps[None]:
+    _results((yield b"".join(requests)), lambda reply: None)
+
+
+def create(name: str, exist_ok: bool) -> Steps[int]:
+    reply = yield from _one(_named(_CREATE, name), _EXISTS if exist_ok else _OK)
+    return reply[_LIST] if reply[_STATUS] == _OK else (yield from open_list(name))
+
+
+def open_list(name: str) -> Steps[int]:
+    return (yield from _one(_named(_OPEN, name)))[_LIST]
+
+
+def open_many(names: Iterable[str], make: Callable[[int, str], T]) -> Steps[list[T]]:
+    if isinstance(names, str):
+        raise TypeError("open_many takes several names, not one")
+    names = list(names)
+    replies = yield b"".join(_named(_OPEN, name) for name in names)
+    next_name = iter(names).__next__
+    return _results(replies, lambda reply: make(reply[_LIST], next_name()))
+
+
+def names() -> Steps[list[str]]:
+    rows = (yield from _one(_request(_NAMES)))[_ROWS]
+    return [name.rstrip(b"\0").decode() for (name,) in _NAME.iter_unpack(rows)]
+
+
+SETTLE = _request(_SETTLE)
+
+
+def _insertion(of: int, key: AnyKey, value: int) -> bytes:
+    return _request(_INSERT, of, key, checked("value", value))
+
+
+def insert(of: int, key: AnyKey, value: int) -> Steps[None]:
+    yield from _one(_insertion(of, key, value))
+
+
+def insert_many(of: int, entries: Iterable[AnyEntry] | Array) -> Steps[None]:
+    rows = entries.tolist() if isinstance(entries, np.ndarray) else entries
+    return _updates(_insertion(of, (p, t, i), value) for p, t, i, value in rows)
+
+
+def cancel(of: int, key: AnyKey) -> Steps[None]:
+    yield from _one(_request(_CANCEL, of, key))
+
+
+def cancel_many(of: int, keys: Iterable[AnyKey]) -> Steps[None]:
+    return _updates(_request(_CANCEL, of, key) for key in keys)
+
+
+def _replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:
+    return _request(_REPLACE, of, key, checked("new", new), checked("old", old))
+
+
+def replace(of: int, key: AnyKey, old: int, new: int) -> Steps[None]:
+    yield from _one(_replacement(of, key, old, new))
+
+
+def replace_many(of: int, changes: Iterable[tuple[AnyKey, int, int]]) -> Steps[None]:
+    return _updates(_replacement(of, *change) for change in changes)
+
+
+def find(of: int, key: AnyKey) -> Steps[int]:
+    return (yield from _one(_request(_FIND, of, key)))[_VALUE]
+
+
+def _value_or_none(reply: Reply) -> int | None:
+    return reply[_VALUE] if reply[_STATUS] == _OK else None
+
+
+def find_many(of: int, keys: Iterable[AnyKey]) -> Steps[list[int | None]]:
+    replies = yield b"".join(_request(_FIND, of, key) for key in keys)
+    return _results(replies, _value_or_none, _ABSENT)
+
+
+def first(of: int) -> Steps[Entry | None]:
+    reply = yield from _one(_request(_FIRST, of), _ABSENT)
+    status, _, price, time, order, value, _, _ = reply
+    return Entry(price, time, order, value) if status == _OK else None
+
+
+class Walk:
+    """Where a walk has got to. If it ends in an error, that is in `error`."""
+
+    def __init__(self, of: int, start: AnyKey, limit: int | None) -> None:
+        self._of = of
+        self._next = checked_key(start)
+        self._left = UNSIGNED[-1] if limit is None else checked("limit", limit)
+        self._batch = _FIRST_BATCH
+        self.error: Error | None = None
+
+    def goes_on(self) -> bool:
+        return self._left > 0
+
+    def request(self, most: int = UNSIGNED[-1]) -> bytes:
+        return _request(_SCAN_FROM, self._of, self._next, limit=min(most, self._left))
+
+    def take(self, reply: Reply) -> bytes:
+        _, _, price, time, order, _, more, rows = reply
+        self._next = price, time, order
+        self._left = self._left - len(rows) // _ENTRY.size if more else 0
+        if reply[_STATUS] != _OK:
+            self.error = _error(reply)
+        return rows
+
+    def next_entries(self) -> Steps[Iterator[Entry]]:
+        (reply,) = yield self.request(self._batch)
+        self._batch = min(_BATCH_GROWTH * self._batch, self._left)
+        return map(Entry._make, _ENTRY.iter_unpack(self.take(reply)))
+
+    def raise_error(self) -> None:
+        if self.error is not None:
+            raise self.error
+
+
+def _arrays(walks: list[Walk]) -> Steps[list[Array]]:
+    rows = {walk: bytearray() for walk in walks}
+    while walks := [walk for walk in walks if walk.goes_on()]:
+        replies = yield b"".join(walk.request() for walk in walks)
+        for walk, reply in zip(walks, replies):
+            rows[walk] += walk.take(reply)
+    return [np.frombuffer(packed, ENTRY_DTYPE) for packed in rows.values()]
+
+
+def to_numpy(walk: Walk) -> Steps[Array]:
+    (array,) = yield from _arrays([walk])
+    walk.raise_error()
+    return array
+
+
+def walk_many(walks: list[Walk]) -> Steps[list[Array]]:
+    arrays = yield from _arrays(walks)
+    errors = {index: walk.error for index, walk in enumerate(walks) if walk.error}
+    if errors:
+        raise Incomplete(errors, arrays)
+    return arrays

@@ -1,0 +1,76 @@
+"""What the calls take and return, and the checks of what they take."""
+
+from __future__ import annotations
+
+import math
+import operator
+import os
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from . import _native
+from .errors import Invalid
+
+ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value", "u8")])
+SIGNED = range(-(2**63), 2**63)
+UNSIGNED = range(2**64)
+DEFAULT_DEADLINE_S = 2
+DEFAULT_CACHE_BYTES = 64 << 20
+_LONGEST_DEADLINE_MS = 2**62
+
+AnyKey = tuple[int, int, int]
+AnyEntry = tuple[int, int, int, int]
+Array = npt.NDArray[np.void]
+
+
+class Key(NamedTuple):
+    """Ascending by price, then time, then id. Calls take any tuple of the three."""
+
+    price: int
+    time: int
+    id: int
+
+
+class Entry(NamedTuple):
+    price: int
+    time: int
+    id: int
+    value: int
+
+    @property
+    def key(self) -> Key:
+        return Key(self.price, self.time, self.id)
+
+
+LEAST_KEY = Key(SIGNED[0], 0, 0)
+
+
+def checked(name: str, number: int, allowed: range = UNSIGNED) -> int:
+    number = operator.index(number)
+    if not allowed.start <= number < allowed.stop:
+        least, most = allowed[0], allowed[-1]
+        raise Invalid(f"{name} must be from {least} to {most}, not {number}")
+    return number
+
+
+def checked_key(key: AnyKey) -> AnyKey:
+    price, time, order = key
+    return checked("price", price, SIGNED), checked("time", time), checked("id", order)
+
+
+def options(
+    deadline_s: float,
+    cache_bytes: int,
+    secret_file: str | os.PathLike[str],
+    metrics_listen: str,
+) -> _native.Options:
+    if not deadline_s > 0:  # Nor is NaN.
+        raise Invalid(f"deadline_s must be above 0, not {deadline_s}")
+    return _native.Options(
+        math.ceil(min(deadline_s * 1000, _LONGEST_DEADLINE_MS)),
+        checked("cache_bytes", cache_bytes),
+        os.fspath(secret_file),
+        metrics_listen,
+    )

@@ -1,0 +1,177 @@
+"""The client for asyncio. Each call means what the blocking one of its name does.
+
+    async with await farlist.aio.connect("/tmp/book") as client:
+        asks = await client.create("ACME.asks", exist_ok=True)
+        await asyncio.gather(*(asks.insert((995, 1, n), 100) for n in range(64)))
+
+A call that is cancelled, as by a timeout, may still take effect, as after `Unknown`.
+Of a cancelled `_many` call, no more begin.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+from collections.abc import AsyncIterator, Iterable
+from typing import TypeVar
+
+from . import _calls, _native, _values
+from ._lists import BaseList, walks_of
+from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry
+
+__all__ = ["Client", "List", "connect"]
+
+T = TypeVar("T")
+
+
+class List(BaseList["Client"]):
+    """As `farlist.List`, but without `in`, and always true, since those cannot wait."""
+
+    async def insert(self, key: AnyKey, value: int) -> None:
+        await self._client._run(_calls.insert(self._id, key, value))
+
+    async def insert_many(self, entries: Iterable[AnyEntry] | Array) -> None:
+        await self._client._run(_calls.insert_many(self._id, entries))
+
+    async def cancel(self, key: AnyKey) -> None:
+        await self._client._run(_calls.cancel(self._id, key))
+
+    async def cancel_many(self, keys: Iterable[AnyKey]) -> None:
+        await self._client._run(_calls.cancel_many(self._id, keys))
+
+    async def replace(self, key: AnyKey, old: int, new: int) -> None:
+        await self._client._run(_calls.replace(self._id, key, old, new))
+
+    async def replace_many(self, changes: Iterable[tuple[AnyKey, int, int]]) -> None:
+        await self._client._run(_calls.replace_many(self._id, changes))
+
+    async def find(self, key: AnyKey) -> int:
+        return await self._client._run(_calls.find(self._id, key))
+
+    async def find_many(self, keys: Iterable[AnyKey]) -> list[int | None]:
+        return await self._client._run(_calls.find_many(self._id, keys))
+
+    async def first(self) -> Entry | None:
+        return await self._client._run(_calls.first(self._id))
+
+    async def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> AsyncIterator[Entry]:
+        walk = _calls.Walk(self._id, start, limit)
+        while walk.goes_on():
+            for entry in await self._client._run(walk.next_entries()):
+                yield entry
+        walk.raise_error()
+
+    def __aiter__(self) -> AsyncIterator[Entry]:
+        return self.walk()
+
+    async def to_numpy(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Array:
+        walk = _calls.Walk(self._id, start, limit)
+        return await self._client._run(_calls.to_numpy(walk))
+
+
+class Client:
+    """From `connect`. It belongs to that event loop, and lasts until it is closed."""
+
+    def __init__(self, connection: _native.LoopConnection) -> None:
+        self._connection = connection
+        self._loop = asyncio.get_running_loop()
+        self._descriptor = connection.descriptor()
+        self._open: dict[int, asyncio.Future[list[_calls.Reply]]] = {}
+        self._none_open = asyncio.Event()
+        self._running = 0  # Calls, of which some take several requests in turn.
+        self._closing: asyncio.Task[None] | None = None
+        self._loop.add_reader(self._descriptor, self._poll)
+
+    async def __aenter__(self) -> Client:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Lets the calls that are open end first. Later ones raise ValueError."""
+        if self._closing is None:
+            self._check_loop()
+            self._closing = self._loop.create_task(self._close())
+        await asyncio.shield(self._closing)
+
+    async def create(self, name: str, *, exist_ok: bool = False) -> List:
+        return List(self, await self._run(_calls.create(name, exist_ok)), name)
+
+    async def open(self, name: str) -> List:
+        return List(self, await self._run(_calls.open_list(name)), name)
+
+    async def open_many(self, names: Iterable[str]) -> list[List]:
+        return await self._run(_calls.open_many(names, functools.partial(List, self)))
+
+    async def walk_many(self, lists: Iterable[List], limit: int | None = None) -> list[Array]:
+        return await self._run(_calls.walk_many(walks_of(self, lists, limit)))
+
+    async def names(self) -> list[str]:
+        return await self._run(_calls.names())
+
+    def stats(self) -> dict[str, int]:
+        return self._connection.stats()
+
+    def _check_loop(self) -> None:
+        if asyncio.get_running_loop() is not self._loop:
+            raise ValueError("the client belongs to another event loop")
+
+    async def _run(self, steps: _calls.Steps[T]) -> T:
+        if self._closing is not None:
+            raise ValueError("the client is closed")
+        self._running += 1
+        try:
+            requests = next(steps)
+            while True:
+                requests = steps.send(await self._call(requests))
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        finally:
+            self._running -= 1
+
+    async def _call(self, requests: bytes) -> list[_calls.Reply]:
+        self._check_loop()
+        if not requests:
+            return []
+        number = self._connection.submit(requests)
+        self._open[number] = self._loop.create_future()
+        try:
+            return await self._open[number]
+        except asyncio.CancelledError:
+            self._connection.stop(number)
+            raise
+
+    def _poll(self) -> None:
+        for number, replies in self._connection.poll():
+            future = self._open.pop(number)
+            if not future.cancelled():
+                future.set_result(replies)
+        if not self._open:
+            self._none_open.set()
+
+    async def _close(self) -> None:
+        try:
+            while self._running or self._open:
+                self._none_open.clear()
+                await self._none_open.wait()
+            await self._call(_calls.SETTLE)
+        finally:
+            self._loop.remove_reader(self._descriptor)
+        await asyncio.to_thread(self._connection.close)
+
+
+async def connect(
+    cluster: str | os.PathLike[str],
+    *,
+    deadline_s: float = _values.DEFAULT_DEADLINE_S,
+    cache_bytes: int = _values.DEFAULT_CACHE_BYTES,
+    secret_file: str | os.PathLike[str] = "",
+    metrics_listen: str = "",
+) -> Client:
+    """Takes what `farlist.connect` does."""
+    options = _values.options(deadline_s, cache_bytes, secret_file, metrics_listen)
+    path = os.fspath(cluster)
+    return Client(await asyncio.to_thread(_native.LoopConnection, path, options))

@@ -1,0 +1,115 @@
+#include "client/perform.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace farlist {
+namespace {
+
+static_assert(sizeof(farlist_entry) == sizeof(Entry) && sizeof(farlist_key) == sizeof(Key));
+static_assert(FARLIST_LOST == kErrorKinds, "each Error has the status that is one above it");
+
+template <typename Row>
+void set_rows(Reply& reply, const std::vector<Row>& rows) {
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(rows));
+  reply.row_bytes.assign(bytes.begin(), bytes.end());
+  reply.rows = reply.row_bytes.data();
+  reply.row_count = rows.size();
+}
+
+// Where each type of answer goes in a reply.
+
+void put(Reply& /*reply*/, const Handle& /*handle*/) {}
+void put(Reply& reply, List list) { reply.list = list.id; }
+void put(Reply& reply, uint64_t value) { reply.value = value; }
+
+void put(Reply& reply, const Entry& entry) {
+  reply.key = std::bit_cast<farlist_key>(entry.key);
+  reply.value = entry.value;
+}
+
+void put(Reply& reply, const Replaced& replaced) {
+  if (!replaced.done) reply.status = FARLIST_DIFFERS;
+  reply.value = replaced.value;
+}
+
+void put(Reply& reply, const std::optional<Key>& next) {
+  reply.more = next ? 1 : 0;
+  if (next) reply.key = std::bit_cast<farlist_key>(*next);
+}
+
+void put(Reply& reply, const std::vector<std::string>& names) {
+  std::vector<std::array<char, sizeof(farlist_name)>> rows(names.size());
+  for (size_t i = 0; i < names.size(); ++i) std::ranges::copy(names[i], rows[i].begin());
+  set_rows(reply, rows);
+}
+
+template <typename T>
+Task<> answer(Reply& reply, Task<Result<T>> call) {
+  const Result<T> result = co_await call;
+  if (!result) reply.status = static_cast<uint32_t>(result.error()) + 1;
+  if constexpr (!std::is_void_v<T>) {
+    if (result) put(reply, *result);
+  }
+}
+
+Task<> scan(AsyncClient& client, List list, Key from, size_t limit, Reply& reply) {
+  std::vector<Entry> entries;
+  Task<> batch = answer(reply, client.scan(list, from, limit, entries));
+  co_await batch;
+  set_rows(reply, entries);
+}
+
+Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply) {
+  const List list{request.list};
+  const auto key = std::bit_cast<Key>(request.key);
+  const std::string_view name(request.name, strnlen(request.name, sizeof(request.name)));
+  const size_t limit = request.limit == 0 ? SIZE_MAX : request.limit;
+  switch (request.call) {
+    case FARLIST_CREATE:
+      return answer(reply, client.create(name));
+    case FARLIST_OPEN:
+      return answer(reply, client.open(name));
+    case FARLIST_NAMES:
+      return answer(reply, client.names());
+    case FARLIST_INSERT:
+      return answer(reply, client.insert(list, key, request.value));
+    case FARLIST_CANCEL:
+      return answer(reply, client.cancel(list, key));
+    case FARLIST_REPLACE:
+      return answer(reply, client.replace(list, key, request.expected, request.value));
+    case FARLIST_FIND:
+      return answer(reply, client.find(list, key));
+    case FARLIST_FIRST:
+      return answer(reply, client.first(list));
+    case FARLIST_SCAN:
+      return scan(client, list, Key::min(), limit, reply);
+    case FARLIST_SCAN_FROM:
+      return scan(client, list, key, limit, reply);
+    case FARLIST_SETTLE:
+      return client.settle();
+    default:
+      reply.status = FARLIST_INVALID;
+      return client.sleep({});  // Like every call, it is answered in a poll.
+  }
+}
+
+}  // namespace
+
+Task<Reply> perform(AsyncClient& client, farlist_request request) {
+  Reply reply;
+  reply.tag = request.tag;
+  co_await dispatch(client, request, reply);
+  co_return reply;
+}
+
+void set_name(farlist_request& request, std::string_view name) {
+  if (name.size() >= sizeof(request.name) || name.find('\0') != std::string_view::npos) name = {};
+  *std::ranges::copy(name, request.name).out = '\0';
+}
+
+}  // namespace farlist

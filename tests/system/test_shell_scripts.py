@@ -1,0 +1,59 @@
+"""The shell with scripts as people write them, and with many commands open."""
+
+import random
+import subprocess
+
+import pytest
+
+from harness import DEADLINE_MS, Shell, inserts, walk_lines
+
+
+def overlapped(cluster, lines, in_flight=64):
+    text = "".join(line + "\n" for line in lines).encode()
+    return cluster.run("shell", "--deadline-ms", DEADLINE_MS, "--in-flight", in_flight, stdin=text).splitlines()
+
+
+def test_blank_lines_comments_and_letter_case_change_nothing(up):
+    script = ["\ufeffCREATE A", "", " \t\r", "# An order.", "Insert A 1 2 3 4  # Of four.\r", "#" + "x" * 9000]
+    assert up().script([*script, "walk A", " QUIT ", "create b"]) == ["ok", "ok", "entry 1 2 3 4", "end 1"]
+
+
+def test_a_hash_within_a_word_begins_no_comment(up):
+    answers = up().script(["create a", "insert a 1 2 3 4#0", "create b#", "quit now", "walk a"])
+    assert [answer[:13] for answer in answers] == ["ok", *["error invalid"] * 3, "end 0"]
+
+
+def test_help_names_the_commands(up):
+    *forms, last = up().script(["help"])
+    assert "  walk LIST [LIMIT]" in forms and "  quit" in forms and last == "ok"
+
+
+@pytest.mark.sanitized
+def test_commands_that_overlap_get_the_answers_that_they_would_in_turn(up, transport):
+    """The calls for one key come a hundred lines apart, but walks, creates and errors come anywhere."""
+    choose = random.Random(1).choice
+    lines = []
+    for number in range(3000):
+        name, key = choose("aaabbc"), f"{number % 100} 0 0"
+        by_key = [f"insert {name} {key} 1", f"replace {name} {key} 1 2", f"find {name} {key}", f"cancel {name} {key}"]
+        lines.append(choose(by_key * 20 + [f"create {name}", f"walk {name}", f"walk {name} 3", "nonsense", "help"]))
+    assert overlapped(up(transport=transport), lines) == up().script(lines)
+
+
+def test_long_walks_that_overlap_are_printed_whole_and_in_order(up):
+    cluster, sizes = up(memory_mib=16), {"a": 20_000, "b": 0, "c": 9000}
+    for name, size in sizes.items():
+        assert set(overlapped(cluster, [f"create {name}", *inserts(name, range(size))])) == {"ok"}
+    walks = overlapped(cluster, ["walk a", "walk b", "walk c", "walk a", "quit"], in_flight=1024)
+    assert walks == [line for name in "abca" for line in walk_lines(range(sizes[name]))]
+
+
+def test_an_answer_does_not_wait_for_more_commands(up):
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    shell = Shell(up().start("shell", "--deadline-ms", DEADLINE_MS, "--in-flight", 64, **pipes))
+    assert [shell.ask(line) for line in ("create a", "\ninsert a 1 2 3 4", "find a 1 2 3")] == ["ok", "ok", "ok 4"]
+
+
+@pytest.mark.parametrize("number", [0, 1025])
+def test_in_flight_has_limits(up, number):
+    assert "--in-flight" in up().run("shell", "--in-flight", number, exits=2)
