@@ -106,3 +106,5 @@ A tester judged these as strict as before:
 | Two tests in `hostile_test.cc` give `HttpConnection::open` a `TlsSettings` | Its signature has changed. |
 
 `test_a_call_does_not_wait_out_the_deadlines_*` briefly counted refusals instead of measuring time. A tester showed that to be weaker, and it now does both.
+
+`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. Only its author has read this change.
