@@ -22,6 +22,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
+| [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
 | [operators](operators.md) | Advice that is safe to follow: retiring a node, and the way back from a lost home |
 | [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |
 | [update-cost](update-cost.md) | Counting an update's instructions, saving a third of them, and prefetching a cold turn |
@@ -133,7 +134,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A mass cancel had calls fail without any fault](bugs/mass-cancel-fails-calls.md)
 - [Hundreds of calls in a dead gateway's run kept each other from getting past it](bugs/mass-cancel-in-a-run.md)
 - [The slots of a dead gateway's mass cancel came back late](bugs/mass-cancel-slots-come-late.md)
-- [A home that moved while etcd had gone back cannot be repaired afterwards (open)](bugs/moved-in-an-old-etcd.md)
+- [A home that moved while etcd had gone back cannot be repaired afterwards](bugs/moved-in-an-old-etcd.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)

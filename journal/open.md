@@ -7,18 +7,15 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
 
-- **A machine that is cloned while its node runs** has a twin of it, which answers with stale memory whoever reaches it. If two machines are cloned together and reach each other, the twin's end also passes for the node's ([more](bugs/twins.md)).
-- **A process that has just started, or has been idle, believes an etcd that has gone back in time.** The nodes' fence keys keep it from harming a home, unless it reaches neither of that
-  home's present copies ([more](bugs/old-etcd-believed.md#what-is-left)).
-  A repairer that pauses meanwhile can get [a second placement](bugs/two-placements-of-an-epoch.md) accepted. That does harm only if neither repairer reaches a region of the other's.
-- **`retire` cannot tell a dead machine from one that is paused or cut off from everything.** Two that are retired and live on can
-  serve a client that is cut off with them. They would have to stop by a lease, and a cluster would then not trade on without etcd.
+- **[Four cases](../docs/promises.md#what-no-witness-can-tell) of a restore or a wrong `retire` cannot be told.** The first is wider than it must be: [why](witnesses.md#what-is-left).
+  A tester staged it: 22 of 40 answers were wrong after a restore to 50 ms earlier, and about 80 of 120 after one of a node that had been cut off from its witnesses.
 
 One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
 is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Where progress can stall
 
+- [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
 - Random schedules still find a stall or a leak now and then, lately about one in 1.5 million, and each of another kind. All that were found are mended.
   Since the last, at 71059aa, at least 1.7 million plain and 600,000 narrow ones have passed. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
@@ -108,7 +105,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Leads that testers had no time for
 
-- In an etcd that has gone back for good, `dump --partial` probably cannot read a home that has two placements.
 - If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
 - A third machine with no spare region may stall a filling home after a death. Only a cluster that has grown from two machines could come to that.
 - The log says that a home went to its new nodes even if its opening was refused.

@@ -1,6 +1,6 @@
 # A home that moved while etcd had gone back cannot be repaired afterwards
 
-**Open.**
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
 
 **How it showed.** A tester of the core put old disks under etcd, and later the true ones. Two homes had been renewed meanwhile. They served on, but `status` counted them as without a mirror for good.
 [The guide](../../docs/deploy.md) said so already, and the README did not.

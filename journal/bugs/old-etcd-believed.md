@@ -1,5 +1,7 @@
 # A new or idle process gave homes up on the word of an old etcd
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** Testers of [the fix for old disks](etcd-old-or-empty-disk.md) found the first two cases, and suspected the third. The author of this fix staged that one, and found the last by reading.
 
 - A new `drain` said that a node with homes may be stopped.

@@ -1,5 +1,7 @@
 # Three kinds of rival placement passed for the recorded one
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** Testers of [R21](two-placements-of-an-epoch.md) read three ways in which a second placement of an epoch leaves no trace in the fence keys. Each takes an etcd that goes back in time beside a paused repairer.
 Stories then showed all three. They were not staged on real processes.
 

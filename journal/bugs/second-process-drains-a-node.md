@@ -1,6 +1,6 @@
 # A second process that cannot reach a living node drains it for a moment
 
-**Open.**
+**Open** with the embedded directory. On etcd the newcomer now sees the node's [beats](../witnesses.md), and exits without writing.
 
 **How it showed.** A tester noted it. We then started a second process twelve times under the id of one of three nodes, with a firewall between the two. Each was sent away within 2.3 s.
 Meanwhile the node went from 19 copies down to as few as 11, and got them back. One look found a home without a mirror. At the end `check` passed, with all entries.

@@ -1,5 +1,7 @@
 # Any caller with a foreign address vouched for a twin
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** A node's end counted once a caller from another address had come in search of it ([why](twins.md)). A tester of that fix found the first of these four faults.
 Testers had named the others as leads, and the author of this fix staged them.
 

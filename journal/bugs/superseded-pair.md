@@ -1,5 +1,7 @@
 # Two superseded nodes lived on, and lost what they acknowledged
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** Two of four machines were cut off with a gateway, and new processes were started under their ids. Nothing crashed.
 6 of 43 homes were declared lost while the old processes went on acknowledging inserts, and 42 of 60 lists ended lost or wrong. After `accept
 --last-copy`, a home was served twice, and the gateway found 18 cancelled orders. Of two newcomers for one id, the second also superseded the first.

@@ -1,5 +1,7 @@
 # The end of a node's twin passed for its own
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** A machine that is cloned while a node runs has a *twin* of that process, with its incarnation and its lock. Once the twin was killed, a newcomer on the clone took
 the id of a silent original at once. Two such nodes do the harm of [a superseded pair](superseded-pair.md). A second reader of that fix found it, by argument.
 The author of this one found a likelier way, by reading: a twin that was stopped in order recorded the node's end, and the healthy original then exited as retired.

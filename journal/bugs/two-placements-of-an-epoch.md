@@ -1,5 +1,7 @@
 # A repairer that paused while etcd went back brought a stale copy back
 
+**The [witnesses](../witnesses.md) have since closed this, and replaced the fix below.** Where this page says that nobody can tell, it was wrong.
+
 **How it showed.** A tester of the core staged what [an earlier reading](old-etcd-believed.md) had only suspected. A repairer sealed and copied one copy of a home, and was paused before its proposal landed. A rival repaired
 the home from the other copy, and gateways traded. Then etcd came back with an old disk, and the repairer went on. Up to 22 of 300 lists lost an acknowledged insert and got a cancelled entry back, for good,
 although everybody reached every node. On three machines it happened to a janitor that was paused, or only cut off, in a renewal: up to 54 lists were wrong, and 42 more said `lost`.
