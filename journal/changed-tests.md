@@ -162,3 +162,7 @@ The tests now make a twin by putting a later beat into the witnesses' ledgers.
 | `test_a_janitor_does_not_take_the_directorys_word_*` reads the field `ended` by its place | The record has got a further field at its end. |
 | `SharedSightings.*` calls `Sightings::recall` | The function has moved into a class. |
 | `safeguards.py` loses the entry for `Fallback.R14_RecallDoesNotWait*`, and the third edit of `Standby.B9_DroppedCopy*` | Both took out code of R20 and R21, which is deleted. The stories still run. |
+
+## The shell
+
+`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. Only its author has read this change.
