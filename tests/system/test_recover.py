@@ -81,7 +81,6 @@ def cluster(tmp_path, monkeypatch):
     made.end_children()
 
 
-@pytest.mark.sanitized
 def test_an_empty_etcd_is_rebuilt_and_repairs_go_on(cluster):
     cluster.begin(nodes=3)
     cluster.come_back(0, "empty")
