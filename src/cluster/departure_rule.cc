@@ -8,23 +8,23 @@
 namespace farlist {
 namespace {
 
-using Member = DepartureView::Member;
+using NodeSeen = DepartureView::NodeSeen;
 using Home = DepartureView::Home;
 
-const Member* find(const DepartureView& view, NodeId node) {
+const NodeSeen* find(const DepartureView& view, NodeId node) {
   const auto found =
-      std::ranges::find(view.nodes, node, [](const Member& one) { return one.record.id; });
+      std::ranges::find(view.nodes, node, [](const NodeSeen& one) { return one.record.id; });
   return found != view.nodes.end() ? &*found : nullptr;
 }
 
 bool answers(const DepartureView& view, Site site) {
-  const Member* member = find(view, site.node);
+  const NodeSeen* member = find(view, site.node);
   return member != nullptr && member->answers;
 }
 
 // I3. Of two that have announced themselves at once, the machine with the lesser name goes first.
-const Member* find_rival(const DepartureView& view) {
-  const auto found = std::ranges::find_if(view.nodes, [&](const Member& other) {
+const NodeSeen* find_rival(const DepartureView& view) {
+  const auto found = std::ranges::find_if(view.nodes, [&](const NodeSeen& other) {
     const NodeInfo& record = other.record;
     if (record.leaving == 0 || record.machine == view.self.machine) return false;
     if (view.has_announced && record.machine > view.self.machine) return false;
@@ -39,7 +39,7 @@ bool can_do_without(const DepartureView& view, const Home& home) {
   const Placement& at = home.at;
   const NodeId self = view.self.id;
   if (!home.is_settled || at.unproven || at.standby.node == self) return false;
-  const Member* partner = find(view, (at.primary.node == self ? at.mirror : at.primary).node);
+  const NodeSeen* partner = find(view, (at.primary.node == self ? at.mirror : at.primary).node);
   return partner != nullptr && partner->record.leaving == 0 && !partner->record.ended;  // I2
 }
 
@@ -58,7 +58,7 @@ size_t DepartureView::homes_short_of_a_copy() const {
 
 bool DepartureView::others_could_mirror() const {
   std::set<std::string_view> machines;
-  for (const Member& other : nodes) {
+  for (const NodeSeen& other : nodes) {
     if (other.record.regions != 0 && !other.record.given_up) machines.insert(other.record.machine);
   }
   machines.erase(self.machine);
@@ -88,7 +88,7 @@ DepartureStep next_departure_step(const DepartureView& view, Patience patience) 
   // Until the founding homes are empty, and those of a draining node are remade (R19).
   const size_t held = view.is_founded ? view.homes_that_need(view.self.id) : 0;
   if (held == 0) return {view.has_announced ? DepartureStep::kEnd : DepartureStep::kAnnounce};
-  if (const Member* rival = find_rival(view)) {
+  if (const NodeSeen* rival = find_rival(view)) {
     return {.kind = DepartureStep::kAwaitTurn, .rival = rival->record.id};
   }
   const bool hopes = patience == Patience::kLeft && view.others_could_mirror();

@@ -22,7 +22,7 @@ namespace farlist {
 
 // What a node has seen in one look. The records are read first, and the fence keys last.
 struct DepartureView {
-  struct Member {
+  struct NodeSeen {
     NodeInfo record;
     bool answers = false;
   };
@@ -35,7 +35,7 @@ struct DepartureView {
   NodeInfo self;
   bool has_announced = false;  // I1
   bool is_founded = true;
-  std::vector<Member> nodes;
+  std::vector<NodeSeen> nodes;
   std::vector<Home> homes;
 
   size_t homes_that_need(NodeId node) const;

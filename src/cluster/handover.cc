@@ -125,7 +125,7 @@ Answer<DepartureStep> Handover::weigh_own_vote() {
 
 Patience Handover::note_progress(const DepartureView& view) {
   const std::tuple<size_t, size_t, size_t> standing(
-      std::ranges::count_if(view.nodes, &DepartureView::Member::answers),
+      std::ranges::count_if(view.nodes, &DepartureView::NodeSeen::answers),
       view.homes_that_need(view.self.id), view.homes_short_of_a_copy());
   const Nanos now = monotonic_now();
   if (std::exchange(standing_, standing) != standing) standing_since_ = now;
