@@ -1,6 +1,6 @@
 """A cluster on TCP and etcd that is founded by hand, as docs/deploy.md says. So its nodes hold leases.
 
-Node N is on machine mN. No janitor records a node's end, as those of `up` do.
+Node N is on machine mN, and runs apart (apart.py). So nobody records its end when it is killed.
 """
 
 import secrets
@@ -12,6 +12,7 @@ import time
 import pytest
 
 import harness
+from apart import child_of, fail_if_namespaces_are_required, unshare_command
 from harness import Cluster, eventually, free_address, inserts, send, walk_lines
 from test_etcd import private_file
 
@@ -37,6 +38,13 @@ def pids(processes):
     return [{"pid": process.pid} for process in processes]
 
 
+class Apart:
+    """A program that `unshare` runs. It is signalled itself, and its exit status comes by way of `unshare`."""
+
+    def __init__(self, unshare):
+        self.pid, self.poll, self.wait = child_of(unshare), unshare.poll, unshare.wait
+
+
 class Deployment(Cluster):
     def __init__(self, folder):
         self.folder, self.member, self.peer = folder, free_address(), free_address()
@@ -60,13 +68,12 @@ class Deployment(Cluster):
         shutil.copytree(self.folder / "disk", self.folder / disk, ignore=shutil.ignore_patterns("*.tmp"))
         send(signal.SIGCONT, pids([self.etcd]))
 
-    def start_node(self, node, is_witness=False, through=()):
+    def start_node(self, node, is_witness=False):
         options = ["--id", node, "--machine", f"m{node}", "--listen", self.listen.setdefault(node, free_address())]
         options += ["--witness"] if is_witness else ["--memory-mib", 4]
-        if harness.WRAPPER:
-            through = [*on_machine(node), *through]
+        through = [*(on_machine(node) if harness.WRAPPER else []), *unshare_command()]
         with open(self.folder / f"node{node}.log", "w") as log:
-            self.nodes[node] = self.start("node", *options, stderr=log, through=through)
+            self.nodes[node] = Apart(self.start("node", *options, stderr=log, through=through))
 
     def log_of(self, node):
         return (self.folder / f"node{node}.log").read_text()
@@ -98,8 +105,8 @@ class Deployment(Cluster):
 
     def kill(self, *nodes):
         self.freeze(*nodes)  # So that they fail together.
+        send(signal.SIGKILL, pids(self.nodes[node] for node in nodes))
         for node in nodes:
-            self.nodes[node].kill()
             self.nodes[node].wait()
 
     def await_protection(self):
@@ -149,6 +156,9 @@ def ask_all(shells, lines):
 @pytest.fixture
 def deploy(tmp_path, monkeypatch):
     """Founds a cluster of some machines, with one entry in each list. A test that cuts it asks for `nft` first."""
+    if not unshare_command():
+        fail_if_namespaces_are_required("this host allows no pid namespace")
+        pytest.skip("this host allows no pid namespace")
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
     cluster = Deployment(tmp_path)
 
