@@ -160,5 +160,6 @@ The tests now make a twin by putting a later beat into the witnesses' ledgers.
 | `test_retire_refuses_a_node_that_misses_the_roll_call_*` expects other words | The node's beats show its life, and no longer the janitors' eras. |
 | `test_lost_lists_do_not_make_a_dump_*` gives `--give-up-data` | It loses homes on purpose. |
 | `test_a_janitor_does_not_take_the_directorys_word_*` reads the field `ended` by its place | The record has got a further field at its end. |
+| The tests of `test_succession.py` that kill a node of three, and those that use their scene, run the nodes apart | A neighbour with the same pids now records the end, so nothing was left to vouch for. |
 | `SharedSightings.*` calls `Sightings::recall` | The function has moved into a class. |
 | `safeguards.py` loses the entry for `Fallback.R14_RecallDoesNotWait*`, and the third edit of `Standby.B9_DroppedCopy*` | Both took out code of R20 and R21, which is deleted. The stories still run. |

@@ -14,9 +14,9 @@ from pathlib import Path
 
 import pytest
 
-from apart import fail_if_namespaces_are_required
+from apart import child_of, fail_if_namespaces_are_required, unshare_command
 from harness import PATIENCE_S, Cluster, eventually, free_address, inserts, send, walk_lines
-from test_founding import cluster, start_node  # noqa: F401
+from test_founding import cluster  # noqa: F401
 from test_one_sided_cuts import GROUP, IN_GROUP
 
 NAMES = [f"list{n}" for n in range(40)]
@@ -132,16 +132,29 @@ def test_a_living_node_that_no_home_needs_keeps_its_id_from_a_newcomer_that_cann
     assert "answers through the directory" in newcomer.log.read_text()
 
 
+def start_three_apart(cluster):  # noqa: F811
+    """A neighbour with the same pids would record a node's end."""
+    if not unshare_command():
+        fail_if_namespaces_are_required("this host allows no pid namespace")
+        pytest.skip("this host allows no pid namespace")
+    options = [["--id", n, "--machine", f"m{n}", "--memory-mib", 4, "--listen", free_address()] for n in range(3)]
+    return [cluster.start("node", *words, through=unshare_command()) for words in options]
+
+
+def kill_apart(node):
+    send(signal.SIGKILL, [{"pid": child_of(node)}])
+    node.wait()
+
+
 def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp_path):  # noqa: F811
     if subprocess.run([*ELSEWHERE, "true"], capture_output=True).returncode != 0:
         fail_if_namespaces_are_required("this host allows no mount namespace")
         pytest.skip("making a mount namespace needs root")
-    nodes = [start_node(cluster, number, "--listen", free_address()) for number in range(3)]
+    nodes = start_three_apart(cluster)
     cluster.run("init", "--nodes", 3, "--memory-mib", 4)  # Without a janitor, no home leaves a node.
     address = cluster.status()["nodes"][1]["endpoint"]
     for node in nodes[:2]:
-        node.kill()
-        node.wait()
+        kill_apart(node)
 
     eventually(Newcomer(cluster, tmp_path, 0).has_served)
     clone = Newcomer(cluster, tmp_path, 1, "--listen", address, through=ELSEWHERE)
@@ -152,11 +165,10 @@ def test_only_its_own_host_or_an_operator_can_vouch_for_a_nodes_end(cluster, tmp
 
 def found_and_kill_node_0(cluster):  # noqa: F811
     """Without a janitor, so homes go on needing the node. Returns its address."""
-    nodes = [start_node(cluster, number, "--listen", free_address()) for number in range(3)]
+    nodes = start_three_apart(cluster)
     cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--relay-columns", 0)  # So no node calls it.
     address = cluster.status()["nodes"][0]["endpoint"]
-    nodes[0].kill()
-    nodes[0].wait()
+    kill_apart(nodes[0])
     return address
 
 

@@ -278,7 +278,7 @@ def test_nodes_that_have_crashed_together_come_back_beside_one_that_remembers(ho
 
 def test_machines_that_were_cloned_together_do_not_vouch_for_each_other(hosts):
     """All that two clones see is that their nodes have ended, and that the third machine is silent."""
-    send(signal.SIGSTOP, [{"pid": hosts.near_node.pid}])
+    send(signal.SIGSTOP, [{"pid": node.pid} for node in [hosts.near_node, *hosts.nodes]])
     for node in hosts.nodes:
         node.kill()
         node.wait()
