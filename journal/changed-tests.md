@@ -109,7 +109,8 @@ A tester judged these as strict as before:
 
 ## Changes for the witnesses, 8 January 2027
 
-Nobody but their writer has judged these yet. No limit, timing, workload or seed of an old test was changed.
+A second reader held each of the five replaced checks against its original, and found every expectation of the answers kept. Their waits are longer, as said below.
+The other rows were read, and not run against planted faults. No limit, timing, workload or seed of an old test was changed.
 
 ### Tests that presumed that half of the machines may go on alone
 
@@ -166,4 +167,9 @@ The tests now make a twin by putting a later beat into the witnesses' ledgers.
 
 ## The shell
 
-`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. Only its author has read this change.
+`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. A second reader agreed.
+
+## The order of one key's calls
+
+`Admitting.CallsForOneKeyKeepTheirOrder` expects another order between *different* keys, since a cancel no longer pulls its insert ahead. The model in `call_queue_test.cc` has followers
+in place of keys. A second reader found the order within each key demanded as before.

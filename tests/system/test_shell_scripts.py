@@ -30,11 +30,11 @@ def test_help_names_the_commands(up):
 
 @pytest.mark.sanitized
 def test_commands_that_overlap_get_the_answers_that_they_would_in_turn(up, transport):
-    """The calls for one key come 300 lines apart, but walks, creates and errors come anywhere."""
+    """The calls are for only a few keys, and walks, creates and errors come anywhere."""
     choose = random.Random(1).choice
     lines = []
-    for number in range(6000):
-        name, key = choose("aaabbc"), f"{number % 300} 0 0"
+    for _ in range(6000):
+        name, key = choose("aaabbc"), f"{choose(range(4))} 0 0"
         by_key = [f"insert {name} {key} 1", f"replace {name} {key} 1 2", f"find {name} {key}", f"cancel {name} {key}"]
         lines.append(choose(by_key * 20 + [f"create {name}", f"walk {name}", f"walk {name} 3", "nonsense", "help"]))
     assert overlapped(up(transport=transport), lines) == up().script(lines)
