@@ -109,7 +109,8 @@ A tester judged these as strict as before:
 
 ## Changes for the witnesses, 8 January 2027
 
-Nobody but their writer has judged these yet. No limit, timing, workload or seed of an old test was changed.
+A second reader held each of the five replaced checks against its original, and found every expectation of the answers kept. Their waits are longer, as said below.
+The other rows were read, and not run against planted faults. No limit, timing, workload or seed of an old test was changed.
 
 ### Tests that presumed that half of the machines may go on alone
 
@@ -160,9 +161,15 @@ The tests now make a twin by putting a later beat into the witnesses' ledgers.
 | `test_retire_refuses_a_node_that_misses_the_roll_call_*` expects other words | The node's beats show its life, and no longer the janitors' eras. |
 | `test_lost_lists_do_not_make_a_dump_*` gives `--give-up-data` | It loses homes on purpose. |
 | `test_a_janitor_does_not_take_the_directorys_word_*` reads the field `ended` by its place | The record has got a further field at its end. |
+| The tests of `test_succession.py` that kill a node of three, and those that use their scene, run the nodes apart | A neighbour with the same pids now records the end, so nothing was left to vouch for. |
 | `SharedSightings.*` calls `Sightings::recall` | The function has moved into a class. |
 | `safeguards.py` loses the entry for `Fallback.R14_RecallDoesNotWait*`, and the third edit of `Standby.B9_DroppedCopy*` | Both took out code of R20 and R21, which is deleted. The stories still run. |
 
 ## The shell
 
-`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. Only its author has read this change.
+`test_a_bad_line_is_refused_*` no longer counts blank lines and `CREATE b` as bad, since the shell now takes them. `test_shell_scripts.py` demands their new answers. A second reader agreed.
+
+## The order of one key's calls
+
+`Admitting.CallsForOneKeyKeepTheirOrder` expects another order between *different* keys, since a cancel no longer pulls its insert ahead. The model in `call_queue_test.cc` has followers
+in place of keys. A second reader found the order within each key demanded as before.
