@@ -44,6 +44,10 @@ class Apart:
     def __init__(self, unshare):
         self.pid, self.poll, self.wait = child_of(unshare), unshare.poll, unshare.wait
 
+    def send_signal(self, number):
+        if self.poll() is None:
+            send(number, pids([self]))
+
 
 class Deployment(Cluster):
     def __init__(self, folder):
