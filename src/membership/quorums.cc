@@ -29,6 +29,38 @@ bool can_spare_a_machine(const Seats& voters, const auto& suffice) {
   return suffice(voters) && std::ranges::all_of(voters, can_do_without);
 }
 
+// What the directory says of the seats.
+struct Records {
+  Council council;
+  std::vector<NodeInfo> nodes;
+  std::map<NodeId, LeaseRecord> leases;
+
+  static Answer<Records> read(ClusterDirectory& directory, std::optional<NodeId> as_if_ended);
+};
+
+// The nodes come last, so that their records are no older than the seats.
+Answer<Records> Records::read(ClusterDirectory& directory, std::optional<NodeId> as_if_ended) {
+  const Answer<Council> council = directory.store().get(kCouncilKey).and_then(Council::decode);
+  FARLIST_TRY(council);
+  const Answer<std::vector<Record>> listed = directory.store().list(records::kLeasePrefix);
+  FARLIST_TRY(listed);
+  const Answer<std::vector<Registration>> registered = directory.registrations();
+  FARLIST_TRY(registered);
+
+  Records held{*council};
+  for (const auto& [node, process] : *registered) {
+    held.nodes.push_back(node);
+    held.nodes.back().ended |= node.id == as_if_ended;
+    if (held.nodes.back().ended || node.ledger == 0) continue;
+    const auto record = std::ranges::find(*listed, LeaseRecord::key(node.id), &Record::key);
+    if (record == listed->end()) continue;
+    const Answer<LeaseRecord> lease = LeaseRecord::decode(*record);
+    FARLIST_TRY(lease);
+    held.leases[node.id] = *lease;
+  }
+  return held;
+}
+
 }  // namespace
 
 bool Quorums::are_being_seated() const {
@@ -70,39 +102,33 @@ Quorums Quorums::of(const Council& council, std::span<const NodeInfo> nodes,
   return quorums;
 }
 
-// The nodes come last, so that their records are no older than the seats.
 Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
                                 std::span<const fabric::Incarnation> heard_from,
                                 std::optional<NodeId> as_if_ended) {
-  const Answer<Council> council = directory.store().get(kCouncilKey).and_then(Council::decode);
-  FARLIST_TRY(council);
-  const Answer<std::vector<Record>> listed = directory.store().list(records::kLeasePrefix);
-  FARLIST_TRY(listed);
-  const Answer<std::vector<Registration>> registered = directory.registrations();
-  FARLIST_TRY(registered);
-
-  std::vector<NodeInfo> nodes;
-  std::map<NodeId, LeaseRecord> leases;
+  Answer<Records> held = Records::read(directory, as_if_ended);
+  FARLIST_TRY(held);
   Seats answering;
   Seats doubtful;
   Seats to_confirm;
-  const Seats members = council->members();
-  for (const auto& [node, process] : *registered) {
-    nodes.push_back(node);
-    nodes.back().ended |= node.id == as_if_ended;
-    if (nodes.back().ended || node.ledger == 0) continue;
+  const Seats members = held->council.members();
+  for (const NodeInfo& node : held->nodes) {
+    if (node.ended || node.ledger == 0) continue;
     const bool is_heard = std::ranges::count(heard_from, node.incarnation) != 0;
     Seats& heard = includes(members, node.ledger) ? to_confirm : answering;
     (is_heard ? heard : doubtful).push_back(Seat::of(node));
-    const auto record = std::ranges::find(*listed, LeaseRecord::key(node.id), &Record::key);
-    if (record == listed->end()) continue;
-    const Answer<LeaseRecord> lease = LeaseRecord::decode(*record);
-    FARLIST_TRY(lease);
-    leases[node.id] = *lease;
   }
+  const Nanos began = ledgers.now();
   answering = either_of(std::move(answering), ledgers.answering(to_confirm, kTimeToConfirm));
-  return of(*council, nodes, leases,
-            either_of(std::move(answering), ledgers.answering(doubtful, kTimeToAnswer)));
+  answering = either_of(std::move(answering), ledgers.answering(doubtful, kTimeToAnswer));
+  Quorums quorums = of(held->council, held->nodes, held->leases, answering);
+  if (!quorums.survive_a_failure || ledgers.now() - began < kTimeToAnswer) return quorums;
+
+  // It has waited for a silent node, which is just when seats change.
+  held = Records::read(directory, as_if_ended);
+  FARLIST_TRY(held);
+  const Seats ended = SeatNews::of(answering, held->nodes).ended;
+  std::erase_if(answering, [&](const Seat& seat) { return includes(ended, seat.ledger); });
+  return of(held->council, held->nodes, held->leases, std::move(answering));
 }
 
 }  // namespace farlist

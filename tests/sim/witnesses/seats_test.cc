@@ -97,6 +97,21 @@ TEST(Seats, CouncilDoesNotFlapWhileOneMemberCannotCallAnother) {
   EXPECT_THAT(story.council().seats, SizeIs(4));
 }
 
+TEST(Seats, SurveySeesAChangeThatIsMadeWhileItWaitsForASilentNode) {
+  Story story({.machines = 5});
+  story.set_state(4, Is::kVanished);
+  story.run_for(4 * kSecond);
+  ASSERT_TRUE(story.quorums().survive_a_failure);
+  const auto surveyed = story.survey();
+  story.run_for(200 * kMillisecond);
+  story.node(0).wish_for(story.seats_on(only(1) | only(2) | only(4)));
+  story.run_for(20 * kMillisecond);
+  story.network.cut({only(0), kEtcd});  // So that it keeps them.
+  const bool has_the_silent_one =
+      (story.hosts_of(story.node(0).lease().witnesses()) & only(4)) != 0;
+  EXPECT_NE(story.await(surveyed)->value().survive_a_failure, has_the_silent_one);
+}
+
 TEST(WitnessSimulator, SeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
 }
