@@ -13,6 +13,9 @@ using Cut = Network::Cut;
 enum class Kind : uint8_t { kInTurn, kRelay, kWeather, kLopsided, kHavoc };
 constexpr std::array kKindNames{"in turn", "relay", "weather", "lopsided", "havoc"};
 
+// A node may come back with a change of its witnesses under way, which `Quorums` cannot see.
+constexpr Nanos kTimeToFinishAChange = 300 * kMillisecond;
+
 // Gives what brings the machine back.
 std::function<void()> fail_machine(Cluster& cluster, Host machine) {
   sim::Dice& dice = cluster.timeline.dice();
@@ -29,6 +32,7 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
       cluster.timeline.run_for(1200 * kMillisecond);
       const auto is_back = [&](NodeId id) { return !cluster.node(id).is_visiting(); };
       cluster.timeline.run_until([&] { return std::ranges::all_of(ids, is_back); }, 9 * kSecond);
+      cluster.timeline.run_for(kTimeToFinishAChange);
     };
   }
   for (const NodeId id : ids) {
@@ -42,8 +46,7 @@ std::function<void()> fail_machine(Cluster& cluster, Host machine) {
       cluster.set_state(id, Process::State::kRunning);
       cluster.start(id);
     }
-    // Nor can it see a change of witnesses that a paused node has yet to finish.
-    if (way <= 2) cluster.timeline.run_for(300 * kMillisecond);
+    if (way <= 2) cluster.timeline.run_for(kTimeToFinishAChange);
   };
 }
 
