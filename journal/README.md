@@ -46,6 +46,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
 | [simulator](simulator.md) | How it works, and every bug that it found |
+| [witnesses-simulator](witnesses-simulator.md) | The leases and the council under restored nodes and an old etcd |
 | [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |
 | [overload](overload.md) | The hunt for a violation whose report was lost |
 | [one-host](one-host.md) | Other users, containers and floods: what was assumed of folders, pids, clocks and addresses |
@@ -167,6 +168,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Inserts that rush into an empty list can fail without any fault (open)](bugs/rush-into-an-empty-list.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
+- [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
 - [A second process that cannot reach a living node drains it for a moment (open)](bugs/second-process-drains-a-node.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
@@ -183,6 +185,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
+- [A store believed an old etcd, and made the council believe it too](bugs/store-forgets-its-own-sighting.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)

@@ -63,3 +63,5 @@ have a change of witnesses under way. No survey sees either. The schedules now w
 after a pause. After a crash or a reboot they do not wait.
 
 Schedules that demand recovery end the processes of only one machine at a time, because of the fourth limit.
+
+The judge was wrong once. It measured a stale twin's lease from the moment of becoming stale, and forgot that a copy's clock stands still until the copy is woken.

@@ -100,8 +100,10 @@ void Judge::check_swap(const Swap& swap, const Node& server, Nanos answered_at, 
   }
   const std::optional<Quorum> stale = stale_since(server);
   if (stale && swap.asked_at > stale->moment) {
-    const bool is_late = swap.busy_since < stale->moment &&
-                         answered_at < stale->time + server.real_span(Lease::kLength);
+    // A copy's clock has stood still until it was woken.
+    const Nanos lease_end =
+        std::max(stale->time, server.woken_at()) + server.real_span(Lease::kLength);
+    const bool is_late = swap.busy_since < stale->moment && answered_at < lease_end;
     if (!(is_late && excuse(Rare::kLateAnswerOfATwin)) && !excuses_stale(life)) {
       timeline_.fail("S1: {} answers from stale memory", server.name());
     }

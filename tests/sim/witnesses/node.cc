@@ -94,6 +94,7 @@ void Node::start(std::function<bool(const NodeInfo&)> objects) {
 // The visit that was under way is made again, and the CASes that were are lost.
 void Node::wake(bool has_the_address) {
   become(State::kRunning);
+  woken_at_ = timeline().now();
   stage_.judge.note_copy(*this);
   for (const auto& [connection, records] : std::exchange(idle_connections_, {})) {
     if (has_the_address && connection->records() == records) connection->move_to(*this);

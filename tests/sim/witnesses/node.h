@@ -33,6 +33,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   fabric::Gate& gate() override { return gate_; }
   bool has_joined() const { return has_joined_; }
   bool is_a_copy() const { return is_a_copy_; }
+  Nanos woken_at() const { return woken_at_; }  // Zero unless it is a copy.
   bool has_made(Beat beat) const { return beats_.contains(beat.word); }
   bool is_visiting() const { return running_visit_.has_value(); }
   bool is_stopping() const { return is_stopping_; }
@@ -80,6 +81,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   std::string name_;
   std::vector<const Node*> remains_;
   bool is_a_copy_ = false;
+  Nanos woken_at_ = 0;
   bool has_joined_ = false;
   bool is_keeping_ = false;
   bool is_stopping_ = false;
