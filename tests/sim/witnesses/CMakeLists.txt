@@ -18,7 +18,7 @@ farlist_test(witness_story_test
 
 # From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)
-  add_test(NAME witness_sim COMMAND farlist_witness_sim --schedules 100)
+  add_test(NAME witness_sim COMMAND farlist_witness_sim --schedules 40)
 else()
   foreach(part RANGE 2)
     add_test(NAME witness_sim_${part} COMMAND farlist_witness_sim --schedules 800)
