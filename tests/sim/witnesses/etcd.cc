@@ -146,6 +146,10 @@ std::string Etcd::run(const Step& transaction, size_t member) {
     for (const auto& [key, value] : state.puts) {
       disk.values[key] = &value;
       const Record record{key.substr(kRoot.size()), value.bytes, value.version};
+      if (record.key == etcd::kHeadKey) {
+        const etcd::Stored head{record, state.revision};
+        marked_[Mark::of(etcd::Sighting::decode(1, {&head, 1}).value()).word] = &state;
+      }
       if (record.key.starts_with(etcd::kHistoryPrefix)) continue;
       timeline_.trace("etcd, revision {}: {} = {}", state.revision, record.key, record.value);
       if (record.key == kCouncilKey) state.council = Council::decode(record).value();

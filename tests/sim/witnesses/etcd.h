@@ -71,6 +71,8 @@ class Etcd {
   const std::deque<State>& states() const { return states_; }
   const State& state(size_t member = 0) const { return *members_[member]->state; }
   size_t members() const { return members_.size(); }
+  // The state that the marked write has made.
+  const State& state_of(Mark mark) const { return *marked_.at(mark.word); }
   uint64_t transactions() const { return transactions_; }
   bool has_been_put_back() const { return has_been_put_back_; }
 
@@ -116,6 +118,7 @@ class Etcd {
   std::deque<State> states_{1};
   std::vector<std::shared_ptr<Disk>> members_;
   std::unordered_map<std::string, Step> requests_;  // Most are made again and again.
+  std::unordered_map<uint64_t, const State*> marked_;
   uint64_t transactions_ = 0;
   bool has_been_put_back_ = false;
 };

@@ -8,6 +8,7 @@
 // S4: The end of a stale process does not pass for the node's.
 // S5: The directory's answers about homes, leases and the council are all of one history, and each
 //     has those that were given before it was asked for.
+// S6: A mark is replaced only by a write of a state that has it.
 //
 // The rules promise nothing in these cases, which it only counts:
 //
