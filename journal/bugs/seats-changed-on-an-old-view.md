@@ -22,7 +22,8 @@ as the cut lasted.
 
 **Cause.** Each member goes by what it hears itself. One took the seat away, and another gave it back.
 
-**Fix.** A member whose change was undone, and to which the seat is still silent, leaves that seat alone for a minute.
+**Fix.** A member whose change was undone, and to which the seat is still silent, leaves that machine's seat alone for a minute.
+At first it remembered the process, and a machine with several nodes then offered one after another.
 
 Two other cures were considered, and not built. If only the lowest member decided, the members would disagree on which that is. If a seat
 were kept while its node beats, a node without a quorum would still be dropped by some and seated by others.

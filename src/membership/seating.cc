@@ -112,18 +112,17 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
 
 Seats Seating::answering(const Seats& seats) {
   Seats present = ledgers_->answering(seats, kTimeToAnswer);
-  for (const Seat& seat : present) unseated_at_.erase(seat.peer.incarnation);
+  for (const Seat& seat : present) unseated_at_.erase(seat.peer.machine);
   return present;
 }
 
-// A process that is back on the council, and still silent to the node that took it off, answers
+// A machine that is back on the council, and still silent to the node that took it off, answers
 // somebody else. Its seat is *disputed*. That node leaves it alone for a while, or the two would
 // undo each other's changes every second for as long as the network is cut between them.
 Seats Seating::disputed_among(Seats seats) {
   const Nanos oldest = ledgers_->now() - kLongestDispute;
   std::erase_if(unseated_at_, [&](const auto& entry) { return entry.second < oldest; });
-  std::erase_if(seats,
-                [&](const Seat& seat) { return !unseated_at_.contains(seat.peer.incarnation); });
+  std::erase_if(seats, [&](const Seat& seat) { return !unseated_at_.contains(seat.peer.machine); });
   return seats;
 }
 
@@ -157,7 +156,7 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
     record = *held;
     for (const Seat& seat : joint.outgoing) {
       const bool is_unseated = record.value == joint.encode() && !includes(wanted, seat.ledger);
-      if (is_unseated) unseated_at_[seat.peer.incarnation] = ledgers_->now();
+      if (is_unseated) unseated_at_[seat.peer.machine] = ledgers_->now();
     }
   }
   if (!std::exchange(council->outgoing, {}).empty()) {

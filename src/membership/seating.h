@@ -45,8 +45,8 @@ class Seating {
   std::unique_ptr<Ledgers> ledgers_;
   Random random_;
   Nanos pause_ = 0;
-  // When this node took each process off the council, unless that has answered it since.
-  std::map<fabric::Incarnation, Nanos> unseated_at_;
+  // When this node took each machine off the council, unless that has answered it since.
+  std::map<std::string, Nanos> unseated_at_;
 };
 
 }  // namespace farlist

@@ -87,12 +87,12 @@ TEST(Seats, NodeThatWasCutOffUnseatsNoSoundMachine) {
 }
 
 TEST(Seats, CouncilDoesNotFlapWhileOneMemberCannotCallAnother) {
-  Story story({.machines = 5});
+  Story story({.machines = 5, .extra_nodes = 10});
   const uint64_t changes = story.tally[Rare::kCouncilChanged];
   story.network.cut({only(0), only(1), Cut::kCalls});
   story.run_for(50 * kSecond);
   EXPECT_LE(story.tally[Rare::kCouncilChanged] - changes, 4);  // Each change is two writes.
-  story.set_state(1, Is::kVanished);
+  for (const NodeId id : story.nodes_of(1)) story.set_state(id, Is::kVanished);
   story.run_for(3 * kSecond);
   EXPECT_THAT(story.council().seats, SizeIs(4));
 }
