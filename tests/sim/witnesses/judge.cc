@@ -26,6 +26,10 @@ void Judge::note_copy(const Node& original) {
 }
 
 void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64_t left) {
+  if (offset == ledger::kMark && found != 0 && left != found &&
+      !etcd_.state_of({left}).has(etcd_.state_of({found}))) {
+    timeline_.fail("S6: the mark of {} is replaced by one that lacks it", voter.name());
+  }
   uint64_t& latest = words_[{voter.info().ledger, offset}];
   const bool has_forgotten = found != latest;
   if (left != found) latest = left;
@@ -100,8 +104,10 @@ void Judge::check_swap(const Swap& swap, const Node& server, Nanos answered_at, 
   }
   const std::optional<Quorum> stale = stale_since(server);
   if (stale && swap.asked_at > stale->moment) {
-    const bool is_late = swap.busy_since < stale->moment &&
-                         answered_at < stale->time + server.real_span(Lease::kLength);
+    // A copy's clock has stood still until it was woken.
+    const Nanos lease_end =
+        std::max(stale->time, server.woken_at()) + server.real_span(Lease::kLength);
+    const bool is_late = swap.busy_since < stale->moment && answered_at < lease_end;
     if (!(is_late && excuse(Rare::kLateAnswerOfATwin)) && !excuses_stale(life)) {
       timeline_.fail("S1: {} answers from stale memory", server.name());
     }

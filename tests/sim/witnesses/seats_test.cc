@@ -87,14 +87,40 @@ TEST(Seats, NodeThatWasCutOffUnseatsNoSoundMachine) {
 }
 
 TEST(Seats, CouncilDoesNotFlapWhileOneMemberCannotCallAnother) {
-  Story story({.machines = 5});
+  Story story({.machines = 5, .extra_nodes = 10});
   const uint64_t changes = story.tally[Rare::kCouncilChanged];
   story.network.cut({only(0), only(1), Cut::kCalls});
   story.run_for(50 * kSecond);
   EXPECT_LE(story.tally[Rare::kCouncilChanged] - changes, 4);  // Each change is two writes.
-  story.set_state(1, Is::kVanished);
+  for (const NodeId id : story.nodes_of(1)) story.set_state(id, Is::kVanished);
   story.run_for(3 * kSecond);
   EXPECT_THAT(story.council().seats, SizeIs(4));
+}
+
+TEST(Seats, SurveySeesAChangeThatIsMadeWhileItWaitsForASilentNode) {
+  Story story({.machines = 5});
+  story.set_state(4, Is::kVanished);
+  story.run_for(4 * kSecond);
+  ASSERT_TRUE(story.quorums().survive_a_failure);
+  const auto surveyed = story.survey();
+  story.run_for(200 * kMillisecond);
+  story.node(0).wish_for(story.seats_on(only(1) | only(2) | only(4)));
+  story.run_for(20 * kMillisecond);
+  story.network.cut({only(0), kEtcd});  // So that it keeps them.
+  const bool has_the_silent_one =
+      (story.hosts_of(story.node(0).lease().witnesses()) & only(4)) != 0;
+  EXPECT_NE(story.await(surveyed)->value().survive_a_failure, has_the_silent_one);
+}
+
+// A successor serves the ledger that it has found only once the witnesses have confirmed the end,
+// and those are waiting for the same.
+TEST(Limits, ThreeOfFourMachinesThatCrashTogetherDoNotComeBack) {
+  Story story({.machines = 4});
+  for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kEnded);
+  for (NodeId id = 0; id < 3; ++id) story.start(id);
+  story.run_for(10 * kSecond);
+  EXPECT_FALSE(story.node(0).has_joined());
+  EXPECT_FALSE(story.retires(0));
 }
 
 TEST(WitnessSimulator, SeedReplaysExactly) {
