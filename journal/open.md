@@ -9,6 +9,7 @@ No single failure is known to lose data or to give a wrong answer. The [README](
 
 - **[Four cases](../docs/promises.md#what-no-witness-can-tell) of a restore or a wrong `retire` cannot be told.** The first is wider than it must be: [why](witnesses.md#what-is-left).
   A tester staged it: 22 of 40 answers were wrong after a restore to 50 ms earlier, and about 80 of 120 after one of a node that had been cut off from its witnesses.
+- **`recover`** has [one argued case](recover.md#what-is-left) in which half-done changes that a read has shown are undone.
 
 One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
 is not explained. Nor did 300 runs of the present code with random pauses.
