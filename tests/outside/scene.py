@@ -1,5 +1,6 @@
 """A cluster with a witness, for the checks that stage one fault each."""
 
+import contextlib
 import random
 import subprocess
 from types import SimpleNamespace
@@ -19,9 +20,10 @@ class Shell:
         scene.children.append(self.process)
 
     def ask(self, line):
-        self.process.stdin.write(f"{line}\n")
+        with contextlib.suppress(BrokenPipeError):
+            self.process.stdin.write(f"{line}\n")
         if not (answer := self.process.stdout.readline()):
-            raise Violation(f"the shell ended at `{line}`")
+            raise Violation(f"the shell ended with {self.process.wait()} at `{line}`")
         return answer.strip()
 
     def end(self):
