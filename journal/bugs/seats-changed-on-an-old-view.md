@@ -23,7 +23,8 @@ as the cut lasted.
 **Cause.** Each member goes by what it hears itself. One took the seat away, and another gave it back.
 
 **Fix.** A member whose change was undone, and to which the seat is still silent, leaves that machine's seat alone for a minute.
-At first it remembered the process, and a machine with several nodes then offered one after another.
+At first it remembered the process, and a machine with several nodes then offered one after another. Then it remembered the
+machine, and one that was restarted and failed again at once kept its seat. It now remembers all the processes that the machine had.
 
 Two other cures were considered, and not built. If only the lowest member decided, the members would disagree on which that is. If a seat
 were kept while its node beats, a node without a quorum would still be dropped by some and seated by others.

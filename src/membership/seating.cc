@@ -112,7 +112,7 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
 
 Seats Seating::answering(const Seats& seats) {
   Seats present = ledgers_->answering(seats, kTimeToAnswer);
-  for (const Seat& seat : present) unseated_at_.erase(seat.peer.machine);
+  for (const Seat& seat : present) unseated_.erase(seat.peer.machine);
   return present;
 }
 
@@ -121,9 +121,20 @@ Seats Seating::answering(const Seats& seats) {
 // undo each other's changes every second for as long as the network is cut between them.
 Seats Seating::disputed_among(Seats seats) {
   const Nanos oldest = ledgers_->now() - kLongestDispute;
-  std::erase_if(unseated_at_, [&](const auto& entry) { return entry.second < oldest; });
-  std::erase_if(seats, [&](const Seat& seat) { return !unseated_at_.contains(seat.peer.machine); });
+  std::erase_if(unseated_, [&](const auto& entry) { return entry.second.at < oldest; });
+  std::erase_if(seats, [&](const Seat& seat) {
+    const auto last = unseated_.find(seat.peer.machine);
+    return last == unseated_.end() || !last->second.processes.contains(seat.peer.incarnation);
+  });
   return seats;
+}
+
+// Any of its nodes may take the seat next. But one that is started later has a fresh claim.
+void Seating::note_unseated(const std::string& machine, const std::vector<NodeInfo>& nodes) {
+  Unseating& unseating = unseated_[machine] = {.at = ledgers_->now()};
+  for (const NodeInfo& node : nodes) {
+    if (node.machine == machine) unseating.processes.insert(node.incarnation);
+  }
 }
 
 // C4. Each put counts only once the councils in its own record have heard of it. Any member
@@ -156,7 +167,7 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
     record = *held;
     for (const Seat& seat : joint.outgoing) {
       const bool is_unseated = record.value == joint.encode() && !includes(wanted, seat.ledger);
-      if (is_unseated) unseated_at_[seat.peer.machine] = ledgers_->now();
+      if (is_unseated) note_unseated(seat.peer.machine, nodes);
     }
   }
   if (!std::exchange(council->outgoing, {}).empty()) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/random.h"
 #include "directory/council.h"
@@ -35,9 +36,15 @@ class Seating {
     Seats disputed;  // They count as answering.
   };
 
+  struct Unseating {
+    Nanos at = 0;
+    std::set<fabric::Incarnation> processes;  // That the machine had then.
+  };
+
   Seats choose(Seats held, std::vector<NodeInfo> nodes, const Body& body);
   Seats answering(const Seats& seats);
   Seats disputed_among(Seats seats);
+  void note_unseated(const std::string& machine, const std::vector<NodeInfo>& nodes);
   Answer<Role> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
 
@@ -45,8 +52,8 @@ class Seating {
   std::unique_ptr<Ledgers> ledgers_;
   Random random_;
   Nanos pause_ = 0;
-  // When this node took each machine off the council, unless that has answered it since.
-  std::map<std::string, Nanos> unseated_at_;
+  // The machines that this node has taken off the council, and that have not answered it since.
+  std::map<std::string, Unseating> unseated_;
 };
 
 }  // namespace farlist

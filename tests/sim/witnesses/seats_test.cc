@@ -97,6 +97,17 @@ TEST(Seats, CouncilDoesNotFlapWhileOneMemberCannotCallAnother) {
   EXPECT_THAT(story.council().seats, SizeIs(4));
 }
 
+TEST(Seats, MachineThatFailsAgainRightAfterItsRestartLosesItsSeatAgain) {
+  Story story({.machines = 4});
+  for (int failures = 0; failures < 4; ++failures) {
+    story.set_state(3, Is::kVanished);
+    story.run_for(3 * kSecond);
+    ASSERT_THAT(story.council().seats, SizeIs(3));
+    story.start(3);
+    story.run_until([&] { return story.council().seats.size() == 4; });
+  }
+}
+
 TEST(Seats, SurveySeesAChangeThatIsMadeWhileItWaitsForASilentNode) {
   Story story({.machines = 5});
   story.set_state(4, Is::kVanished);
