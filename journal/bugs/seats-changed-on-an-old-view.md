@@ -25,6 +25,7 @@ as the cut lasted.
 **Fix.** A member whose change was undone, and to which the seat is still silent, leaves that machine's seat alone for a minute.
 At first it remembered the process, and a machine with several nodes then offered one after another. Then it remembered the
 machine, and one that was restarted and failed again at once kept its seat. It now remembers all the processes that the machine had.
+And only the member whose write won remembers, so that a machine which pauses twice in a row is unseated by another.
 
 Two other cures were considered, and not built. If only the lowest member decided, the members would disagree on which that is. If a seat
 were kept while its node beats, a node without a quorum would still be dropped by some and seated by others.

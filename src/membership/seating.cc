@@ -161,12 +161,14 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
       return is_seated ? Role::kSeated : Role::kOutside;
 
     const Council joint{ledgers_->cluster(), wanted, council->seats};
-    const Answer<Record> held = directory.store().put(kCouncilKey, joint.encode(), record.version);
+    // Several members often want the same change. Readers skip the last field, which shows who won.
+    const std::string own = fmt::format("{}\t{}", joint.encode(), self_.id);
+    const Answer<Record> held = directory.store().put(kCouncilKey, own, record.version);
     council = held.and_then(Council::decode);
     FARLIST_TRY(council);
     record = *held;
     for (const Seat& seat : joint.outgoing) {
-      const bool is_unseated = record.value == joint.encode() && !includes(wanted, seat.ledger);
+      const bool is_unseated = record.value == own && !includes(wanted, seat.ledger);
       if (is_unseated) note_unseated(seat.peer.machine, nodes);
     }
   }

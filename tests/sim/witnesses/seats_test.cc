@@ -101,7 +101,7 @@ TEST(Seats, MachineThatFailsAgainRightAfterItsRestartLosesItsSeatAgain) {
   Story story({.machines = 4});
   for (int failures = 0; failures < 4; ++failures) {
     story.set_state(3, Is::kVanished);
-    story.run_for(3 * kSecond);
+    story.run_for(5 * kSecond);  // The members may first have to finish its own change.
     ASSERT_THAT(story.council().seats, SizeIs(3));
     story.start(3);
     story.run_until([&] { return story.council().seats.size() == 4; });
