@@ -23,6 +23,7 @@ LAYERS = (
     "src/list",
     "src/upkeep",
     "src/client",
+    "src/recovery",
     "src/cluster",
     "src/dump",
     "apps/floor/workload",
