@@ -64,4 +64,7 @@ after a pause. After a crash or a reboot they do not wait.
 
 Schedules that demand recovery end the processes of only one machine at a time, because of the fourth limit.
 
+It missed one fault, which was found by other means: `Hearing::look_up` could lower a mark. That does harm only if etcd then goes back.
+The judge now checks every change of a mark (S6).
+
 The judge was wrong once. It measured a stale twin's lease from the moment of becoming stale, and forgot that a copy's clock stands still until the copy is woken.
