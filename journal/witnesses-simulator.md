@@ -43,6 +43,8 @@ the random part of a beat never collide here; in real life they do once in 65,53
 | A node that had been cut off unseated sound machines | 1 in 7,500 | the same |
 | A survey went by old records | 2 in 85,000 | the same |
 
+With those mended, 58,000 schedules in a row passed.
+
 It also shows these limits, which stay. The stories named `Limits` hold those marked with a star.
 
 - \* **A restore can lose 5 s of writes, and not only two beats' worth,** if the node was cut off from its witnesses and served a busy client.
