@@ -43,6 +43,8 @@ the random part of a beat never collide here; in real life they do once in 65,53
 | A node that had been cut off unseated sound machines | 1 in 7,500 | the same |
 | A survey went by old records | 2 in 85,000 | the same |
 
+With those mended, 58,000 schedules in a row passed.
+
 It also shows these limits, which stay. The stories named `Limits` hold those marked with a star.
 
 - \* **A restore can lose 5 s of writes, and not only two beats' worth,** if the node was cut off from its witnesses and served a busy client.
@@ -63,5 +65,8 @@ have a change of witnesses under way. No survey sees either. The schedules now w
 after a pause. After a crash or a reboot they do not wait.
 
 Schedules that demand recovery end the processes of only one machine at a time, because of the fourth limit.
+
+It missed one fault, which was found by other means: `Hearing::look_up` could lower a mark. That does harm only if etcd then goes back.
+The judge now checks every change of a mark (S6).
 
 The judge was wrong once. It measured a stale twin's lease from the moment of becoming stale, and forgot that a copy's clock stands still until the copy is woken.
