@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
+- [Under asyncio a cancel overtook the batch that inserts its order](bugs/cancel-overtakes-batch.md)
 - [A cancel overtook the insert that it was made behind](bugs/cancel-overtakes-its-insert.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
 - [A client lost a guarded etcd for good once it could not find its certificates](bugs/certificates-read-again.md)

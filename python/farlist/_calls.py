@@ -43,7 +43,8 @@ _OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
 _NAME = struct.Struct("40s")
 _ENTRY = struct.Struct("=qQQQ")
 _REQUEST = struct.Struct(f"=8xIIqQQQQQ{_NAME.format}")
-assert _REQUEST.size == _native.REQUEST_BYTES
+_CALL_AND_KEY = struct.Struct("=8xI28s64x")  # The key includes the list.
+assert _REQUEST.size == _CALL_AND_KEY.size == _native.REQUEST_BYTES
 
 # Batches begin small, so that a walk which stops near the best price reads little
 # that it does not use. They grow until the library finds them long enough.
@@ -69,6 +70,10 @@ def _named(call: int, name: str) -> bytes:
     if not name.isascii() or "\0" in name:  # The library checks the rest.
         raise Invalid(_native.explain(_INVALID))
     return _request(call, name=name.encode())
+
+
+def keys_of(requests: bytes) -> set[bytes]:
+    return {key for call, key in _CALL_AND_KEY.iter_unpack(requests) if _INSERT <= call <= _FIND}
 
 
 def _error(reply: Reply) -> Error:

@@ -3,6 +3,7 @@ from collections.abc import Callable
 _Reply = tuple[int, int, int, int, int, int, int, bytes]
 
 REQUEST_BYTES: int
+OPEN_IN_A_BATCH: int
 
 class Options:
     def __init__(self, deadline_ms: int, cache_bytes: int, secret_file: str, listen: str, /) -> None: ...

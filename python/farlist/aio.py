@@ -78,7 +78,8 @@ class Client:
         self._loop = asyncio.get_running_loop()
         self._descriptor = connection.descriptor()
         self._open: dict[int, asyncio.Future[list[_calls.Reply]]] = {}
-        self._none_open = asyncio.Event()
+        self._last_for_key: dict[bytes, asyncio.Future[None]] = {}  # The ends that `_call` awaits.
+        self._some_ended = asyncio.Event()
         self._running = 0  # Calls, of which some take several requests in turn.
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._descriptor, self._poll)
@@ -131,9 +132,37 @@ class Client:
             return result
         finally:
             self._running -= 1
+            self._some_ended.set()
 
     async def _call(self, requests: bytes) -> list[_calls.Reply]:
+        """The library orders a key's calls as they begin (O1), and most of a long batch begins late.
+
+        So a later call for one of its keys waits here until it has ended, and holds up others in turn.
+        """
         self._check_loop()
+        is_long = len(requests) > _native.OPEN_IN_A_BATCH * _native.REQUEST_BYTES
+        keys = _calls.keys_of(requests) if is_long or self._last_for_key else set()
+        ahead = {self._last_for_key[key] for key in keys if key in self._last_for_key}
+        if not is_long and not ahead:
+            return await self._submit(requests)
+
+        ended = self._loop.create_future()
+        self._last_for_key.update(dict.fromkeys(keys, ended))
+
+        def release(_: object) -> None:
+            for key in keys:
+                if self._last_for_key.get(key) is ended:
+                    del self._last_for_key[key]
+            ended.set_result(None)
+
+        try:
+            if ahead:
+                await asyncio.wait(ahead)
+            return await self._submit(requests)
+        finally:  # If it was cancelled, those behind it must still wait for those ahead.
+            asyncio.gather(*ahead).add_done_callback(release)
+
+    async def _submit(self, requests: bytes) -> list[_calls.Reply]:
         if not requests:
             return []
         number = self._connection.submit(requests)
@@ -150,13 +179,13 @@ class Client:
             if not future.cancelled():
                 future.set_result(replies)
         if not self._open:
-            self._none_open.set()
+            self._some_ended.set()
 
     async def _close(self) -> None:
         try:
             while self._running or self._open:
-                self._none_open.clear()
-                await self._none_open.wait()
+                self._some_ended.clear()
+                await self._some_ended.wait()
             await self._call(_calls.SETTLE)
         finally:
             self._loop.remove_reader(self._descriptor)

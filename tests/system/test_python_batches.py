@@ -152,6 +152,21 @@ def test_each_call_can_be_awaited(farlist, aio, up, transport):
     with_client(aio, up(transport=transport), story)
 
 
+def test_calls_for_a_key_do_not_overtake_a_long_batch(aio, up):
+    async def story(client):
+        book, last = await client.create("a"), keys(1000)[-1]
+        calls = book.insert_many(entries(1000)), book.find(last), book.cancel(last), book.insert(last, 7)
+        tasks = [asyncio.create_task(call) for call in calls]
+        await asyncio.sleep(0)
+        tasks.pop(1).cancel()
+        await asyncio.gather(*tasks)
+        assert await book.find(last) == 7
+        await asyncio.gather(book.cancel_many(keys(1000)), book.insert_many(reversed(entries(1000))))
+        assert (await book.to_numpy()).tolist() == entries(1000)
+
+    with_client(aio, up(), story)
+
+
 def test_the_loop_runs_while_calls_wait_and_one_may_be_cancelled(aio, up, transport):
     cluster = up(transport=transport)
     nodes = cluster.status()["nodes"]
