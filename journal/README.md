@@ -190,6 +190,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
+- [One SIGTERM gave up a node's copies after a mistaken `init`](bugs/stop-after-mistaken-init.md)
 - [A store believed an old etcd, and made the council believe it too](bugs/store-forgets-its-own-sighting.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)

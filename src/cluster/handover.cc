@@ -50,11 +50,13 @@ Answer<DepartureStep> Handover::take_step() {
   const Answer<ClusterDirectory*> opened = lookout_.directory();
   FARLIST_TRY(opened);
   ClusterDirectory& directory = **opened;
-  // A directory that has lost its records may be rebuilt from this very node. Only another cluster
-  // in its place shows that this one was removed.
+  // A directory that has lost its records may be rebuilt from this very node. Another cluster in
+  // its place does not show that this one was removed: `init` may have been run after the loss.
   const Answer<ClusterSettings> settings = directory.required_settings();
   FARLIST_TRY(settings);
-  if (settings->cluster_id != leaver_.cluster_id) return DepartureStep{DepartureStep::kEnd};
+  if (settings->cluster_id != leaver_.cluster_id) {
+    return failure("the directory holds another cluster of this name");
+  }
 
   const Answer<DepartureView> view = look(directory, settings->bootstrapped);
   FARLIST_TRY(view);

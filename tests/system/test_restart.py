@@ -134,6 +134,16 @@ def test_a_node_waits_for_etcd_unless_it_has_a_second_signal(found):
     assert_nothing_lost(cluster)
 
 
+@pytest.mark.long
+def test_a_node_waits_if_init_was_run_on_an_etcd_that_had_lost_its_data(found):
+    cluster = found(3)
+    cluster.etcdctl(0, "del", "--prefix", "/farlist/floor/").check_returncode()
+    cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--wait-s", 1, exits=2)
+    cluster.nodes[0].terminate()
+    await_words(cluster, 0, "holds another cluster of this name")
+    assert cluster.nodes[0].poll() is None
+
+
 @pytest.mark.parametrize("fate", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "crashed"])
 def test_a_node_that_fails_in_its_turn_keeps_nobody_waiting(found, fate):
     cluster = found(6)
