@@ -73,6 +73,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
+- [Under asyncio a cancel overtook the batch that inserts its order](bugs/cancel-overtakes-batch.md)
 - [A cancel overtook the insert that it was made behind](bugs/cancel-overtakes-its-insert.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
 - [A client lost a guarded etcd for good once it could not find its certificates](bugs/certificates-read-again.md)
@@ -189,6 +190,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
+- [One SIGTERM gave up a node's copies after a mistaken `init`](bugs/stop-after-mistaken-init.md)
 - [A store believed an old etcd, and made the council believe it too](bugs/store-forgets-its-own-sighting.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)
