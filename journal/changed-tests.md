@@ -173,3 +173,6 @@ The tests now make a twin by putting a later beat into the witnesses' ledgers.
 
 `Admitting.CallsForOneKeyKeepTheirOrder` expects another order between *different* keys, since a cancel no longer pulls its insert ahead. The model in `call_queue_test.cc` has followers
 in place of keys. A second reader found the order within each key demanded as before.
+
+`ClientTest.CallsForOneKey*` failed in its first whole CI run, under the thread sanitizer on a crowded host. No call was out of order. About a thousand had begun at once, and outlasted their eras, so that some
+replaces ended `unknown`. It now lets 16 begin at once. All 4,000 are still made together.
