@@ -46,6 +46,12 @@ After a *reboot* the argument stands, and the cluster waits for B or for `retire
 
 That alone was not enough: a node that started beside a dead machine took only the living one as its witness. It now takes the dead one as well.
 
+### Nodes that crash with their witnesses
+
+If three of four processes crashed, each successor waited for witnesses that waited for it, though all ledgers were intact. Letting a successor serve the old ledger while it waits was the
+first idea. But one such vote and the record are a quorum, so two clones would vouch for each other. The ledgers' beats now go into etcd, as [testimonies](../src/membership/testimony.h),
+which count only if every silent witness gives one, and keeps giving it. To fool that, all of a node's witnesses must be cloned with it or be cut off from it.
+
 ### What `status` counts
 
 Operators and scripts wait for `homes_without_mirror` to be 0 before the next machine may fail. Seats pass on in one or two seconds, which can be later than the mirrors. A new field alone would have broken
@@ -73,10 +79,12 @@ Those waits are of the second freeze of one node, for which B14 lengthens the ti
 - **The first impossible case is wider than the argument for it.** That needs the partner to die too. But nothing compares a restored node with its partner, so a restore of less than two beats
   gives stale answers beside a healthy one. And a node that reaches no quorum makes no beats while its lease runs out, so the window is then 5 s. Shutting the gate sooner would stop three machines
   in every election of etcd's while one is down.
-- **Nearly all machines crash at once.** Each successor waits for witnesses that wait for it, though their ledgers are intact. Successors could serve the old ledger while they wait. Few lists outlive such a crash.
+- **Nearly all machines reboot at once.** Their ledgers are gone, and those that are left cannot tell that from a partition. So nothing can be started or retired. Few lists outlive that.
 - **A write to an old etcd that needs no hearing,** such as a drain or a node's start, begins a fork. A process that reads it refuses the true disks, and a mark that is raised to it objects to them.
   Such a mark cannot be lowered safely, since it looks like a write that is just being heard.
 - **With three machines and one silent, a challenge takes about four requests to etcd.** At 60 ms for each, an idle client's first call took 0.6 s. At 120 ms its calls failed.
+- A `retire` that was made without the council's majority is undone if etcd then goes back. A clone that is started within a beat can serve a busy client until its lease ends.
+- A janitor that starts while the council lacks its majority exits, and relies on its service manager.
 - `status` goes by what it reaches itself. A node that cannot dial out has no lease, and shows as `down` without a reason.
 - Every node has its own lease and lists the nodes by itself. 200 nodes took one core for that in the prototype, against 0.1. With hundreds on a few machines, one lease for each machine would do.
 - Relays still knock (Y2), although a twin now answers nothing, and the roll call still goes through etcd, although beats that stand still could replace it.

@@ -5,5 +5,6 @@ add_library(farlist_membership STATIC
   lease_record.cc
   life_lock.cc
   quorums.cc
-  seating.cc)
+  seating.cc
+  testimony.cc)
 target_link_libraries(farlist_membership PUBLIC farlist_directory PRIVATE absl::strings)

@@ -1,6 +1,7 @@
 #include "membership/fate.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/log.h"
 #include "base/wait_until.h"
@@ -47,7 +48,7 @@ bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeIn
 }
 
 Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
-                          Beat beat) {
+                          Beat beat, Testimonies* testimonies) {
   const Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
   if (held->is_new) return {};
@@ -64,7 +65,15 @@ Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
   const Nanos until = ledgers.now() + kTimeToAnswer;
   while (!is_quorum(witnesses, in_favour, /*has_record=*/true, ended)) {
     if (!ledgers.awaits_reply() || ledgers.now() >= until) {
-      return failure("too few of the witnesses of node {} answer", process.id);
+      Seats silent = witnesses;
+      const Seats accounted_for = either_of(in_favour, ended);
+      std::erase_if(silent, [&](const Seat& one) { return includes(accounted_for, one.ledger); });
+      const auto beats = testimonies != nullptr
+                             ? testimonies->read(directory.store(), silent, process.id)
+                             : std::nullopt;
+      if (!beats) return failure("too few of the witnesses of node {} answer", process.id);
+      if (std::ranges::any_of(*beats, std::bind_front(&Beat::is_outrun_by, beat))) return outrun;
+      break;
     }
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
       if (reply.round != round || !reply.found) continue;
@@ -137,7 +146,13 @@ Fate Coroner::fate_of(const NodeInfo& process) {
   if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
   if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
   const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat);
-  if (!is_the_node) return {Fate::kUnknown, is_the_node.error()};
+  if (!is_the_node) {
+    if (!remains.ledger.empty()) {
+      std::ignore =
+          testimonies_.give(directory_->store(), process, remains.ledger, ledgers_->now());
+    }
+    return {Fate::kUnknown, is_the_node.error()};
+  }
   return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
 }
 
@@ -192,7 +207,7 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
 // node.
 Answer<void> Coroner::check_not_a_twin(const NodeInfo& process, Beat last) {
   if (!ledgers_ || is_on_one_host_) return {};
-  return check_latest(*directory_, *ledgers_, process, last);
+  return check_latest(*directory_, *ledgers_, process, last, &testimonies_);
 }
 
 }  // namespace farlist

@@ -14,14 +14,16 @@
 #include "directory/ledgers.h"
 #include "directory/location.h"
 #include "membership/life_lock.h"
+#include "membership/testimony.h"
 
 namespace farlist {
 
 // Watches its witnesses for most of a second. False proves nothing.
 bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
-// Fails unless a quorum shows that no copy of the process has got beyond `beat`.
+// Fails unless a quorum shows that no copy of the process has got beyond `beat`. Failing a
+// quorum, it goes by the `testimonies`, if it is given any.
 Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
-                          Beat beat);
+                          Beat beat, Testimonies* testimonies = nullptr);
 // L4. It changes nothing unless enough witnesses answer.
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 
@@ -67,6 +69,7 @@ class Coroner {
   std::filesystem::path locks_;
   std::unique_ptr<ClusterDirectory> directory_;
   std::unique_ptr<Ledgers> ledgers_;
+  Testimonies testimonies_;
   bool is_on_one_host_ = false;
 };
 

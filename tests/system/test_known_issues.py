@@ -15,6 +15,7 @@ from harness import PATIENCE_S, eventually, send
 from test_founding import cluster  # noqa: F401
 from test_one_sided_cuts import GROUP, IN_GROUP
 from test_succession import Newcomer, found_and_kill_node_0, reboot_node_0
+from test_twins import lock_of
 
 
 class StillThere(Exception):
@@ -85,9 +86,11 @@ def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up
 
 @known_issue
 @pytest.mark.long
-def test_three_of_four_machines_that_crash_together_come_back(deploy):  # noqa: F811
+def test_three_of_four_machines_that_reboot_together_come_back(deploy):  # noqa: F811
     """The fourth has its copies still. But the others lack the witnesses to prove their ends, or to be retired."""
     four = deploy(4)
+    for node in range(3):
+        lock_of(four.nodes[node]).unlink()
     four.kill(0, 1, 2)
     for node in range(3):
         four.start_node(node)

@@ -119,3 +119,16 @@ def test_the_next_failure_is_survived_whenever_status_says_so(deploy, fail):  # 
     cluster.assert_whole()
     status = cluster.await_status(lambda status: not status["quorums"]["nodes_without_quorum"])
     assert not status["survives_next_failure"] and status["homes_lost"] == 0
+
+
+@pytest.mark.parametrize("machines, crashed", [(2, 2), long(3, 3), long(4, 3)], ids=["2of2", "3of3", "3of4"])
+def test_nodes_that_crash_with_their_witnesses_come_back_and_say_what_is_lost(deploy, machines, crashed):  # noqa: F811
+    cluster = deploy(machines)
+    cluster.kill(*range(crashed))
+    for node in range(crashed):
+        cluster.start_node(node)
+    eventually(lambda: all(map(cluster.has_served, range(crashed))))
+    status = cluster.await_status(
+        lambda status: status["homes_lost"] and not any(is_down(status, node) for node in range(machines))
+    )
+    assert status["quorums"]["council_has_majority"] and not status["quorums"]["nodes_without_quorum"]

@@ -1,0 +1,33 @@
+// How nodes that have crashed together prove their ends, although their witnesses are among them.
+//
+// Whoever finds the lock of such a process released copies the beats from its ledger into the
+// directory, once a second for as long as that end is in doubt. That is the ledger's *testimony*.
+//
+// T1: Testimonies count only if every witness that does not answer has one. Clones of a node and of
+//     some of its witnesses would otherwise vouch for each other.
+// T2: A testimony counts only once it has been seen to be given anew, so that one which a clone has
+//     left behind does not.
+//
+//   testimony/ID   incarnation, a number that differs each time, and then node and beat in pairs
+#pragma once
+
+#include <map>
+
+#include "membership/lease_record.h"
+
+namespace farlist {
+
+class Testimonies {
+ public:
+  // For a process whose lock is released, with the words of its ledger.
+  Answer<void> give(Store& store, const NodeInfo& process, std::span<const uint64_t> words,
+                    Nanos now);
+  // The beats of node `about` in the ledgers of these seats. Nothing unless all have testified.
+  std::optional<std::vector<uint64_t>> read(Store& store, const Seats& seats, NodeId about);
+
+ private:
+  std::map<NodeId, Nanos> given_at_;
+  std::map<NodeId, std::string> first_seen_;
+};
+
+}  // namespace farlist
