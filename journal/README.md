@@ -164,11 +164,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)
+- [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
+- [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A machine that is added in a retired one's place stays drained (open)](bugs/retired-node-stays-drained.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)
+- [An orderly rolling restart destroyed the lists](bugs/rolling-restart.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Inserts that rush into an empty list can fail without any fault (open)](bugs/rush-into-an-empty-list.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
@@ -188,6 +191,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A stand-in never found the new home in which the era was to go on](bugs/stand-in-misses-a-new-era-home.md)
 - [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
+- [`status` counted the vote of a node that only relays reached](bugs/status-counts-relayed-votes.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
 - [One SIGTERM gave up a node's copies after a mistaken `init`](bugs/stop-after-mistaken-init.md)
