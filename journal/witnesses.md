@@ -50,7 +50,10 @@ That alone was not enough: a node that started beside a dead machine took only t
 
 If three of four processes crashed, each successor waited for witnesses that waited for it, though all ledgers were intact. Letting a successor serve the old ledger while it waits was the
 first idea. But one such vote and the record are a quorum, so two clones would vouch for each other. The ledgers' beats now go into etcd, as [testimonies](../src/membership/testimony.h),
-which count only if every silent witness gives one, and keeps giving it. To fool that, all of a node's witnesses must be cloned with it or be cut off from it.
+which count only if every silent witness has given one since the reader first looked. To fool that, all of a node's witnesses must be cloned with it or be cut off from it.
+
+At first a testimony was given at once. Clones of all three machines, which reached only etcd, then deposed healthy originals in 7 of 7 runs, and all copies of some homes in 6, before the roll call could be answered.
+So an heir now gives and takes testimonies only once its roll call has gone unanswered for two seconds.
 
 ### What `status` counts
 

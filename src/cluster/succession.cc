@@ -39,9 +39,13 @@ Answer<LedgerId> Succession::take_id(Registration self) {
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
     disown_fallbacks();
+    const Nanos asked_at = monotonic_now();
     Answer<NodeInfo> last = last_record(parts_.directory, id);
     if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
-    const Fate fate = last ? fate_of(*last) : Fate();
+    const bool is_absent = last && last->incarnation == claimed.incarnation &&
+                           last->heir_since != 0 && last->heir_since == claimed.heir_since &&
+                           asked_at - claimed_at >= kTimeToObject;
+    const Fate fate = last ? fate_of(*last, is_absent) : Fate();
     if (last && fate.kind != Fate::kEnded) {
       // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
@@ -79,9 +83,9 @@ Answer<LedgerId> Succession::take_id(Registration self) {
 }
 
 // On shm the segment admits one server for each node, which this process now is.
-Fate Succession::fate_of(const NodeInfo& last) {
+Fate Succession::fate_of(const NodeInfo& last, bool is_absent) {
   if (parts_.settings.transport == TransportKind::kShm) return {Fate::kEnded};
-  Fate fate = parts_.coroner.fate_of(last);
+  Fate fate = is_absent ? parts_.coroner.fate_of_absentee(last) : parts_.coroner.fate_of(last);
   static log::RateLimit limit;
   if (!fate.doubt.empty()) {
     log::warn(limit, "The last process of node {} has ended here, but {}.", last.id, fate.doubt);

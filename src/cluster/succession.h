@@ -40,7 +40,7 @@ class Succession {
   Answer<LedgerId> take_id(Registration self);
 
  private:
-  Fate fate_of(const NodeInfo& last);
+  Fate fate_of(const NodeInfo& last, bool is_absent);
   LedgerId take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh);
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);

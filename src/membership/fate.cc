@@ -140,16 +140,20 @@ Answer<Coroner> Coroner::open(const std::string& cluster, const std::string& sec
   return coroner;
 }
 
-Fate Coroner::fate_of(const NodeInfo& process) {
+Fate Coroner::fate_of(const NodeInfo& process) { return examine(process, nullptr); }
+
+Fate Coroner::fate_of_absentee(const NodeInfo& process) { return examine(process, &testimonies_); }
+
+Fate Coroner::examine(const NodeInfo& process, Testimonies* testimonies) {
   if (process.ended || process.is_reservation()) return {Fate::kEnded};
   Remains remains = Remains::of(locks_, process.incarnation);
   if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
   if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
-  const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat);
+  const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat, testimonies);
   if (!is_the_node) {
-    if (!remains.ledger.empty()) {
+    if (testimonies != nullptr && !remains.ledger.empty()) {
       std::ignore =
-          testimonies_.give(directory_->store(), process, remains.ledger, ledgers_->now());
+          testimonies->give(directory_->store(), process, remains.ledger, ledgers_->now());
     }
     return {Fate::kUnknown, is_the_node.error()};
   }
@@ -205,9 +209,10 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
 
 // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
 // node.
-Answer<void> Coroner::check_not_a_twin(const NodeInfo& process, Beat last) {
+Answer<void> Coroner::check_not_a_twin(const NodeInfo& process, Beat last,
+                                       Testimonies* testimonies) {
   if (!ledgers_ || is_on_one_host_) return {};
-  return check_latest(*directory_, *ledgers_, process, last, &testimonies_);
+  return check_latest(*directory_, *ledgers_, process, last, testimonies);
 }
 
 }  // namespace farlist

@@ -46,6 +46,8 @@ class Coroner {
   static Answer<Coroner> open(const std::string& cluster, const std::string& secret_file);
 
   Fate fate_of(const NodeInfo& process);
+  // For the heir of a process that has missed its roll call. It gives and takes testimonies (T3).
+  Fate fate_of_absentee(const NodeInfo& process);
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
@@ -64,7 +66,9 @@ class Coroner {
  private:
   Coroner() = default;
 
-  Answer<void> check_not_a_twin(const NodeInfo& process, Beat last);
+  Fate examine(const NodeInfo& process, Testimonies* testimonies);
+  Answer<void> check_not_a_twin(const NodeInfo& process, Beat last,
+                                Testimonies* testimonies = nullptr);
 
   std::filesystem::path locks_;
   std::unique_ptr<ClusterDirectory> directory_;

@@ -1,12 +1,14 @@
 // How nodes that have crashed together prove their ends, although their witnesses are among them.
 //
-// Whoever finds the lock of such a process released copies the beats from its ledger into the
+// An heir that finds the lock of such a process released copies the beats from its ledger into the
 // directory, once a second for as long as that end is in doubt. That is the ledger's *testimony*.
 //
 // T1: Testimonies count only if every witness that does not answer has one. Clones of a node and of
 //     some of its witnesses would otherwise vouch for each other.
 // T2: A testimony counts only once it has been seen to be given anew, so that one which a clone has
 //     left behind does not.
+// T3: Testimonies are given and taken only for a process that has left its heir's roll call
+//     unanswered. Clones of all machines would otherwise depose originals that still reach etcd.
 //
 //   testimony/ID   incarnation, a number that differs each time, and then node and beat in pairs
 #pragma once

@@ -4,8 +4,10 @@ import itertools
 
 import pytest
 
-from deployment import NAMES, deploy, outlast_leases  # noqa: F401
+from deployment import NAMES, deploy, group_of, on_machine, outlast_leases  # noqa: F401
 from harness import eventually, long
+from test_succession import Newcomer
+from test_twins import lock_of
 
 
 def is_down(status, node):
@@ -132,3 +134,28 @@ def test_nodes_that_crash_with_their_witnesses_come_back_and_say_what_is_lost(de
         lambda status: status["homes_lost"] and not any(is_down(status, node) for node in range(machines))
     )
     assert status["quorums"]["council_has_majority"] and not status["quorums"]["nodes_without_quorum"]
+
+
+def test_clones_of_all_machines_do_not_depose_originals_that_reach_etcd(nft, deploy, tmp_path):  # noqa: F811
+    """The clones have the locks of ended twins, and reach nothing but etcd."""
+    cluster, elsewhere = deploy(2), 9
+    cluster.freeze(0, 1)
+    for lock in map(lock_of, cluster.nodes.values()):
+        words = lock.read_bytes()
+        lock.unlink()
+        lock.touch(0o600)
+        lock.write_bytes(words)
+    cluster.thaw(0, 1)
+    ports = ", ".join(address.rpartition(":")[2] for address in cluster.listen.values())
+    rule = f"meta skgid {group_of(elsewhere)} tcp dport {{ {ports} }} reject with tcp reset"
+    nft(f"table ip cut {{ chain out {{ type filter hook output priority 0; {rule}; }}; }}")
+
+    clones = [
+        Newcomer(cluster, tmp_path, node, "--listen", "127.0.0.1:0", through=on_machine(elsewhere))
+        for node in cluster.nodes
+    ]
+    eventually(lambda: all(clone.has_served() or clone.process.poll() is not None for clone in clones))
+    for clone in clones:
+        assert "it answers through the directory" in clone.log.read_text()
+    cluster.trade()
+    cluster.assert_whole()
