@@ -44,7 +44,8 @@ class PlainDirectory final : public Directory {
 
 Cluster::Cluster(const floor::Market& market) {
   const uint32_t count = market.workload().cluster.nodes;
-  const uint64_t bytes = uint64_t{floor::enough_memory_mib(market)} << 20;
+  const uint32_t mib = market.workload().cluster.memory_mib;
+  const uint64_t bytes = uint64_t{mib != 0 ? mib : floor::enough_memory_mib(market)} << 20;
   region_bytes = Geometry::region_bytes_for(bytes, count);
   for (NodeId id = 0; id < count; ++id) {
     const auto regions = static_cast<uint32_t>(bytes / region_bytes);
@@ -52,12 +53,18 @@ Cluster::Cluster(const floor::Market& market) {
   }
 }
 
+std::unique_ptr<AsyncClient> make_client(Cluster& cluster,
+                                         std::unique_ptr<fabric::Transport> transport,
+                                         uint64_t seed, bool between_machines) {
+  return std::make_unique<AsyncClient>(std::make_unique<Engine>(
+      std::move(transport), make_inline_runner(std::make_unique<PlainDirectory>(cluster)),
+      EngineSettings{.geometry = Geometry(cluster.region_bytes),
+                     .seed = seed,
+                     .between_machines = between_machines}));
+}
+
 Client::Client(Cluster& cluster, uint64_t seed)
-    : port(new Port),
-      client(std::make_unique<AsyncClient>(std::make_unique<Engine>(
-          std::unique_ptr<Port>(port),
-          make_inline_runner(std::make_unique<PlainDirectory>(cluster)),
-          EngineSettings{.geometry = Geometry(cluster.region_bytes), .seed = seed}))) {}
+    : port(new Port), client(make_client(cluster, std::unique_ptr<Port>(port), seed, false)) {}
 
 bool Client::take_turn() {
   admit();

@@ -26,6 +26,11 @@ struct Cluster {
   std::vector<List> lists;
 };
 
+// A client of that cluster, which has not joined it yet.
+std::unique_ptr<AsyncClient> make_client(Cluster& cluster,
+                                         std::unique_ptr<fabric::Transport> transport,
+                                         uint64_t seed, bool between_machines);
+
 // A transport that is handed each of its client's turns as words:
 //
 //   | time | phase | and for each reply: | node | length | the reply |
