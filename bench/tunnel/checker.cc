@@ -38,6 +38,7 @@ Task<size_t> Checker::walk(floor::BookId book) {
     batch_.clear();
     const Result<std::optional<Key>> next =
         co_await client->scan(floor_.cluster.lists[book], from, depth - delivered, batch_, &cost);
+    if (floor_.network.tracer) floor_.network.tracer->note_end("batches", cost);
     delivered += batch_.size();
     const bool is_whole = next && (!*next || delivered == depth);
     const auto count = [&](Walks& walks) {

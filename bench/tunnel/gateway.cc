@@ -138,6 +138,7 @@ std::optional<Gateway::Resting> Gateway::take_own(const FollowUp& follow_up, Vic
 }
 
 void Gateway::count(Update kind, Nanos due, const Cost& cost, bool failed) {
+  if (floor_.network.tracer) floor_.network.tracer->note_end(kNames[kind], cost);
   Updates& updates = floor_.tally.updates[kind];
   updates.waits.add(floor_.now() - due);
   updates.round_trips.add(cost.round_trips);

@@ -100,7 +100,7 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   return sum;
 }
 
-[[noreturn]] void blow(const floor::Workload& workload, const Weather& weather) {
+[[noreturn]] void blow(const floor::Workload& workload, const Weather& weather, bool traces) {
   fmt::print("{} lists on {} nodes; {} gateways, {:.0f} updates/s; {} checkers, {:.0f} entries/s\n",
              workload.books.instruments * workload.books.sides, workload.cluster.nodes,
              workload.gateways.count, workload.gateways.rate, workload.checkers.count,
@@ -132,7 +132,9 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   }
 
   for (Checker& checker : checkers) checker.client->spawn(checker.run());
+  if (traces) floor.network.tracer.emplace();
   run_for(floor, "warm-up", workload.warmup_seconds);
+  if (traces) floor.network.tracer->clear();
   Traffic of_gateways;
   Traffic of_checkers;
   const auto add_traffic = [&](int64_t sign) {
@@ -142,6 +144,7 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   add_traffic(-1);
   const Tally tally = run_for(floor, "second", workload.seconds);
   add_traffic(1);
+  if (traces) floor.network.tracer->print(tally.all_updates().waits.count);
   print_summary(tally, of_gateways, of_checkers, workload.seconds);
   fmt::print("{} wrong answers\n", floor.ledger.wrong_answers);
   // The clients are not destroyed, since their calls are still open.
@@ -157,6 +160,7 @@ int main(int argc, char** argv) {
   std::vector<std::string> keys;
   uint32_t lists = 0;
   double share = 1;
+  bool traces = false;
   tunnel::Weather weather;
   CLI::App app("Runs a floor over a modelled network, in one process and in virtual time.");
   app.option_defaults()->always_capture_default();
@@ -171,6 +175,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--node-mb-s", weather.node_mb_s, "What one node can carry; 0 is no limit")
       ->check(CLI::NonNegativeNumber);
+  app.add_flag("--trace", traces, "Also say where the round trips go");
   CLI11_PARSE(app, argc, argv);
 
   // As on separate machines, but with less memory.
@@ -185,5 +190,5 @@ int main(int argc, char** argv) {
   }
   if (lists != 0) tunnel::keep_busiest(*workload, lists);
   prefer_huge_pages();
-  tunnel::blow(*workload, weather);
+  tunnel::blow(*workload, weather, traces);
 }

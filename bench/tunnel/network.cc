@@ -30,6 +30,10 @@ class Network::Port final : public fabric::Transport {
       const uint64_t* const words = &network_.calendar_.front().words[left[0].first_word];
       receiver.on_reply(left[0].node, {words, left[0].bytes / kWordBytes});
     }
+    if (!network_.tracer) return;
+    for (const TaskFrame task : process_.client->engine().scheduler().woken()) {
+      network_.tracer->note_reply(task);
+    }
   }
   void wait(Nanos) override {}
   Nanos now() override { return network_.now_; }

@@ -10,6 +10,7 @@
 
 #include "cost/client.h"
 #include "fabric/memory.h"
+#include "tunnel/tracer.h"
 
 namespace farlist::tunnel {
 
@@ -42,6 +43,7 @@ class Network {
   Nanos now() const { return now_; }
 
   Weather weather{.round_trip_ms = 0};
+  std::optional<Tracer> tracer;
 
  private:
   class Port;

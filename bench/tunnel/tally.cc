@@ -79,8 +79,6 @@ void print_second(std::string_view label, const Tally& tally) {
 
 void print_summary(const Tally& tally, const Traffic& gateways, const Traffic& checkers,
                    double seconds) {
-  constexpr std::array<std::string_view, kKindsOfUpdate> kNames{"inserts", "cancels", "fills",
-                                                                "replaces"};
   const Updates all = tally.all_updates();
   fmt::print("\n{:29}round trips{:19}wait, ms\n", "", "");
   fmt::print(

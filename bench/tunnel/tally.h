@@ -12,6 +12,8 @@ namespace farlist::tunnel {
 
 // The floor's own report counts fills among the cancels.
 enum Update : uint8_t { kInsert, kCancel, kFill, kReplace, kKindsOfUpdate };
+constexpr std::array<std::string_view, kKindsOfUpdate> kNames{"inserts", "cancels", "fills",
+                                                              "replaces"};
 
 struct Updates {
   void merge(const Updates& other);

@@ -1,0 +1,137 @@
+#include "tunnel/tracer.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include <fmt/format.h>
+
+extern "C" const char __executable_start[];  // The linker's name for where the program was loaded.
+
+namespace farlist::tunnel {
+namespace {
+
+constexpr uint32_t kSlowFrom = 11;  // Round trips.
+constexpr size_t kRows = 14;
+constexpr size_t kExamples = 4;
+
+// "Index::propose", from the symbol of farlist::Index::propose.
+std::string name_of(const char* symbol) {
+  std::vector<std::string_view> names;
+  for (symbol += std::strspn(symbol, "_ZNKL"); std::isdigit(*symbol) != 0;) {
+    char* text = nullptr;
+    const size_t length = std::strtoul(symbol, &text, 10);
+    const std::string_view name(text, length);
+    if (name != "farlist" && name != "_GLOBAL__N_1") names.push_back(name);
+    symbol = text + length;
+  }
+  return fmt::format("{}", fmt::join(names, "::"));
+}
+
+}  // namespace
+
+Tracer::Tracer() {
+  std::FILE* const symbols = popen(fmt::format("nm /proc/{}/exe", getpid()).c_str(), "r");
+  FARLIST_CHECK(symbols != nullptr);
+  for (std::array<char, 8192> line; std::fgets(line.data(), line.size(), symbols) != nullptr;) {
+    const char* const symbol = std::strstr(line.data(), " _Z");
+    const bool resumes = std::strstr(line.data(), ".actor") || std::strstr(line.data(), ".resume");
+    if (symbol && resumes) names_[std::strtoul(line.data(), nullptr, 16)] = name_of(symbol + 1);
+  }
+  pclose(symbols);
+}
+
+// A step is named after the coroutine that awaited it, and that one's caller or the task's root.
+Tracer::Stack Tracer::describe(const std::vector<uintptr_t>& codes) {
+  Stack stack;
+  std::vector<std::string> names;
+  for (size_t depth = 0; depth < codes.size(); ++depth) {
+    const std::string name = names_[codes[depth]];
+    if (name.starts_with("tunnel::") && !name.ends_with("::run")) stack.caller = depth;
+    const bool says_nothing = name.starts_with("tunnel::") || name.starts_with("Scheduler::") ||
+                              name.starts_with("Group::") || name.starts_with("Memory::try_") ||
+                              name == "Memory::retry";
+    if (!says_nothing) names.push_back(name);
+  }
+  names.resize(std::max<size_t>(names.size(), 2));
+  stack.step = fmt::format("{} > {}", stack.caller != 0 ? names[1] : names.back(), names[0]);
+  return stack;
+}
+
+void Tracer::note_reply(TaskFrame task) {
+  codes_.clear();
+  for (TaskFrame frame = task;; frame = frame.outer()) {
+    std::memcpy(&codes_.emplace_back(), frame.handle().address(), sizeof(uintptr_t));
+    codes_.back() -= reinterpret_cast<uintptr_t>(__executable_start);
+    if (!frame.has_outer()) break;
+  }
+  auto known = stacks_.find(codes_);
+  if (known == stacks_.end()) known = stacks_.emplace(codes_, describe(codes_)).first;
+  const Stack& stack = known->second;
+  if (stack.step.starts_with(" >") && stack.caller != 0) return;  // It was woken by its admission.
+  if (stack.caller == 0) {
+    ++background_.counts[&stack.step];
+    return;
+  }
+  for (size_t depth = 0; depth < stack.caller; ++depth) task = task.outer();
+  const auto begin = reinterpret_cast<uintptr_t>(task.handle().address());
+  Trail& trail = trails_[begin];
+  trail.frame_end = begin + task.bytes();
+  trail.steps.push_back(&stack.step);
+}
+
+void Tracer::note_end(std::string_view kind, const Cost& cost) {
+  const auto in_frame = reinterpret_cast<uintptr_t>(&cost);
+  auto trail = trails_.upper_bound(in_frame);
+  if (trail == trails_.begin() || in_frame >= (--trail)->second.frame_end) return;
+  for (const bool only_slow : {false, true}) {
+    if (only_slow && cost.round_trips < kSlowFrom) break;
+    Table& table = tables_[{kind, only_slow}];
+    for (const std::string* const step : trail->second.steps) ++table.counts[step];
+    if (std::popcount(++table.calls) <= 2) table.examples.push_back(trail->second.steps);
+  }
+  trails_.erase(trail);
+}
+
+void Tracer::clear() {
+  tables_.clear();
+  background_ = {};
+}
+
+void Tracer::print(uint64_t updates) const {
+  for (const auto& [key, table] : tables_) {
+    table.print(fmt::format("Each of {} {}{}", table.calls, key.second ? "slow " : "", key.first),
+                table.calls);
+  }
+  background_.print("In the background, for each update", updates);
+}
+
+void Tracer::Table::print(std::string_view title, uint64_t calls) const {
+  std::map<std::string_view, double> by_name;
+  double total = 0;
+  for (const auto& [step, count] : counts) {
+    by_name[*step] += static_cast<double>(count) / static_cast<double>(calls);
+    total += static_cast<double>(count) / static_cast<double>(calls);
+  }
+  std::vector<std::pair<double, std::string_view>> rows;
+  for (const auto& [step, mean] : by_name) rows.emplace_back(mean, step);
+  std::ranges::sort(rows, std::greater());
+  rows.resize(std::min(rows.size(), kRows));
+  fmt::print("\n{}: {:.2f} round trips\n", title, total);
+  for (const auto& [mean, step] : rows) fmt::print("{:8.2f}  {}\n", mean, step);
+  for (const Steps& steps : std::span(examples).last(std::min(examples.size(), kExamples))) {
+    fmt::print("  such as:");
+    for (auto step = steps.begin(); step != steps.end();) {
+      const auto end =
+          std::find_if(step, steps.end(), [&](auto* other) { return *other != **step; });
+      fmt::print(" {}", (*step)->substr((*step)->rfind(':') + 1));
+      if (end - step > 1) fmt::print("*{}", end - step);
+      step = end;
+    }
+    fmt::print("\n");
+  }
+}
+
+}  // namespace farlist::tunnel
