@@ -19,6 +19,7 @@ struct Floor {
   Ledger ledger;
   Tally tally;                  // Of the present second.
   Nanos start = floor::kNever;  // Of trading.
+  Nanos ramp = 0;               // How long the rate takes to rise.
 };
 
 template <typename Job>

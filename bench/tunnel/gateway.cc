@@ -49,6 +49,7 @@ void Gateway::begin_due_calls() {
   if (!next_insert_) next_insert_ = flow_.next_arrival(0);
   while (*next_insert_ <= floor_.now() - floor_.start) {
     const Nanos due = std::exchange(*next_insert_, flow_.next_arrival(*next_insert_));
+    if (due < floor_.ramp && flow_.pick(1000) >= 1000 * due / floor_.ramp) continue;
     client->spawn(insert(flow_.next_order(due, serial_++), floor_.start + due));
   }
   while (!follow_ups_.empty() && follow_ups_.top().due <= floor_.now()) {

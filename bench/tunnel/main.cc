@@ -13,10 +13,16 @@
 namespace farlist::tunnel {
 namespace {
 
-constexpr size_t kJanitors = 2;
 constexpr size_t kCreatedAtOnce = 32;
 // The lists are loaded over a fast network, which then slows down over this time.
 constexpr Nanos kSlowingDown = 2 * kSecond;
+
+struct Options {
+  Weather weather;
+  double ramp_s = 0;
+  bool stale_routes = false;
+  bool traces = false;
+};
 
 void scale_checkers(floor::Workload& workload, double share) {
   workload.checkers.count = std::lround(workload.checkers.count * share);
@@ -56,13 +62,21 @@ Task<> create(Floor& floor, Process& founder, floor::BookId book) {
   floor.cluster.lists[book] = list.value();
 }
 
-Task<> found(Floor& floor, Process& founder) {
+Task<> found(Process& founder) {
   const Result<void> ready = co_await founder.client->engine().bootstrap();
   FARLIST_CHECK(ready);
   founder.client->engine().become_janitor();
+}
+
+Task<> create_lists(Floor& floor, Process& founder) {
   floor.cluster.lists.resize(floor.market.books());
   const auto job = [&](size_t book) { return create(floor, founder, book); };
   co_await for_each(*founder.client, floor.market.books(), kCreatedAtOnce, job);
+  // A new cluster's janitors move some homes, to even out the nodes.
+  for (std::vector<Placement> before; before != floor.cluster.placements;) {
+    before = floor.cluster.placements;
+    co_await founder.client->sleep(std::chrono::seconds(5));
+  }
 }
 
 // So that it has measured the network when trading begins.
@@ -100,25 +114,27 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   return sum;
 }
 
-[[noreturn]] void blow(const floor::Workload& workload, const Weather& weather, bool traces) {
+[[noreturn]] void blow(const floor::Workload& workload, const Options& options) {
   fmt::print("{} lists on {} nodes; {} gateways, {:.0f} updates/s; {} checkers, {:.0f} entries/s\n",
              workload.books.instruments * workload.books.sides, workload.cluster.nodes,
              workload.gateways.count, workload.gateways.rate, workload.checkers.count,
              workload.checkers.rate);
   Floor floor(workload);
+  floor.ramp = floor::from_seconds(options.ramp_s);
   std::deque<Process> founders(1);
   connect_all(floor, founders);
-  run_all(floor, founders, [&](Process& founder) { return found(floor, founder); });
-  floor.network.disconnect_all();
+  run_all(floor, founders, found);
 
-  std::deque<Process> janitors(kJanitors);
+  std::deque<Process> janitors(1);  // The founder is one too.
   std::deque<Gateway> gateways;
   std::deque<Checker> checkers;
   for (uint32_t i = 0; i < workload.gateways.count; ++i) gateways.emplace_back(floor, i);
   for (uint32_t i = 0; i < workload.checkers.count; ++i) checkers.emplace_back(floor, i);
+  if (options.stale_routes) connect_all(floor, checkers);
+  run_all(floor, founders, [&](Process& founder) { return create_lists(floor, founder); });
   connect_all(floor, janitors, true);
   connect_all(floor, gateways);
-  connect_all(floor, checkers);
+  if (!options.stale_routes) connect_all(floor, checkers);
   run_all(floor, gateways, [](Gateway& gateway) { return gateway.load_books(); });
   run_all(floor, gateways, [](Gateway& gateway) { return gateway.warm_caches(); });
   const Nanos loaded = floor.now();
@@ -126,15 +142,15 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   for (Process& gateway : gateways) gateway.client->spawn(ping_until_start(floor, gateway));
   for (Process& checker : checkers) checker.client->spawn(ping_until_start(floor, checker));
   for (; floor.now() <= floor.start; floor.network.tick()) {
-    floor.network.weather = weather;
+    floor.network.weather = options.weather;
     floor.network.weather.round_trip_ms *=
         std::min(1.0, static_cast<double>(floor.now() - loaded) / kSlowingDown);
   }
 
   for (Checker& checker : checkers) checker.client->spawn(checker.run());
-  if (traces) floor.network.tracer.emplace();
+  if (options.traces) floor.network.tracer.emplace();
   run_for(floor, "warm-up", workload.warmup_seconds);
-  if (traces) floor.network.tracer->clear();
+  if (options.traces) floor.network.tracer->clear();
   Traffic of_gateways;
   Traffic of_checkers;
   const auto add_traffic = [&](int64_t sign) {
@@ -144,7 +160,7 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   add_traffic(-1);
   const Tally tally = run_for(floor, "second", workload.seconds);
   add_traffic(1);
-  if (traces) floor.network.tracer->print(tally.all_updates().waits.count);
+  if (options.traces) floor.network.tracer->print(tally.all_updates().waits.count);
   print_summary(tally, of_gateways, of_checkers, workload.seconds);
   fmt::print("{} wrong answers\n", floor.ledger.wrong_answers);
   // The clients are not destroyed, since their calls are still open.
@@ -160,8 +176,8 @@ int main(int argc, char** argv) {
   std::vector<std::string> keys;
   uint32_t lists = 0;
   double share = 1;
-  bool traces = false;
-  tunnel::Weather weather;
+  tunnel::Options options;
+  tunnel::Weather& weather = options.weather;
   CLI::App app("Runs a floor over a modelled network, in one process and in virtual time.");
   app.option_defaults()->always_capture_default();
   app.add_option("workload", path)->required();
@@ -175,7 +191,10 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--node-mb-s", weather.node_mb_s, "What one node can carry; 0 is no limit")
       ->check(CLI::NonNegativeNumber);
-  app.add_flag("--trace", traces, "Also say where the round trips go");
+  app.add_option("--ramp-s", options.ramp_s, "Let the rate rise from nothing over so many seconds");
+  app.add_flag("--stale-routes", options.stale_routes,
+               "Let the checkers join before the janitors have evened out the homes");
+  app.add_flag("--trace", options.traces, "Also say where the round trips go");
   CLI11_PARSE(app, argc, argv);
 
   // As on separate machines, but with less memory.
@@ -190,5 +209,5 @@ int main(int argc, char** argv) {
   }
   if (lists != 0) tunnel::keep_busiest(*workload, lists);
   prefer_huge_pages();
-  tunnel::blow(*workload, weather, traces);
+  tunnel::blow(*workload, options);
 }

@@ -35,10 +35,8 @@ class Network {
 
   Network(meter::Cluster& cluster, uint64_t seed);
 
-  // Gives the process its client, on the next machine in turn.
+  // Gives the process its client, on the next machine in turn. Requires a round trip of zero.
   void connect(Process& process);
-  // Stops polling all processes so far.
-  void disconnect_all() { ports_.clear(); }
   void tick();
   Nanos now() const { return now_; }
 

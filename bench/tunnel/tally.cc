@@ -62,6 +62,8 @@ void Traffic::add(const Stats& stats, int64_t sign) {
   bytes += sign * static_cast<int64_t>(stats.bytes);
   hops += sign * static_cast<int64_t>(stats.hops);
   expired += sign * static_cast<int64_t>(stats.expired);
+  refused += sign * static_cast<int64_t>(stats.calls_refused);
+  queued_ns += sign * static_cast<int64_t>(stats.queued_ns);
   suspicions += sign * static_cast<int64_t>(stats.suspicions);
 }
 
@@ -91,11 +93,12 @@ void print_summary(const Tally& tally, const Traffic& gateways, const Traffic& c
   print_walks(" busiest", tally.walks_of_busiest, seconds);
   fmt::print(
       "fabric   {:.1f} ms a round trip; {:.1f} messages, {:.0f} bytes and {:.2f} hops an "
-      "update; {:.0f} bytes an entry; {} attempts expired, {} suspicions\n",
-      millis(all.waits.sum) * ratio(1, all.round_trips.sum),
+      "update; {:.0f} bytes an entry; {} attempts expired, {} suspicions, {} calls refused\n",
+      millis(all.waits.sum - gateways.queued_ns) * ratio(1, all.round_trips.sum),
       ratio(gateways.messages, all.waits.count), ratio(gateways.bytes, all.waits.count),
       ratio(gateways.hops, all.waits.count), ratio(checkers.bytes, tally.walks.entries),
-      gateways.expired + checkers.expired, gateways.suspicions + checkers.suspicions);
+      gateways.expired + checkers.expired, gateways.suspicions + checkers.suspicions,
+      gateways.refused);
 }
 
 }  // namespace farlist::tunnel

@@ -51,6 +51,8 @@ struct Traffic {
   int64_t hops = 0;
   int64_t expired = 0;
   int64_t suspicions = 0;
+  int64_t refused = 0;
+  int64_t queued_ns = 0;
 };
 
 void print_second(std::string_view label, const Tally& tally);

@@ -52,7 +52,7 @@ Tracer::Stack Tracer::describe(const std::vector<uintptr_t>& codes) {
     if (name.starts_with("tunnel::") && !name.ends_with("::run")) stack.caller = depth;
     const bool says_nothing = name.starts_with("tunnel::") || name.starts_with("Scheduler::") ||
                               name.starts_with("Group::") || name.starts_with("Memory::try_") ||
-                              name == "Memory::retry";
+                              name == "Memory::retry" || name == "first_on";
     if (!says_nothing) names.push_back(name);
   }
   names.resize(std::max<size_t>(names.size(), 2));
@@ -70,7 +70,7 @@ void Tracer::note_reply(TaskFrame task) {
   auto known = stacks_.find(codes_);
   if (known == stacks_.end()) known = stacks_.emplace(codes_, describe(codes_)).first;
   const Stack& stack = known->second;
-  if (stack.step.starts_with(" >") && stack.caller != 0) return;  // It was woken by its admission.
+  if (stack.step == " > ") return;  // It was woken by its admission.
   if (stack.caller == 0) {
     ++background_.counts[&stack.step];
     return;
