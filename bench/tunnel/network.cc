@@ -126,11 +126,13 @@ void Network::post(std::vector<Packet> Arrivals::*kind, Packet packet,
   (arrivals.*kind).push_back(packet);
 }
 
-// All that one machine sends to another in one tick is delayed alike, as if in one packet. Links
-// are independent, so the two copies of a home see rivals in different orders.
+// Links are independent, so the two copies of a home see rivals in different orders. Each keeps its
+// delay for a round trip. If every message drew its own, a busy link would be slower than asked,
+// since none may overtake another.
 Nanos Network::delay(NodeId from, NodeId to, Nanos sent) const {
   const double mean = weather.round_trip_ms * kMillisecond / 2;
-  Random random(mix(mix(seed_ + (uint64_t{from} << 32 | to)) + sent / kTick));
+  const uint64_t link = mix(seed_ + (uint64_t{from} << 32 | to)) >> 1;
+  Random random(mix((link + sent) / (1 + static_cast<uint64_t>(2 * mean))));
   return static_cast<Nanos>(mean * (1 - weather.jitter) +
                             floor::exponential(random, mean * weather.jitter));
 }
