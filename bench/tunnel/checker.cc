@@ -36,6 +36,7 @@ Task<size_t> Checker::walk(floor::BookId book) {
   for (Key from = Key::min();;) {
     Cost cost;
     batch_.clear();
+    const Nanos asked = floor_.now();
     const Result<std::optional<Key>> next =
         co_await client->scan(floor_.cluster.lists[book], from, depth - delivered, batch_, &cost);
     if (floor_.network.tracer) floor_.network.tracer->note_end("batches", cost);
@@ -44,6 +45,7 @@ Task<size_t> Checker::walk(floor::BookId book) {
     const auto count = [&](Walks& walks) {
       walks.entries += batch_.size();
       walks.round_trips += cost.round_trips;
+      walks.waited += floor_.now() - asked;
       walks.errors += static_cast<uint64_t>(!next);
       if (is_whole) walks.durations.add(floor_.now() - began);
     };

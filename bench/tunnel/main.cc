@@ -143,8 +143,9 @@ Tally run_for(Floor& floor, std::string_view label, double seconds) {
   for (Process& checker : checkers) checker.client->spawn(ping_until_start(floor, checker));
   for (; floor.now() <= floor.start; floor.network.tick()) {
     floor.network.weather = options.weather;
-    floor.network.weather.round_trip_ms *=
-        std::min(1.0, static_cast<double>(floor.now() - loaded) / kSlowingDown);
+    const double share = std::min(1.0, static_cast<double>(floor.now() - loaded) / kSlowingDown);
+    floor.network.weather.round_trip_ms *= share;
+    floor.network.weather.slow_ms *= share;
   }
 
   for (Checker& checker : checkers) checker.client->spawn(checker.run());
@@ -191,6 +192,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--node-mb-s", weather.node_mb_s, "What one node can carry; 0 is no limit")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--slow-machines", weather.slow_machines, "So many machines answer late");
+  app.add_option("--slow-ms", weather.slow_ms, "What they add to the mean of a round trip");
   app.add_option("--ramp-s", options.ramp_s, "Let the rate rise from nothing over so many seconds");
   app.add_flag("--stale-routes", options.stale_routes,
                "Let the checkers join before the janitors have evened out the homes");

@@ -133,8 +133,10 @@ Nanos Network::delay(NodeId from, NodeId to, Nanos sent) const {
   const double mean = weather.round_trip_ms * kMillisecond / 2;
   const uint64_t link = mix(seed_ + (uint64_t{from} << 32 | to)) >> 1;
   Random random(mix((link + sent) / (1 + static_cast<uint64_t>(2 * mean))));
-  return static_cast<Nanos>(mean * (1 - weather.jitter) +
-                            floor::exponential(random, mean * weather.jitter));
+  const bool is_slow = std::max(from, to) + weather.slow_machines >= memories_.size();
+  const double own = mean + (is_slow ? weather.slow_ms * kMillisecond / 2 : 0);
+  return static_cast<Nanos>(own * (1 - weather.jitter) +
+                            floor::exponential(random, own * weather.jitter));
 }
 
 // A message runs when it arrives, and its reply waits for the bytes that are ahead of it.

@@ -18,6 +18,9 @@ struct Weather {
   double round_trip_ms = 20;  // The mean for one message. A step waits for the slowest of several.
   double jitter = 0.5;        // The share of that which is random (exponential), on each way.
   double node_mb_s = 0;       // What a node can receive and send together; 0 is no limit.
+  // The last few machines are short of cores, and add so much to the mean of a round trip.
+  uint32_t slow_machines = 0;
+  double slow_ms = 100;
 };
 
 // Whatever owns a client and makes its calls.

@@ -23,10 +23,10 @@ void print_updates(std::string_view name, const Updates& updates, double seconds
 void print_walks(std::string_view name, const Walks& walks, double seconds) {
   fmt::print(
       "{:<9}{:.0f} entries/s, {:.0f} a round trip; {} failed, {} whole, in {:.1f} s "
-      "(longest {:.1f})\n",
+      "(longest {:.1f}); {:.0f} ms a step\n",
       name, ratio(walks.entries, seconds), ratio(walks.entries, walks.round_trips), walks.errors,
       walks.durations.count, ratio(walks.durations.quantile(0.5), kSecond),
-      ratio(walks.durations.max, kSecond));
+      ratio(walks.durations.max, kSecond), millis(walks.waited) * ratio(1, walks.round_trips));
 }
 
 }  // namespace
@@ -42,6 +42,7 @@ void Walks::merge(const Walks& other) {
   durations.merge(other.durations);
   entries += other.entries;
   round_trips += other.round_trips;
+  waited += other.waited;
   errors += other.errors;
 }
 

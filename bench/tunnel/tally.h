@@ -30,6 +30,7 @@ struct Walks {
   floor::Histogram durations;  // Of those that reached the list's end.
   uint64_t entries = 0;
   uint64_t round_trips = 0;
+  uint64_t waited = 0;  // Nanoseconds, for those.
   uint64_t errors = 0;
 };
 
