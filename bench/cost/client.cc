@@ -49,22 +49,20 @@ Cluster::Cluster(const floor::Market& market) {
   region_bytes = Geometry::region_bytes_for(bytes, count);
   for (NodeId id = 0; id < count; ++id) {
     const auto regions = static_cast<uint32_t>(bytes / region_bytes);
-    nodes.push_back({id, fmt::format("m{}", id), "here", regions, false, 1});
+    const uint32_t machine = id % market.workload().machines();
+    nodes.push_back({id, fmt::format("m{}", machine), "here", regions, false, 1});
   }
 }
 
-std::unique_ptr<AsyncClient> make_client(Cluster& cluster,
-                                         std::unique_ptr<fabric::Transport> transport,
-                                         uint64_t seed, bool between_machines) {
-  return std::make_unique<AsyncClient>(std::make_unique<Engine>(
-      std::move(transport), make_inline_runner(std::make_unique<PlainDirectory>(cluster)),
-      EngineSettings{.geometry = Geometry(cluster.region_bytes),
-                     .seed = seed,
-                     .between_machines = between_machines}));
+std::unique_ptr<Directory> make_directory(Cluster& cluster) {
+  return std::make_unique<PlainDirectory>(cluster);
 }
 
 Client::Client(Cluster& cluster, uint64_t seed)
-    : port(new Port), client(make_client(cluster, std::unique_ptr<Port>(port), seed, false)) {}
+    : port(new Port),
+      client(std::make_unique<AsyncClient>(std::make_unique<Engine>(
+          std::unique_ptr<Port>(port), make_inline_runner(make_directory(cluster)),
+          EngineSettings{.geometry = Geometry(cluster.region_bytes), .seed = seed}))) {}
 
 bool Client::take_turn() {
   admit();

@@ -26,10 +26,8 @@ struct Cluster {
   std::vector<List> lists;
 };
 
-// A client of that cluster, which has not joined it yet.
-std::unique_ptr<AsyncClient> make_client(Cluster& cluster,
-                                         std::unique_ptr<fabric::Transport> transport,
-                                         uint64_t seed, bool between_machines);
+// The directory of that cluster. It never fails, and no node is ever absent from it.
+std::unique_ptr<Directory> make_directory(Cluster& cluster);
 
 // A transport that is handed each of its client's turns as words:
 //

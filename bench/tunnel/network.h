@@ -1,83 +1,81 @@
-// Real clients and real node memories, in one thread, joined by a modelled network in virtual time.
+// Real clients and real node memories, joined by a modelled network in virtual time.
 //
-// Processors are infinitely fast. Every client is polled once in each tick, and they take turns at
-// even intervals within it. Nothing arrives in the tick in which it was sent.
+// Processors are infinitely fast, and every client is polled once a millisecond. Time advances in
+// *strides* of the shortest possible round trip, so nothing that is sent in a stride is answered in
+// it. First each node serves all that could be answered in the stride, and then each client takes
+// all its turns. That keeps the caches warm, and lets threads share the work without any effect on
+// the outcome. journal/wind-tunnel.md has the figures.
 #pragma once
 
-#include <deque>
+#include <atomic>
 #include <memory>
 #include <vector>
 
 #include "cost/client.h"
 #include "fabric/memory.h"
-#include "tunnel/tracer.h"
+#include "floor/check/crew.h"
+#include "tunnel/mail.h"
+#include "tunnel/weather.h"
 
 namespace farlist::tunnel {
 
-struct Weather {
-  double round_trip_ms = 20;  // The mean for one message. A step waits for the slowest of several.
-  double jitter = 0.5;        // The share of that which is random (exponential), on each way.
-  double node_mb_s = 0;       // What a node can receive and send together; 0 is no limit.
-  // The last few machines are short of cores, and add so much to the mean of a round trip.
-  uint32_t slow_machines = 0;
-  double slow_ms = 100;
-};
-
-// Whatever owns a client and makes its calls.
-class Process {
+// Whatever uses a client. Programs run side by side, and so must share nothing that changes.
+class Program {
  public:
-  virtual ~Process() = default;
-  virtual void begin_due_calls() {}
+  // Makes the calls that are due, and polls the client.
+  virtual void take_turn() = 0;
+  // Within the poll, when replies have woken their tasks and those have not run yet.
+  virtual void note_replies() = 0;
 
-  std::unique_ptr<AsyncClient> client;
+ protected:
+  ~Program() = default;
 };
 
 class Network {
  public:
-  static constexpr Nanos kTick = kMillisecond;
+  struct Connection {
+    std::unique_ptr<Engine> engine;  // It has not joined yet, and must not outlive the network.
+    uint32_t machine;
+  };
 
-  Network(meter::Cluster& cluster, uint64_t seed);
+  Network(meter::Cluster& cluster, Links& links, floor::Crew& crew, uint64_t seed);
+  Network(const Network&) = delete;
+  ~Network();
 
-  // Gives the process its client, on the next machine in turn. Requires a round trip of zero.
-  void connect(Process& process);
-  void tick();
+  Answer<void> start_nodes();
+  // Makes a client on the next machine in turn.
+  Connection connect(Program& program);
+  // Runs one stride, but not beyond `limit`.
+  void advance(Nanos limit = floor::kNever);
   Nanos now() const { return now_; }
-
-  Weather weather{.round_trip_ms = 0};
-  std::optional<Tracer> tracer;
 
  private:
   class Port;
-  struct Packet {
-    Nanos due;
-    Port* port;
-    size_t first_word;
-    uint32_t bytes;
-    NodeId node;
-  };
-  // What arrives in one tick.
-  struct Arrivals {
-    std::vector<Packet> messages;
-    std::vector<Packet> replies;  // Each is due at a turn of its client.
-    meter::Words words;
+  class Visits;
+  struct alignas(64) Node {
+    std::optional<fabric::NodeMemory> memory;
+    std::vector<Nanos> last_replies;  // By client: when the latest arrives. None overtakes it.
+    Nanos busy_until = 0;
+    uint64_t served = 0;
   };
 
-  void post(std::vector<Packet> Arrivals::*kind, Packet packet, std::span<const std::byte> bytes);
-  Nanos next_turn(const Port& port, Nanos earliest) const;
-  Nanos delay(NodeId from, NodeId to, Nanos sent) const;
-  void serve(const Packet& message);
+  void serve(NodeId id, Nanos until, size_t hand);
+  void answer(NodeId id, const Packet& message, const fabric::CheckedMessage& checked, size_t hand);
+  uint32_t machine_of(uint32_t node_or_client) const { return node_or_client % links_.machines(); }
 
   meter::Cluster& cluster_;
+  Links& links_;
+  floor::Crew& crew_;
   uint64_t seed_;
+  std::unique_ptr<Directory> directory_;
   Nanos now_ = kSecond;
-  Nanos tick_began_ = kSecond;
-  uint32_t clients_ = 0;
-  std::vector<fabric::NodeMemory> memories_;
-  std::vector<Nanos> busy_until_;  // By node.
+  std::vector<Node> nodes_;
   std::vector<Port*> ports_;
-  std::deque<Arrivals> calendar_{1};  // From the present tick on.
-  std::span<const Packet> replies_;   // Those of the present tick that are not handed over yet.
-  meter::Words reply_ = meter::Words(fabric::kMaxReplyBytes / kWordBytes);
+  std::vector<Visits*> visits_;
+  std::vector<Store> stores_;  // By hand.
+  Mail messages_;
+  Mail replies_;
+  std::atomic<size_t> bytes_in_stride_ = 0;
 };
 
 }  // namespace farlist::tunnel

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 #include <fmt/format.h>
@@ -32,25 +31,30 @@ std::string name_of(const char* symbol) {
 
 }  // namespace
 
-Tracer::Tracer() {
+Answer<CoroutineNames> read_coroutine_names() {
   std::FILE* const symbols = popen(fmt::format("nm /proc/{}/exe", getpid()).c_str(), "r");
-  FARLIST_CHECK(symbols != nullptr);
+  if (symbols == nullptr) return system_failure("cannot run `nm`");
+  CoroutineNames names;
   for (std::array<char, 8192> line; std::fgets(line.data(), line.size(), symbols) != nullptr;) {
     const char* const symbol = std::strstr(line.data(), " _Z");
     const bool resumes = std::strstr(line.data(), ".actor") || std::strstr(line.data(), ".resume");
-    if (symbol && resumes) names_[std::strtoul(line.data(), nullptr, 16)] = name_of(symbol + 1);
+    if (symbol && resumes) names[std::strtoul(line.data(), nullptr, 16)] = name_of(symbol + 1);
   }
   pclose(symbols);
+  if (names.empty()) return failure("--trace needs `nm`, and a program that has its symbols");
+  return names;
 }
 
 // A step is named after the coroutine that awaited it, and that one's caller or the task's root.
-Tracer::Stack Tracer::describe(const std::vector<uintptr_t>& codes) {
+Tracer::Stack Tracer::name_stack() const {
   Stack stack;
   std::vector<std::string> names;
-  for (size_t depth = 0; depth < codes.size(); ++depth) {
-    const std::string name = names_[codes[depth]];
-    if (name.starts_with("tunnel::") && !name.ends_with("::run")) stack.caller = depth;
-    const bool says_nothing = name.starts_with("tunnel::") || name.starts_with("Scheduler::") ||
+  for (size_t depth = 0; depth < codes_.size(); ++depth) {
+    const auto known = names_.find(codes_[depth]);
+    const std::string name = known != names_.end() ? known->second : "?";
+    if (name.starts_with("floor::") && !name.ends_with("::run")) stack.caller = depth;
+    const bool says_nothing = name.starts_with("floor::") || name.starts_with("tunnel::") ||
+                              name.starts_with("detail::") || name.starts_with("Scheduler::") ||
                               name.starts_with("Group::") || name.starts_with("Memory::try_") ||
                               name == "Memory::retry" || name == "first_on";
     if (!says_nothing) names.push_back(name);
@@ -68,7 +72,7 @@ void Tracer::note_reply(TaskFrame task) {
     if (!frame.has_outer()) break;
   }
   auto known = stacks_.find(codes_);
-  if (known == stacks_.end()) known = stacks_.emplace(codes_, describe(codes_)).first;
+  if (known == stacks_.end()) known = stacks_.emplace(codes_, name_stack()).first;
   const Stack& stack = known->second;
   if (stack.step == " > ") return;  // It was woken by its admission.
   if (stack.caller == 0) {
@@ -90,7 +94,8 @@ void Tracer::note_end(std::string_view kind, const Cost& cost) {
     if (only_slow && cost.round_trips < kSlowFrom) break;
     Table& table = tables_[{kind, only_slow}];
     for (const std::string* const step : trail->second.steps) ++table.counts[step];
-    if (std::popcount(++table.calls) <= 2) table.examples.push_back(trail->second.steps);
+    ++table.calls;
+    table.examples.assign(1, trail->second.steps);
   }
   trails_.erase(trail);
 }
@@ -100,38 +105,57 @@ void Tracer::clear() {
   background_ = {};
 }
 
-void Tracer::print(uint64_t updates) const {
-  for (const auto& [key, table] : tables_) {
-    table.print(fmt::format("Each of {} {}{}", table.calls, key.second ? "slow " : "", key.first),
-                table.calls);
-  }
-  background_.print("In the background, for each update", updates);
+void Tracer::merge(const Tracer& other) {
+  for (const auto& [key, table] : other.tables_) tables_[key].merge(table);
+  background_.merge(other.background_);
 }
 
-void Tracer::Table::print(std::string_view title, uint64_t calls) const {
-  std::map<std::string_view, double> by_name;
-  double total = 0;
-  for (const auto& [step, count] : counts) {
-    by_name[*step] += static_cast<double>(count) / static_cast<double>(calls);
-    total += static_cast<double>(count) / static_cast<double>(calls);
+std::string Tracer::describe() const {
+  std::string text;
+  uint64_t updates = 0;
+  for (const auto& [key, table] : tables_) {
+    const auto [kind, only_slow] = key;
+    if (!only_slow && kind != kBatches) updates += table.calls;
+    text += table.describe(
+        fmt::format("Each of {} {}{}", table.calls, only_slow ? "slow " : "", kind), table.calls);
   }
-  std::vector<std::pair<double, std::string_view>> rows;
-  for (const auto& [step, mean] : by_name) rows.emplace_back(mean, step);
+  return text + background_.describe("In the background, for each update", updates) + "\n";
+}
+
+void Tracer::Table::merge(const Table& other) {
+  calls += other.calls;
+  for (const auto& [step, count] : other.counts) counts[step] += count;
+  examples.insert(examples.end(), other.examples.begin(), other.examples.end());
+}
+
+std::string Tracer::Table::describe(std::string_view title, uint64_t divisor) const {
+  const auto mean = [&](uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(std::max<uint64_t>(divisor, 1));
+  };
+  std::map<std::string_view, uint64_t> by_name;
+  uint64_t total = 0;
+  for (const auto& [step, count] : counts) {
+    by_name[*step] += count;
+    total += count;
+  }
+  std::vector<std::pair<uint64_t, std::string_view>> rows;
+  for (const auto& [step, count] : by_name) rows.emplace_back(count, step);
   std::ranges::sort(rows, std::greater());
   rows.resize(std::min(rows.size(), kRows));
-  fmt::print("\n{}: {:.2f} round trips\n", title, total);
-  for (const auto& [mean, step] : rows) fmt::print("{:8.2f}  {}\n", mean, step);
+  std::string text = fmt::format("\n{}: {:.2f} round trips\n", title, mean(total));
+  for (const auto& [count, step] : rows) text += fmt::format("{:8.2f}  {}\n", mean(count), step);
   for (const Steps& steps : std::span(examples).last(std::min(examples.size(), kExamples))) {
-    fmt::print("  such as:");
+    text += "  such as:";
     for (auto step = steps.begin(); step != steps.end();) {
       const auto end =
           std::find_if(step, steps.end(), [&](auto* other) { return *other != **step; });
-      fmt::print(" {}", (*step)->substr((*step)->rfind(':') + 1));
-      if (end - step > 1) fmt::print("*{}", end - step);
+      text += fmt::format(" {}", (*step)->substr((*step)->rfind(':') + 1));
+      if (end - step > 1) text += fmt::format("*{}", end - step);
       step = end;
     }
-    fmt::print("\n");
+    text += "\n";
   }
+  return text;
 }
 
 }  // namespace farlist::tunnel

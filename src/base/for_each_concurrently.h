@@ -47,4 +47,13 @@ Result<void> for_each_concurrently(Client& client, size_t count, size_t width, J
   return jobs.outcome;
 }
 
+// The same, for a task to await. It notices within a millisecond that the last job has ended.
+template <typename Client, typename Job>
+Task<Result<void>> await_each(Client& client, size_t count, size_t width, Job job) {
+  detail::Jobs jobs = {.count = count, .workers = width};
+  for (size_t i = 0; i < width; ++i) client.spawn(detail::run_worker(jobs, job));
+  while (jobs.workers > 0) co_await client.sleep(std::chrono::milliseconds(1));
+  co_return jobs.outcome;
+}
+
 }  // namespace farlist

@@ -28,11 +28,4 @@ Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const
                                                Purpose purpose,
                                                const std::atomic<bool>* cut_off = nullptr);
 
-// Lets a program that links these layers build its own engines, for example around a transport that
-// delays. It holds for the whole process, and must be called before any client connects.
-using EngineFactory = std::unique_ptr<Engine> (*)(std::unique_ptr<fabric::Transport>,
-                                                  std::unique_ptr<DirectoryRunner>,
-                                                  const EngineSettings&);
-void set_engine_factory(EngineFactory factory);
-
 }  // namespace farlist

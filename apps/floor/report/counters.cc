@@ -50,24 +50,30 @@ void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedul
   }
   if (left_out || !schedule.measures(update.due)) return;
 
-  OfKind& kind = kinds[static_cast<size_t>(update.kind)];
   TimelineRow& row = timeline[schedule.row_of(update.due)];
   const Nanos wait = counted_wait(update.due, update.done, update.acked);
-  kind.waits.add(wait);
+  kinds[static_cast<size_t>(update.kind)].count(update, wait);
+  if (update.kind == Update::kFill) kinds[static_cast<size_t>(Update::kCancel)].count(update, wait);
   row.waits.add(wait);
-  if (update.acked) {
-    kind.round_trips.add(update.cost.round_trips);
-    kind.failed_cas += update.cost.failed_cas;
-  } else {
+  if (!update.acked) {
     ++errors;
     ++row.errors;
   }
+}
+
+void UpdateCounters::OfKind::count(const FinishedUpdate& update, Nanos wait) {
+  waits.add(wait);
+  if (!update.acked) return;
+  round_trips.add(update.cost.round_trips);
+  failed_cas += update.cost.failed_cas;
+  acked_waits += wait;
 }
 
 UpdateCounters::OfKind& UpdateCounters::OfKind::operator+=(const OfKind& other) {
   waits.merge(other.waits);
   round_trips.merge(other.round_trips);
   failed_cas += other.failed_cas;
+  acked_waits += other.acked_waits;
   return *this;
 }
 
@@ -89,9 +95,11 @@ void UpdateCounters::merge(const UpdateCounters& other) {
   never_sent += other.never_sent;
 }
 
-Histogram UpdateCounters::waits() const {
-  Histogram all;
-  for (const OfKind& kind : kinds) all.merge(kind.waits);
+UpdateCounters::OfKind UpdateCounters::all_kinds() const {
+  OfKind all;
+  for (const Update kind : {Update::kInsert, Update::kCancel, Update::kReplace}) {
+    all += kinds[static_cast<size_t>(kind)];
+  }
   return all;
 }
 

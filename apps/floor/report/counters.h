@@ -73,17 +73,28 @@ class StatsMeter {
   Nanos next_ = 0;
 };
 
-enum class Update : uint8_t { kInsert, kCancel, kReplace };
-constexpr std::array<std::string_view, 3> kUpdateNames = {"inserts", "cancels", "replaces"};
+// A fill is a cancel of a list's first entry, and is counted among the cancels too.
+enum class Update : uint8_t { kInsert, kCancel, kReplace, kFill };
+constexpr std::array<std::string_view, 4> kUpdateNames = {"inserts", "cancels", "replaces",
+                                                          "fills"};
 
 // An update's wait is counted if it fell due in the measured seconds, whenever it ended. Its
 // acknowledgement is counted if it came in them, so that a backlog cannot pass for throughput.
 struct UpdateCounters {
+  struct FinishedUpdate {
+    Update kind;
+    Nanos due;
+    Nanos done;
+    bool acked;
+    Cost cost;
+  };
   struct OfKind {
     Histogram waits;
     uint64_t failed_cas = 0;  // Shares a cache line with the first fields of `round_trips`.
+    Nanos acked_waits = 0;    // Their sum.
     Histogram round_trips;
 
+    void count(const FinishedUpdate& update, Nanos wait);
     OfKind& operator+=(const OfKind& other);
   };
   struct TimelineRow {
@@ -93,18 +104,12 @@ struct UpdateCounters {
 
     TimelineRow& operator+=(const TimelineRow& other);
   };
-  struct FinishedUpdate {
-    Update kind;
-    Nanos due;
-    Nanos done;
-    bool acked;
-    Cost cost;
-  };
 
   void count(const FinishedUpdate& update, const Schedule& schedule,
              const FaultWindow& fault_window);
   void merge(const UpdateCounters& other);
-  Histogram waits() const;
+  OfKind all_kinds() const;
+  Histogram waits() const { return all_kinds().waits; }
   uint64_t all_acked() const { return acked + acked_in_fault_window; }
 
   uint64_t acked = 0;

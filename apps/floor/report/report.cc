@@ -23,14 +23,23 @@ Report waits_of(const Histogram& waits) {
           {"mean_us", micros(waits.mean())}};
 }
 
+Report round_trips_of(const UpdateCounters::OfKind& kind) {
+  return {{"round_trips_mean", kind.round_trips.mean()},
+          {"round_trips_p99", kind.round_trips.quantile(0.99)},
+          {"round_trips_p999", kind.round_trips.quantile(0.999)},
+          {"round_trips_max", kind.round_trips.max},
+          {"failed_cas_mean", ratio(kind.failed_cas, kind.round_trips.count)}};
+}
+
 Report updates_of(const Results& results) {
   const UpdateCounters& counters = results.updates;
   const double seconds = to_seconds(results.info.measured);
-  const Histogram waits = counters.waits();
-  Report updates = {{"offered_per_s", ratio(waits.count, seconds)},
+  const UpdateCounters::OfKind all = counters.all_kinds();
+  Report updates = {{"offered_per_s", ratio(all.waits.count, seconds)},
                     {"acked_per_s", ratio(counters.acked, seconds)},
                     {"errors", counters.errors}};
-  updates.update(waits_of(waits));
+  updates.update(waits_of(all.waits));
+  updates.update(round_trips_of(all));
   updates["left_out_per_s"] = ratio(counters.acked_in_fault_window, seconds);
   if (!results.acked_by_gateway.empty()) {
     const auto [least, most] = std::ranges::minmax(results.acked_by_gateway);
@@ -43,10 +52,7 @@ Report updates_of(const Results& results) {
 Report costs_of(const UpdateCounters::OfKind& kind) {
   Report costs = {{"count", kind.waits.count}};
   costs.update(waits_of(kind.waits));
-  costs["round_trips_mean"] = kind.round_trips.mean();
-  costs["round_trips_p99"] = kind.round_trips.quantile(0.99);
-  costs["round_trips_max"] = kind.round_trips.max;
-  costs["failed_cas_mean"] = ratio(kind.failed_cas, kind.round_trips.count);
+  costs.update(round_trips_of(kind));
   return costs;
 }
 
@@ -73,12 +79,17 @@ Report answers_of(const UpdateCounters& counters) {
 }
 
 Report fabric_of(const Results& results) {
-  std::vector<HostInfo> hosts = results.hosts;
-  std::ranges::sort(hosts, {}, &HostInfo::round_trip);
   const UpdateCounters& counters = results.updates;
   const uint64_t updates = counters.all_acked();
+  const UpdateCounters::OfKind all = counters.all_kinds();
+  const double loaded = micros(ratio(all.acked_waits, all.round_trips.sum));
+  std::vector<HostInfo> hosts = results.hosts;
+  std::ranges::sort(hosts, {}, &HostInfo::round_trip);
+  // A run in virtual time has no hosts, and is never idle.
+  const double usual = hosts.empty() ? loaded : micros(hosts[hosts.size() / 2].round_trip);
   return {{"transport", results.info.transport},
-          {"round_trip_us", micros(hosts.at(hosts.size() / 2).round_trip)},
+          {"round_trip_us", usual},
+          {"loaded_round_trip_us", loaded},
           {"messages_per_update", ratio(counters.stats.messages, updates)},
           {"verbs_per_update", ratio(counters.stats.verbs, updates)},
           {"bytes_per_update", ratio(counters.stats.bytes, updates)}};

@@ -30,6 +30,17 @@ bool two_machines_failed_together(const std::vector<FaultRecord>& fault_records)
 
 }  // namespace
 
+RunInfo RunInfo::of(const Workload& workload) {
+  return {.workload = workload.name,
+          .seed = workload.seed,
+          .gateways = workload.gateways.count,
+          .checkers = workload.checkers.count,
+          .walks_in_flight = workload.checkers.in_flight,
+          .lists = workload.books.instruments * workload.books.sides,
+          .warmup = from_seconds(workload.warmup_seconds),
+          .measured = from_seconds(workload.seconds)};
+}
+
 void Results::merge(Results&& part) {
   append(hosts, part.hosts);
   updates.merge(part.updates);

@@ -30,6 +30,9 @@ struct NodeLoad {
 
 // The facts that are the same for all parts of a floor.
 struct RunInfo {
+  // Those that the workload gives.
+  static RunInfo of(const Workload& workload);
+
   std::string workload;
   uint64_t seed = 0;
   std::string transport;

@@ -33,9 +33,11 @@ std::string figures(const Report& report) {
       line("updates", fmt::format("{}/s acknowledged of {}/s offered, {} errors",
                                   count(updates["acked_per_s"]), count(updates["offered_per_s"]),
                                   count(updates["errors"])));
-  text += line("waits", fmt::format("median {}, p99 {}, p99.9 {}, longest {}",
-                                    wait(updates["p50_us"]), wait(updates["p99_us"]),
-                                    wait(updates["p999_us"]), wait(updates["max_us"])));
+  text += line("waits",
+               fmt::format("median {}, p99 {}, p99.9 {}, longest {}; {:.2f} round trips (p99 {})",
+                           wait(updates["p50_us"]), wait(updates["p99_us"]),
+                           wait(updates["p999_us"]), wait(updates["max_us"]),
+                           number(updates["round_trips_mean"]), count(updates["round_trips_p99"])));
   for (const std::string_view name : kUpdateNames) {
     const Report& kind = report[std::string(name)];
     if (kind["count"] == 0) continue;
@@ -56,12 +58,14 @@ std::string figures(const Report& report) {
     }
   }
   const Report& fabric = report["fabric"];
-  text += line(
-      "fabric",
-      fmt::format(
-          "{} a round trip when idle; {:.1f} messages, {:.0f} verbs and {:.0f} bytes an update",
-          wait(fabric["round_trip_us"]), number(fabric["messages_per_update"]),
-          number(fabric["verbs_per_update"]), number(fabric["bytes_per_update"])));
+  const std::string idle =
+      report["hosts"].empty() ? "" : wait(fabric["round_trip_us"]) + " when idle, ";
+  text += line("fabric", fmt::format("a round trip takes {}{} under load", idle,
+                                     wait(fabric["loaded_round_trip_us"])));
+  text +=
+      line("", fmt::format("{:.1f} messages, {:.0f} verbs and {:.0f} bytes an update",
+                           number(fabric["messages_per_update"]),
+                           number(fabric["verbs_per_update"]), number(fabric["bytes_per_update"])));
   if (const Report& memory = report["memory"]; memory["slots"] != 0) {
     text += line("memory", fmt::format("{} slots; at most {} awaited reuse, {} leaked",
                                        count(memory["slots"]), count(memory["awaiting_reuse_peak"]),

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <thread>
 
+#include "floor/workers/collect.h"
+
 namespace farlist::floor {
 namespace {
 
@@ -16,12 +18,6 @@ constexpr Nanos kPatienceUntilReady = 120 * kSecond;
 constexpr int kSignalled = 128;  // What Process::wait adds to a signal's number.
 
 volatile std::sig_atomic_t interrupted = 0;
-
-std::string when(Nanos time, Nanos start) {
-  if (time == kNever) return "";
-  if (time < start) return " (before trading)";
-  return fmt::format(" (at {:.6f} s)", to_seconds(time - start));
-}
 
 }  // namespace
 
@@ -131,12 +127,7 @@ void Worker::testify(Nanos start, CheckResult& result) {
     result.report(Violation::kCrash, failure.what + when(failure.at, start));
     result.keep_last_words({name_, std::move(failure.last_words)});
   }
-  if (state_->first_violation.empty()) return;
-  result.merge({.by_kind = std::exchange(state_->by_kind, {}),
-                .examples = {fmt::format("{}: {}{}", name_, state_->first_violation.get(),
-                                         when(state_->first_violation_at, start))},
-                .last_words = {{name_, state_->last_words.text()}}});
-  state_->first_violation.set("");
+  take_violations(name_, *state_, start, result);
 }
 
 Answer<void> await_ready(std::vector<Worker>& workers) {

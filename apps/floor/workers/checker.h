@@ -8,4 +8,8 @@ namespace farlist::floor {
 // seconds are over.
 Answer<void> run_checker(const SharedState& shared, CheckerState& state, AsyncClient& client);
 
+// The walking itself, for a caller that polls the client. It ends with the measured seconds.
+Task<> walk_lists(const SharedState& shared, CheckerState& state, AsyncClient& client,
+                  Schedule schedule);
+
 }  // namespace farlist::floor

@@ -192,7 +192,7 @@ void RecordingClient::log_call(Operation::Kind kind, PendingUpdate& update) {
 
 template <typename T>
 void RecordingClient::log_answer(PendingUpdate& update, const Result<T>& answer) {
-  update.clock = monotonic_now();
+  update.clock = worker_time();
   if (!answer) {
     const Error error = answer.error();
     ++state_.counters.answers.at(static_cast<size_t>(error));

@@ -37,6 +37,7 @@ OrderFlow::OrderFlow(const Market& market, uint32_t gateway, uint32_t incarnatio
       settings_(market.workload().gateways),
       gateway_(gateway),
       random_(mix(seed_of(market, gateway) + incarnation)),
+      ramp_(from_seconds(market.workload().ramp_seconds)),
       mean_gap_(flat_out() ? 0
                            : 2.0 * kSecond * settings_.count /
                                  (settings_.rate * (1 - settings_.replaces))),
@@ -61,9 +62,18 @@ std::vector<Order> OrderFlow::resting_orders() {
   return orders;
 }
 
+// During the ramp, each arrival of the full rate is kept with a chance that rises to one.
+Nanos OrderFlow::next_arrival(Nanos previous) {
+  Nanos due = next_at_full_rate(previous);
+  while (due < ramp_ && !chance(random_, to_seconds(due) / to_seconds(ramp_))) {
+    due = next_at_full_rate(due);
+  }
+  return due;
+}
+
 // Poisson arrivals whose rate changes between stretches (a burst, then the rest of the second). One
 // exponential draw is used up stretch by stretch, at each stretch's rate.
-Nanos OrderFlow::next_arrival(Nanos previous) {
+Nanos OrderFlow::next_at_full_rate(Nanos previous) {
   const Nanos burst = from_millis(settings_.burst_ms);
   const Nanos horizon = from_seconds(market_.workload().total_seconds());
   double left = exponential(random_, mean_gap_);

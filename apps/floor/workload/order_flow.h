@@ -63,6 +63,7 @@ class OrderFlow {
     int32_t ticks = 0;
   };
 
+  Nanos next_at_full_rate(Nanos previous);
   int64_t best_price(BookId book, Nanos when);
   int64_t next_price(BookId book, Nanos when);
   uint32_t next_ticks_behind();
@@ -75,6 +76,7 @@ class OrderFlow {
   uint32_t gateway_;
   Random random_;
   Nanos skew_;
+  Nanos ramp_;
   double mean_gap_;
   double replace_chance_;
   double mean_delay_;

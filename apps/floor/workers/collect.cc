@@ -1,7 +1,9 @@
-#include "floor/run/collect.h"
+#include "floor/workers/collect.h"
 
 #include <algorithm>
 #include <set>
+
+#include <fmt/format.h>
 
 #include "slots/link.h"
 
@@ -70,6 +72,22 @@ void collect(const SharedState& shared, Nanos start, Results& results) {
   const SpotCheckerState& spot_checker = shared.spot_checker();
   std::ranges::copy(spot_checker.ledger.items(), std::back_inserter(results.ledger));
   results.check_result.spot_checks = spot_checker.checks;
+}
+
+std::string when(Nanos time, Nanos start) {
+  if (time == kNever) return "";
+  if (time < start) return " (before trading)";
+  return fmt::format(" (at {:.6f} s)", to_seconds(time - start));
+}
+
+void take_violations(const std::string& name, WorkerState& state, Nanos start,
+                     CheckResult& result) {
+  if (state.first_violation.empty()) return;
+  result.merge({.by_kind = std::exchange(state.by_kind, {}),
+                .examples = {fmt::format("{}: {}{}", name, state.first_violation.get(),
+                                         when(state.first_violation_at, start))},
+                .last_words = {{name, state.last_words.text()}}});
+  state.first_violation.set("");
 }
 
 uint32_t nodes_of_deepest_list(const SharedState& shared,

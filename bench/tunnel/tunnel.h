@@ -1,0 +1,27 @@
+// The wind tunnel: a floor in one process, over a modelled network, in virtual time. The gateways,
+// the checkers and the check are the floor's own. docs/wind-tunnel.md is its manual.
+#pragma once
+
+#include <cstdio>
+
+#include "floor/report/results.h"
+#include "floor/workers/update_calls.h"
+#include "tunnel/weather.h"
+
+namespace farlist::tunnel {
+
+struct Settings {
+  Weather weather;
+  size_t threads = 1;  // They have no effect on the results.
+  // Checkers then join before the janitors have evened out a new cluster's homes. It is off since
+  // it only adds a hardship. Turn it on to match a floor that follows `init` at once.
+  bool stale_routes = false;
+  bool traces = false;            // Says where round trips go, and takes a third longer.
+  std::FILE* progress = nullptr;  // Takes a line for each second, and the trace.
+  floor::UpdateCallsFactory calls = floor::make_update_calls<floor::UpdateCalls>;
+};
+
+// The results have been checked. The same arguments always give the same ones.
+Answer<floor::Results> run_tunnel(const floor::Workload& workload, const Settings& settings);
+
+}  // namespace farlist::tunnel
