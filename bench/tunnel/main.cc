@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <map>
 
 #include "cli/outputs.h"
@@ -74,6 +76,15 @@ void add_options(CLI::App& app, Arguments& arguments) {
   arguments.outputs.add_options(app);
 }
 
+// The clients' gigabytes are read at random, which huge pages make quicker. `prefer_huge_pages`
+// covers only the start of one thread's heap, and for more glibc heeds only its environment.
+void restart_with_huge_pages(char** argv) {
+  constexpr const char* kName = "GLIBC_TUNABLES";
+  if (std::getenv(kName) != nullptr) return;
+  setenv(kName, "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x2000000", 0);
+  execv("/proc/self/exe", argv);  // If that fails, the run is only slower.
+}
+
 Answer<cli::Exit> run(const Arguments& arguments) {
   Answer<floor::Workload> workload = load_scene(arguments.scene);
   FARLIST_TRY(workload);
@@ -89,6 +100,7 @@ Answer<cli::Exit> run(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using farlist::cli::Exit;
+  farlist::tunnel::restart_with_huge_pages(argv);
   CLI::App app("Runs a floor over a modelled network, in one process and in virtual time.");
   app.footer("Example:\n  wind_tunnel workloads/harlow.toml --busiest 1 --ramp-s 2 seconds=5");
   farlist::tunnel::Arguments arguments;

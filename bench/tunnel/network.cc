@@ -63,7 +63,6 @@ class Network::Port final : public fabric::Transport {
     program_.note_replies();
   }
   void wait(Nanos /*limit*/) override {}
-  bool take_cold() override { return std::exchange(is_cold_, false); }
   Nanos now() override { return now_; }
 
   void take_turns(Nanos until, size_t hand) {
@@ -71,7 +70,6 @@ class Network::Port final : public fabric::Transport {
     hand_ = hand;
     replies_ = network_.replies_.take(id_, until);
     prefetch_contents(replies_);
-    is_cold_ = !replies_.empty();
     for (now_ = next_turn(id_, now_); now_ < until; now_ += kTick) {
       if (!network_.links_.is_frozen(machine_, now_)) program_.take_turn();
     }
@@ -88,7 +86,6 @@ class Network::Port final : public fabric::Transport {
   uint32_t machine_;
   Nanos now_;
   size_t hand_ = 0;
-  bool is_cold_ = false;
   uint64_t sent_ = 0;
   std::span<const Packet> replies_;
   std::vector<Nanos> last_messages_;  // By node: when the latest arrives. None overtakes it.

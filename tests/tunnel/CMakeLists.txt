@@ -1,0 +1,2 @@
+farlist_test(tunnel_test SOURCES scene_test.cc tunnel_test.cc LIBRARIES tunnel SHARDS 4)
+target_compile_definitions(tunnel_test PRIVATE WORKLOADS="${PROJECT_SOURCE_DIR}/workloads")

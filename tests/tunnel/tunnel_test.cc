@@ -1,0 +1,132 @@
+#include "tunnel/tunnel.h"
+
+#include <gmock/gmock.h>
+
+#include "floor/report/report.h"
+#include "tunnel/scene.h"
+
+namespace farlist::tunnel {
+namespace {
+
+using floor::Report;
+
+Report blow(const Settings& settings, const std::vector<std::string>& overrides = {}) {
+  Scene scene = {WORKLOADS "/harlow.toml",
+                 {"cluster.nodes=5", "cluster.memory_mib=8", "books.instruments=1",
+                  "books.deepest=400", "gateways.count=6", "gateways.rate=600", "checkers.count=2",
+                  "checkers.rate=2000", "warmup_seconds=0.5", "seconds=1"}};
+  scene.overrides.insert(scene.overrides.end(), overrides.begin(), overrides.end());
+  const Answer<floor::Results> results = run_tunnel(load_scene(scene).value(), settings);
+  EXPECT_TRUE(results) << results.error();
+  return floor::make_report(results.value());
+}
+
+double longest_wait_ms(const Report& report, double from_s, double until_s) {
+  double longest = 0;
+  for (const Report& row : report["timeline"]) {
+    if (row["at_s"] < from_s || row["at_s"] >= until_s) continue;
+    longest = std::max(longest, row["max_us"].get<double>() / 1000);
+  }
+  return longest;
+}
+
+// Any use of an address, of a hash table's order or of the machine's clock would show here. The
+// list is hot enough for fans, and for threads to be used.
+TEST(Tunnel, OneSeedGivesOneReportOnAnyNumberOfThreads) {
+  const std::vector<std::string> hot = {"books.sides=1", "gateways.count=20", "gateways.rate=8000"};
+  const Report alone = blow({.threads = 1}, hot);
+  EXPECT_GT(alone["clients"]["gateways"]["fans_laid"], 0);
+  EXPECT_EQ(alone["check"]["violations"], 0);
+  EXPECT_EQ(blow({.threads = 3}, hot), alone);
+}
+
+TEST(Tunnel, AnotherSeedGivesAnotherRun) {
+  EXPECT_NE(blow({}, {"seed=1"})["updates"], blow({}, {"seed=2"})["updates"]);
+}
+
+TEST(Tunnel, RoundTripTakesAsLongAsWasAsked) {
+  const Report report = blow({.weather = {.round_trip_ms = 10, .jitter = 0}});
+  EXPECT_NEAR(report["fabric"]["round_trip_us"], 11'000, 1000);
+  EXPECT_NEAR(report["updates"]["offered_per_s"], 600, 150);
+  EXPECT_EQ(report["updates"]["errors"], 0);
+  EXPECT_GT(report["walks"]["bytes_per_entry"], 32);
+  EXPECT_GT(report["check"]["operations"], 1000);
+  EXPECT_GT(report["check"]["walks_against_history"], 0);
+  EXPECT_EQ(report["check"]["final_lists"], 2);
+}
+
+TEST(Tunnel, SlowMachinesAndNarrowLinksLengthenIt) {
+  const auto round_trip = [](const Weather& weather) {
+    return blow({.weather = weather})["fabric"]["round_trip_us"].get<double>();
+  };
+  const double usual = round_trip({});
+  EXPECT_GT(round_trip({.slow_machines = 1, .slow_ms = 40}), 1.3 * usual);
+  EXPECT_GT(round_trip({.node_mb_s = 1}), 1.1 * usual);
+}
+
+TEST(Tunnel, RampHalvesWhatIsOffered) {
+  const Report report = blow({}, {"warmup_seconds=0", "seconds=4", "ramp_seconds=4"});
+  EXPECT_NEAR(report["updates"]["offered_per_s"], 300, 60);
+}
+
+class Stalled : public testing::TestWithParam<Stall::Target> {};
+
+TEST_P(Stalled, ShowsInTheTimelineAndChangesNoAnswer) {
+  const Stall stall = {.target = GetParam(), .at_s = 1, .for_ms = 1000};
+  const Report report = blow({.weather = {.round_trip_ms = 4, .stall = stall}}, {"seconds=5"});
+  EXPECT_EQ(report["check"]["violations"], 0) << report["check"]["examples"];
+  // The others give up on a machine before it is back.
+  const double least_ms = stall.target == Stall::Target::kMachine ? 40 : 900;
+  const double before_ms = longest_wait_ms(report, 0, 0.8);
+  EXPECT_GT(longest_wait_ms(report, 0.9, 2), std::max(least_ms, before_ms));
+  EXPECT_LT(longest_wait_ms(report, 4, 5), 300);
+}
+
+INSTANTIATE_TEST_SUITE_P(Tunnel, Stalled,
+                         testing::Values(Stall::Target::kEverything, Stall::Target::kMachine,
+                                         Stall::Target::kNetwork));
+
+// Each gateway acknowledges one cancel that it has not made.
+class ForgottenCancel final : public floor::UpdateCalls {
+ public:
+  using UpdateCalls::cancel;
+  using UpdateCalls::UpdateCalls;
+
+  Task<Result<void>> cancel(Handle handle, Cost* cost) override {
+    return ++cancels_ == 10 ? pretend() : UpdateCalls::cancel(handle, cost);
+  }
+
+ private:
+  static Task<Result<void>> pretend() { co_return Result<void>(); }
+  int cancels_ = 0;
+};
+
+// Each gateway removes its first order again, behind the floor's back.
+class VanishingOrder final : public floor::UpdateCalls {
+ public:
+  using UpdateCalls::UpdateCalls;
+
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) override {
+    const bool is_first = std::exchange(is_new_, false);
+    const Result<Handle> handle = co_await client().insert(list, key, value, cost);
+    if (handle && is_first) std::ignore = co_await client().cancel(*handle);
+    co_return handle;
+  }
+
+ private:
+  bool is_new_ = true;
+};
+
+TEST(Tunnel, ConvictsACancelThatWasNotMade) {
+  const Report report = blow({.calls = floor::make_update_calls<ForgottenCancel>});
+  EXPECT_GT(report["check"]["by_kind"]["ghost"], 0);
+}
+
+TEST(Tunnel, ConvictsAnOrderThatVanished) {
+  const Report report = blow({.calls = floor::make_update_calls<VanishingOrder>});
+  EXPECT_GT(report["check"]["by_kind"]["skipped"], 0);
+  EXPECT_GT(report["check"]["by_kind"]["lost"], 0);
+}
+
+}  // namespace
+}  // namespace farlist::tunnel
