@@ -48,6 +48,7 @@ class Client {
   Walk walk(List list, Key from = Key::min(), size_t limit = kAll);
   // One batch of a walk, for a caller that wants the entries in bulk.
   Result<std::optional<Key>> scan(List list, Key from, size_t limit, std::vector<Entry>& out);
+  Result<void> advance(Cursor& cursor, size_t limit, std::vector<Entry>& out);
 
   void settle();
   const Stats& stats() const;
@@ -99,14 +100,13 @@ class Client::Walk {
   friend class Client;
 
   Walk(Client& client, List list, Key from, size_t limit)
-      : client_(&client), list_(list), from_(from), left_(limit) {}
+      : client_(&client), cursor_{list, from}, left_(limit) {}
 
   void advance();
   void fetch();
 
   Client* client_;
-  List list_;
-  std::optional<Key> from_;  // Where the next batch begins, if there is one.
+  Cursor cursor_;
   size_t left_;
   size_t delivered_ = 0;  // By all batches so far.
   std::vector<Entry> batch_;

@@ -83,6 +83,15 @@ std::string_view explain(Error error);
 template <typename T>
 using Result = tl::expected<T, Error>;
 
+// Where one walk stands between two batches. Give it a list, and bounds if you like, and pass it to
+// `advance` until `from` is empty. It needs no closing, and any client may go on with it.
+struct Cursor {
+  List list;
+  std::optional<Key> from = Key::min();  // The next batch begins here. Empty at the walk's end.
+  Key to = Key::max();                   // The greatest key that the walk may show.
+  uint64_t walk = 0;  // By this the client finds what it has read ahead. Zero begins a new walk.
+};
+
 // What one operation cost while its caller waited. Calls add to it.
 struct Cost {
   uint32_t round_trips = 0;

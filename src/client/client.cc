@@ -59,12 +59,16 @@ Result<std::optional<Key>> Client::scan(List list, Key from, size_t limit,
   return async_->run(async_->scan(list, from, limit, out));
 }
 
+Result<void> Client::advance(Cursor& cursor, size_t limit, std::vector<Entry>& out) {
+  return async_->run(async_->advance(cursor, limit, out));
+}
+
 void Client::settle() { async_->run(async_->settle()); }
 
 const Stats& Client::stats() const { return async_->stats(); }
 
 void Client::Walk::advance() {
-  while (taken_ == batch_.size() && from_ && left_ > 0) fetch();
+  while (taken_ == batch_.size() && cursor_.from && left_ > 0) fetch();
   if (taken_ < batch_.size()) {
     current_ = batch_[taken_++];
   } else if (error_) {
@@ -78,11 +82,12 @@ void Client::Walk::fetch() {
   const size_t limit = std::min(left_, std::max(kFirstBatch, kBatchGrowth * delivered_));
   batch_.clear();
   taken_ = 0;
-  const Result<std::optional<Key>> next = client_->scan(list_, *from_, limit, batch_);
+  const Result<void> outcome = client_->advance(cursor_, limit, batch_);
   left_ -= batch_.size();
   delivered_ += batch_.size();
-  from_ = next.value_or(std::nullopt);
-  if (!next) error_ = next.error();
+  if (outcome) return;
+  error_ = outcome.error();
+  cursor_.from.reset();
 }
 
 }  // namespace farlist
