@@ -71,7 +71,12 @@ class Tunnel {
     for (size_t i = 0; i < gateways_.size(); ++i) {
       gateways_[i].become_gateway(shared_, *shared_.gateways()[i], settings_.calls);
     }
-    FARLIST_TRY(run_all(gateways_, [](Process& each) { return each.gateway().load_books(); }));
+    // All gateways may fill a single list, and a rush would leave it with a poor index.
+    constexpr size_t kOrdersForEachInFlight = 256;
+    const uint32_t width =
+        1 + shared_.market().resting_orders() / gateways_.size() / kOrdersForEachInFlight;
+    FARLIST_TRY(
+        run_all(gateways_, [&](Process& each) { return each.gateway().load_books(width); }));
     return run_all(gateways_, [](Process& each) { return each.gateway().warm_caches(); });
   }
 

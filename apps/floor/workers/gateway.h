@@ -15,7 +15,7 @@ class Gateway {
  public:
   Gateway(const SharedState& shared, GatewayState& state, UpdateCalls& calls);
 
-  Task<Answer<void>> load_books();
+  Task<Answer<void>> load_books(uint32_t most_in_flight);
   // Looks up one key in each book that this gateway is likely to trade, as a real gateway would
   // before the opening.
   Task<> warm_caches();
