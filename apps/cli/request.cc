@@ -22,10 +22,14 @@ std::string ok_value(const Reply& reply, uint64_t /*rows*/) {
 }
 std::string end_count(const Reply& /*reply*/, uint64_t rows) { return fmt::format("end {}", rows); }
 
+// For the end of a line.
+std::string account_word(uint32_t account) { return account == 0 ? "" : fmt::format(" {}", account); }
+
 std::string entry_lines(const Reply& reply) {
   std::string lines;
-  for (const auto& [key, value] : reply.rows_of<farlist_entry>()) {
-    lines += fmt::format("entry {} {} {} {}\n", key.price, key.time, key.id, value);
+  for (const auto& [key, value, account] : reply.rows_of<farlist_entry>()) {
+    lines += fmt::format("entry {} {} {} {}{}\n", key.price, key.time, key.id, value,
+                         account_word(account));
   }
   return lines;
 }
@@ -35,7 +39,7 @@ constexpr bool kUpdates = false;
 
 constexpr auto kForms = std::to_array<Form>({
     {"create LIST", FARLIST_CREATE, Reach::kList, kUpdates, ok},
-    {"insert LIST PRICE TIME ID VALUE", FARLIST_INSERT, Reach::kKey, kUpdates, ok},
+    {"insert LIST PRICE TIME ID VALUE [ACCOUNT]", FARLIST_INSERT, Reach::kKey, kUpdates, ok},
     {"cancel LIST PRICE TIME ID", FARLIST_CANCEL, Reach::kKey, kUpdates, ok},
     {"find LIST PRICE TIME ID", FARLIST_FIND, Reach::kKey, kReads, ok_value},
     {"replace LIST PRICE TIME ID OLD NEW", FARLIST_REPLACE, Reach::kKey, kUpdates, ok},
@@ -66,6 +70,7 @@ Answer<void> parse_word(std::string_view role, std::string_view word, Request& r
   if (role == "ID") return parse_number(role, word, call.key.id);
   if (role == "OLD") return parse_number(role, word, call.expected);
   if (role == "VALUE" || role == "NEW") return parse_number(role, word, call.value);
+  if (role == "[ACCOUNT]") return parse_number("ACCOUNT", word, call.account);
   if (role == "[LIMIT]") return parse_number("LIMIT", word, call.limit);
   if (role == "LIST") {
     request.list = word;

@@ -36,7 +36,7 @@ class Shards {
 // again, which spares Redis most comparisons of members, and which a walk need not ask for.
 class SetMember {
  public:
-  static constexpr size_t kBytes = sizeof(Entry);
+  static constexpr size_t kBytes = sizeof(Key) + sizeof(Entry::value);
 
   explicit SetMember(const floor::Order& order);
   static Entry decode(std::string_view bytes);

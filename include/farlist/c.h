@@ -36,11 +36,11 @@ enum farlist_call_kind {
   FARLIST_CREATE = 1,      // name -> list
   FARLIST_OPEN = 2,        // name -> list
   FARLIST_NAMES = 3,       // -> rows of farlist_name, sorted
-  FARLIST_INSERT = 4,      // list, key, value
+  FARLIST_INSERT = 4,      // list, key, value, account
   FARLIST_CANCEL = 5,      // list, key
   FARLIST_REPLACE = 6,     // list, key, expected, value -> value
   FARLIST_FIND = 7,        // list, key -> value
-  FARLIST_FIRST = 8,       // list -> key, value
+  FARLIST_FIRST = 8,       // list -> key, value, account
   FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
   FARLIST_SCAN_FROM = 10,  // The same from `key` on.
   FARLIST_SETTLE = 11,
@@ -56,6 +56,7 @@ typedef struct farlist_key {
 typedef struct farlist_entry {
   farlist_key key;
   uint64_t value;
+  uint32_t account;  // Whose it is. It never changes.
 } farlist_entry;
 
 // 1 to 32 of A-Za-z0-9._- and a zero. There is room for more, so that a longer name which is cut to
@@ -71,6 +72,7 @@ typedef struct farlist_request {
   uint64_t expected;
   uint64_t limit;  // The most rows. Zero sets no limit.
   farlist_name name;
+  uint32_t account;
 } farlist_request;
 
 typedef struct farlist_reply {
@@ -85,6 +87,7 @@ typedef struct farlist_reply {
   uint64_t row_count;
   // The client's. Valid until its next farlist_call, farlist_call_many, farlist_poll or end.
   const void* rows;
+  uint32_t account;
 } farlist_reply;
 
 // As Options in types.h. Zero or null gives the default.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include <tl/expected.hpp>
 
@@ -37,8 +38,23 @@ struct Key {
 struct Entry {
   Key key;
   uint64_t value = 0;
+  uint32_t account = 0;  // Whose it is. It never changes, not even by `replace` or `take`.
 
   constexpr bool operator==(const Entry&) const = default;
+
+  // Like a map's element, it unpacks to two names: `auto [key, value] = entry`.
+  template <size_t I>
+  constexpr auto& get() & {
+    return std::get<I>(std::tie(key, value));
+  }
+  template <size_t I>
+  constexpr auto& get() const& {
+    return std::get<I>(std::tie(key, value));
+  }
+  template <size_t I>
+  constexpr auto&& get() && {
+    return std::move(get<I>());
+  }
 };
 
 // A list, as `create` or `open` returned it. Valid for as long as its cluster lives.
@@ -129,3 +145,9 @@ struct Options {
 };
 
 }  // namespace farlist
+
+template <>
+struct std::tuple_size<farlist::Entry> : std::integral_constant<size_t, 2> {};
+template <size_t I>
+struct std::tuple_element<I, farlist::Entry>
+    : std::tuple_element<I, std::tuple<farlist::Key, uint64_t>> {};

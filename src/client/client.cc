@@ -40,6 +40,10 @@ Result<Handle> Client::insert(List list, Key key, uint64_t value) {
   return async_->run(async_->insert(list, key, value));
 }
 
+Result<Handle> Client::insert(List list, const Entry& entry) {
+  return async_->run(async_->insert(list, entry));
+}
+
 Result<void> Client::cancel(List list, Key key) { return async_->run(async_->cancel(list, key)); }
 
 Result<void> Client::cancel(Handle handle) { return async_->run(async_->cancel(handle)); }

@@ -30,6 +30,7 @@ void put(Reply& reply, uint64_t value) { reply.value = value; }
 void put(Reply& reply, const Entry& entry) {
   reply.key = std::bit_cast<farlist_key>(entry.key);
   reply.value = entry.value;
+  reply.account = entry.account;
 }
 
 void put(Reply& reply, const Replaced& replaced) {
@@ -77,7 +78,7 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
     case FARLIST_NAMES:
       return answer(reply, client.names());
     case FARLIST_INSERT:
-      return answer(reply, client.insert(list, key, request.value));
+      return answer(reply, client.insert(list, Entry{key, request.value, request.account}));
     case FARLIST_CANCEL:
       return answer(reply, client.cancel(list, key));
     case FARLIST_REPLACE:

@@ -19,10 +19,7 @@ class NewEntry {
   // `block` is a slot from the stock, if it has one already.
   NewEntry(Attempt attempt, Locality& locality, List list, const Entry& entry,
            const std::optional<Held>& block)
-      : attempt_(attempt),
-        locality_(locality),
-        slot_{
-            .owner = Owner(list, Owner::kEntry, Claim()), .key = entry.key, .value = entry.value} {
+      : attempt_(attempt), locality_(locality), slot_(Slot::of(list, entry)) {
     if (block) adopt(*block);
   }
 
@@ -34,6 +31,8 @@ class NewEntry {
     absorb();
     if (stage_ == Stage::kNoSlot) add_step(round, near, Pointer());
   }
+  // Gives it another value and account. If that changes it, it has to be written again.
+  void revise(uint64_t value, uint32_t account);
   bool written() const { return written_; }
   // Whether it is written, on two machines, with a link to `next`.
   bool leads_to(Pointer next) {
@@ -51,7 +50,7 @@ class NewEntry {
   // Gives up its slot, to which no link may ever lead. `served` is whether its last round was.
   void discard(Allocator& slots, bool served);
 
-  // Requires that it is written.
+  // Its place and its links mean something only once it is written.
   const Slot& slot() const { return slot_; }
 
  private:

@@ -96,5 +96,20 @@ TEST(Slot, ValidatesItselfOnlyIfLinkedWholeAndOfTheRightUse) {
   EXPECT_FALSE(older.is_linked_in(list));
 }
 
+TEST(Slot, KeepsEveryBitOfAnAccountBesideItsLinkedBitAndFirstLink) {
+  for (const uint32_t account : {0U, 1U, 0xf'ffffU, 0x10'0000U, 0x8765'4321U, UINT32_MAX}) {
+    const Entry entry{{-1, 2, 3}, 4, account};
+    Slot slot = Slot::of(List{42}, entry);
+    slot.owner = slot.owner.as_linked();
+    EXPECT_EQ(slot.entry(), entry);
+    EXPECT_EQ(slot.owner.kind(), Owner::kEntry);
+    EXPECT_EQ(slot.owner.list(), List{42});
+    EXPECT_TRUE(FirstLink(slot.extra).is_one());
+    EXPECT_FALSE(FirstLink(slot.extra).target());
+    const auto [key, value] = slot.entry();
+    EXPECT_EQ((Entry{key, value, account}), entry);
+  }
+}
+
 }  // namespace
 }  // namespace farlist
