@@ -23,7 +23,9 @@ std::string ok_value(const Reply& reply, uint64_t /*rows*/) {
 std::string end_count(const Reply& /*reply*/, uint64_t rows) { return fmt::format("end {}", rows); }
 
 // For the end of a line.
-std::string account_word(uint32_t account) { return account == 0 ? "" : fmt::format(" {}", account); }
+std::string account_word(uint32_t account) {
+  return account == 0 ? "" : fmt::format(" {}", account);
+}
 
 std::string entry_lines(const Reply& reply) {
   std::string lines;

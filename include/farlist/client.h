@@ -38,7 +38,7 @@ class Client {
   Result<std::vector<std::string>> names();
 
   Result<Handle> insert(List list, Key key, uint64_t value);
-  Result<Handle> insert(List list, const Entry& entry);
+  Result<Handle> insert_entry(List list, const Entry& entry);
   Result<void> cancel(List list, Key key);
   Result<void> cancel(Handle handle);
   Result<Replaced> replace(List list, Key key, uint64_t expected, uint64_t value);

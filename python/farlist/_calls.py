@@ -6,6 +6,7 @@ sent their replies. client.py and aio.py wait in their own ways.
 
 from __future__ import annotations
 
+import itertools
 import struct
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Final, TypeVar
@@ -14,6 +15,8 @@ import numpy as np
 
 from . import _native
 from ._values import (
+    ACCOUNT_ENTRY_DTYPE,
+    ACCOUNTS,
     ENTRY_DTYPE,
     UNSIGNED,
     AnyEntry,
@@ -27,8 +30,8 @@ from .errors import Differs, Error, Incomplete, Invalid, from_code
 
 T = TypeVar("T")
 
-# The status, list, price, time, id, value, more and rows of a farlist_reply.
-Reply = tuple[int, int, int, int, int, int, int, bytes]
+# The status, list, price, time, id, value, more, rows and account of a farlist_reply.
+Reply = tuple[int, int, int, int, int, int, int, bytes, int]
 _STATUS: Final = 0
 _LIST: Final = 1
 _VALUE: Final = 5
@@ -41,9 +44,9 @@ _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
 _SCAN_FROM, _SETTLE = 10, 11
 _OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
 _NAME = struct.Struct("40s")
-_ENTRY = struct.Struct("=qQQQ")
-_REQUEST = struct.Struct(f"=8xIIqQQQQQ{_NAME.format}")
-_CALL_AND_KEY = struct.Struct("=8xI28s64x")  # The key includes the list.
+_ENTRY = struct.Struct("=qQQQI4x")
+_REQUEST = struct.Struct(f"=8xIIqQQQQQ{_NAME.format}I4x")
+_CALL_AND_KEY = struct.Struct("=8xI28s72x")  # The key includes the list.
 assert _REQUEST.size == _CALL_AND_KEY.size == _native.REQUEST_BYTES
 
 # Batches begin small, so that a walk which stops near the best price reads little
@@ -60,8 +63,9 @@ def _request(
     expected: int = 0,
     limit: int = 0,
     name: bytes = b"",
+    account: int = 0,
 ) -> bytes:
-    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, name)
+    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, name, account)
 
 
 def _named(call: int, name: str) -> bytes:
@@ -128,17 +132,22 @@ def names() -> Steps[list[str]]:
 SETTLE = _request(_SETTLE)
 
 
-def _insertion(of: int, key: AnyKey, value: int) -> bytes:
-    return _request(_INSERT, of, key, checked("value", value))
+def _insertion(of: int, key: AnyKey, value: int, account: int) -> bytes:
+    return _request(_INSERT, of, key, checked("value", value), account=checked("account", account, ACCOUNTS))
 
 
-def insert(of: int, key: AnyKey, value: int) -> Steps[None]:
-    yield from _one(_insertion(of, key, value))
+def _insertion_of(of: int, entry: AnyEntry) -> bytes:
+    price, time, order, value, account = entry if len(entry) == 5 else (*entry, getattr(entry, "account", 0))
+    return _insertion(of, (price, time, order), value, account)
+
+
+def insert(of: int, key: AnyKey, value: int, account: int) -> Steps[None]:
+    yield from _one(_insertion(of, key, value, account))
 
 
 def insert_many(of: int, entries: Iterable[AnyEntry] | Array) -> Steps[None]:
     rows = entries.tolist() if isinstance(entries, np.ndarray) else entries
-    return _updates(_insertion(of, (p, t, i), value) for p, t, i, value in rows)
+    return _updates(_insertion_of(of, row) for row in rows)
 
 
 def cancel(of: int, key: AnyKey) -> Steps[None]:
@@ -176,8 +185,8 @@ def find_many(of: int, keys: Iterable[AnyKey]) -> Steps[list[int | None]]:
 
 def first(of: int) -> Steps[Entry | None]:
     reply = yield from _one(_request(_FIRST, of), _ABSENT)
-    status, _, price, time, order, value, _, _ = reply
-    return Entry(price, time, order, value) if status == _OK else None
+    status, _, price, time, order, value, _, _, account = reply
+    return Entry.of(price, time, order, value, account) if status == _OK else None
 
 
 class Walk:
@@ -197,7 +206,7 @@ class Walk:
         return _request(_SCAN_FROM, self._of, self._next, limit=min(most, self._left))
 
     def take(self, reply: Reply) -> bytes:
-        _, _, price, time, order, _, more, rows = reply
+        _, _, price, time, order, _, more, rows, _ = reply
         self._next = price, time, order
         self._left = self._left - len(rows) // _ENTRY.size if more else 0
         if reply[_STATUS] != _OK:
@@ -207,30 +216,31 @@ class Walk:
     def next_entries(self) -> Steps[Iterator[Entry]]:
         (reply,) = yield self.request(self._batch)
         self._batch = min(_BATCH_GROWTH * self._batch, self._left)
-        return map(Entry._make, _ENTRY.iter_unpack(self.take(reply)))
+        return itertools.starmap(Entry.of, _ENTRY.iter_unpack(self.take(reply)))
 
     def raise_error(self) -> None:
         if self.error is not None:
             raise self.error
 
 
-def _arrays(walks: list[Walk]) -> Steps[list[Array]]:
+def _arrays(walks: list[Walk], accounts: bool) -> Steps[list[Array]]:
     rows = {walk: bytearray() for walk in walks}
     while walks := [walk for walk in walks if walk.goes_on()]:
         replies = yield b"".join(walk.request() for walk in walks)
         for walk, reply in zip(walks, replies):
             rows[walk] += walk.take(reply)
-    return [np.frombuffer(packed, ENTRY_DTYPE) for packed in rows.values()]
+    arrays = [np.frombuffer(packed, ACCOUNT_ENTRY_DTYPE) for packed in rows.values()]
+    return arrays if accounts else [array[list(Entry._fields)].astype(ENTRY_DTYPE) for array in arrays]
 
 
-def to_numpy(walk: Walk) -> Steps[Array]:
-    (array,) = yield from _arrays([walk])
+def to_numpy(walk: Walk, accounts: bool) -> Steps[Array]:
+    (array,) = yield from _arrays([walk], accounts)
     walk.raise_error()
     return array
 
 
-def walk_many(walks: list[Walk]) -> Steps[list[Array]]:
-    arrays = yield from _arrays(walks)
+def walk_many(walks: list[Walk], accounts: bool) -> Steps[list[Array]]:
+    arrays = yield from _arrays(walks, accounts)
     errors = {index: walk.error for index, walk in enumerate(walks) if walk.error}
     if errors:
         raise Incomplete(errors, arrays)

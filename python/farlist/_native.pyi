@@ -1,6 +1,6 @@
 from collections.abc import Callable
 
-_Reply = tuple[int, int, int, int, int, int, int, bytes]
+_Reply = tuple[int, int, int, int, int, int, int, bytes, int]
 
 REQUEST_BYTES: int
 OPEN_IN_A_BATCH: int

@@ -14,14 +14,17 @@ from . import _native
 from .errors import Invalid
 
 ENTRY_DTYPE = np.dtype([("price", "i8"), ("time", "u8"), ("id", "u8"), ("value", "u8")])
+# The same and the account, which is how a farlist_entry lies in memory.
+ACCOUNT_ENTRY_DTYPE = np.dtype([*ENTRY_DTYPE.descr, ("account", "u4")], align=True)
 SIGNED = range(-(2**63), 2**63)
 UNSIGNED = range(2**64)
+ACCOUNTS = range(2**32)
 DEFAULT_DEADLINE_S = 2
 DEFAULT_CACHE_BYTES = 64 << 20
 _LONGEST_DEADLINE_MS = 2**62
 
 AnyKey = tuple[int, int, int]
-AnyEntry = tuple[int, int, int, int]
+AnyEntry = tuple[int, int, int, int] | tuple[int, int, int, int, int]
 Array = npt.NDArray[np.void]
 
 
@@ -33,11 +36,24 @@ class Key(NamedTuple):
     id: int
 
 
-class Entry(NamedTuple):
+class _Numbers(NamedTuple):
     price: int
     time: int
     id: int
     value: int
+
+
+class Entry(_Numbers):
+    """A tuple of price, time, id and value. Its `account` is no part of the tuple."""
+
+    account = 0
+
+    @classmethod
+    def of(cls, price: int, time: int, order: int, value: int, account: int) -> Entry:
+        entry = tuple.__new__(cls, (price, time, order, value))
+        if account:
+            entry.account = account
+        return entry
 
     @property
     def key(self) -> Key:

@@ -28,8 +28,8 @@ T = TypeVar("T")
 class List(BaseList["Client"]):
     """As `farlist.List`, but without `in`, and always true, since those cannot wait."""
 
-    async def insert(self, key: AnyKey, value: int) -> None:
-        await self._client._run(_calls.insert(self._id, key, value))
+    async def insert(self, key: AnyKey, value: int, account: int = 0) -> None:
+        await self._client._run(_calls.insert(self._id, key, value, account))
 
     async def insert_many(self, entries: Iterable[AnyEntry] | Array) -> None:
         await self._client._run(_calls.insert_many(self._id, entries))
@@ -65,9 +65,9 @@ class List(BaseList["Client"]):
     def __aiter__(self) -> AsyncIterator[Entry]:
         return self.walk()
 
-    async def to_numpy(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Array:
+    async def to_numpy(self, start: AnyKey = LEAST_KEY, limit: int | None = None, accounts: bool = False) -> Array:
         walk = _calls.Walk(self._id, start, limit)
-        return await self._client._run(_calls.to_numpy(walk))
+        return await self._client._run(_calls.to_numpy(walk, accounts))
 
 
 class Client:
@@ -106,8 +106,8 @@ class Client:
     async def open_many(self, names: Iterable[str]) -> list[List]:
         return await self._run(_calls.open_many(names, functools.partial(List, self)))
 
-    async def walk_many(self, lists: Iterable[List], limit: int | None = None) -> list[Array]:
-        return await self._run(_calls.walk_many(walks_of(self, lists, limit)))
+    async def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
+        return await self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())

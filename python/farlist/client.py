@@ -46,9 +46,9 @@ class List(BaseList["Client"]):
             return False
         return values in ([], [found])
 
-    def insert(self, key: AnyKey, value: int) -> None:
+    def insert(self, key: AnyKey, value: int, account: int = 0) -> None:
         """Returns once the entry is on two machines. Raises `Exists` or `Full`."""
-        self._client._run(_calls.insert(self._id, key, value))
+        self._client._run(_calls.insert(self._id, key, value, account))
 
     def insert_many(self, entries: Iterable[AnyEntry] | Array) -> None:
         """Takes tuples of price, time, id and value, or an array as of `to_numpy`."""
@@ -96,9 +96,12 @@ class List(BaseList["Client"]):
     def __iter__(self) -> Iterator[Entry]:
         return self.walk()
 
-    def to_numpy(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Array:
-        """A walk as a structured array of `ENTRY_DTYPE`: price, time, id and value."""
-        return self._client._run(_calls.to_numpy(_calls.Walk(self._id, start, limit)))
+    def to_numpy(self, start: AnyKey = LEAST_KEY, limit: int | None = None, accounts: bool = False) -> Array:
+        """A walk as a structured array of `ENTRY_DTYPE`: price, time, id and value.
+
+        With `accounts` it has a fifth field, account.
+        """
+        return self._client._run(_calls.to_numpy(_calls.Walk(self._id, start, limit), accounts))
 
 
 class Client:
@@ -143,9 +146,9 @@ class Client:
     def open_many(self, names: Iterable[str]) -> list[List]:
         return self._run(_calls.open_many(names, functools.partial(List, self)))
 
-    def walk_many(self, lists: Iterable[List], limit: int | None = None) -> list[Array]:
+    def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
         """What `to_numpy` gives for each of this client's `lists`."""
-        return self._run(_calls.walk_many(walks_of(self, lists, limit)))
+        return self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
 
     def names(self) -> list[str]:
         """The name of every list, sorted."""

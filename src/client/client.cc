@@ -40,8 +40,8 @@ Result<Handle> Client::insert(List list, Key key, uint64_t value) {
   return async_->run(async_->insert(list, key, value));
 }
 
-Result<Handle> Client::insert(List list, const Entry& entry) {
-  return async_->run(async_->insert(list, entry));
+Result<Handle> Client::insert_entry(List list, const Entry& entry) {
+  return async_->run(async_->insert_entry(list, entry));
 }
 
 Result<void> Client::cancel(List list, Key key) { return async_->run(async_->cancel(list, key)); }

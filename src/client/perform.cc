@@ -78,7 +78,7 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
     case FARLIST_NAMES:
       return answer(reply, client.names());
     case FARLIST_INSERT:
-      return answer(reply, client.insert(list, Entry{key, request.value, request.account}));
+      return answer(reply, client.insert_entry(list, Entry{key, request.value, request.account}));
     case FARLIST_CANCEL:
       return answer(reply, client.cancel(list, key));
     case FARLIST_REPLACE:

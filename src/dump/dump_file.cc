@@ -124,8 +124,8 @@ Answer<Dump> decode_dump(std::string_view bytes) {
     return failure("it is not a farlist dump");
   }
   if (version == 0 || version > kVersion) {
-    return failure("its format has version {}, and this program reads only versions 1 to {}", version,
-                   kVersion);
+    return failure("its format has version {}, and this program reads only versions 1 to {}",
+                   version, kVersion);
   }
   const size_t header_bytes = first_line.size() + 1;
   if (bytes.size() < header_bytes + kChecksumBytes) return failure("it is cut short");

@@ -94,7 +94,7 @@ class Restorer {
 
   Task<Result<void>> insert(List list, Entry entry) {
     for (int attempt = 1;; ++attempt) {
-      const Result<Handle> inserted = co_await client_.insert(list, entry);
+      const Result<Handle> inserted = co_await client_.insert_entry(list, entry);
       if (inserted) break;
       const Error error = inserted.error();
       if (error == Error::kExists) co_return co_await compare(list, entry);

@@ -73,19 +73,28 @@ def test_a_damaged_file_changes_nothing(up, dumped):
     assert new.script(["walk a"])[0].startswith("error no_such_list")
 
 
-def test_a_dump_that_an_earlier_release_made_is_restored(up):
+@pytest.mark.parametrize("made, entries", [("7bea43d", "45 entries to 7 lists"), ("format2", "6 entries to 3 lists")])
+def test_a_dump_that_an_earlier_release_made_is_restored(up, made, entries):
     """dumps/README.md says how the file was made. It must never be made anew."""
     dumps = Path(__file__).with_name("dumps")
-    given = [line.split() for line in (dumps / "7bea43d.commands").read_text().splitlines()]
+    given = [line.split() for line in (dumps / f"{made}.commands").read_text().splitlines()]
     lists = {words[1]: [] for words in given if words[0] == "create"}
     for command, name, *numbers in given:
         if command == "insert":
             lists[name].append(tuple(map(int, numbers)))
     cluster = up()
-    assert "45 entries to 7 lists" in cluster.run("restore", dumps / "7bea43d.dump")
+    assert entries in cluster.run("restore", dumps / f"{made}.dump")
     shell = cluster.shell()
     for name, entries in lists.items():
         assert shell.walk(name) == (sorted(entries), f"end {len(entries)}")
+
+
+def test_accounts_outlive_their_cluster(up, tmp_path):
+    old, new, file = up(), up(), tmp_path / "dump"
+    old.perform(["create a", "insert a 1 0 0 1 4294967295", "insert a 2 0 0 2"])
+    old.run("dump", file)
+    new.run("restore", file)
+    assert new.script(["walk a"]) == ["entry 1 0 0 1 4294967295", "entry 2 0 0 2", "end 2"]
 
 
 def test_a_format_that_is_unknown_is_refused_by_its_version(up, tmp_path):
