@@ -33,12 +33,12 @@ def dumped(up, tmp_path):
     return cluster, tmp_path / "dump"
 
 
-def forged(*lists, version=1):
+def forged(*lists, version=2, account=0):
     """A file with a right checksum, whatever it holds."""
     body = b"farlist dump %d\n" % version
     for name, count, prices in lists:
         body += struct.pack("<Q", len(name)) + name + struct.pack("<Q", count)
-        body += b"".join(struct.pack("<qQQQ", price, 0, 0, price) for price in prices)
+        body += b"".join(struct.pack("<qQQQQ", price, 0, 0, price, account) for price in prices)
     return body + hashlib.blake2b(body, digest_size=32).digest()
 
 
@@ -65,7 +65,7 @@ def test_a_damaged_file_changes_nothing(up, dumped):
     damaged += [whole[:i] for i in places] + [whole + b"\0"]
     good = (b"a", 1, [1])
     bad_lists = [(b"b", 2, [2, 1]), (b"b", 2, [1, 1]), (b"b", 2**60, [1]), (b"b c", 0, []), good]
-    damaged += [forged(good, bad) for bad in bad_lists]
+    damaged += [forged(good, bad) for bad in bad_lists] + [forged(good, account=2**32)]
     new = up()
     for contents in damaged:
         file.write_bytes(contents)
