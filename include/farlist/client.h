@@ -33,15 +33,21 @@ class Client {
   // Settles first, and ends within two deadlines.
   ~Client();
 
-  Result<List> create(std::string_view name);
+  Result<List> create(std::string_view name, Doubt* doubt = nullptr);
   Result<List> open(std::string_view name);
   Result<std::vector<std::string>> names();
 
-  Result<Handle> insert(List list, Key key, uint64_t value);
-  Result<Handle> insert_entry(List list, const Entry& entry);
-  Result<void> cancel(List list, Key key);
-  Result<void> cancel(Handle handle);
-  Result<Replaced> replace(List list, Key key, uint64_t expected, uint64_t value);
+  Result<Handle> insert(List list, Key key, uint64_t value, Doubt* doubt = nullptr);
+  Result<Handle> insert_entry(List list, const Entry& entry, Doubt* doubt = nullptr);
+  Result<void> cancel(List list, Key key, Doubt* doubt = nullptr);
+  Result<void> cancel(Handle handle, Doubt* doubt = nullptr);
+  Result<Replaced> replace(List list, Key key, uint64_t expected, uint64_t value,
+                           Doubt* doubt = nullptr);
+  Result<Removed> remove(List list, Key key, std::optional<uint64_t> expected = std::nullopt,
+                         Doubt* doubt = nullptr);
+  Result<Taken> take(List list, int64_t limit_price, uint64_t quantity,
+                     std::optional<uint32_t> account = std::nullopt, Doubt* doubt = nullptr);
+  Result<Resolution> resolve(Doubt doubt);
   Result<uint64_t> find(List list, Key key);
   Result<Entry> first(List list);
 

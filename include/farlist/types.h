@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <variant>
 
 #include <tl/expected.hpp>
 
@@ -79,6 +80,38 @@ struct Replaced {
   Handle handle;       // A replace moves the entry, and this tells where to.
 };
 
+struct Removed {
+  bool done = false;   // False: the entry did not hold the expected value, and nothing changed.
+  uint64_t value = 0;  // What the entry held.
+};
+
+// What `take` did to the first entry.
+struct Taken {
+  Key key;
+  uint64_t quantity = 0;  // That it took.
+  uint64_t left = 0;      // The entry is gone if this is zero, unless `self`.
+  uint32_t account = 0;
+  bool self = false;  // The entry has the taker's own account, and nothing changed.
+};
+
+// Names an update that ended with kUnknown, to the client that made it. Zero names none.
+struct Doubt {
+  uint64_t id = 0;
+};
+
+// What became of such an update.
+struct Resolution {
+  enum Verdict : uint8_t {
+    kDone,
+    kNotDone,    // Nor will it ever be.
+    kForgotten,  // The cluster can no longer tell.
+  };
+  using Answer = std::variant<std::monostate, List, Handle, Removed, Replaced, Taken>;
+
+  Verdict verdict = kForgotten;
+  Answer answer;  // After kDone: what the call would have returned.
+};
+
 // Why a call did not do what it was asked. Only kUnknown leaves any doubt.
 enum class [[nodiscard]] Error : uint8_t {
   kExists,       // The key, or the list's name, is taken. Nothing changed.
@@ -87,7 +120,7 @@ enum class [[nodiscard]] Error : uint8_t {
   kNoSuchList,   // No list has this name. Nothing changed.
   kFull,         // No free memory. Nothing changed; cancels make room.
   kUnavailable,  // Needed memory was out of reach until the deadline. Nothing changed; retry.
-  kUnknown,      // The update may have taken effect, or may yet, wholly. Repeat it to settle it.
+  kUnknown,      // The update may have taken effect, or may yet, wholly. `resolve` tells.
   kLost,         // Every sound copy of something needed is gone. Nothing changed; do not retry.
 };
 

@@ -30,27 +30,45 @@ Client::~Client() {
   if (async_) settle();
 }
 
-Result<List> Client::create(std::string_view name) { return async_->run(async_->create(name)); }
+Result<List> Client::create(std::string_view name, Doubt* doubt) {
+  return async_->run(async_->create(name, doubt));
+}
 
 Result<List> Client::open(std::string_view name) { return async_->run(async_->open(name)); }
 
 Result<std::vector<std::string>> Client::names() { return async_->run(async_->names()); }
 
-Result<Handle> Client::insert(List list, Key key, uint64_t value) {
-  return async_->run(async_->insert(list, key, value));
+Result<Handle> Client::insert(List list, Key key, uint64_t value, Doubt* doubt) {
+  return async_->run(async_->insert(list, key, value, nullptr, doubt));
 }
 
-Result<Handle> Client::insert_entry(List list, const Entry& entry) {
-  return async_->run(async_->insert_entry(list, entry));
+Result<Handle> Client::insert_entry(List list, const Entry& entry, Doubt* doubt) {
+  return async_->run(async_->insert_entry(list, entry, nullptr, doubt));
 }
 
-Result<void> Client::cancel(List list, Key key) { return async_->run(async_->cancel(list, key)); }
-
-Result<void> Client::cancel(Handle handle) { return async_->run(async_->cancel(handle)); }
-
-Result<Replaced> Client::replace(List list, Key key, uint64_t expected, uint64_t value) {
-  return async_->run(async_->replace(list, key, expected, value));
+Result<void> Client::cancel(List list, Key key, Doubt* doubt) {
+  return async_->run(async_->cancel(list, key, nullptr, doubt));
 }
+
+Result<void> Client::cancel(Handle handle, Doubt* doubt) {
+  return async_->run(async_->cancel(handle, nullptr, doubt));
+}
+
+Result<Replaced> Client::replace(List list, Key key, uint64_t expected, uint64_t value,
+                                 Doubt* doubt) {
+  return async_->run(async_->replace(list, key, expected, value, nullptr, doubt));
+}
+
+Result<Removed> Client::remove(List list, Key key, std::optional<uint64_t> expected, Doubt* doubt) {
+  return async_->run(async_->remove(list, key, expected, nullptr, doubt));
+}
+
+Result<Taken> Client::take(List list, int64_t limit_price, uint64_t quantity,
+                           std::optional<uint32_t> account, Doubt* doubt) {
+  return async_->run(async_->take(list, limit_price, quantity, account, nullptr, doubt));
+}
+
+Result<Resolution> Client::resolve(Doubt doubt) { return async_->run(async_->resolve(doubt)); }
 
 Result<uint64_t> Client::find(List list, Key key) { return async_->run(async_->find(list, key)); }
 

@@ -15,7 +15,8 @@ namespace {
 using prometheus::MetricType;
 
 // In the order of CallKind.
-constexpr std::array kCallNames = {"create", "open", "insert", "cancel", "replace", "find", "scan"};
+constexpr std::array kCallNames = {"create", "open", "insert", "cancel", "replace",
+                                   "find",   "scan", "take",   "resolve"};
 // Bucket i holds the waits below 2^i microseconds, and the last one all the rest.
 constexpr size_t kBuckets = 24;
 

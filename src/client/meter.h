@@ -7,7 +7,17 @@
 
 namespace farlist {
 
-enum class CallKind : uint8_t { kCreate, kOpen, kInsert, kCancel, kReplace, kFind, kScan };
+enum class CallKind : uint8_t {
+  kCreate,
+  kOpen,
+  kInsert,
+  kCancel,
+  kReplace,
+  kFind,
+  kScan,
+  kTake,
+  kResolve
+};
 
 // Is told how a client fares, on the client's own thread, and must never make that thread wait.
 class Meter {

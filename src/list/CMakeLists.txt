@@ -1,4 +1,5 @@
 add_library(farlist_list STATIC
+  amender.cc front.cc outcomes.cc taker.cc
   calls.cc carrier.cc catalogue.cc clearer.cc closer.cc gap.cc harris.cc lifter.cc paces.cc
   paver.cc recent.cc
   search.cc traffic.cc trawl.cc unlinker.cc walk_copies.cc walk_trails.cc walk_hints.cc walker.cc)

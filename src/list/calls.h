@@ -2,6 +2,7 @@
 // algorithm (harris.h) a position to start from, and afterwards tells the index and the unlinker.
 #pragma once
 
+#include "list/amender.h"
 #include "list/clearer.h"
 #include "list/paver.h"
 #include "list/unlinker.h"
@@ -21,18 +22,25 @@ class Calls {
         paver_(paver),
         closer_(memory, search, list),
         unlinker_(memory, slots, index, search, list, closer_),
-        clearer_(memory, index, unlinker_) {}
+        clearer_(memory, index, unlinker_),
+        outcomes_(memory, list),
+        amender_(memory, slots, locality, index, list, closer_, unlinker_, outcomes_) {}
 
   // No chain that links the entry is newer than `latest`.
   Task<Result<Handle>> insert(Attempt attempt, List list, const Entry& entry,
                               Era latest = kTimeless);
   // The handle's slot, if it is not null, says where the entry was put.
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
+  Task<Result<Removed>> remove(Attempt attempt, List list, const Key& key,
+                               std::optional<uint64_t> expected);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
   // Afterwards every CAS that was sent earlier to update the key has taken effect, or never will.
   Task<> shut_out_late_changes(Attempt attempt, List list, const Key& key);
+  Task<Result<Resolution>> resolve(Attempt attempt, Doubt doubt);
 
+  Amender& amender() { return amender_; }
+  Outcomes& outcomes() { return outcomes_; }
   Clearer& clearer() { return clearer_; }
   Closer& closer() { return closer_; }
   Unlinker& unlinker() { return unlinker_; }
@@ -53,6 +61,13 @@ class Calls {
   bool era_is_fresh() const;
   Task<Change> cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark);
   Task<Change> cancel_by_key(Attempt attempt, List list, const Key& key);
+  Task<Change> remove_with_receipt(Attempt attempt, List list, const Key& key,
+                                   std::optional<uint64_t> expected,
+                                   std::optional<uint64_t>& found);
+  Task<Change> remove_if(Attempt attempt, List list, const Key& key,
+                         std::optional<uint64_t> expected, NewEntry* receipt,
+                         std::optional<uint64_t>& found);
+  Task<bool> find_with(Attempt attempt, Position& at, std::optional<uint64_t> expected);
   Task<Change> mark_if(Attempt attempt, Position& at, std::optional<uint64_t> expected,
                        NewEntry* replacement);
 
@@ -68,6 +83,8 @@ class Calls {
   Closer closer_;
   Unlinker unlinker_;
   Clearer clearer_;
+  Outcomes outcomes_;
+  Amender amender_;
 };
 
 }  // namespace farlist

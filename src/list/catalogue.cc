@@ -125,6 +125,9 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) 
   const Entry entry{name.key, list.id};
   const Result<Handle> entered =
       co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
+  if (!entered && entered.error() == Error::kUnknown) {
+    calls_.outcomes().set_answer(attempt.operation(), list);
+  }
   if (!entered) co_return tl::unexpected(entered.error());
   set_linked_bit(memory_, attempt.era(), Urgency::kNow, head.address(), head.owner);
   co_return list;

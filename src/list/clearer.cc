@@ -152,7 +152,8 @@ Task<Result<void>> Clearer::read(Attempt attempt, Clearing& clearing,
   for (const Slot& slot : slots) {
     if (!slot.is_entry_of(clearing.list) || slot.key > clearing.key) continue;  // H1, V6
     if (slot.link.marked()) {
-      if (slot.claim.held() && slot.decided()) clearing.victims.push_back({slot, attempt.era()});
+      if (slot.claim.held() && slot.is_known_to_be_removed())
+        clearing.victims.push_back({slot, attempt.era()});
     } else if (slot.owner.linked() && slot.key < clearing.key && clearing.start < slot.key) {
       clearing.start = slot.key;
     }

@@ -77,16 +77,21 @@ class Link {
   enum Mark : uint8_t {
     kUnmarked,
     kAnonymous,
-    kByInserter,  // By the client that inserted the entry, in its first cancel of it (V5).
+    // No rival writes the same word (V5). It leads to a slot of its author's, or else is the first
+    // cancel by the client that inserted the entry.
+    kSigned,
+    kReceipt,  // The slot is no entry, and was written with this mark (list/amender.h).
   };
 
   constexpr Link() = default;
   explicit constexpr Link(uint64_t word) : word_(word) {}
   // The first value of a new block's link.
-  explicit constexpr Link(Pointer target) : word_(Target::put(target.bits())) {}
+  explicit constexpr Link(Pointer target, Mark mark = kUnmarked)
+      : word_(Target::put(target.bits()) | MarkBits::put(mark)) {}
 
   constexpr Pointer target() const { return Pointer(Target::of(word_)); }
   constexpr bool marked() const { return MarkBits::of(word_) != kUnmarked; }
+  constexpr Mark mark() const { return static_cast<Mark>(MarkBits::of(word_)); }
   constexpr uint64_t version() const { return Version::of(word_); }
   constexpr uint64_t word() const { return word_; }
 

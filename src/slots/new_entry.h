@@ -31,8 +31,9 @@ class NewEntry {
     absorb();
     if (stage_ == Stage::kNoSlot) add_step(round, near, Pointer());
   }
-  // Gives it another value and account. If that changes it, it has to be written again.
-  void revise(uint64_t value, uint32_t account);
+  // If these change it, it has to be written again.
+  void become(const Entry& entry) { revise(entry, Link::kUnmarked); }
+  void become_receipt(const Key& key) { revise({.key = key}, Link::kReceipt); }
   bool written() const { return written_; }
   // Whether it is written, on two machines, with a link to `next`.
   bool leads_to(Pointer next) {
@@ -62,6 +63,7 @@ class NewEntry {
     kClaimed,
   };
 
+  void revise(const Entry& entry, Link::Mark mark);
   void absorb_results();
   void adopt(const Held& block);
   void sample(Round& round, HomeId home);

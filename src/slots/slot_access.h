@@ -9,6 +9,12 @@ namespace farlist {
 constexpr Pointer head_of(List list) { return Pointer::to_block(list.id, 0); }
 constexpr bool is_catalogue(List list) { return head_of(list).index() == Geometry::kCatalogueSlot; }
 
+// A plain word of each home: the latest era of retirement among its slots that were released (K5).
+// It lies where a head of the catalogue has no use for a key.
+constexpr Address released_era_of(HomeId home) {
+  return slot_word(Pointer(home, Geometry::kCatalogueSlot, 0), Slot::kLinkWord + 1);
+}
+
 // Whether a pointer that may be anything is worth following.
 inline bool could_be_slot(Memory& memory, Pointer slot) {
   return memory.geometry().slots().has(slot.index()) && memory.homes().worth_trying(slot.home());

@@ -59,7 +59,11 @@ void Caller::note(Error error) {
 
 Task<Result<List>> Caller::create(std::string name) {
   History::Call& call = begin("create", subject_of(*Name::parse(name)), kNothing, kTaken);
-  co_return end(call, co_await watch("create", process_.client().create(name)), Error::kExists);
+  Doubt doubt;
+  const Result<List> list =
+      co_await watch("create", process_.client().create(name, if_asked(doubt)));
+  keep(doubt, call);
+  co_return end(call, list, Error::kExists);
 }
 
 Task<Result<List>> Caller::open(std::string name) {
@@ -86,21 +90,31 @@ Task<Result<std::vector<std::string>>> Caller::names() {
   co_return names;
 }
 
-Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value) {
+Task<Result<Handle>> Caller::insert(List list, Key key, uint64_t value, uint32_t account) {
   History::Call& call = begin_in_order("insert", {list.id, key}, kNothing, value);
-  co_return end(call, co_await watch("insert", process_.client().insert(list, key, value)),
-                Error::kExists);
+  Doubt doubt;
+  const Entry entry{key, value, account};
+  const Result<Handle> handle = co_await watch(
+      "insert", process_.client().insert_entry(list, entry, nullptr, if_asked(doubt)));
+  keep(doubt, call);
+  co_return end(call, handle, Error::kExists);
 }
 
 Task<Result<void>> Caller::cancel(Handle handle) {
   History::Call& call = begin_in_order("cancel", {handle.list.id, handle.key}, kAnyValue, kNothing);
-  co_return end(call, co_await watch("cancel", process_.client().cancel(handle)), Error::kAbsent);
+  Doubt doubt;
+  const Result<void> done =
+      co_await watch("cancel", process_.client().cancel(handle, nullptr, if_asked(doubt)));
+  keep(doubt, call);
+  co_return end(call, done, Error::kAbsent);
 }
 
 Task<Result<Replaced>> Caller::replace(List list, Key key, uint64_t expected, uint64_t value) {
   History::Call& call = begin_in_order("replace", {list.id, key}, expected, value);
-  const Result<Replaced> result =
-      co_await watch("replace", process_.client().replace(list, key, expected, value));
+  Doubt doubt;
+  const Result<Replaced> result = co_await watch(
+      "replace", process_.client().replace(list, key, expected, value, nullptr, if_asked(doubt)));
+  keep(doubt, call);
   if (result && (result->done ? result->value != value : result->value == expected)) {
     world_.timeline().fail("p{}'s replace reported the wrong value", process_.id);
   }

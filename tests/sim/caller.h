@@ -2,6 +2,8 @@
 // held to its deadline.
 #pragma once
 
+#include <deque>
+
 #include "sim/world.h"
 
 namespace farlist::sim {
@@ -18,10 +20,13 @@ class Caller {
   Task<Result<List>> create(std::string name);
   Task<Result<List>> open(std::string name);
   Task<Result<std::vector<std::string>>> names();
-  Task<Result<Handle>> insert(List list, Key key, uint64_t value);
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, uint32_t account = 0);
   Task<Result<void>> cancel(List list, Key key) { return cancel({.list = list, .key = key}); }
   Task<Result<void>> cancel(Handle handle);
   Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value);
+  Task<Result<Removed>> remove(List list, Key key, std::optional<uint64_t> expected = std::nullopt);
+  Task<Result<Taken>> take(List list, int64_t limit_price, uint64_t quantity,
+                           std::optional<uint32_t> account = std::nullopt);
   Task<Result<uint64_t>> find(List list, Key key);
   Task<Result<Entry>> first(List list);
   Task<> settle();
@@ -29,9 +34,25 @@ class Caller {
   Task<Result<std::vector<Entry>>> walk(List list, Key from = Key::min(),
                                         size_t batch = kWholeList);
 
+  // From now on its updates ask for a Doubt, as `remove` and `take` always do.
+  void ask_for_doubts() { asks_for_doubts_ = true; }
+  bool is_in_doubt() const { return !doubts_.empty(); }
+  // Of its oldest doubt, which it then forgets unless the call fails.
+  Task<Result<Resolution>> resolve();
+
   Process& process() const { return process_; }
 
  private:
+  struct InDoubt {
+    Doubt doubt;
+    History::Call* call;
+  };
+
+  Doubt* if_asked(Doubt& doubt) const { return asks_for_doubts_ ? &doubt : nullptr; }
+  void keep(Doubt doubt, History::Call& call);
+  void describe_take(History::Call& call, const Taken& taken);
+  void check_answer(History::Call& call, const Resolution::Answer& answer);
+  bool may_forget(Doubt doubt);
   template <typename T>
   Task<T> watch(std::string_view what, Task<T> call) {
     return process_.deadlines().watch_call(what, std::move(call));
@@ -49,6 +70,8 @@ class Caller {
   World& world_;
   History& history_;
   Process& process_;
+  bool asks_for_doubts_ = false;
+  std::deque<InDoubt> doubts_;
 };
 
 }  // namespace farlist::sim

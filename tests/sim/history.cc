@@ -99,6 +99,12 @@ void History::failed(Call& call, Error error) {
   }
 }
 
+void History::resolved(Call& call, bool took_effect) {
+  std::erase(doubts_, &call);
+  call.step.ended = timeline_.moment();
+  call.step.certain = call.counts = took_effect;
+}
+
 void History::walked(Walk walk) {
   walk.ended = timeline_.moment();
   if (!is_ascending_within_bounds(walk)) {
@@ -143,7 +149,13 @@ void History::check() {
   if (timeline_.failure()) return;
   std::map<Subject, std::vector<Step>> steps;
   for (const Call& call : calls_) {
-    if (call.counts) steps[call.subject].push_back(call.step);
+    if (call.counts && call.has_key) steps[call.subject].push_back(call.step);
+  }
+  for (const Call& call : calls_) {
+    if (!call.counts || call.has_key) continue;
+    for (auto& [subject, of_key] : steps) {
+      if (subject.first == call.subject.first) of_key.push_back(call.step);
+    }
   }
   for (const Walk& walk : walks_) add_walk(walk, steps);
   for (const auto& [subject, of_key] : steps) {

@@ -21,6 +21,7 @@ class History {
     Step step;
     bool counts = true;
     bool is_update = false;
+    bool has_key = true;  // A take has none until it ends, and may so far have changed any.
   };
   // One batch of a walk, which claims to be all there was from `from` to just before `until`.
   struct Walk {
@@ -43,6 +44,8 @@ class History {
   void took_effect(Call& call);
   void only_saw(Call& call, uint64_t value);
   void failed(Call& call, Error error);
+  // Says what became of a call that had failed with kUnknown.
+  void resolved(Call& call, bool took_effect);
   void walked(Walk walk);
 
   // The process's open calls will never end.

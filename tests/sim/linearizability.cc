@@ -35,6 +35,10 @@ bool fits(const Step& step, uint64_t value) {
   return step.before == kAnyValue ? value != kNothing : value == step.before;
 }
 
+uint64_t value_after(const Step& step, uint64_t value) {
+  return step.takes != 0 && step.takes < value ? value - step.takes : step.after.value_or(value);
+}
+
 template <typename Seats>
 class Checker {
  public:
@@ -114,7 +118,7 @@ class Checker {
         const Call& call = calls_[first_of(rest)];
         if (!fits(*call.step, from.value)) continue;
         const Possibility next = with_lookers(
-            {call.step->after.value_or(from.value), from.done | lowest(rest) | call.settled});
+            {value_after(*call.step, from.value), from.done | lowest(rest) | call.settled});
         if (!is_covered(next)) possible_.push_back(next);
       }
     }

@@ -24,6 +24,9 @@ struct Step {
   // messages have all landed, but not after a call that began later and settled the key (M6).
   bool certain = true;
   bool settles = true;  // Walks do not.
+  // If it is not zero, this much was taken from whatever value it found, and `after` is left only
+  // if that was all.
+  uint64_t takes = 0;
 };
 
 // The index of a step that no order explains, if there is one.

@@ -53,6 +53,8 @@ class Market {
   Task<> run_trader(Member& member);
   Task<> trade(Member& member);
   Task<> call(Caller& caller, Book& book);
+  Task<> match(Caller& caller, Book& book);
+  uint32_t account_of(const Key& key) const;
   Task<> look_up(Caller& caller, Book& book);
   Task<> insert(Caller& caller, Book& book, size_t key);
   Task<> run_hasty_janitor(Process& process);

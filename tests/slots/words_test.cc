@@ -38,7 +38,7 @@ TEST(Link, MarkKeepsCountingVersions) {
   EXPECT_TRUE(mark.marked());
   EXPECT_EQ(mark.target(), Pointer(1, 2, 3));
   EXPECT_TRUE(is_later(mark.word(), link.word()));
-  EXPECT_NE(mark, link.pointing_to(Pointer(1, 2, 3), Link::kByInserter));
+  EXPECT_NE(mark, link.pointing_to(Pointer(1, 2, 3), Link::kSigned));
   EXPECT_EQ(fmt::format("{}", mark), "1:2.3 v2 marked");
 }
 

@@ -1,0 +1,119 @@
+#include "list/front.h"
+
+namespace farlist {
+namespace {
+
+// Round trips in one search, beyond which the walker is quicker.
+constexpr uint32_t kMostFetches = 12;
+
+Task<> bypass(Attempt attempt, HarrisList& list, Slot pred, Pointer next) {
+  Round round(attempt);
+  std::ignore = co_await list.cas_link(round, pred, pred.link.pointing_to(next));
+}
+
+}  // namespace
+
+Task<> Front::begin(const Hints& hints, NewEntry* entry) {
+  Slot head{.self = head_of(of_)};
+  for (const Held& hint : hints) seen_.emplace_back().self = hint.pointer;
+  Round round(attempt_);
+  read_slot(round, head);
+  read_hinted(round, seen_);
+  if (entry != nullptr) entry->add_claim(round, head.self.home());
+  co_await round.run();
+  if (entry != nullptr) entry->absorb();
+  co_await search_.take_head(round, of_, head);
+
+  // A slot may have been read before the link that leads to it. It must have been linked by then,
+  // or the copy may be of a draft (H1).
+  for (size_t i = 0; i < hints.size(); ++i) {
+    Slot& slot = seen_[i];
+    const bool was_linked = slot.owner.linked() || slot.claim == hints[i].claim;
+    if (!was_linked || !slot.is_entry_of(of_) || !slot.decided()) slot.self = Pointer();
+  }
+  pred_ = head;
+  at_ = head.link.target();
+}
+
+Task<Slot*> Front::find() {
+  for (uint32_t fetches = 0, steps = 0; at_;) {
+    const bool is_in_fan = fan_ && fan_->has(at_) && at_.stone() >= fan_->first;
+    Slot* const entry = copy_of(seen_, at_);
+    if (!is_in_fan && entry == nullptr) {
+      steps = 0;
+      Task<> step = ++fetches <= kMostFetches ? fetch() : skip_by_walking();
+      co_await step;
+      continue;
+    }
+    const Slot node = is_in_fan ? fan_->stone(at_.stone()) : *entry;
+    if (node.key < reached_ || ++steps > seen_.size() + Slices::kCount) {
+      co_await search_.fail_as_damaged(attempt_, of_, at_);  // H5
+    }
+    reached_ = node.key;
+    if (node.key.price > limit_price_) break;
+    if (!node.link.marked() && !is_in_fan) {
+      unlink_passed();
+      co_return entry;
+    }
+    if (!node.link.marked()) pred_ = node;
+    at_ = node.link.target();
+  }
+  co_return nullptr;
+}
+
+Task<> Front::fetch() {
+  if (!is_place_of_a_node(attempt_.memory().geometry(), at_)) {
+    co_await search_.fail_as_damaged(attempt_, of_, at_);
+  }
+  ++attempt_.memory().stats().hops;
+  Round round(attempt_);
+  if (at_.is_stone()) {
+    fan_ = std::make_unique<Fan>(at_, at_.stone());
+    round.read_array(*fan_);
+    co_await round.run();
+    if (!fan_->is_fan_of(of_)) co_await search_.fail_as_damaged(attempt_, of_, at_);
+    if (!fan_->decided()) co_await finish_links(round, *fan_);
+    co_return;
+  }
+  Slot& slot = seen_.emplace_back();
+  slot.self = at_;
+  read_slot(round, slot);
+  co_await round.run();
+  if (!slot.is_entry_of(of_)) co_await search_.fail_as_damaged(attempt_, of_, at_);
+  if (!slot.decided()) co_await finish_link(round, slot);
+}
+
+// Goes on at the first entry that a walk shows and that is still there, or at the list's end.
+Task<> Front::skip_by_walking() {
+  pred_.reset();
+  seen_.clear();
+  for (std::vector<Entry> first;; first.clear()) {
+    Key from = reached_;
+    const auto walked = co_await walker_.scan(attempt_, of_, from, 1, first);
+    if (!walked) co_await attempt_.fail(walked.error());
+    at_ = Pointer();
+    if (first.empty() || first.front().key.price > limit_price_) co_return;
+    reached_ = first.front().key;
+    Position at(of_, reached_, Position::Goal::kEntry);
+    const bool present = co_await list_.find(attempt_, at);
+    search_.end(attempt_, at);
+    if (!present) continue;
+    at_ = seen_.emplace_back(*at.found()).self;
+    co_return;
+  }
+}
+
+// Whoever marked the nodes that lie before `at_` will unlink and retire them, but that takes a
+// search, and every taker would meanwhile pay a round trip for each.
+void Front::unlink_passed() {
+  const std::optional<Slot> pred = std::exchange(pred_, std::nullopt);
+  if (!pred || pred->link.target() == at_) return;
+  Memory& memory = attempt_.memory();
+  if (!memory.homes().writable(pred->self.home())) return;
+  memory.try_in_background(Urgency::kNow, attempt_.era(),
+                           [&list = list_, pred = *pred, next = at_](Attempt attempt) {
+                             return bypass(attempt, list, pred, next);
+                           });
+}
+
+}  // namespace farlist

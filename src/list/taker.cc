@@ -1,0 +1,65 @@
+#include "list/taker.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kMemos = 4096;
+
+}  // namespace
+
+Task<Result<Taken>> Taker::take(Attempt attempt, List list, const Terms& terms) {
+  std::optional<Taken> taken;
+  const auto body = [&](Attempt own, NewEntry* successor) {
+    return try_to_take(own, list, terms, successor, taken);
+  };
+  const Change change = co_await amender_.run(attempt, list, Key(), body);
+  if (!taken) co_return tl::unexpected(Error::kAbsent);
+  if (change == Change::kUnknown) {
+    outcomes_.set_answer(attempt.operation(), *taken);
+    co_return tl::unexpected(Error::kUnknown);
+  }
+  if (unlinker_.is_behind(list)) co_await unlinker_.hold_back(attempt.operation(), list);
+  co_return *taken;
+}
+
+// Leaves in `taken` the answer, unless that is `absent`.
+Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, NewEntry* successor,
+                                std::optional<Taken>& taken) {
+  const Memo last = memo_of(list);
+  // Many takes find nothing to take, and would claim a slot in vain.
+  const bool expects_to_take = last.price && *last.price <= terms.limit_price;
+  Front front(attempt, search_, list_, walker_, list, terms.limit_price);
+  co_await front.begin(last.hints, expects_to_take ? successor : nullptr);
+  for (;;) {
+    Slot* const first = co_await front.find();
+    Memo memo{.list = list};
+    if (const Slot* const seen = front.last()) memo = {list, seen->key.price, {seen->held()}};
+    memo_of(list) = memo;
+    taken.reset();
+    if (first == nullptr) co_return Change::kRefused;
+
+    const bool self = terms.account == first->account();
+    const uint64_t quantity = self ? 0 : std::min(terms.quantity, first->value);
+    taken = Taken{first->key, quantity, first->value - quantity, first->account(), self};
+    if (self) co_return Change::kRefused;
+    const auto left = taken->left != 0 ? std::optional(taken->left) : std::nullopt;
+    const Change change = co_await amender_.amend(attempt, *first, left, successor);
+    if (change == Change::kRefused) continue;
+    if (change == Change::kDone) {
+      if (successor != nullptr) memo.hints[1] = successor->slot().held();
+      const Slot& last_marked = successor != nullptr ? successor->slot() : *first;
+      if (!left) memo.hints[2] = {last_marked.link.target()};
+      memo_of(list) = memo;
+    }
+    co_return change;
+  }
+}
+
+Taker::Memo& Taker::memo_of(List list) {
+  memos_.resize(kMemos);
+  Memo& memo = memos_[mix(list.id) % kMemos];
+  if (memo.list != list) memo = {.list = list, .price = Key::min().price};
+  return memo;
+}
+
+}  // namespace farlist
