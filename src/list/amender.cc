@@ -16,8 +16,9 @@ enum Source : uint8_t {
 Task<Change> Amender::run(Attempt attempt, List list, Key key, Body body) {
   Operation& operation = attempt.operation();
   uint8_t& source = operation.slot_source;
-  const Step<Change> step = co_await attempt.run(
-      source == kNone ? body(attempt, nullptr) : run_with_a_slot(attempt, list, key, body));
+  Task<Change> task =
+      source == kNone ? body(attempt, nullptr) : run_with_a_slot(attempt, list, key, body);
+  const Step<Change> step = co_await attempt.run(std::move(task));
   if (step && *step != Change::kNoSlot) co_return *step;
 
   Interruption why = step ? Interruption() : step.error();

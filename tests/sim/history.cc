@@ -54,7 +54,7 @@ bool History::keep_in_order(Call& call) {
 // in which they come first.
 void History::leave_convoy(Call& call) {
   const auto found = convoys_.find({call.process, call.subject});
-  if (found == convoys_.end()) return;
+  if (found == convoys_.end() || std::ranges::count(found->second, &call) == 0) return;
   bool is_later = false;
   for (Call* other : found->second) {
     is_later |= other == &call;
