@@ -20,9 +20,9 @@
 namespace outside {
 namespace {
 
-constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace", "find", "walk"};
+constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace", "find", "walk", "remove", "take"};
 constexpr std::array kAnswers = {"unanswered", "ok",          "exists",  "absent", "differs",
-                                 "full",       "unavailable", "unknown", "lost",   "refused"};
+                                 "full",       "unavailable", "unknown", "lost",   "refused", "not_done"};
 constexpr size_t kViolationsShownPerList = 10;
 constexpr uint64_t kYoungNs = 150'000'000;  // About how long a client remembers its inserts.
 
@@ -32,7 +32,17 @@ struct Witness {
 };
 
 bool is_update(const Call& call) {
-  return call.verb == Verb::kInsert || call.verb == Verb::kCancel || call.verb == Verb::kReplace;
+  return call.verb == Verb::kInsert || call.verb == Verb::kCancel || call.verb == Verb::kReplace || call.verb >= Verb::kRemove;
+}
+
+bool is_possible_success(const Call& call) {
+  if (call.verb == Verb::kTake) {
+    const bool takes_all = call.end_key == 0 || call.end_key >= call.expected;
+    return call.key < kKeysTakenFrom && call.expected != kNoValue &&
+           call.value == (takes_all ? kNoValue : call.expected - call.end_key);
+  }
+  if (call.verb == Verb::kRemove && call.expected != kNoValue) return call.value == call.expected;
+  return (call.verb != Verb::kFind && call.verb != Verb::kRemove) || call.value != kNoValue;
 }
 
 bool is_possible(const Call& call) {
@@ -40,15 +50,16 @@ bool is_possible(const Call& call) {
     case Answer::kExists:
       return call.verb == Verb::kInsert;
     case Answer::kAbsent:
-      return call.verb >= Verb::kCancel && call.verb <= Verb::kFind;
+      return call.verb >= Verb::kCancel && call.verb != Verb::kWalk;
     case Answer::kDiffers:
       return call.value != call.expected && call.value != kNoValue;
     case Answer::kFull:
-      return call.verb == Verb::kInsert || call.verb == Verb::kReplace;
+      return call.verb == Verb::kInsert || call.verb == Verb::kReplace || (call.verb == Verb::kTake && call.end_key != 0);
     case Answer::kUnknown:
+    case Answer::kNotDone:
       return is_update(call);
     case Answer::kOk:
-      return call.verb != Verb::kFind || call.value != kNoValue;
+      return is_possible_success(call);
     default:
       return call.answer != Answer::kRefused;
   }
@@ -57,6 +68,10 @@ bool is_possible(const Call& call) {
 Claim effect_of(const Call& call, bool doubtful) {
   if (call.verb == Verb::kInsert) return {kNoValue, call.value, doubtful};
   if (call.verb == Verb::kReplace) return {call.expected, call.value, doubtful};
+  if (call.verb == Verb::kTake && doubtful) return {std::nullopt, kNoValue, true, call.end_key};
+  if (call.verb == Verb::kTake) return {call.expected, call.value};
+  if (call.verb == Verb::kRemove && !doubtful) return {call.value, kNoValue};
+  if (call.verb == Verb::kRemove && call.expected != kNoValue) return {call.expected, kNoValue, true};
   return {std::nullopt, kNoValue, doubtful};
 }
 
@@ -139,6 +154,7 @@ class ListJudge {
     }
     if (call.verb == Verb::kOpen) return;
     if (call.verb == Verb::kWalk) return begin_walk(event);
+    if (call.verb == Verb::kTake) return begin_take(event);
     if (call.verb == Verb::kCancel && call.expected != 0 && call.expected < kYoungNs) {
       ++young_cancels_[call.end_key];
     }
@@ -174,6 +190,18 @@ class ListJudge {
       if (returned) seen = seen.subspan(1);
       if (event.key == traced_key_) fmt::print("{} saw {:x}\n", describe(event), value);
       begin_claim(event, Claim{value});
+    }
+  }
+
+  // A take looks at every key before the one that it changes.
+  void begin_take(Event event) {
+    const Call& call = *event.call;
+    const std::optional<Claim> claim = claim_of(call);
+    if (!claim) return;
+    const bool has_key = call.answer == Answer::kOk;
+    for (event.key = 0; event.key < (has_key ? call.key + 1U : kKeysTakenFrom); ++event.key) {
+      if (event.key == traced_key_) fmt::print("{}\n", describe(event));
+      begin_claim(event, has_key && event.key < call.key ? Claim{kNoValue} : *claim);
     }
   }
 

@@ -20,6 +20,7 @@ struct Claim {
   std::optional<uint64_t> before;  // What the key held. Empty: some value, whichever.
   std::optional<uint64_t> after;   // What it was left with. Empty: the call only looked.
   bool doubtful = false;           // The instant may never have come.
+  uint64_t takes = 0;  // If it is not zero, `after` holds only where the key held no more.
 };
 
 class KeyHistory {

@@ -21,10 +21,12 @@ namespace outside {
 inline constexpr std::array<uint32_t, 8> kKeysOfList = {16384, 4096, 1024, 256, 64, 32, 512, 4096};
 inline constexpr size_t kBooks = kKeysOfList.size() - 1;
 inline constexpr uint16_t kCatalogue = kBooks;
+// A take's limit lets it reach only so many keys. One that is never answered may have changed any.
+inline constexpr uint16_t kKeysTakenFrom = 16;
 inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
 inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".
 
-enum class Verb : uint8_t { kNone, kOpen, kInsert, kCancel, kReplace, kFind, kWalk };
+enum class Verb : uint8_t { kNone, kOpen, kInsert, kCancel, kReplace, kFind, kWalk, kRemove, kTake };
 
 enum class Answer : uint8_t {
   kNone,  // The trader died first.
@@ -37,8 +39,12 @@ enum class Answer : uint8_t {
   kUnknown,
   kLost,
   kRefused,  // `invalid` or `no_such_list`, neither of which a trader ever deserves.
+  kNotDone,  // By `resolve`. If that says that it was done, the answer is kOk.
 };
 
+// A remove has in `expected` the value that it insists on, if any, and in `value` what it found.
+// A take has in `end_key` its quantity, or 0 for any, in `expected` what it found, and in `value`
+// what it left.
 struct Call {
   uint64_t began_ns;  // On the monotonic clock, which all traders must share.
   // For kUnknown, when a repetition got a definite answer, or 0 if none did.

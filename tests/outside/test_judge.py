@@ -12,8 +12,8 @@ import pytest
 
 from record import PROGRESS
 
-OPEN, INSERT, CANCEL, REPLACE, FIND, WALK = range(1, 7)
-UNANSWERED, OK, EXISTS, ABSENT, DIFFERS, FULL, UNAVAILABLE, UNKNOWN, LOST, REFUSED = range(10)
+OPEN, INSERT, CANCEL, REPLACE, FIND, WALK, REMOVE, TAKE = range(1, 9)
+UNANSWERED, OK, EXISTS, ABSENT, DIFFERS, FULL, UNAVAILABLE, UNKNOWN, LOST, REFUSED, NOT_DONE = range(11)
 GARBAGE_KEY = 0xFFFFFFFF
 SIGHTING = np.dtype([("key", "u4"), ("value", "u8")])
 CALL = np.dtype([(name, "u8") for name in ("began_ns", "ended_ns", "value", "expected")]
@@ -27,6 +27,10 @@ LAST_BOOK, CATALOGUE, NAMES = 6, 7, 4096
 
 def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
     return (began, ended, value, expected, key, 0, 0, verb, answer), []
+
+
+def take(began, ended, answer, found=0, left=0, quantity=0, key=KEY):
+    return (began, ended, left, found, key, quantity, 0, TAKE, answer), []
 
 
 def walk(began, ended, *seen, answer=OK, key=0, end_key=8):
@@ -74,6 +78,17 @@ CREATED = create(2, 3, OK)
 
 # What came before, then an honest ending, then a doctored one.
 STORIES = {
+    "remove_tells_another_value": ([INSERTED], call(3, 4, REMOVE, OK, 7), call(3, 4, REMOVE, OK, 8)),
+    "remove_ignores_what_it_expects": ([INSERTED], call(3, 4, REMOVE, DIFFERS, 7, 8), call(3, 4, REMOVE, OK, 7, 8)),
+    "shares_are_taken_twice": (
+        [INSERTED, take(3, 6, OK, 7, 5, 2)], take(4, 5, OK, 5), take(4, 5, OK, 7, 5, 2)),
+    "take_passes_an_entry": (PAIR, take(3, 4, OK, 7), take(3, 4, OK, 9, key=5)),
+    "take_misses_every_entry": ([INSERTED], take(1, 4, ABSENT), take(3, 4, ABSENT)),
+    "take_leaves_too_much": ([INSERTED], take(3, 4, OK, 7, 5, 2), take(3, 4, OK, 7, 6, 2)),
+    "dead_taker_takes_too_much": (
+        [INSERTED, take(3, 0, UNANSWERED, quantity=2, key=0)], call(4, 5, FIND, OK, 5), call(4, 5, FIND, OK, 3)),
+    "what_was_not_done_takes_effect": (
+        [INSERTED, take(3, 4, NOT_DONE)], call(5, 6, FIND, OK, 7), call(5, 6, FIND, ABSENT)),
     "insert_is_not_seen": ([INSERTED], walk(2, 4), walk(3, 4)),
     "insert_is_not_found": ([INSERTED], call(3, 4, FIND, OK, 7), call(3, 4, FIND, ABSENT)),
     "entry_is_hinted_and_never_linked": (

@@ -29,6 +29,7 @@ using namespace std::chrono_literals;
 constexpr int kUpdaters = 16;
 constexpr int kWalkers = 2;
 constexpr int kWalkedKeysPerCall = 4;  // The walkers' pace, against the updaters'.
+constexpr int kCallsPerTake = 32;
 constexpr uint32_t kHotKeys = 8;
 constexpr uint64_t kHotStepNs = 2'000'000;
 constexpr uint64_t kTideNs = 4'000'000'000;
@@ -102,6 +103,7 @@ class Trader {
     call_gap_ns_ = 1'000'000'000 / calls_per_s;
     for (int i = 0; i < kUpdaters; ++i) client_.spawn(keep_updating());
     for (int i = 0; i < kWalkers; ++i) client_.spawn(keep_walking());
+    client_.spawn(keep_taking());
     client_.spawn(keep_registering(&Registrar::create_at_next_tick));
     client_.spawn(keep_registering(&Registrar::look_at_next_tick));
     while (running_ > 0) {
@@ -152,7 +154,8 @@ class Trader {
   Verb pick_verb() {
     if (below(4) == 0) return Verb::kFind;
     const uint64_t inserts_in_ten = std::array{9, 5, 1, 5}[now_ns() / kTideNs % 4];
-    return below(10) < inserts_in_ten ? Verb::kInsert : Verb::kCancel;
+    if (below(10) < inserts_in_ten) return Verb::kInsert;
+    return below(4) == 0 ? Verb::kRemove : Verb::kCancel;
   }
 
   std::pair<Book&, Call> pick_request() {
@@ -186,7 +189,7 @@ class Trader {
       book.busy[request.key] = true;
       const Call* call = co_await send_until_settled(book, request);
       if (call->verb == Verb::kFind && call->answer == Answer::kOk) {
-        request.verb = Verb::kReplace;
+        request.verb = below(4) == 0 ? Verb::kRemove : Verb::kReplace;
         request.expected = call->value;
         co_await send_until_settled(book, request);
       }
@@ -221,20 +224,42 @@ class Trader {
         return cancel(book, call);
       case Verb::kReplace:
         return replace(book, call);
+      case Verb::kRemove:
+        return remove(book, call);
       default:
         return find(book, call);
     }
   }
 
+  // Half of the updates are settled by `resolve`, and the others by being repeated.
+  farlist::Doubt* perhaps(farlist::Doubt& doubt) { return below(2) == 0 ? &doubt : nullptr; }
+
+  // Gives the answer to record. If the update was done after all, `result` becomes what it got.
+  template <typename T>
+  Task<Answer> conclude(Result<T>& result, farlist::Doubt doubt) {
+    while (doubt.id != 0 && !stopping) {
+      const Result<farlist::Resolution> resolved = co_await client_.resolve(doubt);
+      if (!resolved && resolved.error() == Error::kUnavailable) continue;
+      if (!resolved && resolved.error() != Error::kLost) co_return Answer::kRefused;
+      if (!resolved || resolved->verdict == farlist::Resolution::kForgotten) break;
+      if (resolved->verdict == farlist::Resolution::kNotDone) co_return Answer::kNotDone;
+      if constexpr (!std::is_void_v<T>) result = std::get<T>(resolved->answer);
+      co_return Answer::kOk;
+    }
+    co_return answer_of(result);
+  }
+
   Task<Answer> insert(Book& book, Call& call) {
-    const auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value);
+    farlist::Doubt doubt;
+    auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value, nullptr, perhaps(doubt));
+    const Answer answer = co_await conclude(handle, doubt);
     if (handle) {
       call.expected = handle->slot;
       book.receipts[call.key] = Receipt{*handle, now_ns()};
       ++scribe_.progress().inserts;
       if (below(2) == 0) plan_regret(book, call.key);
     }
-    co_return answer_of(handle);
+    co_return answer;
   }
 
   Task<Answer> cancel(const Book& book, Call& call) {
@@ -242,16 +267,53 @@ class Trader {
     const bool by_handle = receipt && below(2) == 0;
     if (receipt) call.expected = call.began_ns - receipt->at_ns;
     call.end_key = by_handle ? 1 : 0;
-    auto task = by_handle ? client_.cancel(receipt->handle)
-                          : client_.cancel(book.list, book.keys[call.key]);
-    const Result<void> result = co_await task;
-    co_return answer_of(result);
+    farlist::Doubt doubt;
+    auto task = by_handle ? client_.cancel(receipt->handle, nullptr, perhaps(doubt))
+                          : client_.cancel(book.list, book.keys[call.key], nullptr, perhaps(doubt));
+    Result<void> result = co_await task;
+    co_return co_await conclude(result, doubt);
+  }
+
+  Task<Answer> remove(const Book& book, Call& call) {
+    const auto expected = call.expected != kNoValue ? std::optional(call.expected) : std::nullopt;
+    farlist::Doubt doubt;
+    auto removed = co_await client_.remove(book.list, book.keys[call.key], expected, nullptr, perhaps(doubt));
+    const Answer answer = co_await conclude(removed, doubt);
+    if (!removed) co_return answer;
+    call.value = removed->value;
+    co_return removed->done ? Answer::kOk : Answer::kDiffers;
+  }
+
+  Task<> keep_taking() {
+    ++running_;
+    for (uint64_t due_ns = 0; !stopping;) {
+      co_await pace(due_ns, kCallsPerTake * call_gap_ns_);
+      const Book& book = books_[below(books_.size())];
+      // An even quantity leaves an odd value, and so never kNoValue.
+      const auto part = static_cast<uint16_t>(2 * below(2));
+      Call& call = scribe_.begin({.end_key = part, .list = book.number, .verb = Verb::kTake});
+      const int64_t limit = book.keys[kKeysTakenFrom - 1].price;
+      const uint64_t quantity = part != 0 ? part : UINT64_MAX;
+      farlist::Doubt doubt;
+      auto taken = co_await client_.take(book.list, limit, quantity, std::nullopt, nullptr, &doubt);
+      const Answer answer = co_await conclude(taken, doubt);
+      if (taken) {
+        call.key = book.position_of(taken->key);
+        call.expected = taken->quantity + taken->left;
+        call.value = taken->left;
+      }
+      Scribe::end(call, answer);
+      if (!is_definite(answer)) co_await client_.sleep(1ms);
+    }
+    --running_;
   }
 
   Task<Answer> replace(const Book& book, Call& call) {
-    const auto replaced =
-        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value);
-    if (!replaced) co_return answer_of(replaced);
+    farlist::Doubt doubt;
+    auto replaced =
+        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value, nullptr, perhaps(doubt));
+    const Answer answer = co_await conclude(replaced, doubt);
+    if (!replaced) co_return answer;
     call.value = replaced->value;
     co_return replaced->done ? Answer::kOk : Answer::kDiffers;
   }

@@ -26,7 +26,7 @@ class Caller {
   Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value);
   Task<Result<Removed>> remove(List list, Key key, std::optional<uint64_t> expected = std::nullopt);
   Task<Result<Taken>> take(List list, int64_t limit_price, uint64_t quantity,
-                           std::optional<uint32_t> account = std::nullopt);
+                           std::optional<uint32_t> account = std::nullopt, Cost* cost = nullptr);
   Task<Result<uint64_t>> find(List list, Key key);
   Task<Result<Entry>> first(List list);
   Task<> settle();

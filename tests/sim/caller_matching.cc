@@ -20,14 +20,14 @@ Task<Result<Removed>> Caller::remove(List list, Key key, std::optional<uint64_t>
 
 // A take is a walk up to the entry at which it ends, and perhaps an update of that entry.
 Task<Result<Taken>> Caller::take(List list, int64_t limit_price, uint64_t quantity,
-                                 std::optional<uint32_t> account) {
+                                 std::optional<uint32_t> account, Cost* cost) {
   History::Call& call = begin("take", {list.id, Key::min()}, kAnyValue, kNothing);
   call.has_key = false;
   call.step.takes = quantity;
   History::Walk walk{process_.id, list, world_.timeline().moment(), Key::min()};
   Doubt doubt;
   const Result<Taken> taken = co_await watch(
-      "take", process_.client().take(list, limit_price, quantity, account, nullptr, &doubt));
+      "take", process_.client().take(list, limit_price, quantity, account, cost, &doubt));
   keep(doubt, call);
   if (doubt.id != 0) {
     const auto question = process_.engine().calls().outcomes().question(doubt);

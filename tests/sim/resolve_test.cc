@@ -1,0 +1,230 @@
+// What becomes of an update that ended `unknown`: rules K1 to K6.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+constexpr int64_t kAnyPrice = 1000;
+
+enum class Update : uint8_t { kInsert, kCancel, kRemove, kReplace, kTakePart, kTakeAll };
+
+class Doubting : public testing::Test {
+ protected:
+  Doubting() { client_.ask_for_doubts(); }
+
+  // Its CAS meets these fates, and its client is cut off until the call has ended.
+  template <typename T>
+  void leave_in_doubt(Caller& client, Task<Result<T>> call, Fate on_mirror, Fate on_primary) {
+    story_.befall(client, story_.link_on_mirror(), on_mirror);
+    story_.befall(client, story_.link_on_primary(), on_primary);
+    const auto outcome = story_.start(client, std::move(call));
+    story_.await_cues();
+    client.process().mute.set();
+    ASSERT_EQ(answer(story_.finish(outcome)), "unknown");
+    client.process().mute.reset();
+  }
+
+  // An insert is of 5, and the others change 10.
+  void leave_in_doubt(Update update, Fate on_mirror, Fate on_primary) {
+    const auto leave = [&](auto call) {
+      leave_in_doubt(client_, std::move(call), on_mirror, on_primary);
+    };
+    switch (update) {
+      case Update::kInsert:
+        return leave(client_.insert(list_, at(5), 5));
+      case Update::kCancel:
+        return leave(client_.cancel(list_, at(10)));
+      case Update::kRemove:
+        return leave(client_.remove(list_, at(10), 10));
+      case Update::kReplace:
+        return leave(client_.replace(list_, at(10), 10, 7));
+      case Update::kTakePart:
+        return leave(client_.take(list_, kAnyPrice, 3));
+      case Update::kTakeAll:
+        return leave(client_.take(list_, kAnyPrice, 10));
+    }
+  }
+
+  std::string_view verdict(Caller& client) {
+    const Result<Resolution> resolved = story_.run(client, client.resolve());
+    constexpr std::array kVerdicts{"done", "not_done", "forgotten"};
+    return resolved ? kVerdicts.at(resolved->verdict) : code(resolved.error());
+  }
+  std::string_view verdict() { return verdict(client_); }
+
+  uint64_t shares() {
+    uint64_t sum = 0;
+    const std::vector<Entry> entries = story_.run(rival_, rival_.walk(list_)).value();
+    for (const Entry& entry : entries) sum += entry.value;
+    return sum;
+  }
+
+  void take_everything() {
+    while (story_.run(rival_, rival_.take(list_, kAnyPrice, UINT64_MAX))) {
+    }
+    story_.run(rival_, rival_.settle());
+  }
+
+  // As a busy cluster would, but without the shortage that it takes to be sure of it.
+  void reuse_all_that_comes_free() {
+    story_.reclaim();
+    World& world = story_.world();
+    const BlockRange& slots = world.geometry().slots();
+    for (HomeId home = 0; home < world.homes(); ++home) {
+      const Era min_era = world.words(world.route(home).at.primary)[header::kMinEra / kWordBytes];
+      for (uint32_t index = slots.first; index < slots.end; ++index) {
+        const Pointer slot(home, index, 0);
+        const Claim claim = story_.on_primary(slot).claim;
+        if (!claim.free(min_era) || claim.era() == 0) continue;
+        const Claim reused = claim.taken_in(min_era).retired_in(min_era);
+        story_.forge(slot_word(slot, Slot::kClaimWord), reused.word());
+        story_.forge(link_of(slot), 0);
+      }
+    }
+  }
+
+  Story story_{{10, 20}};
+  const List list_ = story_.list();
+  Caller& client_ = story_.new_puppet();
+  Caller& rival_ = story_.new_puppet();
+};
+
+class EachUpdate : public Doubting, public testing::WithParamInterface<Update> {};
+
+INSTANTIATE_TEST_SUITE_P(Doubting, EachUpdate,
+                         testing::Values(Update::kInsert, Update::kCancel, Update::kRemove,
+                                         Update::kReplace, Update::kTakePart, Update::kTakeAll));
+
+TEST_P(EachUpdate, K1_ThatWasNotDoneCannotLandAfterwards) {
+  leave_in_doubt(GetParam(), Fate::kHeld, Fate::kHeld);
+  EXPECT_EQ(verdict(), "not_done");
+  story_.world().network().release();
+  story_.await_cues();
+  EXPECT_EQ(shares(), 30U);
+}
+
+TEST_P(EachUpdate, K1_IsDoneOnlyIfTheCopyThatHasItSurvives) {
+  const bool inserts = GetParam() == Update::kInsert;
+  const Placement copies = story_.placement(inserts ? head_of(list_) : story_.slot_of(10));
+  leave_in_doubt(GetParam(), Fate::kLost, Fate::kUnanswered);
+  story_.lose_and_mend(copies.mirror);
+  EXPECT_EQ(verdict(), "done");
+  EXPECT_NE(shares(), 30U);
+}
+
+TEST_P(EachUpdate, K1_DiesWithTheOnlyCopyThatHadIt) {
+  const bool inserts = GetParam() == Update::kInsert;
+  const Placement copies = story_.placement(inserts ? head_of(list_) : story_.slot_of(10));
+  leave_in_doubt(GetParam(), Fate::kLost, Fate::kUnanswered);
+  story_.lose_and_mend(copies.primary);
+  EXPECT_EQ(verdict(), "not_done");
+  EXPECT_EQ(shares(), 30U);
+}
+
+TEST_P(EachUpdate, K4_ThatWasDoneIsKnownAfterOthersHaveTidiedUp) {
+  leave_in_doubt(GetParam(), Fate::kUnanswered, Fate::kUnanswered);
+  take_everything();
+  reuse_all_that_comes_free();
+  EXPECT_EQ(verdict(), "done");
+}
+
+TEST_P(EachUpdate, K4_ThatWasNotDoneIsKnownAfterOthersHaveTidiedUp) {
+  leave_in_doubt(GetParam(), Fate::kLost, Fate::kLost);
+  take_everything();
+  reuse_all_that_comes_free();
+  EXPECT_EQ(verdict(), "not_done");
+}
+
+TEST_F(Doubting, K2_OfTwoWhoTookTheSameSharesOnlyOneIsToldDone) {
+  leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kUnanswered);
+  leave_in_doubt(rival_, rival_.take(list_, kAnyPrice, 10), Fate::kUnanswered, Fate::kLost);
+  EXPECT_EQ(verdict(client_), "not_done");
+  const Resolution resolution = story_.run(rival_, rival_.resolve()).value();
+  ASSERT_EQ(resolution.verdict, Resolution::kDone);
+  EXPECT_EQ(std::get<Taken>(resolution.answer).quantity, 10U);
+}
+
+TEST_F(Doubting, K2_CancelDoesNotTakeARivalsMarkForItsOwn) {
+  leave_in_doubt(Update::kCancel, Fate::kLost, Fate::kLost);
+  EXPECT_EQ(story_.cancel(rival_, 10), "ok");
+  rival_.process().crash();
+  EXPECT_EQ(verdict(), "not_done");
+}
+
+TEST_F(Doubting, K3_ReceiptIsNotSweptWhileAMarkOnThePrimaryLeadsToIt) {
+  const Placement copies = story_.placement(story_.slot_of(10));
+  leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kUnanswered);
+  const Pointer receipt = story_.on_primary(story_.slot_of(10)).link.target();
+  // As if the sweep had missed the entry, whose link it would have settled.
+  story_.pass_eras(2 * kLag);
+  const Link on_primary = story_.on_primary(story_.slot_of(10)).link;
+  ASSERT_TRUE(on_primary.marked());
+  ASSERT_FALSE(story_.on_primary(receipt).is_known_to_be_removed());
+  story_.reclaim();
+  EXPECT_FALSE(story_.on_primary(receipt).claim.held());
+  story_.lose_and_mend(copies.mirror);
+  EXPECT_EQ(story_.walk(), (Prices{10, 20}));
+}
+
+TEST_F(Doubting, K4_SlotThatTheClearerRetiresIsKeptToo) {
+  leave_in_doubt(Update::kTakeAll, Fate::kUnanswered, Fate::kUnanswered);
+  Slot victim = story_.on_primary(story_.slot_of(10));
+  victim.self = story_.slot_of(10);
+  Engine& engine = story_.janitor().process().engine();
+  engine.calls().unlinker().take_over(list_, {{victim, engine.memory().homes().era()}});
+  story_.run_until([&] { return !story_.on_primary(victim.self).claim.held(); });
+  reuse_all_that_comes_free();
+  EXPECT_EQ(verdict(), "done");
+}
+
+TEST_F(Doubting, K5_ShortageTakesKeptSlotsAndTheOutcomeIsThenForgotten) {
+  leave_in_doubt(Update::kTakeAll, Fate::kUnanswered, Fate::kUnanswered);
+  story_.reclaim();
+  ASSERT_TRUE(story_.on_primary(story_.slot_of(10)).claim.kept());
+  Caller& filler = story_.new_client();
+  for (int64_t price = 100; story_.insert(filler, price) != "full";) ++price;
+  EXPECT_TRUE(story_.on_primary(story_.slot_of(10)).claim.held());
+  EXPECT_EQ(verdict(), "forgotten");
+}
+
+TEST_F(Doubting, K6_OutcomeIsKnownUntilItsTimeIsOverAndThenForgotten) {
+  leave_in_doubt(Update::kTakeAll, Fate::kUnanswered, Fate::kUnanswered);
+  leave_in_doubt(rival_, rival_.take(list_, kAnyPrice, 20), Fate::kUnanswered, Fate::kUnanswered);
+  story_.reclaim();
+  story_.pass_eras(Claim::kErasKept - 100);
+  reuse_all_that_comes_free();
+  EXPECT_EQ(verdict(client_), "done");
+  story_.pass_eras(200);
+  reuse_all_that_comes_free();
+  EXPECT_EQ(verdict(rival_), "forgotten");
+}
+
+TEST_F(Doubting, K6_CancelInFullMemoryWorksWithoutAReceiptAndClaimsNoMark) {
+  Caller& filler = story_.new_client();
+  for (int64_t price = 100; story_.insert(filler, price) != "full";) ++price;
+  EXPECT_EQ(answer(story_.run(rival_, rival_.take(list_, kAnyPrice, 3))), "full");
+  leave_in_doubt(Update::kRemove, Fate::kLost, Fate::kLost);
+  EXPECT_EQ(story_.run(rival_, rival_.take(list_, kAnyPrice, 10))->quantity, 10U);
+  EXPECT_EQ(verdict(), "forgotten");
+}
+
+TEST_F(Doubting, ClientHasManyInDoubtAndEachGetsItsOwnAnswer) {
+  leave_in_doubt(client_, client_.take(list_, kAnyPrice, 3), Fate::kUnanswered, Fate::kUnanswered);
+  leave_in_doubt(client_, client_.take(list_, kAnyPrice, 4), Fate::kLost, Fate::kLost);
+  leave_in_doubt(client_, client_.remove(list_, at(20)), Fate::kUnanswered, Fate::kUnanswered);
+  EXPECT_EQ(std::get<Taken>(story_.run(client_, client_.resolve())->answer).left, 7U);
+  EXPECT_EQ(verdict(), "not_done");
+  EXPECT_EQ(std::get<Removed>(story_.run(client_, client_.resolve())->answer).value, 20U);
+  EXPECT_EQ(shares(), 7U);
+}
+
+TEST_F(Doubting, DoubtThatTheClientHasNotGivenIsInvalid) {
+  leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kLost);
+  AsyncClient& client = client_.process().client();
+  for (const uint64_t id : {uint64_t{0}, uint64_t{1}, UINT64_MAX}) {
+    EXPECT_EQ(answer(story_.run(client_, client.resolve({id}))), "invalid");
+  }
+}
+
+}  // namespace
+}  // namespace farlist::sim
