@@ -154,7 +154,10 @@ void History::check() {
   for (const Call& call : calls_) {
     if (!call.counts || call.has_key) continue;
     for (auto& [subject, of_key] : steps) {
-      if (subject.first == call.subject.first) of_key.push_back(call.step);
+      const auto could_be_its = [&call, key = subject.second](const Mark& mark) {
+        return mark.process == call.process && mark.sent >= call.step.began && mark.key.value_or(key) == key;
+      };
+      if (subject.first == call.subject.first && std::ranges::any_of(marks_, could_be_its)) of_key.push_back(call.step);
     }
   }
   for (const Walk& walk : walks_) add_walk(walk, steps);

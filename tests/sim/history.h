@@ -21,7 +21,9 @@ class History {
     Step step;
     bool counts = true;
     bool is_update = false;
-    bool has_key = true;  // A take has none until it ends, and may so far have changed any.
+    // A take has no key until it ends. If it never does, it may have changed any key that its
+    // process has marked meanwhile.
+    bool has_key = true;
   };
   // One batch of a walk, which claims to be all there was from `from` to just before `until`.
   struct Walk {
@@ -52,11 +54,21 @@ class History {
   void abandon(ProcessId process);
   // A change of a link that was sent at `sent` has now won on a mirror.
   void landed(ProcessId process, Moment sent);
+  // The same for an entry's mark, on either copy. The key is not known if its home is out of sight.
+  void marked(ProcessId process, Moment sent, std::optional<Key> key) {
+    marks_.push_back({process, sent, key});
+  }
 
   // Fails the timeline if some answer was wrong.
   void check();
 
  private:
+  struct Mark {
+    ProcessId process;
+    Moment sent;
+    std::optional<Key> key;
+  };
+
   void leave_convoy(Call& call);
   void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
 
@@ -66,6 +78,7 @@ class History {
   // The open calls that are kept in order, oldest first.
   std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> convoys_;
   std::vector<Walk> walks_;
+  std::vector<Mark> marks_;
 };
 
 std::string show(const Key& key);
