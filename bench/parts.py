@@ -2,18 +2,25 @@
 """How the machines of machines.sh keep in step, and bring their parts' files together.
 
     parts.py gather PORT COUNT SECONDS            stores COUNT parts in the current folder, and exits
-    parts.py await HOST PORT STAGE SECONDS        waits until the gatherer is `started`, or `founded`
+    parts.py await HOST PORT STAGE SECONDS        waits until the gatherer is `started`, or has the file STAGE.stage
+    parts.py announce HOST PORT STAGE             makes that file
     parts.py deliver HOST PORT INDEX FILE SECONDS sends a part, and waits until all are in
-    parts.py summarize REPORT                     prints one line of figures
+    parts.py outlast HOST PORT SECONDS            waits until the gatherer has ended
+    parts.py settled STATUS                       exits with 0 if the cluster could now take a failure
+    parts.py summarize REPORT                     prints the main figures, and those of each second
 """
 import http.client
 import http.server
+import itertools
 import json
+import socket
 import statistics
 import sys
 import threading
 import time
 from pathlib import Path
+
+STAGES = ("founded", "settled", "measuring")
 
 
 def gather(port, count, seconds):
@@ -21,7 +28,15 @@ def gather(port, count, seconds):
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            self.answer(200 if self.path == "/started" or Path("founded").exists() else 404)
+            self.answer(200 if self.path == "/started" or self.stage() and self.stage().exists() else 404)
+
+        def do_POST(self):
+            if self.stage():
+                self.stage().touch()
+            self.answer(200 if self.stage() else 404)
+
+        def stage(self):
+            return Path(f"{self.path[1:]}.stage") if self.path[1:] in STAGES else None
 
         def do_PUT(self):
             part = self.rfile.read(int(self.headers["Content-Length"]))
@@ -67,7 +82,31 @@ def await_stage(host, port, stage, seconds):
         failures = failures + 1 if answer is None and stage != "started" else 0
         if time.monotonic() > deadline or failures > 10:
             sys.exit(f"The cluster was never {stage}.")
-        time.sleep(0.5)
+        time.sleep(0.1 if stage == "measuring" else 0.5)
+
+
+def announce(host, port, stage):
+    if not ask(host, port, "POST", stage, 5):
+        sys.exit(f"The gatherer was not told of {stage}.")
+
+
+def outlast(host, port, seconds):
+    """Only a refusal counts. Silence may be a fault that this machine is meant to come back from."""
+    deadline = time.monotonic() + float(seconds)
+    while time.monotonic() < deadline:
+        try:
+            socket.create_connection((host, int(port)), timeout=5).close()
+        except ConnectionRefusedError:
+            return
+        except OSError:
+            pass
+        time.sleep(1)
+
+
+def settled(file):
+    status = json.loads(Path(file).read_text() or "null")
+    unfinished = ("homes_filling", "homes_being_renewed", "homes_without_standby", "homes_without_mirror")
+    sys.exit(status is None or not status["survives_next_failure"] or any(status[count] for count in unfinished))
 
 
 def deliver(host, port, index, file, seconds):
@@ -85,10 +124,14 @@ def summarize(file):
           f"insert {inserts['p50_us'] / 1000:.2f} ms, {inserts['round_trips_mean']:.1f} round trips;",
           f"{walks['entries_per_s']:.0f} entries/s, {walks['errors']} errors;",
           f"{fabric['messages_per_update']:.1f} messages, {fabric['bytes_per_update']:.0f} bytes;",
-          f"idle round trip {fabric['round_trip_us']:.0f} us;",
+          f"round trip {fabric['round_trip_us']:.0f} us idle, {fabric['loaded_round_trip_us']:.0f} us loaded;",
           f"{statistics.median(host['busy_cores'] for host in report['hosts']):.1f} cores;",
           f"{suspicions} suspicions; {report['check']['violations']} violations")
+    seconds = [list(rows) for _, rows in itertools.groupby(report["timeline"], lambda row: int(row["at_s"]))]
+    print("errors by second:", *(sum(row["errors"] for row in rows) for rows in seconds))
+    print("worst p99 by second, ms:", *(round(max(row["p99_us"] for row in rows) / 1000) for rows in seconds))
 
 
 if __name__ == "__main__":
-    {"gather": gather, "await": await_stage, "deliver": deliver, "summarize": summarize}[sys.argv[1]](*sys.argv[2:])
+    {"gather": gather, "await": await_stage, "announce": announce, "deliver": deliver, "outlast": outlast,
+     "settled": settled, "summarize": summarize}[sys.argv[1]](*sys.argv[2:])
