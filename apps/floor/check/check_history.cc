@@ -7,8 +7,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 #include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 
+#include "base/prefetch.h"
 #include "floor/check/check.h"
+#include "floor/check/crew.h"
 #include "floor/check/presence.h"
 #include "floor/check/revisions.h"
 
@@ -17,6 +20,9 @@ namespace {
 
 using Kind = Operation::Kind;
 using Outcome = Operation::Outcome;
+
+// A busy list has had millions of orders, so each look at one misses the cache.
+constexpr size_t kPrefetchedAhead = 16;
 
 // An order's index among all the keys that its list ever held, in ascending order.
 using KeyRank = uint32_t;
@@ -160,7 +166,10 @@ class BookCheck {
 
   void check_observation(const Observation& observation, std::span<const Sighting> shown,
                          bool whole) {
-    for (const auto [rank, revision] : shown) {
+    for (size_t i = 0; i < shown.size(); ++i) {
+      if (i + kPrefetchedAhead < shown.size())
+        prefetch_line(&presences_[shown[i + kPrefetchedAhead].rank]);
+      const auto [rank, revision] = shown[i];
       if (revision != 0 || replaced_[rank]) check_revision(observation, {rank, revision});
       Presence& presence = presences_[rank];
       if (!presence.may_overlap(observation.began, observation.ended)) {
@@ -216,7 +225,11 @@ class BookCheck {
       for (KeyRank rank = 0; rank < keys_.size(); ++rank) by_id_.emplace(keys_[rank]->id, rank);
     }
     std::vector<Sighting> sightings;
-    for (const ShownOrder shown : orders) {
+    sightings.reserve(orders.size());
+    for (size_t i = 0; i < orders.size(); ++i) {
+      if (i + kPrefetchedAhead < orders.size())
+        by_id_.prefetch(shown_id(orders[i + kPrefetchedAhead]));
+      const ShownOrder shown = orders[i];
       const OrderId order = shown_id(shown);
       if (const auto found = by_id_.find(order); found != by_id_.end()) {
         sightings.push_back({found->second, shown_revision(shown)});
@@ -226,7 +239,9 @@ class BookCheck {
             fmt::format("a walk of book {} showed order {}, which nobody inserted", book_, order));
       }
     }
-    if (!std::ranges::is_sorted(sightings)) std::ranges::sort(sightings);
+    boost::sort::spreadsort::integer_sort(
+        sightings.begin(), sightings.end(),
+        [](Sighting sighting, unsigned shift) { return sighting.rank >> shift; });
     return sightings;
   }
 
@@ -293,11 +308,18 @@ CheckResult check_history(History history, Nanos clock_error) {
     next = std::ranges::upper_bound(operations, next->book, {}, &Operation::book);
   }
 
+  // The first books are the deepest, and so are begun first.
+  std::vector<std::pair<BookId, std::vector<Observation>>> books(observations.begin(),
+                                                                 observations.end());
+  std::vector<CheckResult> results(books.size());
+  Crew(std::min(Crew::cores(), books.size()))
+      .for_each(books.size(), [&](size_t i, size_t /*hand*/) {
+        auto& [book, of_book] = books[i];
+        const auto range = std::ranges::equal_range(operations, book, {}, &Operation::book);
+        BookCheck(book, range, history.complete_until, results[i]).run(std::move(of_book));
+      });
   CheckResult result;
-  for (auto& [book, of_book] : observations) {
-    const auto range = std::ranges::equal_range(operations, book, {}, &Operation::book);
-    BookCheck(book, range, history.complete_until, result).run(std::move(of_book));
-  }
+  for (const CheckResult& of_book : results) result.merge(of_book);
   return result;
 }
 

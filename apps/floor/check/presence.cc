@@ -29,8 +29,6 @@ void Presence::note_update(const Operation& operation) {
   may_until_ = std::min(may_until_, operation.ended);
 }
 
-Nanos Presence::must_until() const { return std::max(first_cancel_began_, seen_until_); }
-
 std::optional<Presence::Contradiction> Presence::contradiction() const {
   if (told_exists_ && !ever_in_doubt_) {
     return Contradiction{Violation::kWrongAnswer, "was new, but its insert said `exists`"};

@@ -1,6 +1,7 @@
 // When one order may have been in its list, and when it must have been, by the answers about it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -44,7 +45,7 @@ class Presence {
     return may_from_ <= ended && (began <= may_until_ || may_live_twice());
   }
   Nanos must_from() const { return may_live_twice() ? kNever : must_from_; }
-  Nanos must_until() const;
+  Nanos must_until() const { return std::max(first_cancel_began_, seen_until_); }
 
  private:
   static constexpr Nanos kAlways = std::numeric_limits<Nanos>::min();

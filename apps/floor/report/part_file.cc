@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/files.h"
+#include "floor/check/crew.h"
 #include "floor/report/archive.h"
 
 namespace farlist::floor {
@@ -160,6 +161,12 @@ Answer<std::string> decompress(std::string_view bytes) {
   return archive;
 }
 
+Answer<Results> read_part(const std::string& path) {
+  const Answer<std::string> bytes = read_file(path);
+  FARLIST_TRY(bytes);
+  return decode_part(*bytes).map_error([&](const std::string& why) { return path + " " + why; });
+}
+
 }  // namespace
 
 Answer<std::string> encode_part(Results results) {
@@ -197,14 +204,19 @@ Answer<Results> decode_part(std::string_view bytes) {
 }
 
 Answer<Results> merge_part_files(const std::vector<std::string>& paths) {
+  std::vector<Answer<Results>> decoded(paths.size());
+  Crew().for_each(paths.size(),
+                  [&](size_t i, size_t /*hand*/) { decoded[i] = read_part(paths[i]); });
   std::map<uint32_t, Results> parts;
-  for (const std::string& path : paths) {
-    const Answer<std::string> bytes = read_file(path);
-    FARLIST_TRY(bytes);
-    Answer<Results> part = decode_part(*bytes);
-    if (!part) return failure("{} {}", path, part.error());
+  size_t operations = 0;
+  size_t changes = 0;
+  for (size_t i = 0; i < paths.size(); ++i) {
+    Answer<Results>& part = decoded[i];
+    FARLIST_TRY(part);
+    operations += part->history.operations.size();
+    changes += part->history.changes.size();
     if (!parts.empty() && part->info != parts.begin()->second.info) {
-      return failure("{} and {} are from different runs", paths.front(), path);
+      return failure("{} and {} are from different runs", paths.front(), paths[i]);
     }
     const uint32_t index = part->hosts.front().part;
     if (!parts.emplace(index, std::move(*part)).second) {
@@ -215,7 +227,10 @@ Answer<Results> merge_part_files(const std::vector<std::string>& paths) {
     if (!parts.contains(index)) return failure("part {} is missing", index);
   }
   Results all = std::move(parts.extract(0).mapped());
-  for (auto& [index, part] : parts) all.merge(std::move(part));
+  // These take gigabytes, so each part is copied once, and is then freed.
+  all.history.operations.reserve(operations);
+  all.history.changes.reserve(changes);
+  while (!parts.empty()) all.merge(std::move(parts.extract(parts.begin()).mapped()));
   return all;
 }
 
