@@ -47,6 +47,10 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
 | [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
+| [wind-tunnel](wind-tunnel.md) | What replaced it: a floor in virtual time, in strides and on threads; why one seed gave two results; a quicker `merge` |
+| [heat](heat.md) | Why the floor collapsed on separate machines, and the first cures, with spines |
+| [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
+| [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [simulator](simulator.md) | How it works, and every bug that it found |
 | [witnesses-simulator](witnesses-simulator.md) | The leases and the council under restored nodes and an old etcd |
 | [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |

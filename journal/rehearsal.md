@@ -1,5 +1,7 @@
 # Rehearsing a slow network
 
+[The wind tunnel](wind-tunnel.md) has replaced the rehearsal, whose code is in 45e9a01.
+
 ## The problem
 
 The hot spot's faults showed only on separate machines, where a run takes minutes to set up and says only that some calls were
@@ -12,7 +14,7 @@ measured and simulated has to be the code that ships.
 
 ## What we chose
 
-`farlist_rehearsal` is the `farlist` program's own object files, with [bench/rehearsal/](../bench/rehearsal) linked in. The nodes and
+`farlist_rehearsal` is the `farlist` program's own object files, with `bench/rehearsal/` linked in. The nodes and
 janitors that it starts are the same program, so they get all three parts too.
 
 | part | how it gets in | what else we considered, and did not build |
