@@ -48,7 +48,8 @@ Task<> match(AsyncClient& client, std::array<List, 2> sides, uint64_t orders, To
 
 void run(const std::string& cluster, const std::string& book, size_t matchers, uint64_t orders) {
   Client owner = Client::connect(cluster).value();
-  const std::array sides{owner.create(book + ".bids").value(), owner.create(book + ".asks").value()};
+  const std::array sides{owner.create(book + ".bids").value(),
+                         owner.create(book + ".asks").value()};
   std::vector<AsyncClient> clients;
   while (clients.size() < matchers) clients.push_back(AsyncClient::connect(cluster).value());
   Totals totals{};

@@ -61,6 +61,8 @@ class Calls {
   bool era_is_fresh() const;
   Task<Change> cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark);
   Task<Change> cancel_by_key(Attempt attempt, List list, const Key& key);
+  Attempt::Interrupt interrupt_cancel(Attempt attempt, List list, const Key& key,
+                                      const Interruption& why);
   Task<Change> remove_with_receipt(Attempt attempt, List list, const Key& key,
                                    std::optional<uint64_t> expected,
                                    std::optional<uint64_t>& found);

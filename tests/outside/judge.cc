@@ -20,9 +20,10 @@
 namespace outside {
 namespace {
 
-constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace", "find", "walk", "remove", "take"};
-constexpr std::array kAnswers = {"unanswered", "ok",          "exists",  "absent", "differs",
-                                 "full",       "unavailable", "unknown", "lost",   "refused", "not_done"};
+constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace",
+                               "find", "walk", "remove", "take"};
+constexpr std::array kAnswers = {"unanswered",  "ok",      "exists", "absent",  "differs", "full",
+                                 "unavailable", "unknown", "lost",   "refused", "not_done"};
 constexpr size_t kViolationsShownPerList = 10;
 constexpr uint64_t kYoungNs = 150'000'000;  // About how long a client remembers its inserts.
 
@@ -32,7 +33,8 @@ struct Witness {
 };
 
 bool is_update(const Call& call) {
-  return call.verb == Verb::kInsert || call.verb == Verb::kCancel || call.verb == Verb::kReplace || call.verb >= Verb::kRemove;
+  return call.verb == Verb::kInsert || call.verb == Verb::kCancel || call.verb == Verb::kReplace ||
+         call.verb >= Verb::kRemove;
 }
 
 bool is_possible_success(const Call& call) {
@@ -54,7 +56,8 @@ bool is_possible(const Call& call) {
     case Answer::kDiffers:
       return call.value != call.expected && call.value != kNoValue;
     case Answer::kFull:
-      return call.verb == Verb::kInsert || call.verb == Verb::kReplace || (call.verb == Verb::kTake && call.end_key != 0);
+      return call.verb == Verb::kInsert || call.verb == Verb::kReplace ||
+             (call.verb == Verb::kTake && call.end_key != 0);
     case Answer::kUnknown:
     case Answer::kNotDone:
       return is_update(call);
@@ -71,7 +74,8 @@ Claim effect_of(const Call& call, bool doubtful) {
   if (call.verb == Verb::kTake && doubtful) return {std::nullopt, kNoValue, true, call.end_key};
   if (call.verb == Verb::kTake) return {call.expected, call.value};
   if (call.verb == Verb::kRemove && !doubtful) return {call.value, kNoValue};
-  if (call.verb == Verb::kRemove && call.expected != kNoValue) return {call.expected, kNoValue, true};
+  if (call.verb == Verb::kRemove && call.expected != kNoValue)
+    return {call.expected, kNoValue, true};
   return {std::nullopt, kNoValue, doubtful};
 }
 

@@ -46,7 +46,8 @@ bool KeyHistory::end(size_t ticket) {
 // A look changes nothing, so it is never wrong to place it at the first instant that fits.
 KeyHistory::Story KeyHistory::after_update(Story story, size_t ticket) const {
   const Claim& claim = *open_[ticket];
-  story.value = claim.takes != 0 && claim.takes < story.value ? story.value - claim.takes : *claim.after;
+  story.value =
+      claim.takes != 0 && claim.takes < story.value ? story.value - claim.takes : *claim.after;
   story.placed.set(ticket);
   for (size_t look = 0; look < open_.size(); ++look) {
     if (open_[look] && looks_[look] && open_[look]->fits(story.value)) story.placed.set(look);

@@ -26,7 +26,17 @@ inline constexpr uint16_t kKeysTakenFrom = 16;
 inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
 inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".
 
-enum class Verb : uint8_t { kNone, kOpen, kInsert, kCancel, kReplace, kFind, kWalk, kRemove, kTake };
+enum class Verb : uint8_t {
+  kNone,
+  kOpen,
+  kInsert,
+  kCancel,
+  kReplace,
+  kFind,
+  kWalk,
+  kRemove,
+  kTake
+};
 
 enum class Answer : uint8_t {
   kNone,  // The trader died first.

@@ -251,7 +251,8 @@ class Trader {
 
   Task<Answer> insert(Book& book, Call& call) {
     farlist::Doubt doubt;
-    auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value, nullptr, perhaps(doubt));
+    auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value, nullptr,
+                                          perhaps(doubt));
     const Answer answer = co_await conclude(handle, doubt);
     if (handle) {
       call.expected = handle->slot;
@@ -277,7 +278,8 @@ class Trader {
   Task<Answer> remove(const Book& book, Call& call) {
     const auto expected = call.expected != kNoValue ? std::optional(call.expected) : std::nullopt;
     farlist::Doubt doubt;
-    auto removed = co_await client_.remove(book.list, book.keys[call.key], expected, nullptr, perhaps(doubt));
+    auto removed =
+        co_await client_.remove(book.list, book.keys[call.key], expected, nullptr, perhaps(doubt));
     const Answer answer = co_await conclude(removed, doubt);
     if (!removed) co_return answer;
     call.value = removed->value;
@@ -310,8 +312,8 @@ class Trader {
 
   Task<Answer> replace(const Book& book, Call& call) {
     farlist::Doubt doubt;
-    auto replaced =
-        co_await client_.replace(book.list, book.keys[call.key], call.expected, call.value, nullptr, perhaps(doubt));
+    auto replaced = co_await client_.replace(book.list, book.keys[call.key], call.expected,
+                                             call.value, nullptr, perhaps(doubt));
     const Answer answer = co_await conclude(replaced, doubt);
     if (!replaced) co_return answer;
     call.value = replaced->value;

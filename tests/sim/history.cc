@@ -155,9 +155,11 @@ void History::check() {
     if (!call.counts || call.has_key) continue;
     for (auto& [subject, of_key] : steps) {
       const auto could_be_its = [&call, key = subject.second](const Mark& mark) {
-        return mark.process == call.process && mark.sent >= call.step.began && mark.key.value_or(key) == key;
+        return mark.process == call.process && mark.sent >= call.step.began &&
+               mark.key.value_or(key) == key;
       };
-      if (subject.first == call.subject.first && std::ranges::any_of(marks_, could_be_its)) of_key.push_back(call.step);
+      if (subject.first == call.subject.first && std::ranges::any_of(marks_, could_be_its))
+        of_key.push_back(call.step);
     }
   }
   for (const Walk& walk : walks_) add_walk(walk, steps);

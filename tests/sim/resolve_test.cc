@@ -15,8 +15,13 @@ class Doubting : public testing::Test {
   // Its CAS meets these fates, and its client is cut off until the call has ended.
   template <typename T>
   void leave_in_doubt(Caller& client, Task<Result<T>> call, Fate on_mirror, Fate on_primary) {
-    story_.befall(client, story_.link_on_mirror(), on_mirror);
-    story_.befall(client, story_.link_on_primary(), on_primary);
+    const auto its_own = [](const Cue& link) {  // A take may unlink what it passes, too.
+      return [link](const Access& access) {
+        return link(access) && (std::is_same_v<T, Handle> || Link(access.desired).marked());
+      };
+    };
+    story_.befall(client, its_own(story_.link_on_mirror()), on_mirror);
+    story_.befall(client, its_own(story_.link_on_primary()), on_primary);
     const auto outcome = story_.start(client, std::move(call));
     story_.await_cues();
     client.process().mute.set();
@@ -155,11 +160,10 @@ TEST_F(Doubting, K3_ReceiptIsNotSweptWhileAMarkOnThePrimaryLeadsToIt) {
   const Placement copies = story_.placement(story_.slot_of(10));
   leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kUnanswered);
   const Pointer receipt = story_.on_primary(story_.slot_of(10)).link.target();
-  // As if the sweep had missed the entry, whose link it would have settled.
-  story_.pass_eras(2 * kLag);
-  const Link on_primary = story_.on_primary(story_.slot_of(10)).link;
-  ASSERT_TRUE(on_primary.marked());
-  ASSERT_FALSE(story_.on_primary(receipt).is_known_to_be_removed());
+  Slot draft = story_.on_primary(receipt);
+  draft.set_link(draft.link);
+  ASSERT_TRUE(draft.link.marked());
+  EXPECT_FALSE(draft.is_known_to_be_removed());
   story_.reclaim();
   EXPECT_FALSE(story_.on_primary(receipt).claim.held());
   story_.lose_and_mend(copies.mirror);

@@ -66,7 +66,8 @@ TEST(Take, LoserGoesOnWithWhatTheWinnerLeft) {
     story.pause_before(loser, story.slot_write());
     const auto taken = story.start(loser, loser.take(story.list(), kAnyPrice, 8));
     story.await_cues();
-    ASSERT_EQ(take(story, story.new_puppet(), won), won == 3 ? "3 of 10, leaving 7" : "10 of 10, leaving 0");
+    ASSERT_EQ(take(story, story.new_puppet(), won),
+              won == 3 ? "3 of 10, leaving 7" : "10 of 10, leaving 0");
     loser.process().resume();
     EXPECT_EQ(show(story.finish(taken)), won == 3 ? "7 of 10, leaving 0" : "8 of 20, leaving 12");
     story.await_tidiness();
@@ -88,7 +89,8 @@ TEST(Remove, GivesTheValueAndChangesNothingIfThatDiffers) {
   Story story({10, 20});
   Caller& client = story.new_client();
   const auto remove = [&](int64_t price, std::optional<uint64_t> expected) {
-    const Removed removed = story.run(client, client.remove(story.list(), at(price), expected)).value();
+    const Removed removed =
+        story.run(client, client.remove(story.list(), at(price), expected)).value();
     return std::pair(removed.done, removed.value);
   };
   EXPECT_EQ(remove(10, 11), std::pair(false, uint64_t{10}));
