@@ -41,11 +41,23 @@ struct Entry {
   constexpr bool operator==(const Entry&) const = default;
 };
 
-// A list, as `create` or `open` returned it. Valid for as long as its cluster lives.
+// A list, as `create` or `open` returned it. Once it has been dropped, every call on it fails with
+// kNoSuchList, even if its name has been created anew.
 struct List {
-  uint32_t id = 0;
+  uint32_t id = 0;  // No two lists have the same at one time.
+  // Tells apart the lists that have had this id. It is zero only within the library, where it
+  // stands for whichever list has the id now.
+  uint32_t birth = 0;
 
-  constexpr bool operator==(const List&) const = default;
+  // As one number, which is how C has it.
+  constexpr uint64_t number() const { return uint64_t{birth} << 32 | id; }
+  static constexpr List of(uint64_t number) {
+    return {static_cast<uint32_t>(number), static_cast<uint32_t>(number >> 32)};
+  }
+
+  constexpr bool operator==(const List& other) const {
+    return id == other.id && (birth == other.birth || birth == 0 || other.birth == 0);
+  }
 };
 
 // Where an insert put its entry, which saves `cancel` a search. A handle never goes bad: once the
@@ -68,7 +80,7 @@ enum class [[nodiscard]] Error : uint8_t {
   kExists,       // The key, or the list's name, is taken. Nothing changed.
   kAbsent,       // There is no such entry. Nothing changed.
   kInvalid,      // The request is malformed. Nothing changed.
-  kNoSuchList,   // No list has this name. Nothing changed.
+  kNoSuchList,   // No list has this name, or the list has been dropped. Nothing changed.
   kFull,         // No free memory. Nothing changed; cancels make room.
   kUnavailable,  // Needed memory was out of reach until the deadline. Nothing changed; retry.
   kUnknown,      // The update may have taken effect, or may yet, wholly. Repeat it to settle it.

@@ -12,9 +12,10 @@ namespace {
 constexpr int kPasses = 5;
 
 // A client that lost a race to create a list leaves a head too, but that gets neither its linked
-// bit nor an entry.
+// bit nor an entry. Nor does a list count that is being dropped.
 bool is_head_in_use(const Slot& slot) {
-  return slot.owner.kind() == Owner::kHead && (slot.owner.linked() || slot.link.target());
+  return slot.owner.kind() == Owner::kHead && !slot.owner.doomed() && !slot.link.marked() &&
+         (slot.owner.linked() || slot.link.target());
 }
 
 Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>& lists,
@@ -28,9 +29,9 @@ Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>&
     if (is_catalogue_head(slot.self) || !slot.intact()) continue;
     const List owner = slot.owner.list();
     if (is_head_in_use(slot)) {
-      lists[Name::of_head(slot).text()] = owner;
+      lists[Name::of_head(slot).text()] = slot.headed_list();
     } else if (is_catalogue(owner) && slot.is_linked_in(owner) && !slot.link.marked()) {
-      lists[Name::of_entry(slot).text()] = {static_cast<uint32_t>(slot.value)};
+      lists[Name::of_entry(slot).text()] = List::of(slot.value);
     }
   }
   read.insert(home);

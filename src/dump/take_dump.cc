@@ -30,6 +30,7 @@ struct Reading {
   std::optional<List> head{};            // If it is not known, the list is opened by its name.
   std::optional<Key> from = Key::min();  // What is left to read.
   Error error = Error::kUnavailable;     // Why that is left.
+  bool is_dropped = false;               // Since its name was read.
 };
 
 // Takes some readings further, side by side.
@@ -49,7 +50,9 @@ struct Pass {
       goes_on = next && reading.from && !only_entries;
     }
     --open;
-    if (next) {
+    reading.is_dropped = !next && next.error() == Error::kNoSuchList;
+    if (reading.is_dropped) reading.from.reset();
+    if (next || reading.is_dropped) {
       ++succeeded;
       co_return Result<void>();
     }
@@ -154,7 +157,7 @@ Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Opt
   Dump dump;
   for (Reading& reading : readings) {
     FARLIST_CHECK(reading.is_whole());
-    dump.lists.push_back(std::move(reading.dumped));
+    if (!reading.is_dropped) dump.lists.push_back(std::move(reading.dumped));
   }
   return dump;
 }
@@ -176,6 +179,7 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& clu
   }
   read_lists(std::move(client), cluster, options, readings, Aim::kPartial);
   for (Reading& reading : readings) {
+    if (reading.is_dropped) continue;
     if (reading.is_whole()) {
       partial.whole.lists.push_back(std::move(reading.dumped));
     } else {

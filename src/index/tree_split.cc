@@ -103,7 +103,7 @@ Task<> Tree::write(Attempt attempt, std::span<const Page> pages) {
 Task<bool> Tree::add_root(Attempt attempt, List list, uint8_t level, Need need) {
   const Root root = cache_.root(list);
   const bool fits = root.page() ? root.level() + 1 == level : level == 0;
-  if (!fits || level > Root::kHighestLevel) co_return false;
+  if (!fits || level > Root::kHighestLevel || root.is_of_no_list()) co_return false;
   std::optional<Page> top = co_await new_page(attempt, list, level, need);
   if (!top) co_return false;
   if (level != 0) top->set(0, Cell::of(Child{Key::max(), root.page()}));

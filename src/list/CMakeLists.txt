@@ -1,5 +1,6 @@
 add_library(farlist_list STATIC
   calls.cc carrier.cc catalogue.cc clearer.cc closer.cc gap.cc harris.cc lifter.cc paces.cc
   paver.cc recent.cc
+  dropper.cc emptier.cc name.cc quarantine.cc sightings.cc
   search.cc traffic.cc trawl.cc unlinker.cc walk_copies.cc walk_trails.cc walk_hints.cc walker.cc)
 target_link_libraries(farlist_list PUBLIC farlist_index)

@@ -14,11 +14,12 @@ Task<Slot> read_head(Attempt attempt, List list) {
   co_return head;
 }
 
-// A head that has entries is never reused, and all who write this word write the same. No answer
-// rests on the bit being on both copies, and if a failover loses it, the sweep sets it again.
+// A head that is held is not reused during the attempt, and all who write this word write the same.
+// No answer rests on the bit being on both copies, and if a failover loses it, the sweep sets it
+// again.
 Task<> close_head(Attempt attempt, List list) {
   const Slot head = co_await read_head(attempt, list);
-  if (!head.is_head_of(list) || head.is_closed()) co_return;
+  if (!head.heads(list) || head.is_closed()) co_return;
   const uint64_t value = head.value | Slot::kClosed;
   Round round(attempt);
   round.write(slot_word(head.self, Slot::kValueWord), std::span(&value, 1));
@@ -31,7 +32,7 @@ Task<> close_head(Attempt attempt, List list) {
 // closed the list, the sweep sets that again.
 Task<> block_head(Attempt attempt, List list, Blockage blockage) {
   const Slot head = co_await read_head(attempt, list);
-  if (!head.is_head_of(list) || head.is_closed() || Blockage(head.value) == blockage) co_return;
+  if (!head.heads(list) || head.is_closed() || Blockage(head.value) == blockage) co_return;
   const uint64_t value = blockage.put_into(head.value);
   Round round(attempt);
   round.write(slot_word(head.self, Slot::kValueWord), std::span(&value, 1));
@@ -39,15 +40,6 @@ Task<> block_head(Attempt attempt, List list, Blockage blockage) {
   static log::RateLimit limit;
   log::error(limit, "The list {} takes no entries while home {} is unproven.", list.id,
              blockage.home());
-}
-
-// The search notes a head that is closed.
-Task<> show_head(Attempt attempt, Search& search, List list) {
-  Slot head{.self = head_of(list)};
-  Round round(attempt);
-  read_slot(round, head);
-  co_await round.run();
-  co_await search.take_head(round, list, head);
 }
 
 }  // namespace
@@ -116,7 +108,7 @@ void Closer::glance_at(List list) {
   updates_until_glance_ = tuning::kUpdatesBetweenGlancesAtAHead;
   if (is_catalogue(list)) return;
   memory_.try_in_background(Urgency::kSoon, memory_.homes().era(), [this, list](Attempt attempt) {
-    return show_head(attempt, search_, list);
+    return search_.sight(attempt, list);  // The search notes a head that is closed.
   });
 }
 
@@ -129,9 +121,9 @@ Task<> Closer::fail_if_closed(Attempt attempt, List list) {
     // The next attempt does without the head only if that is out of reach.
     if (!head && head.error().home_count == 0) lists_[list.id].updates_until_look = 0;
     if (!head) co_await attempt.interrupt(head.error());
-    if (head->is_head_of(list) && head->is_closed()) lists_[list.id].closed = true;
+    if (head->heads(list) && head->is_closed()) lists_[list.id].closed = true;
     const Blockage noted(head->value);
-    if (head->is_head_of(list) && noted != Blockage()) lists_[list.id].blockage = noted;
+    if (head->heads(list) && noted != Blockage()) lists_[list.id].blockage = noted;
   }
   if (lists_[list.id].closed) co_await attempt.fail(Error::kLost);
   if (lists_[list.id].blockage != Blockage()) co_await await_blocking_home(attempt, list);

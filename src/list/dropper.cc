@@ -1,0 +1,139 @@
+#include "list/dropper.h"
+
+#include "list/name.h"
+
+namespace farlist {
+
+Task<Result<void>> Dropper::drop(List list) {
+  // A list that has lost a part could never be emptied, and is better left as it is.
+  if (memory_.homes().some_may_be_lost()) {
+    const Result<void> whole = co_await emptier_.check_whole(list);
+    if (!whole && whole.error() != Error::kNoSuchList) co_return whole;
+  }
+  bool has_begun = false;
+  const Result<void> done = co_await drop(list, has_begun);
+  co_return done || !has_begun ? done : tl::unexpected(Error::kUnknown);
+}
+
+Task<> Dropper::take_over(Attempt attempt, Slot head) {
+  if (quarantine_.has(head)) co_return;
+  bool has_begun = true;
+  if (head.link.marked()) {
+    std::ignore = co_await advance(attempt, head.headed_list(), has_begun);
+  } else {
+    memory_.scheduler().spawn(finish(head.headed_list()));
+  }
+}
+
+Task<> Dropper::help_if_dropped(Attempt attempt, List list) {
+  Slot head{.self = head_of(list)};
+  if (!memory_.homes().writable(head.self.home())) co_return;
+  Round round(attempt);
+  read_slot(round, head);
+  co_await round.run();
+  // A head is freed only after its name is gone.
+  if (!head.heads(list) && attempt.operation().expiries++ == 0) co_await attempt.interrupt();
+  if (!head.heads(list) || !has_begun_on(head)) co_return;
+  co_await memory_.await_until_late(attempt.operation(), finish(list));
+  co_await memory_.pause(attempt.operation(), memory_.rtt().round_trip());
+  co_await attempt.interrupt();
+}
+
+Task<> Dropper::finish(List list) {
+  if (!finishing_.insert(list.number()).second) co_return;
+  bool has_begun = true;
+  std::ignore = co_await drop(list, has_begun);
+  finishing_.erase(list.number());
+}
+
+// Whoever has not heard of the doom may go on inserting for some eras, so it may take several turns.
+Task<Result<void>> Dropper::drop(List list, bool& has_begun) {
+  const auto body = [&](Attempt attempt) { return advance(attempt, list, has_begun); };
+  std::optional<Operation> later_turns;
+  for (;;) {
+    const Result<Stage> stage = co_await memory_.retry(memory_.begin(), body);
+    if (!stage) co_return tl::unexpected(stage.error());
+    if (stage == Stage::kGone) co_return Result<void>();
+    if (later_turns) {
+      if (memory_.late(*later_turns)) co_return tl::unexpected(Error::kUnavailable);
+      co_await memory_.pause(*later_turns, memory_.rtt().round_trip());
+    } else {
+      // If this fails, those who insert hear of the doom only as they come to the head.
+      memory_.scheduler().spawn_background(quarantine_.announce_drop());
+    }
+    const Result<void> emptied = co_await empty(list);
+    if (!emptied && emptied.error() != Error::kNoSuchList) co_return emptied;
+    if (!later_turns) later_turns = memory_.begin();
+  }
+}
+
+// Takes all the steps that it can without emptying the list.
+Task<Result<Dropper::Stage>> Dropper::advance(Attempt attempt, List list, bool& has_begun) {
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  for (bool must_read = true; must_read || !head.link.marked();) {
+    if (std::exchange(must_read, false)) {
+      read_slot(round, head);
+      co_await round.run();
+      if (!head.heads(list)) co_return Stage::kGone;
+      if (!head.decided()) co_await finish_link(round, head);
+      continue;
+    }
+    const Pointer first = head.link.target();
+    if (first && head.is_closed() && !has_begun_on(head)) co_return tl::unexpected(Error::kLost);
+    if (first && head.is_doomed()) co_return Stage::kDoomed;
+    if (!memory_.homes().writable(head.self.home()) && !has_begun) {
+      // This waits for a mirror, and cannot be half done.
+      co_await memory_.pause(attempt.operation(), memory_.rtt().timeout());
+      memory_.repair().start(head.self.home());
+      co_await attempt.interrupt();
+    }
+
+    has_begun = true;
+    const uint64_t doomed = head.owner.as_doomed().word();
+    if (first) round.write(head.address(), std::span(&doomed, 1));
+    // Without entries this is the linearization point, if it wins. With them the link only gets a
+    // new version, so that the sweep sees a change.
+    const Link desired = head.link.pointing_to(first, first ? Link::kUnmarked : Link::kAnonymous);
+    const CasResult cas = co_await list_.cas_link(round, head, desired);
+    if (cas.outcome > CasResult::kLost) co_await attempt.interrupt();
+    must_read = first || cas.outcome == CasResult::kLost;
+    if (!must_read) head.set_link(desired);
+  }
+
+  has_begun = true;
+  const Name name = Name::of_head(head);
+  const Emptier::Condition names_it = [list](const Slot& entry) {
+    return entry.value == list.number();
+  };
+  Emptier::Job job;
+  std::ignore = co_await emptier_.cancel_if(attempt, name.catalogue(), name.key, names_it, job);
+  head.self = Pointer::to_block(list.id, head.claim.generation());
+  quarantine_.admit(head);
+  co_return Stage::kGone;
+}
+
+Task<Result<void>> Dropper::empty(List list) {
+  Emptier::Job job;
+  Result<void> done = co_await emptier_.clear(list, job);
+  const auto body = [&](Attempt attempt) { return find_last_fan(attempt, list); };
+  for (const Operation whole = memory_.begin(); done && !memory_.late(whole);) {
+    const Result<std::optional<Held>> fan = co_await memory_.retry(memory_.begin(), body);
+    if (!fan) co_return tl::unexpected(fan.error());
+    if (!*fan) break;
+    std::vector<Held> fans(1, **fan);
+    done = co_await lifter_.lift(std::move(fans));
+  }
+  co_return done;
+}
+
+// Unlinks the marked nodes at the list's end. Gives the fan that then ends it, if one does.
+Task<Result<std::optional<Held>>> Dropper::find_last_fan(Attempt attempt, List list) {
+  Position at(list, Key::max(), Position::Goal::kGap);
+  co_await list_.unlink(attempt, at);
+  const Slot& last = at.pred();
+  if (!last.self.is_stone()) co_return std::nullopt;
+  co_return Held{Pointer::to_block(last.self.fan().block(), last.claim.generation()), last.claim};
+}
+
+}  // namespace farlist

@@ -1,0 +1,72 @@
+// Cancels all the entries of a list, or all of one account: AsyncClient::clear.
+//
+// A cancel by key searches twice, for its mark and for its unlink. So most entries go in *rounds*
+// instead: some hundreds of hinted slots are read together, marked together, and unlinked as runs.
+// The rounds go from the list's end to its front, so that the search for a run finds an unmarked
+// entry just before it. Hints may be missing, so a walk then cancels by key whatever is left.
+//
+// I1: The walk alone sees to it that no entry stays which was present all along.
+// I2: An entry is marked only as a slot whose own account was read. Its key alone may have passed to
+//     another account's order since the walk saw it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "list/unlinker.h"
+#include "list/walker.h"
+
+namespace farlist {
+
+class Emptier {
+ public:
+  // One call, which may be on many lists.
+  struct Job {
+    std::optional<uint32_t> account;
+    uint64_t cancelled = 0;
+    bool is_in_doubt = false;  // Some entry is gone, and perhaps by this call.
+
+    bool takes(uint32_t owner) const { return account.value_or(owner) == owner; }
+    // What the call answers. Only `unknown` admits that it has done a part of its work.
+    Result<uint64_t> answer(const Result<void>& outcome) const;
+  };
+  using Condition = std::function<bool(const Slot&)>;
+
+  Emptier(Memory& memory, Index& index, Search& search, HarrisList& list, Unlinker& unlinker,
+          Walker& walker)
+      : memory_(memory),
+        index_(index),
+        search_(search),
+        list_(list),
+        unlinker_(unlinker),
+        walker_(walker) {}
+
+  // Each step has a deadline of its own.
+  Task<Result<void>> clear(List list, Job& job);
+  // Changes nothing. Fails if the list cannot be followed to its end.
+  Task<Result<void>> check_whole(List list);
+  // One attempt, after which the key has no entry that met the condition when it began.
+  Task<Result<void>> cancel_if(Attempt attempt, List list, Key key, Condition condition, Job& job);
+
+ private:
+  using Victims = std::vector<Unlinker::Victim>;
+
+  Task<Result<void>> cancel_hinted(List list, Job& job);
+  Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
+                                              std::vector<Pointer>& slots);
+  Task<Result<void>> run_round(Attempt attempt, List list, std::span<const Pointer> pointers,
+                               Job& job);
+  Task<> mark(Era era, Slot& entry, Victims& victims, Job& job);
+  Task<Result<std::optional<Key>>> scan(List list, Key& from, std::vector<Entry>& entries);
+  Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
+
+  Memory& memory_;
+  Index& index_;
+  Search& search_;
+  HarrisList& list_;
+  Unlinker& unlinker_;
+  Walker& walker_;
+};
+
+}  // namespace farlist

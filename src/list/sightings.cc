@@ -1,0 +1,47 @@
+#include "list/sightings.h"
+
+#include <algorithm>
+
+namespace farlist {
+namespace {
+
+constexpr Era kErasBetweenCounts = Sightings::kEras / 2;
+constexpr size_t kMostSightings = 1 << 17;
+
+}  // namespace
+
+bool Sightings::vouch_with_care(List list, Era era, Use use) {
+  if (list.birth == 0) return true;
+  if (const Era now = memory_.homes().era(); now >= next_reading_) {
+    // A client that makes only a few calls never needs the count.
+    const bool is_first_call = std::exchange(next_reading_, now + kErasBetweenCounts) == 0;
+    if (!is_first_call && !memory_.homes().lost(kCountOfDrops.home)) {
+      memory_.try_in_background(Urgency::kSoon, kTimeless,
+                                [this](Attempt attempt) { return read_count(attempt); });
+    }
+  }
+  const bool is_count_fresh = count_ && era <= counted_in_ + kEras;
+  if (is_count_fresh && count_ == 0) return true;
+  const auto found = lists_.find(list.number());
+  if (found == lists_.end()) return false;
+  const Sighting& sighting = found->second;
+  if (sighting.is_doomed && use == Use::kNewEntry) return false;
+  return era <= sighting.era + kEras || (is_count_fresh && sighting.era > changed_in_);
+}
+
+void Sightings::record(List list, Era era, bool is_doomed) {
+  if (lists_.size() >= kMostSightings) lists_.clear();
+  Sighting& sighting = lists_[list.number()];
+  sighting = {std::max(sighting.era, era), sighting.is_doomed || is_doomed};
+}
+
+Task<> Sightings::read_count(Attempt attempt) {
+  const Era era = memory_.homes().era();
+  const uint64_t count = co_await memory_.read(attempt, kCountOfDrops);
+  if (era < counted_in_) co_return;  // A later reading has overtaken it.
+  if (std::exchange(count_, count) != count) changed_in_ = memory_.homes().era();
+  counted_in_ = era;
+  carefree_until_ = count == 0 ? era + kErasBetweenCounts : 0;
+}
+
+}  // namespace farlist

@@ -1,0 +1,63 @@
+// Keeps a client that still holds a dropped list from reaching another that has the same id.
+//
+// Entries and pages name their list by its id alone, and only the head also has its birth. So a
+// client may follow hints only while it knows that the id cannot have passed on (X2). It knows that
+// for `kEras` after it has *sighted* the head, since the head of a dropped list is kept from reuse
+// for as long (quarantine.h).
+//
+// A read of each list's head so often would be dear. So the cluster has a *count of drops*, which
+// rises before any quarantine begins. While that stands still, one read of it renews all sightings.
+// Nobody waits for that read: without it a search begins at the head.
+//
+// I1: A list is vouched for in an era only if its head was not in quarantine `kEras` earlier.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "slots/slot_access.h"
+
+namespace farlist {
+
+// A plain word. The catalogue's first head has no key, and so has room for it.
+constexpr Address kCountOfDrops = slot_word(Pointer(0, Geometry::kCatalogueSlot, 0), 4);
+
+class Sightings {
+ public:
+  static constexpr Era kEras = 16;
+  enum class Use : uint8_t { kNewEntry, kOther };
+
+  explicit Sightings(Memory& memory) : memory_(memory) {}
+
+  // Whether an attempt in `era` may take for the list's whatever has its id. A doomed list is not
+  // vouched for to one who would add to it (X3).
+  bool vouch_for(List list, Era era, Use use = Use::kOther) {
+    return era < carefree_until_ || vouch_with_care(list, era, use);
+  }
+  // An attempt in `era` has read the list's head, which was unmarked.
+  void note(List list, Era era, bool is_doomed) {
+    if (list.birth != 0 && (era >= carefree_until_ || is_doomed)) record(list, era, is_doomed);
+  }
+
+ private:
+  struct Sighting {
+    Era era = 0;
+    bool is_doomed = false;
+  };
+
+  bool vouch_with_care(List list, Era era, Use use);
+  void record(List list, Era era, bool is_doomed);
+  Task<> read_count(Attempt attempt);
+
+  Memory& memory_;
+  // Before this era no list can have been dropped, and the count need not be read again.
+  Era carefree_until_ = 0;
+  Era next_reading_ = 0;
+  std::optional<uint64_t> count_;
+  Era counted_in_ = 0;  // The client's era before the latest reading.
+  Era changed_in_ = 0;  // Its era after the first reading that gave this count.
+  absl::flat_hash_map<uint64_t, Sighting> lists_;  // By their numbers.
+};
+
+}  // namespace farlist
