@@ -10,7 +10,7 @@
 enum { ORDERS = 1000, MOST_OPEN = 64 };
 
 // A request's tag says which order it is for, and whether it is the cancel.
-static void submit(farlist_client* client, uint32_t asks, uint32_t call, uint64_t id) {
+static void submit(farlist_client* client, uint64_t asks, uint32_t call, uint64_t id) {
   const farlist_request request = {.tag = 2 * id + (call == FARLIST_CANCEL),
                                    .call = call,
                                    .list = asks,
@@ -20,7 +20,7 @@ static void submit(farlist_client* client, uint32_t asks, uint32_t call, uint64_
 }
 
 // Returns how many orders failed.
-static int trade(farlist_client* client, uint32_t asks, int epoll) {
+static int trade(farlist_client* client, uint64_t asks, int epoll) {
   int open = 0;
   int failed = 0;
   for (uint64_t next = 0; next < ORDERS || open > 0;) {

@@ -36,6 +36,28 @@ std::string entry_lines(const Reply& reply) {
   return lines;
 }
 
+std::string ok_entry(const Reply& reply, uint64_t /*rows*/) {
+  return fmt::format("ok {} {} {} {}{}", reply.key.price, reply.key.time, reply.key.id, reply.value,
+                     account_word(reply.account));
+}
+
+std::string level_lines(const Reply& reply) {
+  std::string lines;
+  for (const farlist_level& level : reply.rows_of<farlist_level>()) {
+    const __uint128_t quantity = __uint128_t{level.quantity_high} << 64 | level.quantity;
+    lines += fmt::format("level {} {} {}\n", level.price, quantity, level.orders);
+  }
+  return lines;
+}
+
+std::string name_lines(const Reply& reply) {
+  std::string lines;
+  for (const farlist_name& name : reply.rows_of<farlist_name>()) {
+    lines += fmt::format("name {}\n", name);
+  }
+  return lines;
+}
+
 constexpr bool kReads = true;
 constexpr bool kUpdates = false;
 
@@ -46,6 +68,14 @@ constexpr auto kForms = std::to_array<Form>({
     {"find LIST PRICE TIME ID", FARLIST_FIND, Reach::kKey, kReads, ok_value},
     {"replace LIST PRICE TIME ID OLD NEW", FARLIST_REPLACE, Reach::kKey, kUpdates, ok},
     {"walk LIST [LIMIT]", FARLIST_SCAN, Reach::kList, kReads, end_count, entry_lines},
+    {"range LIST LOW HIGH", FARLIST_RANGE, Reach::kList, kReads, end_count, entry_lines},
+    {"depth LIST LEVELS", FARLIST_DEPTH, Reach::kList, kReads, end_count, level_lines},
+    {"first LIST", FARLIST_FIRST, Reach::kList, kReads, ok_entry},
+    {"locate LIST ID", FARLIST_LOCATE, Reach::kList, kReads, ok_entry},
+    {"count LIST", FARLIST_COUNT, Reach::kList, kReads, ok_value},
+    {"clear LIST|* [ACCOUNT]", FARLIST_CLEAR, Reach::kList, kUpdates, ok_value},
+    {"drop LIST", FARLIST_DROP, Reach::kList, kUpdates, ok},
+    {"names", FARLIST_NAMES, Reach::kEveryList, kReads, end_count, name_lines},
 });
 
 Words split(std::string_view text) {
@@ -67,14 +97,18 @@ Answer<void> parse_number(std::string_view role, std::string_view word, Number& 
 
 Answer<void> parse_word(std::string_view role, std::string_view word, Request& request) {
   farlist_request& call = request.call;
-  if (role == "PRICE") return parse_number(role, word, call.key.price);
+  if (role == "[ACCOUNT]" && call.call == FARLIST_CLEAR) call.call = FARLIST_CLEAR_ACCOUNT;
+  if (role == "LIST|*" && word == "*") call.list = FARLIST_EVERY_LIST;
+  if (role == "HIGH") return parse_number(role, word, call.high);
+  if (role == "LEVELS") return parse_number(role, word, call.limit);
+  if (role == "PRICE" || role == "LOW") return parse_number(role, word, call.key.price);
   if (role == "TIME") return parse_number(role, word, call.key.time);
   if (role == "ID") return parse_number(role, word, call.key.id);
   if (role == "OLD") return parse_number(role, word, call.expected);
   if (role == "VALUE" || role == "NEW") return parse_number(role, word, call.value);
   if (role == "[ACCOUNT]") return parse_number("ACCOUNT", word, call.account);
   if (role == "[LIMIT]") return parse_number("LIMIT", word, call.limit);
-  if (role == "LIST") {
+  if (role == "LIST" || role == "LIST|*") {
     request.list = word;
     set_name(call, word);  // The library validates the name.
   }
@@ -122,6 +156,7 @@ bool is_word(std::string_view text, std::string_view word) {
 
 bool may_overlap(const Request& a, const Request& b) {
   if (a.form->only_reads && b.form->only_reads) return true;
+  if (a.reach() == Reach::kEveryList || b.reach() == Reach::kEveryList) return false;
   // The client itself keeps the calls for one key in order.
   return a.list != b.list || (a.form->reach == Reach::kKey && b.form->reach == Reach::kKey);
 }

@@ -44,7 +44,17 @@ enum farlist_call_kind {
   FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
   FARLIST_SCAN_FROM = 10,  // The same from `key` on.
   FARLIST_SETTLE = 11,
+
+  FARLIST_LOCATE = 20,         // list, key.id -> key, value, account
+  FARLIST_COUNT = 21,          // list -> value
+  FARLIST_RANGE = 22,          // list, key.price, high -> rows of farlist_entry
+  FARLIST_DEPTH = 23,          // list, limit -> rows of farlist_level
+  FARLIST_CLEAR = 24,          // list, which may be FARLIST_EVERY_LIST -> value: how many
+  FARLIST_CLEAR_ACCOUNT = 25,  // The same for the entries of `account`.
+  FARLIST_DROP = 26,           // name
 };
+
+#define FARLIST_EVERY_LIST UINT64_MAX
 
 // Ascending by price, then time, then id. Every value is allowed. A bid list negates its prices.
 typedef struct farlist_key {
@@ -59,6 +69,14 @@ typedef struct farlist_entry {
   uint32_t account;  // Whose it is. It never changes.
 } farlist_entry;
 
+// The entries of one price.
+typedef struct farlist_level {
+  int64_t price;
+  uint64_t quantity;  // The sum of their values.
+  uint64_t orders;
+  uint64_t quantity_high;  // Zero, unless that sum needs more than 64 bits.
+} farlist_level;
+
 // 1 to 32 of A-Za-z0-9._- and a zero. There is room for more, so that a longer name which is cut to
 // fit is refused, and not taken for another.
 typedef char farlist_name[40];
@@ -66,11 +84,12 @@ typedef char farlist_name[40];
 typedef struct farlist_request {
   uint64_t tag;   // Yours. It comes back in the reply.
   uint32_t call;  // A farlist_call_kind.
-  uint32_t list;  // From a reply. Valid in any client, for as long as the cluster lives.
+  uint64_t list;  // From a reply. Valid in any client, until the list is dropped.
   farlist_key key;
   uint64_t value;
   uint64_t expected;
   uint64_t limit;  // The most rows. Zero sets no limit.
+  int64_t high;    // The greatest price.
   farlist_name name;
   uint32_t account;
 } farlist_request;
@@ -78,7 +97,7 @@ typedef struct farlist_request {
 typedef struct farlist_reply {
   uint64_t tag;
   uint32_t status;  // A farlist_status.
-  uint32_t list;
+  uint64_t list;
   farlist_key key;
   uint64_t value;
   // A scan is one batch of a walk, and may be short of its limit. If `more` is 1, go on with

@@ -35,6 +35,7 @@ class Client {
 
   Result<List> create(std::string_view name);
   Result<List> open(std::string_view name);
+  Result<void> drop(std::string_view name);
   Result<std::vector<std::string>> names();
 
   Result<Handle> insert(List list, Key key, uint64_t value);
@@ -44,6 +45,12 @@ class Client {
   Result<Replaced> replace(List list, Key key, uint64_t expected, uint64_t value);
   Result<uint64_t> find(List list, Key key);
   Result<Entry> first(List list);
+  Result<Entry> locate(List list, uint64_t id);
+  Result<uint64_t> count(List list);
+  Result<void> range(List list, int64_t low, int64_t high, std::vector<Entry>& out);
+  Result<std::vector<Level>> depth(List list, size_t levels);
+  Result<uint64_t> clear(List list, std::optional<uint32_t> account = std::nullopt);
+  Result<uint64_t> clear_all(std::optional<uint32_t> account = std::nullopt);
 
   // Up to `limit` entries with keys from `from` on. Reads nothing until it is iterated.
   Walk walk(List list, Key from = Key::min(), size_t limit = kAll);

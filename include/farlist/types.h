@@ -57,6 +57,16 @@ struct Entry {
   }
 };
 
+// The entries of one price.
+struct Level {
+  int64_t price = 0;
+  uint64_t quantity = 0;  // The sum of their values.
+  uint64_t orders = 0;
+  uint64_t quantity_high = 0;  // Zero, unless that sum needs more than 64 bits.
+
+  constexpr bool operator==(const Level&) const = default;
+};
+
 // A list, as `create` or `open` returned it. Once it has been dropped, every call on it fails with
 // kNoSuchList, even if its name has been created anew.
 struct List {

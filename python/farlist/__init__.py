@@ -10,7 +10,7 @@ Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
 from . import _log
-from .client import ENTRY_DTYPE, Client, Entry, Key, List, connect
+from .client import ENTRY_DTYPE, Client, Entry, Key, Level, List, connect
 from .errors import (
     Absent,
     CannotConnect,
@@ -39,6 +39,7 @@ __all__ = [
     "Incomplete",
     "Invalid",
     "Key",
+    "Level",
     "List",
     "Lost",
     "NoSuchList",

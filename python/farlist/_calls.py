@@ -18,11 +18,13 @@ from ._values import (
     ACCOUNT_ENTRY_DTYPE,
     ACCOUNTS,
     ENTRY_DTYPE,
+    SIGNED,
     UNSIGNED,
     AnyEntry,
     AnyKey,
     Array,
     Entry,
+    Level,
     checked,
     checked_key,
 )
@@ -42,11 +44,14 @@ Steps = Generator[bytes, list[Reply], T]
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
 _SCAN_FROM, _SETTLE = 10, 11
+_LOCATE, _COUNT, _RANGE, _DEPTH, _CLEAR, _CLEAR_ACCOUNT, _DROP = range(20, 27)
+EVERY_LIST = UNSIGNED[-1]
 _OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
 _NAME = struct.Struct("40s")
 _ENTRY = struct.Struct("=qQQQI4x")
-_REQUEST = struct.Struct(f"=8xIIqQQQQQ{_NAME.format}I4x")
-_CALL_AND_KEY = struct.Struct("=8xI28s72x")  # The key includes the list.
+_LEVEL = struct.Struct("=qQQQ")
+_REQUEST = struct.Struct(f"=8xI4xQqQQQQQq{_NAME.format}I4x")
+_CALL_AND_KEY = struct.Struct("=8xI4x32s80x")  # The key includes the list.
 assert _REQUEST.size == _CALL_AND_KEY.size == _native.REQUEST_BYTES
 
 # Batches begin small, so that a walk which stops near the best price reads little
@@ -64,8 +69,9 @@ def _request(
     limit: int = 0,
     name: bytes = b"",
     account: int = 0,
+    high: int = 0,
 ) -> bytes:
-    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, name, account)
+    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, high, name, account)
 
 
 def _named(call: int, name: str) -> bytes:
@@ -122,6 +128,10 @@ def open_many(names: Iterable[str], make: Callable[[int, str], T]) -> Steps[list
     replies = yield b"".join(_named(_OPEN, name) for name in names)
     next_name = iter(names).__next__
     return _results(replies, lambda reply: make(reply[_LIST], next_name()))
+
+
+def drop(name: str) -> Steps[None]:
+    yield from _one(_named(_DROP, name))
 
 
 def names() -> Steps[list[str]]:
@@ -183,10 +193,39 @@ def find_many(of: int, keys: Iterable[AnyKey]) -> Steps[list[int | None]]:
     return _results(replies, _value_or_none, _ABSENT)
 
 
-def first(of: int) -> Steps[Entry | None]:
-    reply = yield from _one(_request(_FIRST, of), _ABSENT)
+def _entry_or_none(request: bytes) -> Steps[Entry | None]:
+    reply = yield from _one(request, _ABSENT)
     status, _, price, time, order, value, _, _, account = reply
     return Entry.of(price, time, order, value, account) if status == _OK else None
+
+
+def first(of: int) -> Steps[Entry | None]:
+    return _entry_or_none(_request(_FIRST, of))
+
+
+def locate(of: int, order: int) -> Steps[Entry | None]:
+    return _entry_or_none(_request(_LOCATE, of, (0, 0, order)))
+
+
+def count(of: int) -> Steps[int]:
+    return (yield from _one(_request(_COUNT, of)))[_VALUE]
+
+
+def between(of: int, low: int, high: int) -> Steps[list[Entry]]:
+    request = _request(_RANGE, of, (checked("low", low, SIGNED), 0, 0), high=checked("high", high, SIGNED))
+    return list(itertools.starmap(Entry.of, _ENTRY.iter_unpack((yield from _one(request))[_ROWS])))
+
+
+def depth(of: int, levels: int) -> Steps[list[Level]]:
+    # To the library a limit of zero is none.
+    rows = (yield from _one(_request(_DEPTH, of, limit=checked("levels", levels) or 1)))[_ROWS]
+    return [Level(price, high << 64 | low, orders) for price, low, orders, high in _LEVEL.iter_unpack(rows)][:levels]
+
+
+def clear(of: int, account: int | None) -> Steps[int]:
+    if account is None:
+        return (yield from _one(_request(_CLEAR, of)))[_VALUE]
+    return (yield from _one(_request(_CLEAR_ACCOUNT, of, account=checked("account", account, ACCOUNTS))))[_VALUE]
 
 
 class Walk:

@@ -60,6 +60,14 @@ class Entry(_Numbers):
         return Key(self.price, self.time, self.id)
 
 
+class Level(NamedTuple):
+    """The entries of one price. The quantity is the sum of their values."""
+
+    price: int
+    quantity: int
+    orders: int
+
+
 LEAST_KEY = Key(SIGNED[0], 0, 0)
 
 

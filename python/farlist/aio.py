@@ -18,7 +18,7 @@ from typing import TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
-from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry
+from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Level
 
 __all__ = ["Client", "List", "connect"]
 
@@ -54,6 +54,21 @@ class List(BaseList["Client"]):
 
     async def first(self) -> Entry | None:
         return await self._client._run(_calls.first(self._id))
+
+    async def locate(self, order_id: int) -> Entry | None:
+        return await self._client._run(_calls.locate(self._id, order_id))
+
+    async def count(self) -> int:
+        return await self._client._run(_calls.count(self._id))
+
+    async def range(self, low: int, high: int) -> list[Entry]:
+        return await self._client._run(_calls.between(self._id, low, high))
+
+    async def depth(self, levels: int) -> list[Level]:
+        return await self._client._run(_calls.depth(self._id, levels))
+
+    async def clear(self, account: int | None = None) -> int:
+        return await self._client._run(_calls.clear(self._id, account))
 
     async def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> AsyncIterator[Entry]:
         walk = _calls.Walk(self._id, start, limit)
@@ -108,6 +123,12 @@ class Client:
 
     async def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
         return await self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
+
+    async def drop(self, name: str) -> None:
+        await self._run(_calls.drop(name))
+
+    async def clear_all(self, account: int | None = None) -> int:
+        return await self._run(_calls.clear(_calls.EVERY_LIST, account))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())

@@ -9,10 +9,10 @@ from typing import TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
-from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Key
+from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Key, Level
 from .errors import Absent
 
-__all__ = ["ENTRY_DTYPE", "Client", "Entry", "Key", "List", "connect"]
+__all__ = ["ENTRY_DTYPE", "Client", "Entry", "Key", "Level", "List", "connect"]
 
 T = TypeVar("T")
 
@@ -21,7 +21,7 @@ class List(BaseList["Client"]):
     """One sorted list, from `Client.create` or `Client.open`.
 
     `key in a_list` is a `find`, and a list is true unless it is empty; both ask the
-    cluster. There is no `len`, which would be a whole walk. Two lists are equal if
+    cluster. There is no `len`, since `count` is a whole walk. Two lists are equal if
     they are the same list, opened through the same client.
 
     Any call may raise `Unavailable` or `Lost`, and an update also `Unknown`.
@@ -80,6 +80,29 @@ class List(BaseList["Client"]):
     def first(self) -> Entry | None:
         """The entry with the least key, if there is any."""
         return self._client._run(_calls.first(self._id))
+
+    def locate(self, order_id: int) -> Entry | None:
+        """The first entry with that id, if there is any. It may read the whole list."""
+        return self._client._run(_calls.locate(self._id, order_id))
+
+    def count(self) -> int:
+        """How many entries a walk meets."""
+        return self._client._run(_calls.count(self._id))
+
+    def range(self, low: int, high: int) -> list[Entry]:
+        """A walk of the prices from `low` to `high`, both included."""
+        return self._client._run(_calls.between(self._id, low, high))
+
+    def depth(self, levels: int) -> list[Level]:
+        """A walk of the first prices, with the totals of each."""
+        return self._client._run(_calls.depth(self._id, levels))
+
+    def clear(self, account: int | None = None) -> int:
+        """Cancels the entries of `account`, or all, and says how many.
+
+        It is a walk, and not atomic. After `Unknown` it may have done a part, so repeat it.
+        """
+        return self._client._run(_calls.clear(self._id, account))
 
     def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Iterator[Entry]:
         """Up to `limit` entries with keys from `start` on, in strictly ascending order.
@@ -149,6 +172,14 @@ class Client:
     def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
         """What `to_numpy` gives for each of this client's `lists`."""
         return self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
+
+    def drop(self, name: str) -> None:
+        """Removes a list with all its entries. Its `List`s then raise `NoSuchList`, for good."""
+        self._run(_calls.drop(name))
+
+    def clear_all(self, account: int | None = None) -> int:
+        """`List.clear` in every list."""
+        return self._run(_calls.clear(_calls.EVERY_LIST, account))
 
     def names(self) -> list[str]:
         """The name of every list, sorted."""

@@ -4,13 +4,10 @@
 #include <ranges>
 #include <utility>
 
+#include "client/readings.h"
+
 namespace farlist {
 namespace {
-
-// Batches begin small, so that a walk which stops near the best price reads little that it does not
-// use. They grow until the walker finds them long enough for the network.
-constexpr size_t kFirstBatch = 64;
-constexpr size_t kBatchGrowth = 4;
 
 static_assert(std::ranges::input_range<Client::Walk>);
 
@@ -34,6 +31,8 @@ Result<List> Client::create(std::string_view name) { return async_->run(async_->
 
 Result<List> Client::open(std::string_view name) { return async_->run(async_->open(name)); }
 
+Result<void> Client::drop(std::string_view name) { return async_->run(async_->drop(name)); }
+
 Result<std::vector<std::string>> Client::names() { return async_->run(async_->names()); }
 
 Result<Handle> Client::insert(List list, Key key, uint64_t value) {
@@ -55,6 +54,28 @@ Result<Replaced> Client::replace(List list, Key key, uint64_t expected, uint64_t
 Result<uint64_t> Client::find(List list, Key key) { return async_->run(async_->find(list, key)); }
 
 Result<Entry> Client::first(List list) { return async_->run(async_->first(list)); }
+
+Result<Entry> Client::locate(List list, uint64_t id) {
+  return async_->run(async_->locate(list, id));
+}
+
+Result<uint64_t> Client::count(List list) { return async_->run(async_->count(list)); }
+
+Result<void> Client::range(List list, int64_t low, int64_t high, std::vector<Entry>& out) {
+  return async_->run(async_->range(list, low, high, out));
+}
+
+Result<std::vector<Level>> Client::depth(List list, size_t levels) {
+  return async_->run(async_->depth(list, levels));
+}
+
+Result<uint64_t> Client::clear(List list, std::optional<uint32_t> account) {
+  return async_->run(async_->clear(list, account));
+}
+
+Result<uint64_t> Client::clear_all(std::optional<uint32_t> account) {
+  return async_->run(async_->clear_all(account));
+}
 
 Client::Walk Client::walk(List list, Key from, size_t limit) { return {*this, list, from, limit}; }
 
@@ -83,7 +104,7 @@ void Client::Walk::advance() {
 }
 
 void Client::Walk::fetch() {
-  const size_t limit = std::min(left_, std::max(kFirstBatch, kBatchGrowth * delivered_));
+  const size_t limit = std::min(left_, readings::batch_after(delivered_));
   batch_.clear();
   taken_ = 0;
   const Result<void> outcome = client_->advance(cursor_, limit, batch_);

@@ -11,6 +11,7 @@ namespace farlist {
 namespace {
 
 static_assert(sizeof(farlist_entry) == sizeof(Entry) && sizeof(farlist_key) == sizeof(Key));
+static_assert(sizeof(farlist_level) == sizeof(Level));
 static_assert(FARLIST_LOST == kErrorKinds, "each Error has the status that is one above it");
 
 template <typename Row>
@@ -24,7 +25,7 @@ void set_rows(Reply& reply, const std::vector<Row>& rows) {
 // Where each type of answer goes in a reply.
 
 void put(Reply& /*reply*/, const Handle& /*handle*/) {}
-void put(Reply& reply, List list) { reply.list = list.id; }
+void put(Reply& reply, List list) { reply.list = list.number(); }
 void put(Reply& reply, uint64_t value) { reply.value = value; }
 
 void put(Reply& reply, const Entry& entry) {
@@ -49,6 +50,8 @@ void put(Reply& reply, const std::vector<std::string>& names) {
   set_rows(reply, rows);
 }
 
+void put(Reply& reply, const std::vector<Level>& levels) { set_rows(reply, levels); }
+
 template <typename T>
 Task<> answer(Reply& reply, Task<Result<T>> call) {
   const Result<T> result = co_await call;
@@ -65,8 +68,20 @@ Task<> scan(AsyncClient& client, List list, Key from, size_t limit, Reply& reply
   set_rows(reply, entries);
 }
 
+Task<> range(AsyncClient& client, List list, int64_t low, int64_t high, Reply& reply) {
+  std::vector<Entry> entries;
+  Task<> all = answer(reply, client.range(list, low, high, entries));
+  co_await all;
+  set_rows(reply, entries);
+}
+
+Task<> clear(AsyncClient& client, uint64_t list, std::optional<uint32_t> account, Reply& reply) {
+  if (list == FARLIST_EVERY_LIST) return answer(reply, client.clear_all(account));
+  return answer(reply, client.clear(List::of(list), account));
+}
+
 Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply) {
-  const List list{request.list};
+  const List list = List::of(request.list);
   const auto key = std::bit_cast<Key>(request.key);
   const std::string_view name(request.name, strnlen(request.name, sizeof(request.name)));
   const size_t limit = request.limit == 0 ? SIZE_MAX : request.limit;
@@ -93,6 +108,20 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
       return scan(client, list, key, limit, reply);
     case FARLIST_SETTLE:
       return client.settle();
+    case FARLIST_LOCATE:
+      return answer(reply, client.locate(list, key.id));
+    case FARLIST_COUNT:
+      return answer(reply, client.count(list));
+    case FARLIST_RANGE:
+      return range(client, list, key.price, request.high, reply);
+    case FARLIST_DEPTH:
+      return answer(reply, client.depth(list, limit));
+    case FARLIST_CLEAR:
+      return clear(client, request.list, std::nullopt, reply);
+    case FARLIST_CLEAR_ACCOUNT:
+      return clear(client, request.list, request.account, reply);
+    case FARLIST_DROP:
+      return answer(reply, client.drop(name));
     default:
       reply.status = FARLIST_INVALID;
       return client.sleep({});  // Like every call, it is answered in a poll.

@@ -75,18 +75,34 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) 
   co_return list;
 }
 
-// The parts are read side by side, so that together they take no longer than one.
 Task<Result<std::vector<std::string>>> Catalogue::names() {
-  Result<std::vector<std::string>> names;
+  const Result<Listing> all = co_await read_all();
+  if (!all) co_return tl::unexpected(all.error());
+  std::vector<std::string> names;
+  for (const auto& [name, list] : *all) names.push_back(name.text());
+  std::ranges::sort(names);
+  co_return names;
+}
+
+Task<Result<std::vector<List>>> Catalogue::lists() {
+  const Result<Listing> all = co_await read_all();
+  if (!all) co_return tl::unexpected(all.error());
+  std::vector<List> lists;
+  for (const auto& [name, list] : *all) lists.push_back(list);
+  co_return lists;
+}
+
+// The parts are read side by side, so that together they take no longer than one.
+Task<Result<Catalogue::Listing>> Catalogue::read_all() {
+  Result<Listing> names;
   Group group(memory_.scheduler());
   for (uint32_t part = 0; part < Name::kParts; ++part) group.spawn(add_names(part, names));
   co_await group.join();
-  if (names) std::ranges::sort(*names);
   co_return names;
 }
 
 // No one deadline would suit catalogues of every size, so it grows with what has been read.
-Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& names) {
+Task<> Catalogue::add_names(uint32_t part, Result<Listing>& names) {
   const Nanos deadline = memory_.scheduler().exact_active_time() + memory_.deadline();
   std::vector<Entry> entries;
   for (std::optional<Key> from = Key::min(); from && names; entries.clear()) {
@@ -100,7 +116,9 @@ Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& nam
     if (names && !next) names = tl::unexpected(next.error());
     if (!names) co_return;
     from = *next;
-    for (const Entry& entry : entries) names->push_back(Name{entry.key, part}.text());
+    for (const Entry& entry : entries) {
+      names->emplace_back(Name{entry.key, part}, List::of(entry.value));
+    }
   }
 }
 

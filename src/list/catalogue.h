@@ -21,10 +21,15 @@ class Catalogue {
   // These two are one attempt each.
   Task<Result<List>> create(Attempt attempt, Name name);
   Task<Result<List>> open(Attempt attempt, Name name);
+  // Each step of these has a deadline of its own.
   Task<Result<std::vector<std::string>>> names();
+  Task<Result<std::vector<List>>> lists();
 
  private:
-  Task<> add_names(uint32_t part, Result<std::vector<std::string>>& names);
+  using Listing = std::vector<std::pair<Name, List>>;
+
+  Task<Result<Listing>> read_all();
+  Task<> add_names(uint32_t part, Result<Listing>& names);
   Task<Result<Held>> take_head(Attempt attempt, Name name);
   HomeId first_home_for(Name name);
   Task<Result<List>> create_in(Attempt attempt, Name name, Held block);

@@ -31,8 +31,6 @@ Task<> Dropper::help_if_dropped(Attempt attempt, List list) {
   Round round(attempt);
   read_slot(round, head);
   co_await round.run();
-  // A head is freed only after its name is gone.
-  if (!head.heads(list) && attempt.operation().expiries++ == 0) co_await attempt.interrupt();
   if (!head.heads(list) || !has_begun_on(head)) co_return;
   co_await memory_.await_until_late(attempt.operation(), finish(list));
   co_await memory_.pause(attempt.operation(), memory_.rtt().round_trip());
@@ -81,21 +79,18 @@ Task<Result<Dropper::Stage>> Dropper::advance(Attempt attempt, List list, bool& 
     }
     const Pointer first = head.link.target();
     if (first && head.is_closed() && !has_begun_on(head)) co_return tl::unexpected(Error::kLost);
+    // A home's last copy takes no CAS, and so must not take the doom either.
+    const bool dooms = first && memory_.homes().writable(head.self.home());
+    has_begun |= dooms || head.is_doomed();
     if (first && head.is_doomed()) co_return Stage::kDoomed;
-    if (!memory_.homes().writable(head.self.home()) && !has_begun) {
-      // This waits for a mirror, and cannot be half done.
-      co_await memory_.pause(attempt.operation(), memory_.rtt().timeout());
-      memory_.repair().start(head.self.home());
-      co_await attempt.interrupt();
-    }
 
-    has_begun = true;
     const uint64_t doomed = head.owner.as_doomed().word();
-    if (first) round.write(head.address(), std::span(&doomed, 1));
+    if (dooms) round.write(head.address(), std::span(&doomed, 1));
     // Without entries this is the linearization point, if it wins. With them the link only gets a
     // new version, so that the sweep sees a change.
     const Link desired = head.link.pointing_to(first, first ? Link::kUnmarked : Link::kAnonymous);
     const CasResult cas = co_await list_.cas_link(round, head, desired);
+    has_begun |= cas.outcome != CasResult::kLost && desired.marked();
     if (cas.outcome > CasResult::kLost) co_await attempt.interrupt();
     must_read = first || cas.outcome == CasResult::kLost;
     if (!must_read) head.set_link(desired);

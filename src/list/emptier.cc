@@ -7,11 +7,14 @@ namespace {
 
 constexpr size_t kSlotsInARound = 512;
 constexpr size_t kCancelsAtOnce = 32;
+constexpr size_t kListsAtOnce = 32;
 
 }  // namespace
 
 Result<uint64_t> Emptier::Job::answer(const Result<void>& outcome) const {
-  if (is_in_doubt || (!outcome && cancelled != 0)) return tl::unexpected(Error::kUnknown);
+  // To repeat it would not help with these two.
+  const bool is_final = !outcome && outcome.error() != Error::kUnavailable;
+  if (!is_final && (is_in_doubt || (!outcome && cancelled != 0))) return tl::unexpected(Error::kUnknown);
   return outcome.map([this] { return cancelled; });
 }
 
@@ -32,6 +35,28 @@ Task<Result<void>> Emptier::clear(List list, Job& job) {
     from = *next;
   }
   co_return outcome;
+}
+
+Task<Result<void>> Emptier::clear_all(std::vector<List> lists, Job& job) {
+  Progress progress{.left = std::move(lists)};
+  Group group(memory_.scheduler());
+  for (size_t i = 0; i < kListsAtOnce; ++i) group.spawn(clear_some(progress, job));
+  co_await group.join();
+  co_return progress.outcome;
+}
+
+// One of several workers.
+Task<> Emptier::clear_some(Progress& progress, Job& job) {
+  while (!progress.left.empty()) {
+    const List list = progress.left.back();
+    progress.left.pop_back();
+    const size_t ended_before = progress.ended;
+    const Result<void> done = co_await clear(list, job);
+    if (!done && done.error() != Error::kNoSuchList) progress.outcome = done;
+    if (done || done.error() != Error::kUnavailable) ++progress.ended;
+    // Nothing was within reach for a whole deadline. The rest would each wait out another.
+    if (progress.ended == ended_before) progress.left.clear();
+  }
 }
 
 Task<Result<void>> Emptier::check_whole(List list) {

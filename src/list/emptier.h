@@ -28,7 +28,7 @@ class Emptier {
     bool is_in_doubt = false;  // Some entry is gone, and perhaps by this call.
 
     bool takes(uint32_t owner) const { return account.value_or(owner) == owner; }
-    // What the call answers. Only `unknown` admits that it has done a part of its work.
+    // What the call answers. It is `unavailable` only if nothing has changed.
     Result<uint64_t> answer(const Result<void>& outcome) const;
   };
   using Condition = std::function<bool(const Slot&)>;
@@ -44,6 +44,8 @@ class Emptier {
 
   // Each step has a deadline of its own.
   Task<Result<void>> clear(List list, Job& job);
+  // Goes on past lists that fail, and passes over those that have been dropped.
+  Task<Result<void>> clear_all(std::vector<List> lists, Job& job);
   // Changes nothing. Fails if the list cannot be followed to its end.
   Task<Result<void>> check_whole(List list);
   // One attempt, after which the key has no entry that met the condition when it began.
@@ -52,6 +54,13 @@ class Emptier {
  private:
   using Victims = std::vector<Unlinker::Victim>;
 
+  struct Progress {
+    std::vector<List> left;
+    size_t ended = 0;  // Other than for want of time.
+    Result<void> outcome;
+  };
+
+  Task<> clear_some(Progress& progress, Job& job);
   Task<Result<void>> cancel_hinted(List list, Job& job);
   Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
                                               std::vector<Pointer>& slots);

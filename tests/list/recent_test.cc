@@ -32,7 +32,7 @@ TEST(RecentInsert, KeepsEveryBitInOneCacheLine) {
     const RecentInsert insert(entry, pred, pred_link, hinted, leaf, cell);
     const Slot kept = insert.entry();
     ASSERT_EQ(kept.owner, entry.owner);
-    ASSERT_EQ(kept.handle().list, list);
+    ASSERT_EQ(kept.owner.list(), list);
     ASSERT_EQ(kept.key, key);
     ASSERT_EQ(kept.claim, entry.claim);
     ASSERT_EQ(kept.self, entry.self);

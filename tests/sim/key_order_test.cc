@@ -102,7 +102,7 @@ TEST_F(InOrder, O1_CancelRightBehindItsInsertFindsIt) {
 }
 
 TEST_F(InOrder, O1_EveryKindOfCallSeesJustThoseBeforeIt) {
-  const Handle stale = story_.on_primary(story_.slot_of(10)).handle();
+  const Handle stale = story_.on_primary(story_.slot_of(10)).handle(story_.list());
   find(10);
   replace(10, 10, 11);
   find(10);

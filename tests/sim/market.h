@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "sim/caller.h"
+#include "sim/delisting.h"
 #include "sim/plan.h"
 
 namespace farlist::sim {
@@ -33,7 +34,7 @@ class Market {
   Nanos time_in_answered_finds() const { return time_in_answered_finds_; }
 
  private:
-  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor, kPartialJanitor };
+  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor, kPartialJanitor, kDelister };
   struct Member {
     Caller caller;
     Role role;
@@ -69,6 +70,7 @@ class Market {
   World& world_;
   Dice& dice_;
   const Plan& plan_;
+  Delisting delisting_{world_, plan_};
   std::deque<Member> members_;
   std::vector<Book> books_;
   size_t calls_left_;

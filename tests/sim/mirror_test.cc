@@ -174,7 +174,7 @@ TEST(Mirror, V1_LinkIsDecidedBeforeItIsChangedAgain) {
   leave_insert_on(Story::kMirror, story, 30);
   Caller& client = story.new_puppet();
   const Slot entry = story.on_primary(story.slot_of(20));
-  EXPECT_EQ(answer(story.run(client, client.cancel(entry.handle()))), "ok");
+  EXPECT_EQ(answer(story.run(client, client.cancel(entry.handle(story.list())))), "ok");
   EXPECT_EQ(story.walk(), (Prices{10, 30, 40}));
 }
 

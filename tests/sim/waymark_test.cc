@@ -26,7 +26,7 @@ std::ostream& operator<<(std::ostream& out, Stretch stretch) {
 
 void cancel_and_crash(Story& story, Pointer entry) {
   Caller& canceller = story.new_puppet();
-  const Handle handle = story.on_primary(entry).handle();
+  const Handle handle = story.on_primary(entry).handle(story.list());
   ASSERT_EQ(answer(story.run(canceller, canceller.cancel(handle))), "ok");
   canceller.process().crash();
 }

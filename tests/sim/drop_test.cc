@@ -1,0 +1,312 @@
+// Dropping and clearing lists: rules X1 to X5.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Shape kIndexed{.slots_per_home = 64, .pages_per_home = 4, .fans_per_home = 2};
+
+// The history knows neither of drops nor of ids that pass on, so these stories go past it.
+class Drop : public testing::Test {
+ protected:
+  AsyncClient& of(Caller& client) { return client.process().client(); }
+  template <typename T>
+  std::string_view ask(Caller& client, Task<Result<T>> call) {
+    return answer(story_.run(client, std::move(call)));
+  }
+  List make(Caller& client, std::string_view name, int64_t entries) {
+    const List list = story_.run(client, of(client).create(name)).value();
+    fill(client, list, entries);
+    return list;
+  }
+  // With the prices from 1 on, and the accounts 1 and 0 in turn.
+  void fill(Caller& client, List list, int64_t entries) {
+    for (int64_t price = 1; price <= entries; ++price) {
+      const Entry entry{at(price), 1, static_cast<uint32_t>(price % 2)};
+      ASSERT_EQ(ask(client, of(client).insert_entry(list, entry)), "ok");
+    }
+    story_.run(client, of(client).settle());
+  }
+  uint64_t count(List list) {
+    Caller& client = story_.new_puppet();
+    return story_.run(client, of(client).count(list)).value();
+  }
+  // Of all kinds.
+  size_t held_blocks() {
+    World& world = story_.world();
+    const Geometry& geometry = world.geometry();
+    size_t held = 0;
+    for (HomeId home = 0; home < world.homes(); ++home) {
+      const std::span<const uint64_t> words = world.words(world.route(home).at.primary);
+      for (const BlockRange& range : {geometry.slots(), geometry.pages(), geometry.fans()}) {
+        for (uint32_t i = range.first; i < range.end; ++i) {
+          const size_t first = i * range.stride / kWordBytes;
+          const bool is_of_catalogue = is_catalogue(Owner(words[first]).list());
+          const bool counts = range.stride == Geometry::kSlotBytes || !is_of_catalogue;
+          held += counts && Claim(words[first + Slot::kClaimWord]).held() ? 1 : 0;
+        }
+      }
+    }
+    return held;
+  }
+  // Makes lists until one has the id of `dropped`, and drops the others.
+  List make_heir(Caller& client, List dropped) {
+    for (int i = 0; i < 20'000; ++i) {
+      const std::string name = fmt::format("heir{}", i);
+      const Result<List> list = story_.run(client, of(client).create(name));
+      if (!list) continue;
+      if (list->id == dropped.id) return *list;
+      EXPECT_EQ(ask(client, of(client).drop(name)), "ok");
+    }
+    throw std::runtime_error("the id did not pass on");
+  }
+  Cue owner_write_of(List list) {
+    return [head = slot_word(head_of(list), 0)](const Access& access) {
+      return access.writes() && access.key.home() == head.home && access.offset() == head.offset;
+    };
+  }
+
+  Story story_{{}, kIndexed};
+  const size_t held_at_first_ = held_blocks();
+};
+
+TEST_F(Drop, EveryCallOfEveryClientIsThenToldNoSuchList) {
+  Caller& holder = story_.new_client();
+  const List list = make(holder, "asks", 150);
+  const Handle handle = story_.run(holder, of(holder).insert(list, at(0), 1)).value();
+  Caller& dropper = story_.new_client();
+  ASSERT_EQ(ask(dropper, of(dropper).drop("asks")), "ok");
+
+  EXPECT_EQ(ask(holder, of(holder).cancel(handle)), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).insert(list, at(500), 1)), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).replace(list, at(70), 1, 2)), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).find(list, at(70))), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).count(list)), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).clear(list)), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).open("asks")), "no_such_list");
+  EXPECT_EQ(ask(holder, of(holder).drop("asks")), "no_such_list");
+  EXPECT_EQ(count(make(holder, "asks", 0)), 0);
+}
+
+TEST_F(Drop, AllMemoryComesBack) {
+  Caller& client = story_.new_client();
+  make(client, "asks", 150);
+  ASSERT_GT(held_blocks(), held_at_first_ + 152);
+  ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
+  story_.await_tidiness();
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+// It dies before its nth CAS of a link, from the doom to the cancel of the name and beyond.
+class DyingDropper : public Drop, public testing::WithParamInterface<int> {};
+
+TEST_P(DyingDropper, LeavesTheListWholeOrOthersFinish) {
+  Caller& filler = story_.new_client();
+  const List list = make(filler, "asks", 150);
+  filler.process().crash();
+  Caller& dropper = story_.new_client();
+  auto messages = std::make_shared<int>(0);
+  story_.crash_before(dropper, [messages, left = GetParam()](const Access& access) {
+    return access.is_cas() && (*messages)++ >= left;
+  });
+  story_.start(dropper, of(dropper).drop("asks"));
+  story_.await_cues();
+  story_.await_tidiness();
+
+  Caller& client = story_.new_client();
+  if (ask(client, of(client).open("asks")) == "ok") {
+    EXPECT_LE(GetParam(), 1);
+    EXPECT_EQ(count(list), 150);
+  } else {
+    EXPECT_EQ(held_blocks(), held_at_first_);
+  }
+}
+INSTANTIATE_TEST_SUITE_P(AtCas, DyingDropper, testing::Values(0, 1, 2, 3, 100, 303, 310, 400, 700));
+
+TEST_F(Drop, CreateFinishesForADropperThatHasPaused) {
+  Caller& client = story_.new_puppet();
+  const List list = make(client, "asks", 5);
+  Caller& dropper = story_.new_puppet();
+  story_.pause_before(dropper, owner_write_of(list));
+  const auto dropped = story_.start(dropper, of(dropper).drop("asks"));
+  story_.await_cues();
+  dropper.process().resume();
+  story_.pause_before(dropper, Story::read_of(head_of(list)));
+  story_.await_cues();
+
+  const List heir = make(client, "asks", 3);
+  dropper.process().resume();
+  EXPECT_EQ(answer(story_.finish(dropped)), "ok");
+  EXPECT_EQ(story_.run(client, of(client).open("asks")), heir);
+  EXPECT_EQ(count(heir), 3);
+}
+
+// X2. Its client has the new list's index and inserts in mind, under the same id.
+TEST_F(Drop, HolderNeverReachesTheListThatHasItsId) {
+  Caller& client = story_.new_client();
+  const List dropped = make(client, "asks", 100);
+  ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
+  const List heir = make_heir(client, dropped);
+  fill(client, heir, 100);
+  ASSERT_NE(heir, dropped);
+
+  std::vector<Entry> entries;
+  ASSERT_EQ(ask(client, of(client).insert(heir, at(101), 1)), "ok");
+  EXPECT_EQ(ask(client, of(client).cancel(dropped, at(101))), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).find(dropped, at(70))), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).insert(dropped, at(200), 1)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).replace(dropped, at(70), 1, 2)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).range(dropped, 70, 80, entries)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).first(dropped)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).clear(dropped)), "no_such_list");
+  EXPECT_THAT(entries, IsEmpty());
+  EXPECT_EQ(count(heir), 101);
+}
+
+// X5. The era is all that ends a sighting, whoever frees the head.
+TEST_F(Drop, HeadIsHeldForAsLongAsASightingLasts) {
+  Caller& client = story_.new_puppet();
+  const List list = make(client, "asks", 0);
+  const Era sighted_in = story_.janitor().process().engine().memory().homes().era();
+  ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
+  client.process().crash();
+  Engine& janitor = story_.janitor().process().engine();
+  for (int eras = 0; story_.on_primary(head_of(list)).claim.held(); ++eras) {
+    ASSERT_LT(eras, 100);
+    story_.pass_eras(1);
+    story_.run(story_.janitor(), janitor.sweep().pass(0));
+    story_.world().timeline().run_for(100 * kMillisecond);
+  }
+  EXPECT_GT(janitor.eras().safe_era(), sighted_in + Sightings::kEras);
+}
+
+// X2. One read of the count renews the sightings of all lists, but only until somebody drops one.
+TEST_F(Drop, BusyClientReadsNoHeadUntilAListIsDropped) {
+  Caller& client = story_.new_puppet();
+  const List list = make(client, "asks", 100);
+  size_t reads = 0;
+  const Cue reads_head = Story::read_of(head_of(list));
+  story_.world().network().watchers.emplace_back([&](const Effect& effect) {
+    reads += effect.process == client.process().id && reads_head(effect.access) ? 1 : 0;
+  });
+  const auto stay_busy = [&] {
+    reads = 0;
+    for (Era era = 0; era < 3 * Sightings::kEras; ++era) {
+      story_.pass_eras(1);
+      ASSERT_EQ(ask(client, of(client).find(list, at(90))), "ok");
+    }
+  };
+  stay_busy();
+  stay_busy();
+  EXPECT_EQ(reads, 0);
+
+  Caller& dropper = story_.new_puppet();
+  make(dropper, "bids", 1);
+  ASSERT_EQ(ask(dropper, of(dropper).drop("bids")), "ok");
+  story_.world().timeline().run_for(kSecond);
+  stay_busy();
+  EXPECT_GT(reads, 0);
+  stay_busy();
+  EXPECT_EQ(reads, 0);
+  story_.world().network().watchers.pop_back();
+}
+
+Task<Error> append_until_refused(AsyncClient& client, List list, uint64_t& time) {
+  for (;;) {
+    const Result<Handle> inserted = co_await client.insert(list, {1000, ++time, 0}, 1);
+    if (!inserted && inserted.error() != Error::kUnavailable) co_return inserted.error();
+  }
+}
+
+// X3. They race for the list's end, and so lay fans.
+TEST_F(Drop, GetsTheBetterOfClientsThatKeepInserting) {
+  Caller& dropper = story_.new_client();
+  const List list = make(dropper, "asks", 20);
+  uint64_t time = 0;
+  std::vector<Caller*> clients;
+  std::vector<Story::Outcome<Error>> ends;
+  for (int i = 0; i < 8; ++i) clients.push_back(&story_.new_client());
+  for (Caller* client : clients) {
+    ends.push_back(story_.start(*client, append_until_refused(of(*client), list, time)));
+  }
+  story_.run_until([&] { return time > 100 && audit(story_.world()).fans != 0; });
+
+  EXPECT_EQ(ask(dropper, of(dropper).drop("asks")), "ok");
+  for (const auto& end : ends) EXPECT_EQ(code(story_.finish(end)), "no_such_list");
+  story_.await_tidiness();
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+// X3
+TEST_F(Drop, DoomedListTakesNoEntry) {
+  Caller& client = story_.new_puppet();
+  const List list = make(client, "asks", 100);
+  const Slot head = story_.on_primary(head_of(list));
+  story_.forge(head.address(), head.owner.as_doomed().word());
+  story_.pass_eras(2 * Sightings::kEras);
+  Caller& late = story_.new_puppet();
+  EXPECT_EQ(ask(late, of(late).find(list, at(90))), "ok");
+  EXPECT_EQ(ask(late, of(late).insert(list, at(500), 1)), "no_such_list");
+}
+
+// X4
+TEST_F(Drop, FanThatWasNeverLinkedOutlivesItsListOnlyBriefly) {
+  Caller& client = story_.new_puppet();
+  const List list = make(client, "asks", 0);
+  Engine& engine = client.process().engine();
+  Allocator fans(engine.memory(), engine.eras(), story_.world().geometry().fans(), 1);
+  const auto write_fan = [&](Attempt attempt) -> Task<> {
+    const std::optional<Held> block = co_await fans.take_in(attempt, 1, Allocator::Need::kRequired);
+    Round round(attempt);
+    Fan::write(round, block.value(), list, {at(5), 0}, Pointer());
+    co_await round.run();
+  };
+  const Era era = engine.memory().homes().era();
+  ASSERT_TRUE(story_.run(client, engine.memory().try_once(Urgency::kNow, era, write_fan)));
+  ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
+  client.process().crash();
+  story_.await_tidiness();
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+using Clear = Drop;
+
+TEST_F(Clear, TakesOneAccountOrAllAndSaysHowMany) {
+  Caller& client = story_.new_client();
+  const List list = make(client, "asks", 151);
+  const List other = make(client, "bids", 4);
+  EXPECT_EQ(story_.run(client, of(client).clear(list, 7)), 0);
+  EXPECT_EQ(story_.run(client, of(client).clear(list, 1)), 76);
+  std::vector<Entry> entries;
+  ASSERT_EQ(ask(client, of(client).range(list, 1, 4, entries)), "ok");
+  EXPECT_THAT(entries, ElementsAre(Entry{at(2), 1, 0}, Entry{at(4), 1, 0}));
+  EXPECT_EQ(story_.run(client, of(client).clear_all(0)), 75 + 2);
+  EXPECT_EQ(story_.run(client, of(client).clear(other)), 2);
+  EXPECT_EQ(count(list) + count(other), 0);
+  story_.await_tidiness();
+}
+
+// The walk has seen account 1's order, and by the time of its cancel the key is account 0's.
+TEST_F(Clear, SparesAnotherAccountsOrderWithTheSameKey) {
+  Caller& trader = story_.new_client();
+  const List list = make(trader, "asks", 0);
+  const Handle order = story_.run(trader, of(trader).insert_entry(list, {at(1), 1, 1})).value();
+  trader.process().crash();
+  Caller& clearer = story_.new_puppet();
+  story_.pause_before(clearer, story_.link_on_mirror());
+  const auto cleared = story_.start(clearer, of(clearer).clear(list, 1));
+  story_.await_cues();
+
+  Caller& rival = story_.new_puppet();
+  const std::string_view cancelled = ask(rival, of(rival).cancel(order));
+  ASSERT_EQ(ask(rival, of(rival).insert(list, at(1), 2)), "ok");
+  clearer.process().resume();
+  EXPECT_EQ(story_.finish(cleared), cancelled == "ok" ? 0 : 1);
+  EXPECT_EQ(story_.run(rival, of(rival).find(list, at(1))), 2);
+}
+
+}  // namespace
+}  // namespace farlist::sim
