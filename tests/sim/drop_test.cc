@@ -187,31 +187,25 @@ TEST_F(Drop, HeadIsHeldForAsLongAsASightingLasts) {
 TEST_F(Drop, BusyClientReadsNoHeadUntilAListIsDropped) {
   Caller& client = story_.new_puppet();
   const List list = make(client, "asks", 100);
-  size_t reads = 0;
-  const Cue reads_head = Story::read_of(head_of(list));
-  story_.world().network().watchers.emplace_back([&](const Effect& effect) {
-    reads += effect.process == client.process().id && reads_head(effect.access) ? 1 : 0;
-  });
+  // Gives the round trips beyond the two that a find needs.
   const auto stay_busy = [&] {
-    reads = 0;
-    for (Era era = 0; era < 3 * Sightings::kEras; ++era) {
+    constexpr Era kFinds = 3 * Sightings::kEras;
+    Cost cost;
+    for (Era era = 0; era < kFinds; ++era) {
       story_.pass_eras(1);
-      ASSERT_EQ(ask(client, of(client).find(list, at(90))), "ok");
+      EXPECT_EQ(ask(client, of(client).find(list, at(90), &cost)), "ok");
     }
+    return cost.round_trips - 2 * kFinds;
   };
   stay_busy();
-  stay_busy();
-  EXPECT_EQ(reads, 0);
+  EXPECT_EQ(stay_busy(), 0);
 
   Caller& dropper = story_.new_puppet();
   make(dropper, "bids", 1);
   ASSERT_EQ(ask(dropper, of(dropper).drop("bids")), "ok");
   story_.world().timeline().run_for(kSecond);
-  stay_busy();
-  EXPECT_GT(reads, 0);
-  stay_busy();
-  EXPECT_EQ(reads, 0);
-  story_.world().network().watchers.pop_back();
+  EXPECT_EQ(stay_busy(), 1);
+  EXPECT_EQ(stay_busy(), 0);
 }
 
 Task<Error> append_until_refused(AsyncClient& client, List list, uint64_t& time) {
@@ -246,7 +240,7 @@ TEST_F(Drop, DoomedListTakesNoEntry) {
   const List list = make(client, "asks", 100);
   const Slot head = story_.on_primary(head_of(list));
   story_.forge(head.address(), head.owner.as_doomed().word());
-  story_.pass_eras(2 * Sightings::kEras);
+  story_.forge(kCountOfDrops, 1);
   Caller& late = story_.new_puppet();
   EXPECT_EQ(ask(late, of(late).find(list, at(90))), "ok");
   EXPECT_EQ(ask(late, of(late).insert(list, at(500), 1)), "no_such_list");
