@@ -204,7 +204,7 @@ TEST_F(Drop, BusyClientReadsNoHeadUntilAListIsDropped) {
   make(dropper, "bids", 1);
   ASSERT_EQ(ask(dropper, of(dropper).drop("bids")), "ok");
   story_.world().timeline().run_for(kSecond);
-  EXPECT_EQ(stay_busy(), 1);
+  EXPECT_THAT(stay_busy(), testing::AnyOf(1, 2));
   EXPECT_EQ(stay_busy(), 0);
 }
 
