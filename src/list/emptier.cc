@@ -1,11 +1,14 @@
 #include "list/emptier.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace farlist {
 namespace {
 
-constexpr size_t kSlotsInARound = 512;
+constexpr size_t kHintsInARound = 512;
+constexpr size_t kMostNodesInARound = 4 * kHintsInARound;
 constexpr size_t kCancelsAtOnce = 32;
 constexpr size_t kListsAtOnce = 32;
 
@@ -76,19 +79,22 @@ Task<Result<std::optional<Key>>> Emptier::scan(List list, Key& from, std::vector
 }
 
 Task<Result<void>> Emptier::cancel_hinted(List list, Job& job) {
+  Stretch stretch{list};
   for (std::optional<Key> from = Key::max(); from;) {
     std::vector<Pointer> slots;
     const auto list_hints = [&](Attempt attempt) { return read_hints(attempt, list, *from, slots); };
     const Result<std::optional<Key>> low = co_await memory_.retry(memory_.begin(), list_hints);
     if (!low) co_return tl::unexpected(low.error());
-    for (std::span<const Pointer> rest = slots; !rest.empty();) {
-      const auto some = rest.first(std::min(rest.size(), kSlotsInARound));
-      rest = rest.subspan(some.size());
-      const auto body = [&](Attempt attempt) { return run_round(attempt, list, some, job); };
+    from = *low < from ? *low : std::nullopt;  // A page may be garbage.
+    std::span<const Pointer> rest = slots;
+    do {
+      stretch.hinted = rest.first(std::min(rest.size(), kHintsInARound));
+      rest = rest.subspan(stretch.hinted.size());
+      stretch.is_at_front = rest.empty() && !from;
+      const auto body = [&](Attempt attempt) { return run_round(attempt, stretch, job); };
       const Result<void> done = co_await memory_.retry(memory_.begin(), body);
       if (!done) co_return done;
-    }
-    from = *low < from ? *low : std::nullopt;  // A page may be garbage.
+    } while (!rest.empty());
   }
   co_return Result<void>();
 }
@@ -115,39 +121,79 @@ Task<Result<std::optional<Key>>> Emptier::read_hints(Attempt attempt, List list,
   co_return low;
 }
 
-Task<Result<void>> Emptier::run_round(Attempt attempt, List list, std::span<const Pointer> pointers,
-                                      Job& job) {
-  if (!search_.sightings().vouch_for(list, attempt.era())) co_await search_.sight(attempt, list);
-  // In this order they share chains, and a slot that has two hints is marked once.
-  std::vector<Pointer> distinct(pointers.begin(), pointers.end());
-  std::ranges::sort(distinct, {}, &Pointer::bits);
-  distinct.erase(std::unique(distinct.begin(), distinct.end()), distinct.end());
-  std::vector<Slot> slots;
-  slots.reserve(distinct.size());
-  for (const Pointer pointer : distinct) slots.push_back({.self = pointer});
-  Round round(attempt);
-  read_hinted(round, slots);
-  co_await round.run();
+Task<Result<void>> Emptier::run_round(Attempt attempt, Stretch& stretch, Job& job) {
+  std::vector<Slot> nodes;
+  co_await read_hinted_nodes(attempt, stretch, nodes);
+  const size_t hinted = nodes.size();
   // A mark that only one copy refuses for its age would be in doubt.
   const bool is_old = !leaves_time(attempt.era(), memory_.homes().era());
   if (is_old && attempt.operation().expiries++ == 0) co_await attempt.interrupt();
+  co_await follow_links(attempt, stretch, nodes);
 
   Victims victims;
-  victims.reserve(slots.size());
+  victims.reserve(nodes.size());
   Group group(memory_.scheduler());
-  for (Slot& slot : slots) {
-    const bool is_present = slot.is_linked_in(list) && slot.witnessed() && !slot.link.marked();  // H1
-    if (is_present && slot.decided() && job.takes(slot.account())) {
-      group.spawn(mark(attempt.era(), slot, victims, job));
-    }
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    Slot& node = nodes[i];
+    if (node.owner.kind() != Owner::kEntry || node.link.marked()) continue;
+    stretch.end = std::min(node.key, stretch.end.value_or(node.key));
+    if (job.takes(node.account())) group.spawn(mark(attempt.era(), node, i < hinted, victims, job));
   }
   co_await group.join();
-  co_await unlinker_.unlink_now(std::move(victims));
+  co_await unlinker_.unlink_now(std::move(victims), nodes);
   co_return Result<void>();
 }
 
+// Gives those that are in the list and have decided links, and at the front the head too.
+Task<> Emptier::read_hinted_nodes(Attempt attempt, const Stretch& stretch,
+                                  std::vector<Slot>& nodes) {
+  const List list = stretch.list;
+  if (!search_.sightings().vouch_for(list, attempt.era())) co_await search_.sight(attempt, list);
+  // In this order they share chains, and a slot that has two hints is marked once.
+  std::vector<Pointer> slots(stretch.hinted.begin(), stretch.hinted.end());
+  std::ranges::sort(slots, {}, &Pointer::bits);
+  slots.erase(std::unique(slots.begin(), slots.end()), slots.end());
+  for (const Pointer slot : slots) nodes.push_back({.self = slot});
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  read_hinted(round, nodes);
+  if (stretch.is_at_front) read_slot(round, head);
+  co_await round.run();
+  std::erase_if(nodes, [list](const Slot& slot) {
+    return !slot.is_linked_in(list) || !slot.witnessed() || slot.link.marked() ||  // H1
+           !slot.decided();
+  });
+  if (!stretch.is_at_front) co_return;
+  co_await search_.take_head(round, list, head);
+  nodes.push_back(head);
+}
+
+// Adds the entries that lack hints, following all the links side by side. It stops at a stone, at a
+// link that is undecided, and in time for the marks.
+Task<> Emptier::follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes) {
+  absl::flat_hash_set<uint64_t> known;
+  for (const Slot& node : nodes) known.insert(node.self.bits());
+  std::vector<Slot> targets;
+  Round round(attempt);
+  for (size_t followed = 0; followed < nodes.size() && nodes.size() < kMostNodesInARound;) {
+    if (!leaves_time(attempt.era(), memory_.homes().era())) break;
+    if (memory_.time_left(attempt.operation()) < memory_.deadline() / 2) break;
+    targets.clear();
+    for (; followed < nodes.size(); ++followed) {
+      const Pointer target = nodes[followed].link.target();
+      if (target && known.insert(target.bits()).second) targets.push_back({.self = target});
+    }
+    read_hinted(round, targets);
+    co_await round.run();
+    for (const Slot& slot : targets) {
+      const bool is_beyond = stretch.end && slot.key >= *stretch.end;
+      if (slot.is_entry_of(stretch.list) && slot.decided() && !is_beyond) nodes.push_back(slot);
+    }
+  }
+}
+
 // If it fails, the walk comes to the entry.
-Task<> Emptier::mark(Era era, Slot& entry, Victims& victims, Job& job) {
+Task<> Emptier::mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job) {
   Operation operation = memory_.begin();
   const Attempt attempt(operation, era);
   const Step<Change> change =
@@ -155,7 +201,7 @@ Task<> Emptier::mark(Era era, Slot& entry, Victims& victims, Job& job) {
   job.is_in_doubt |= change == Change::kUnknown;
   if (change != Change::kDone) co_return;
   ++job.cancelled;
-  victims.push_back({entry, era});
+  victims.push_back({entry, era, hinted});
 }
 
 // One of several workers, which take the entries from the back.

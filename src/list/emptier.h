@@ -1,9 +1,9 @@
 // Cancels all the entries of a list, or all of one account: AsyncClient::clear.
 //
 // A cancel by key searches twice, for its mark and for its unlink. So most entries go in *rounds*
-// instead: some hundreds of hinted slots are read together, marked together, and unlinked as runs.
-// The rounds go from the list's end to its front, so that the search for a run finds an unmarked
-// entry just before it. Hints may be missing, so a walk then cancels by key whatever is left.
+// instead: some hundreds of hinted slots, and those to which their links lead, are read together,
+// marked together, and unlinked as runs. The rounds go from the list's end to its front, so that an
+// unmarked entry lies just before each run. A walk then cancels by key whatever they have missed.
 //
 // I1: The walk alone sees to it that no entry stays which was present all along.
 // I2: An entry is marked only as a slot whose own account was read. Its key alone may have passed to
@@ -54,6 +54,13 @@ class Emptier {
  private:
   using Victims = std::vector<Unlinker::Victim>;
 
+  // What one round is about.
+  struct Stretch {
+    List list;
+    std::span<const Pointer> hinted{};
+    bool is_at_front = false;
+    std::optional<Key> end{};  // The least key that an earlier round has read.
+  };
   struct Progress {
     std::vector<List> left;
     size_t ended = 0;  // Other than for want of time.
@@ -64,9 +71,10 @@ class Emptier {
   Task<Result<void>> cancel_hinted(List list, Job& job);
   Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
                                               std::vector<Pointer>& slots);
-  Task<Result<void>> run_round(Attempt attempt, List list, std::span<const Pointer> pointers,
-                               Job& job);
-  Task<> mark(Era era, Slot& entry, Victims& victims, Job& job);
+  Task<Result<void>> run_round(Attempt attempt, Stretch& stretch, Job& job);
+  Task<> read_hinted_nodes(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
+  Task<> follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
+  Task<> mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job);
   Task<Result<std::optional<Key>>> scan(List list, Key& from, std::vector<Entry>& entries);
   Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
 
