@@ -37,6 +37,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [carried-fans](carried-fans.md) | The crowd at a new best price; fans for long keys |
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |
+| [drop](drop.md) | Dropping and clearing lists, and keeping a dropped list's holder from the next with its id |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |

@@ -17,8 +17,7 @@ eight lists carries the rest. The head holds the same key, so either can name a 
 A list costs two slots. It gets its first index page after about four inserts, since a page is as large as
 16 slots, and 100,000 nearly empty lists would otherwise use up the pages of the deep ones.
 
-Nothing here was measured against its alternatives. Lists cannot be removed: nobody has asked for
-that, and it lets a head be trusted without a generation.
+Nothing here was measured against its alternatives. Removing lists came later, and is in [drop.md](drop.md).
 
 ## Where a process's first list goes
 

@@ -16,8 +16,8 @@ namespace farlist::readings {
 constexpr size_t batch_after(size_t delivered) { return std::max<size_t>(64, 4 * delivered); }
 
 // AsyncClient::scan of one list.
-using Scan =
-    std::function<Task<Result<std::optional<Key>>>(Key from, size_t limit, std::vector<Entry>& out)>;
+using Scan = std::function<Task<Result<std::optional<Key>>>(Key from, size_t limit,
+                                                            std::vector<Entry>& out)>;
 
 Task<Result<Entry>> first(Scan scan);
 Task<Result<Entry>> locate(Scan scan, uint64_t id);

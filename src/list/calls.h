@@ -24,8 +24,7 @@ class Calls {
         clearer_(memory, index, unlinker_) {}
 
   // No chain that links the entry is newer than `latest`.
-  Task<Result<Handle>> insert(Attempt attempt, List list, Entry entry,
-                              Era latest = kTimeless);
+  Task<Result<Handle>> insert(Attempt attempt, List list, Entry entry, Era latest = kTimeless);
   // The handle's slot, if it is not null, says where the entry was put.
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);

@@ -44,7 +44,8 @@ Task<> Dropper::finish(List list) {
   finishing_.erase(list.number());
 }
 
-// Whoever has not heard of the doom may go on inserting for some eras, so it may take several turns.
+// Whoever has not heard of the doom may go on inserting for some eras, so it may take several
+// turns.
 Task<Result<void>> Dropper::drop(List list, bool& has_begun) {
   const auto body = [&](Attempt attempt) { return advance(attempt, list, has_begun); };
   std::optional<Operation> later_turns;

@@ -3,7 +3,8 @@
 //
 //   1. *Doom* the head. Inserts and replaces that hear of it fail, so the list can only shrink.
 //   2. Cancel its entries, and lift its fans, as anybody might.
-//   3. Mark the head's link, once that leads nowhere. This *ends* the list. An empty one begins here.
+//   3. Mark the head's link, once that leads nowhere. This *ends* the list. An empty one begins
+//   here.
 //   4. Cancel its name.
 //   5. Hand the head to the quarantine, which frees it and its index.
 //

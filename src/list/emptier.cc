@@ -17,7 +17,8 @@ constexpr size_t kListsAtOnce = 32;
 Result<uint64_t> Emptier::Job::answer(const Result<void>& outcome) const {
   // To repeat it would not help with these two.
   const bool is_final = !outcome && outcome.error() != Error::kUnavailable;
-  if (!is_final && (is_in_doubt || (!outcome && cancelled != 0))) return tl::unexpected(Error::kUnknown);
+  if (!is_final && (is_in_doubt || (!outcome && cancelled != 0)))
+    return tl::unexpected(Error::kUnknown);
   return outcome.map([this] { return cancelled; });
 }
 
@@ -82,7 +83,9 @@ Task<Result<void>> Emptier::cancel_hinted(List list, Job& job) {
   Stretch stretch{list};
   for (std::optional<Key> from = Key::max(); from;) {
     std::vector<Pointer> slots;
-    const auto list_hints = [&](Attempt attempt) { return read_hints(attempt, list, *from, slots); };
+    const auto list_hints = [&](Attempt attempt) {
+      return read_hints(attempt, list, *from, slots);
+    };
     const Result<std::optional<Key>> low = co_await memory_.retry(memory_.begin(), list_hints);
     if (!low) co_return tl::unexpected(low.error());
     from = *low < from ? *low : std::nullopt;  // A page may be garbage.

@@ -6,7 +6,8 @@
 // unmarked entry lies just before each run. A walk then cancels by key whatever they have missed.
 //
 // I1: The walk alone sees to it that no entry stays which was present all along.
-// I2: An entry is marked only as a slot whose own account was read. Its key alone may have passed to
+// I2: An entry is marked only as a slot whose own account was read. Its key alone may have passed
+// to
 //     another account's order since the walk saw it.
 #pragma once
 

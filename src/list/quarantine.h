@@ -50,7 +50,7 @@ class Quarantine {
   Allocator& slots_;
   Allocator& pages_;
   Heads arrivals_;
-  std::deque<Cohort> cohorts_;            // Oldest first.
+  std::deque<Cohort> cohorts_;           // Oldest first.
   absl::flat_hash_set<uint64_t> lists_;  // The numbers of all of them.
   bool runs_ = false;
 };

@@ -80,7 +80,8 @@ Task<Result<std::vector<std::string>>> Caller::names() {
     History::Walk walk{process_.id, part.catalogue(), began, Key::min()};
     for (const std::string& text : *names) {
       const Name name = Name::parse(text).value_or(Name());
-      if (name.part == part.part && text != Delisting::kName) walk.entries.push_back({name.key, kTaken});
+      if (name.part == part.part && text != Delisting::kName)
+        walk.entries.push_back({name.key, kTaken});
     }
     std::ranges::sort(walk.entries, {}, &Entry::key);
     history_.walked(std::move(walk));

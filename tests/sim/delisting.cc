@@ -44,7 +44,8 @@ void Delisting::end(Life& life, Span& span, const Result<T>& result) {
     timeline_.fail("#{} was told `{}` without cause", span.began, answer);
   }
   const auto has_its_id = [&](const Life& other) {
-    return other.list.id == life.list.id && other.known_at > life.gone_at && other.gone_at == kForever;
+    return other.list.id == life.list.id && other.known_at > life.gone_at &&
+           other.gone_at == kForever;
   };
   if (std::ranges::any_of(lives_, has_its_id)) ++world_.tally()[Rare::kIdPassedOn];
 }
@@ -134,7 +135,8 @@ void Delisting::check_walk(const Life& life, const Span& span, Key from,
     }
     const bool is_shown = std::ranges::count(entries, entry) != 0;
     if (is_shown ? is_gone : span.succeeded && !may_be_gone) {
-      timeline_.fail("#{} {} {}", span.began, is_shown ? "still showed" : "missed", show(entry.key));
+      timeline_.fail("#{} {} {}", span.began, is_shown ? "still showed" : "missed",
+                     show(entry.key));
     }
   }
 }

@@ -36,7 +36,8 @@ class Delisting {
     Span span;
 
     bool covers(const Entry& entry) const {
-      return key.value_or(entry.key) == entry.key && account.value_or(entry.account) == entry.account;
+      return key.value_or(entry.key) == entry.key &&
+             account.value_or(entry.account) == entry.account;
     }
   };
   // One list that has had the name.

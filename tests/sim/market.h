@@ -34,7 +34,14 @@ class Market {
   Nanos time_in_answered_finds() const { return time_in_answered_finds_; }
 
  private:
-  enum class Role : uint8_t { kOther, kTrader, kJanitor, kHastyJanitor, kPartialJanitor, kDelister };
+  enum class Role : uint8_t {
+    kOther,
+    kTrader,
+    kJanitor,
+    kHastyJanitor,
+    kPartialJanitor,
+    kDelister
+  };
   struct Member {
     Caller caller;
     Role role;
