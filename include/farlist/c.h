@@ -17,7 +17,8 @@ extern "C" {
 #endif
 // NOLINTBEGIN(modernize-use-using)
 
-// Only FARLIST_UNKNOWN leaves any doubt. After the others but FARLIST_OK, nothing has changed.
+// Only FARLIST_UNKNOWN and FARLIST_FORGOTTEN leave any doubt. After the others but FARLIST_OK,
+// nothing has changed.
 enum farlist_status {
   FARLIST_OK = 0,
   FARLIST_EXISTS = 1,        // The key, or the list's name, is taken.
@@ -26,9 +27,12 @@ enum farlist_status {
   FARLIST_NO_SUCH_LIST = 4,  // No list has this name or number.
   FARLIST_FULL = 5,          // No free memory. Cancels make room.
   FARLIST_UNAVAILABLE = 6,   // Needed memory was out of reach until the deadline. Retry.
-  FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Repeat it.
+  FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Resolve it.
   FARLIST_LOST = 8,          // Every sound copy of something needed is gone. Do not retry.
   FARLIST_DIFFERS = 64,      // The entry holds the reply's `value`, and not what was expected.
+  FARLIST_SELF = 65,         // The first entry, at the reply's `key`, has the taker's own account.
+  FARLIST_NOT_DONE = 66,     // The update that was in doubt has not taken effect, and never will.
+  FARLIST_FORGOTTEN = 67,    // The cluster can no longer tell whether it has.
 };
 
 // Each with the fields of the request that it reads, and then those of the reply that it sets.
@@ -44,7 +48,23 @@ enum farlist_call_kind {
   FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
   FARLIST_SCAN_FROM = 10,  // The same from `key` on.
   FARLIST_SETTLE = 11,
+  FARLIST_REMOVE = 12,     // list, key -> value
+  FARLIST_REMOVE_IF = 13,  // The same if the value is `expected`.
+  // list, key.price: the limit, value: the quantity -> key, value: what it took, left, account
+  FARLIST_TAKE = 14,
+  FARLIST_TAKE_FOR = 15,  // The same, but not from an entry of `account`.
+  FARLIST_RESOLVE = 16,   // value: a reply's `doubt` -> resolved, and the reply of that update
+
+  FARLIST_LOCATE = 20,         // list, key.id -> key, value, account
+  FARLIST_COUNT = 21,          // list -> value
+  FARLIST_RANGE = 22,          // list, key.price, high -> rows of farlist_entry
+  FARLIST_DEPTH = 23,          // list, limit -> rows of farlist_level
+  FARLIST_CLEAR = 24,          // list, which may be FARLIST_EVERY_LIST -> value: how many
+  FARLIST_CLEAR_ACCOUNT = 25,  // The same for the entries of `account`.
+  FARLIST_DROP = 26,           // name
 };
+
+#define FARLIST_EVERY_LIST UINT64_MAX
 
 // Ascending by price, then time, then id. Every value is allowed. A bid list negates its prices.
 typedef struct farlist_key {
@@ -59,6 +79,14 @@ typedef struct farlist_entry {
   uint32_t account;  // Whose it is. It never changes.
 } farlist_entry;
 
+// The entries of one price.
+typedef struct farlist_level {
+  int64_t price;
+  uint64_t quantity;  // The sum of their values.
+  uint64_t orders;
+  uint64_t quantity_high;  // Zero, unless that sum needs more than 64 bits.
+} farlist_level;
+
 // 1 to 32 of A-Za-z0-9._- and a zero. There is room for more, so that a longer name which is cut to
 // fit is refused, and not taken for another.
 typedef char farlist_name[40];
@@ -66,11 +94,12 @@ typedef char farlist_name[40];
 typedef struct farlist_request {
   uint64_t tag;   // Yours. It comes back in the reply.
   uint32_t call;  // A farlist_call_kind.
-  uint32_t list;  // From a reply. Valid in any client, for as long as the cluster lives.
+  uint64_t list;  // From a reply. Valid in any client, until the list is dropped.
   farlist_key key;
   uint64_t value;
   uint64_t expected;
   uint64_t limit;  // The most rows. Zero sets no limit.
+  int64_t high;    // The greatest price.
   farlist_name name;
   uint32_t account;
 } farlist_request;
@@ -78,7 +107,7 @@ typedef struct farlist_request {
 typedef struct farlist_reply {
   uint64_t tag;
   uint32_t status;  // A farlist_status.
-  uint32_t list;
+  uint64_t list;
   farlist_key key;
   uint64_t value;
   // A scan is one batch of a walk, and may be short of its limit. If `more` is 1, go on with
@@ -88,6 +117,9 @@ typedef struct farlist_reply {
   // The client's. Valid until its next farlist_call, farlist_call_many, farlist_poll or end.
   const void* rows;
   uint32_t account;
+  uint32_t resolved;  // The farlist_call_kind of an update that FARLIST_RESOLVE found to be done.
+  uint64_t left;
+  uint64_t doubt;  // With FARLIST_UNKNOWN. Zero for a clear or a drop, which are to be repeated.
 } farlist_reply;
 
 // As Options in types.h. Zero or null gives the default.

@@ -10,18 +10,21 @@ Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
 from . import _log
-from .client import ENTRY_DTYPE, Client, Entry, Key, List, connect
+from .client import ENTRY_DTYPE, Client, Entry, Key, Level, List, Taken, connect
 from .errors import (
     Absent,
     CannotConnect,
     Differs,
     Error,
     Exists,
+    Forgotten,
     Full,
     Incomplete,
     Invalid,
     Lost,
     NoSuchList,
+    NotDone,
+    OwnEntry,
     Unavailable,
     Unknown,
 )
@@ -35,13 +38,18 @@ __all__ = [
     "Entry",
     "Error",
     "Exists",
+    "Forgotten",
     "Full",
     "Incomplete",
     "Invalid",
     "Key",
+    "Level",
     "List",
     "Lost",
     "NoSuchList",
+    "NotDone",
+    "OwnEntry",
+    "Taken",
     "Unavailable",
     "Unknown",
     "connect",

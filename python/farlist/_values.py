@@ -60,6 +60,23 @@ class Entry(_Numbers):
         return Key(self.price, self.time, self.id)
 
 
+class Level(NamedTuple):
+    """The entries of one price. The quantity is the sum of their values."""
+
+    price: int
+    quantity: int
+    orders: int
+
+
+class Taken(NamedTuple):
+    """What `take` took from an entry, and what it left. The entry is gone if that is 0."""
+
+    key: Key
+    quantity: int
+    left: int
+    account: int
+
+
 LEAST_KEY = Key(SIGNED[0], 0, 0)
 
 

@@ -18,7 +18,8 @@ from typing import TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
-from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry
+from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Level, Taken
+from .errors import Unknown
 
 __all__ = ["Client", "List", "connect"]
 
@@ -40,6 +41,12 @@ class List(BaseList["Client"]):
     async def cancel_many(self, keys: Iterable[AnyKey]) -> None:
         await self._client._run(_calls.cancel_many(self._id, keys))
 
+    async def remove(self, key: AnyKey, expected: int | None = None) -> int:
+        return await self._client._run(_calls.remove(self._id, key, expected))
+
+    async def take(self, limit_price: int, quantity: int, account: int | None = None) -> Taken | None:
+        return await self._client._run(_calls.take(self._id, limit_price, quantity, account))
+
     async def replace(self, key: AnyKey, old: int, new: int) -> None:
         await self._client._run(_calls.replace(self._id, key, old, new))
 
@@ -54,6 +61,21 @@ class List(BaseList["Client"]):
 
     async def first(self) -> Entry | None:
         return await self._client._run(_calls.first(self._id))
+
+    async def locate(self, order_id: int) -> Entry | None:
+        return await self._client._run(_calls.locate(self._id, order_id))
+
+    async def count(self) -> int:
+        return await self._client._run(_calls.count(self._id))
+
+    async def range(self, low: int, high: int) -> list[Entry]:
+        return await self._client._run(_calls.between(self._id, low, high))
+
+    async def depth(self, levels: int) -> list[Level]:
+        return await self._client._run(_calls.depth(self._id, levels))
+
+    async def clear(self, account: int | None = None) -> int:
+        return await self._client._run(_calls.clear(self._id, account))
 
     async def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> AsyncIterator[Entry]:
         walk = _calls.Walk(self._id, start, limit)
@@ -108,6 +130,15 @@ class Client:
 
     async def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
         return await self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
+
+    async def drop(self, name: str) -> None:
+        await self._run(_calls.drop(name))
+
+    async def clear_all(self, account: int | None = None) -> int:
+        return await self._run(_calls.clear(_calls.EVERY_LIST, account))
+
+    async def resolve(self, unknown: Unknown) -> Taken | int | None:
+        return await self._run(_calls.resolve(unknown))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())

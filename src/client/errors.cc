@@ -14,7 +14,9 @@ struct Wording {
 constexpr std::array<Wording, 8> kWordings{{
     {"exists", "it exists already; nothing changed"},
     {"absent", "there is no such entry; nothing changed"},
-    {"invalid", "a list's name is 1 to 32 of A-Za-z0-9._-"},
+    {"invalid",
+     "a list's name is 1 to 32 of A-Za-z0-9._-, a quantity is above 0, and a doubt is this "
+     "client's"},
     {"no_such_list", "there is no such list; create it first"},
     {"full", "the cluster has no free memory; nothing changed"},
     {"unavailable", "needed memory was out of reach until the deadline; nothing changed"},

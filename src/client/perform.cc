@@ -11,6 +11,7 @@ namespace farlist {
 namespace {
 
 static_assert(sizeof(farlist_entry) == sizeof(Entry) && sizeof(farlist_key) == sizeof(Key));
+static_assert(sizeof(farlist_level) == sizeof(Level));
 static_assert(FARLIST_LOST == kErrorKinds, "each Error has the status that is one above it");
 
 template <typename Row>
@@ -24,7 +25,7 @@ void set_rows(Reply& reply, const std::vector<Row>& rows) {
 // Where each type of answer goes in a reply.
 
 void put(Reply& /*reply*/, const Handle& /*handle*/) {}
-void put(Reply& reply, List list) { reply.list = list.id; }
+void put(Reply& reply, List list) { reply.list = list.number(); }
 void put(Reply& reply, uint64_t value) { reply.value = value; }
 
 void put(Reply& reply, const Entry& entry) {
@@ -38,6 +39,33 @@ void put(Reply& reply, const Replaced& replaced) {
   reply.value = replaced.value;
 }
 
+void put(Reply& reply, const Removed& removed) {
+  if (!removed.done) reply.status = FARLIST_DIFFERS;
+  reply.value = removed.value;
+}
+
+void put(Reply& reply, const Taken& taken) {
+  put(reply, Entry{taken.key, taken.quantity, taken.account});
+  if (taken.self) reply.status = FARLIST_SELF;
+  reply.left = taken.left;
+}
+
+void put(Reply& /*reply*/, std::monostate /*cancelled*/) {}
+
+void put(Reply& reply, const Resolution& resolution) {
+  // In the order of Resolution::Answer.
+  constexpr std::array kCalls{FARLIST_CANCEL, FARLIST_CREATE,  FARLIST_INSERT,
+                              FARLIST_REMOVE, FARLIST_REPLACE, FARLIST_TAKE};
+  static_assert(kCalls.size() == std::variant_size_v<Resolution::Answer>);
+  if (resolution.verdict != Resolution::kDone) {
+    reply.status =
+        resolution.verdict == Resolution::kNotDone ? FARLIST_NOT_DONE : FARLIST_FORGOTTEN;
+    return;
+  }
+  reply.resolved = kCalls.at(resolution.answer.index());
+  std::visit([&](const auto& answer) { put(reply, answer); }, resolution.answer);
+}
+
 void put(Reply& reply, const std::optional<Key>& next) {
   reply.more = next ? 1 : 0;
   if (next) reply.key = std::bit_cast<farlist_key>(*next);
@@ -48,6 +76,8 @@ void put(Reply& reply, const std::vector<std::string>& names) {
   for (size_t i = 0; i < names.size(); ++i) std::ranges::copy(names[i], rows[i].begin());
   set_rows(reply, rows);
 }
+
+void put(Reply& reply, const std::vector<Level>& levels) { set_rows(reply, levels); }
 
 template <typename T>
 Task<> answer(Reply& reply, Task<Result<T>> call) {
@@ -65,24 +95,50 @@ Task<> scan(AsyncClient& client, List list, Key from, size_t limit, Reply& reply
   set_rows(reply, entries);
 }
 
-Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply) {
-  const List list{request.list};
+Task<> range(AsyncClient& client, List list, int64_t low, int64_t high, Reply& reply) {
+  std::vector<Entry> entries;
+  Task<> all = answer(reply, client.range(list, low, high, entries));
+  co_await all;
+  set_rows(reply, entries);
+}
+
+Task<> clear(AsyncClient& client, uint64_t list, std::optional<uint32_t> account, Reply& reply) {
+  if (list == FARLIST_EVERY_LIST) return answer(reply, client.clear_all(account));
+  return answer(reply, client.clear(List::of(list), account));
+}
+
+Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply, Doubt* doubt) {
+  const List list = List::of(request.list);
   const auto key = std::bit_cast<Key>(request.key);
   const std::string_view name(request.name, strnlen(request.name, sizeof(request.name)));
   const size_t limit = request.limit == 0 ? SIZE_MAX : request.limit;
   switch (request.call) {
     case FARLIST_CREATE:
-      return answer(reply, client.create(name));
+      return answer(reply, client.create(name, doubt));
     case FARLIST_OPEN:
       return answer(reply, client.open(name));
     case FARLIST_NAMES:
       return answer(reply, client.names());
     case FARLIST_INSERT:
-      return answer(reply, client.insert_entry(list, Entry{key, request.value, request.account}));
+      return answer(reply, client.insert_entry(list, Entry{key, request.value, request.account},
+                                               nullptr, doubt));
     case FARLIST_CANCEL:
-      return answer(reply, client.cancel(list, key));
+      return answer(reply, client.cancel(list, key, nullptr, doubt));
     case FARLIST_REPLACE:
-      return answer(reply, client.replace(list, key, request.expected, request.value));
+      return answer(reply,
+                    client.replace(list, key, request.expected, request.value, nullptr, doubt));
+    case FARLIST_REMOVE:
+      return answer(reply, client.remove(list, key, std::nullopt, nullptr, doubt));
+    case FARLIST_REMOVE_IF:
+      return answer(reply, client.remove(list, key, request.expected, nullptr, doubt));
+    case FARLIST_TAKE:
+      return answer(reply,
+                    client.take(list, key.price, request.value, std::nullopt, nullptr, doubt));
+    case FARLIST_TAKE_FOR:
+      return answer(reply,
+                    client.take(list, key.price, request.value, request.account, nullptr, doubt));
+    case FARLIST_RESOLVE:
+      return answer(reply, client.resolve({request.value}));
     case FARLIST_FIND:
       return answer(reply, client.find(list, key));
     case FARLIST_FIRST:
@@ -93,6 +149,20 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
       return scan(client, list, key, limit, reply);
     case FARLIST_SETTLE:
       return client.settle();
+    case FARLIST_LOCATE:
+      return answer(reply, client.locate(list, key.id));
+    case FARLIST_COUNT:
+      return answer(reply, client.count(list));
+    case FARLIST_RANGE:
+      return range(client, list, key.price, request.high, reply);
+    case FARLIST_DEPTH:
+      return answer(reply, client.depth(list, limit));
+    case FARLIST_CLEAR:
+      return clear(client, request.list, std::nullopt, reply);
+    case FARLIST_CLEAR_ACCOUNT:
+      return clear(client, request.list, request.account, reply);
+    case FARLIST_DROP:
+      return answer(reply, client.drop(name));
     default:
       reply.status = FARLIST_INVALID;
       return client.sleep({});  // Like every call, it is answered in a poll.
@@ -104,7 +174,9 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
 Task<Reply> perform(AsyncClient& client, farlist_request request) {
   Reply reply;
   reply.tag = request.tag;
-  co_await dispatch(client, request, reply);
+  Doubt doubt;
+  co_await dispatch(client, request, reply, &doubt);
+  reply.doubt = doubt.id;
   co_return reply;
 }
 

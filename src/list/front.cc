@@ -23,16 +23,18 @@ Task<> Front::begin(const Hints& hints, NewEntry* entry) {
   co_await round.run();
   if (entry != nullptr) entry->absorb();
   co_await search_.take_head(round, of_, head);
+  if (head.is_doomed()) co_await attempt_.fail(Error::kNoSuchList);  // X3
 
-  // A slot may have been read before the link that leads to it. It must have been linked by then,
-  // or the copy may be of a draft (H1).
-  for (size_t i = 0; i < hints.size(); ++i) {
-    Slot& slot = seen_[i];
-    const bool was_linked = slot.owner.linked() || slot.claim == hints[i].claim;
-    if (!was_linked || !slot.is_entry_of(of_) || !slot.decided()) slot.self = Pointer();
-  }
+  for (size_t i = 0; i < hints.size(); ++i) check_hinted(seen_[i], hints[i].claim);
   pred_ = head;
   at_ = head.link.target();
+}
+
+// A hinted slot may have been read before the link that leads to it. It must have been linked by
+// then, or the copy may be of a draft (H1).
+void Front::check_hinted(Slot& slot, Claim known) const {
+  const bool was_linked = slot.owner.linked() || slot.claim == known;
+  if (!was_linked || !slot.is_entry_of(of_) || !slot.decided()) slot.self = Pointer();
 }
 
 Task<Slot*> Front::find() {
@@ -53,8 +55,10 @@ Task<Slot*> Front::find() {
     if (node.key.price > limit_price_) break;
     if (!node.link.marked() && !is_in_fan) {
       unlink_passed();
+      beyond_ = node.link.target();
       co_return entry;
     }
+    if (!beyond_ && node.link.mark() == Link::kSigned) beyond_ = FirstLink(node.extra).target();
     if (!node.link.marked()) pred_ = node;
     at_ = node.link.target();
   }
@@ -75,10 +79,15 @@ Task<> Front::fetch() {
     if (!fan_->decided()) co_await finish_links(round, *fan_);
     co_return;
   }
-  Slot& slot = seen_.emplace_back();
-  slot.self = at_;
+  const Pointer beyond = std::exchange(beyond_, Pointer());
+  const bool guesses = beyond && beyond != at_ && copy_of(seen_, beyond) == nullptr;
+  seen_.push_back({.self = at_});
+  if (guesses) seen_.push_back({.self = beyond});
+  Slot& slot = seen_[seen_.size() - (guesses ? 2 : 1)];
   read_slot(round, slot);
+  if (guesses) read_hinted(round, std::span(&seen_.back(), 1));
   co_await round.run();
+  if (guesses) check_hinted(seen_.back());
   if (!slot.is_entry_of(of_)) co_await search_.fail_as_damaged(attempt_, of_, at_);
   if (!slot.decided()) co_await finish_link(round, slot);
 }

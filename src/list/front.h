@@ -39,6 +39,7 @@ class Front {
   const Slot* last() { return at_ ? copy_of(seen_, at_) : nullptr; }
 
  private:
+  void check_hinted(Slot& slot, Claim known = Claim()) const;
   Task<> fetch();
   Task<> skip_by_walking();
   void unlink_passed();
@@ -53,6 +54,7 @@ class Front {
   std::unique_ptr<Fan> fan_;  // The last that a link has led to.
   std::optional<Slot> pred_;  // The last unmarked node, unless its link has probably changed.
   Pointer at_;
+  Pointer beyond_;  // What probably follows, if `at_` is a receipt.
   Key reached_ = Key::min();
 };
 

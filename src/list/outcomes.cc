@@ -51,8 +51,10 @@ Task<std::optional<bool>> Outcomes::find_out(Attempt attempt, Question question)
   if (!question.victim) {
     // The search comes first. An entry that it misses was marked by then, or never linked.
     Position at(question.list, question.key, Position::Goal::kEntry);
-    const bool present = co_await list_.find_settled(attempt, at);
-    if (present && at.found()->self == question.entry->pointer &&
+    const Step<bool> present = co_await attempt.run(list_.find_settled(attempt, at));
+    if (!present && present.error().fatal != Error::kNoSuchList)
+      co_await attempt.interrupt(present.error());
+    if (present == true && at.found()->self == question.entry->pointer &&
         at.found()->claim == question.entry->claim) {
       co_return true;
     }

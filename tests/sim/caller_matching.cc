@@ -73,7 +73,7 @@ Task<Result<Resolution>> Caller::resolve() {
   const Result<Resolution> result = co_await watch("resolve", process_.client().resolve(doubt));
   if (!result) {
     doubts_.push_back({doubt, call});
-    if (result.error() != Error::kNoSuchList) note(result.error());
+    note(result.error());
     co_return result;
   }
   constexpr std::array kVerdicts{Rare::kResolvedDone, Rare::kResolvedNotDone, Rare::kForgotten};

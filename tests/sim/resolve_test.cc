@@ -140,6 +140,13 @@ TEST_P(EachUpdate, K4_ThatWasNotDoneIsKnownAfterOthersHaveTidiedUp) {
   EXPECT_EQ(verdict(), "not_done");
 }
 
+TEST_P(EachUpdate, IsResolvedAfterItsListHasBeenDropped) {
+  leave_in_doubt(GetParam(), Fate::kLost, Fate::kLost);
+  AsyncClient& dropper = rival_.process().client();
+  ASSERT_TRUE(story_.run(rival_, dropper.drop("book")));
+  EXPECT_EQ(verdict(), "not_done");
+}
+
 TEST_F(Doubting, K2_OfTwoWhoTookTheSameSharesOnlyOneIsToldDone) {
   leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kUnanswered);
   leave_in_doubt(rival_, rival_.take(list_, kAnyPrice, 10), Fate::kUnanswered, Fate::kLost);
