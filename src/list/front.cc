@@ -5,6 +5,8 @@ namespace {
 
 // Round trips in one search, beyond which the walker is quicker.
 constexpr uint32_t kMostFetches = 12;
+// More than the copies of any attempt allow, unless the links go in a circle.
+constexpr uint32_t kMostStepsWithoutAFetch = 1 << 16;
 
 Task<> bypass(Attempt attempt, HarrisList& list, Slot pred, Pointer next) {
   Round round(attempt);
@@ -15,17 +17,25 @@ Task<> bypass(Attempt attempt, HarrisList& list, Slot pred, Pointer next) {
 
 Task<> Front::begin(const Hints& hints, NewEntry* entry) {
   Slot head{.self = head_of(of_)};
-  for (const Held& hint : hints) seen_.emplace_back().self = hint.pointer;
+  for (const Held& hint : hints.slots) seen_.emplace_back().self = hint.pointer;
   Round round(attempt_);
   read_slot(round, head);
   read_hinted(round, seen_);
+  for (const Pointer stone : hints.stones) {
+    if (!could_be_stone(attempt_.memory(), stone)) continue;
+    round.read_array(fans_.emplace_front(stone, stone.stone()));
+  }
   if (entry != nullptr) entry->add_claim(round, head.self.home());
   co_await round.run();
   if (entry != nullptr) entry->absorb();
   co_await search_.take_head(round, of_, head);
   if (head.is_doomed()) co_await attempt_.fail(Error::kNoSuchList);  // X3
 
-  for (size_t i = 0; i < hints.size(); ++i) check_hinted(seen_[i], hints[i].claim);
+  for (size_t i = 0; i < seen_.size(); ++i) check_hinted(seen_[i], hints.slots[i].claim);
+  fans_.remove_if([&](const Fan& fan) {  // S2, S3
+    return !fan.is_fan_of(of_) || !fan.is_linked_in(of_) || !fan.decided() ||
+           fan.first < fan.owner().first_stone();
+  });
   pred_ = head;
   at_ = head.link.target();
 }
@@ -39,21 +49,21 @@ void Front::check_hinted(Slot& slot, Claim known) const {
 
 Task<Slot*> Front::find() {
   for (uint32_t fetches = 0, steps = 0; at_;) {
-    const bool is_in_fan = fan_ && fan_->has(at_) && at_.stone() >= fan_->first;
+    const Fan* const fan = fan_of(at_);
     Slot* const entry = copy_of(seen_, at_);
-    if (!is_in_fan && entry == nullptr) {
+    if (fan == nullptr && entry == nullptr) {
       steps = 0;
       Task<> step = ++fetches <= kMostFetches ? fetch() : skip_by_walking();
       co_await step;
       continue;
     }
-    const Slot node = is_in_fan ? fan_->stone(at_.stone()) : *entry;
-    if (node.key < reached_ || ++steps > seen_.size() + Slices::kCount) {
+    const Slot node = fan != nullptr ? pass_stones(*fan) : *entry;
+    if (node.key < reached_ || ++steps > kMostStepsWithoutAFetch) {
       co_await search_.fail_as_damaged(attempt_, of_, at_);  // H5
     }
     reached_ = node.key;
     if (node.key.price > limit_price_) break;
-    if (!node.link.marked() && !is_in_fan) {
+    if (!node.link.marked() && fan == nullptr) {
       unlink_passed();
       beyond_ = node.link.target();
       co_return entry;
@@ -65,6 +75,28 @@ Task<Slot*> Front::find() {
   co_return nullptr;
 }
 
+const Fan* Front::fan_of(Pointer stone) const {
+  const auto has_it = [stone](const Fan& fan) { return fan.has(stone) && stone.stone() >= fan.first; };
+  const auto found = std::ranges::find_if(fans_, has_it);
+  return found != fans_.end() ? &*found : nullptr;
+}
+
+// Goes on for as long as each stone leads to a later one of the fan, and gives the last.
+Slot Front::pass_stones(const Fan& fan) {
+  const auto same_or_none = [&](Pointer stone) { return !stone || fan.has(stone); };
+  const auto room = std::ranges::find_if(entered_, same_or_none);
+  if (room != entered_.end() && !*room) *room = at_;
+
+  uint32_t last = at_.stone();
+  std::optional<uint32_t> unmarked;
+  for (Pointer next; next = fan.link(last).target(), fan.has(next) && next.stone() > last;) {
+    if (!fan.link(last).marked()) unmarked = last;
+    last = next.stone();
+  }
+  if (unmarked) pred_ = fan.stone(*unmarked);
+  return fan.stone(last);
+}
+
 Task<> Front::fetch() {
   if (!is_place_of_a_node(attempt_.memory().geometry(), at_)) {
     co_await search_.fail_as_damaged(attempt_, of_, at_);
@@ -72,11 +104,11 @@ Task<> Front::fetch() {
   ++attempt_.memory().stats().hops;
   Round round(attempt_);
   if (at_.is_stone()) {
-    fan_ = std::make_unique<Fan>(at_, at_.stone());
-    round.read_array(*fan_);
+    Fan& fan = fans_.emplace_front(at_, at_.stone());
+    round.read_array(fan);
     co_await round.run();
-    if (!fan_->is_fan_of(of_)) co_await search_.fail_as_damaged(attempt_, of_, at_);
-    if (!fan_->decided()) co_await finish_links(round, *fan_);
+    if (!fan.is_fan_of(of_)) co_await search_.fail_as_damaged(attempt_, of_, at_);
+    if (!fan.decided()) co_await finish_links(round, fan);
     co_return;
   }
   const Pointer beyond = std::exchange(beyond_, Pointer());

@@ -9,7 +9,7 @@
 #pragma once
 
 #include <array>
-#include <memory>
+#include <forward_list>
 
 #include "list/harris.h"
 #include "list/walker.h"
@@ -18,8 +18,11 @@ namespace farlist {
 
 class Front {
  public:
-  // Slots that have been in the list, each with its claim if that is known, or null.
-  using Hints = std::array<Held, 3>;
+  // What has been at the list's front. Any may be null.
+  struct Hints {
+    std::array<Held, 3> slots;     // Each with its claim, if that is known.
+    std::array<Pointer, 4> stones;  // By which fans were entered.
+  };
 
   Front(Attempt attempt, Search& search, HarrisList& list, Walker& walker, List of,
         int64_t limit_price)
@@ -37,9 +40,13 @@ class Front {
   Task<Slot*> find();
   // The node at which the last `find` ended, if it read one.
   const Slot* last() { return at_ ? copy_of(seen_, at_) : nullptr; }
+  // The first stones to which links have led.
+  const auto& stones() const { return entered_; }
 
  private:
   void check_hinted(Slot& slot, Claim known = Claim()) const;
+  const Fan* fan_of(Pointer stone) const;
+  Slot pass_stones(const Fan& fan);
   Task<> fetch();
   Task<> skip_by_walking();
   void unlink_passed();
@@ -51,7 +58,8 @@ class Front {
   const List of_;
   const int64_t limit_price_;
   ReadSet seen_;
-  std::unique_ptr<Fan> fan_;  // The last that a link has led to.
+  std::forward_list<Fan> fans_;  // Each is decided, and was linked from its `first` on.
+  decltype(Hints::stones) entered_;
   std::optional<Slot> pred_;  // The last unmarked node, unless its link has probably changed.
   Pointer at_;
   Pointer beyond_;  // What probably follows, if `at_` is a receipt.

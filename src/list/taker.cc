@@ -33,7 +33,11 @@ Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, 
   for (;;) {
     Slot* const first = co_await front.find();
     Memo memo{.list = list};
-    if (const Slot* const seen = front.last()) memo = {list, seen->key.price, {seen->held()}};
+    memo.hints.stones = front.stones();
+    if (const Slot* const seen = front.last()) {
+      memo.price = seen->key.price;
+      memo.hints.slots[0] = seen->held();
+    }
     memo_of(list) = memo;
     taken.reset();
     if (first == nullptr) co_return Change::kRefused;
@@ -46,9 +50,9 @@ Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, 
     const Change change = co_await amender_.amend(attempt, *first, left, successor);
     if (change == Change::kRefused) continue;
     if (change == Change::kDone) {
-      if (successor != nullptr) memo.hints[1] = successor->slot().held();
+      if (successor != nullptr) memo.hints.slots[1] = successor->slot().held();
       const Slot& last_marked = successor != nullptr ? successor->slot() : *first;
-      if (!left) memo.hints[2] = {last_marked.link.target()};
+      if (!left) memo.hints.slots[2] = {last_marked.link.target()};
       memo_of(list) = memo;
     }
     co_return change;
