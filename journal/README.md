@@ -14,6 +14,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [prototype-figures](prototype-figures.md) | The cheaper update, the carried fans and the upkeep in bulk, against 3f60caa |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
+| [outcomes](outcomes.md) | Taking shares, signing a mark, and keeping the evidence of an `unknown` |
 | [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |

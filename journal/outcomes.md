@@ -1,0 +1,53 @@
+# Taking shares, and knowing what became of an `unknown`
+
+## The problem
+
+A floor with several matchers could not be built. Reading the first order and cancelling it overfilled 9,007 of 80,000 orders with eight gateways,
+since `cancel` neither checked nor returned the quantity. A careful matcher still lost shares: after an `unknown`, the repetition's `differs 70` is the same
+answer whether it or a rival took the 30.
+
+Two things stood in the way of a true answer. Two cancels write the same mark (V5). And a slot is reused about 0.4 s after its unlink, while an `unknown` usually comes
+after a deadline of 2 s or a longer pause.
+
+## Whose mark is it?
+
+Only the last of these was built. The others were rejected on paper, so they have no figures.
+
+| option | why not |
+| --- | --- |
+| A client's number in the mark, in place of the version | The version orders the two copies. A mark without one, on the primary alone, could be ahead or a loser, and every reader's `finish` would need another round trip to tell. |
+| Fewer bits of version, and a short signature | Six bits would let a busy link change only 27,000 times a second (E5), and still make one rival in 190 a twin. |
+| A signature in the entry's first link, by a second CAS in the mark's chain | The word has 40 bits for the link's version and the signer. That leaves a wrong answer at 2^-18 or 2^-22 for each race in doubt, and every cancel pays a CAS. |
+| The mirror's late reply | It is used already, and dies with the mirror. |
+| **The mark leads to a slot of its author's** | A replace does that anyway, so a partial take is signed for nothing. A removal writes a *receipt*, which is born marked, so searches and walks pass it without a change. |
+
+A receipt costs a claim, a write and a longer unlink. So a cancel takes one only if its caller passes a `Doubt`, and the inserter's first cancel never does.
+
+We first let the clearer and the sweep treat a receipt like any marked entry. That is wrong: until it is linked a receipt may be rewritten, even into the live rest of an order,
+and a stale copy would have had that unlinked. It was found by reading, and is rule K3.
+
+## How long is the evidence there?
+
+| option | why not |
+| --- | --- |
+| Look, and give up if the slot has been reused | On a busy book that is within a second, so a paused matcher would never learn. |
+| Retire others' slots with an era a minute ahead | They would await reuse for a minute, and a dead client's remains could make memory `full`. |
+| A table of verdicts in each home | It changes every home's layout, and a mass cancel overwrites it. |
+| **Keep them by a bit in the claim, and release them in a shortage** | One note in each home says whether a release may have taken a slot. |
+
+The step that makes it cheap is that absence is evidence. A client in doubt retires nothing, so a slot that was reused early was retired by a rival who had won. Only what the sweep and the clearer retire
+is kept, and of that not the anonymous marks, which are what a mass cancel leaves. `status` counts kept slots as free, since an insert that needs them gets them.
+
+## The account
+
+The slot had no word left. The first link had 20 spare bits and the owner 9, and its kind gave 3 more. So the slot is still 64 bytes, and the main job took 0.4% more instructions.
+An overload `insert(list, entry)` made `insert(list, {1}, 0)` ambiguous in programs that had compiled, so it is `insert_entry`.
+
+## The speed of a take
+
+FIGURES
+
+## The simulator's check
+
+A take whose client has died has no key. Letting it stand for a change of every key made the check of one schedule in about a thousand run for more than a minute.
+It now stands only for the keys that its process has marked since.
