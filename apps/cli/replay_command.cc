@@ -17,10 +17,9 @@ struct Arguments {
 // Many programs write a file without the last newline. But a pipe that ends so has more likely lost
 // its writer, and nobody could look at it afterwards.
 Answer<void> check_last_row(const floor::Trace& trace, const std::string& path) {
-  if (!trace.open_line) return {};
+  if (!trace.open_end) return {};
   const std::string doubt =
-      fmt::format("{}, line {}: no newline follows the value {}, so it may have been cut off", path,
-                  *trace.open_line, trace.rows.back().value);
+      fmt::format("{}, {}, so it may have been cut off", path, *trace.open_end);
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(path, ignored)) return failure("{}", doubt);
   fmt::print(stderr, "{}. It is taken as it stands.\n", doubt);

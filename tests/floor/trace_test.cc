@@ -38,5 +38,54 @@ TEST(Trace, ABadRowIsRefusedWithItsLine) {
   }
 }
 
+Answer<Trace> parse_file(std::string text) {
+  std::istringstream stream(std::move(text));
+  return parse_trace(stream, "t.csv");
+}
+
+TEST(Trace, IsTheSameHoweverItWasSaved) {
+  const std::string head = "at_ns,gateway,list,op,price,time,id,value";
+  const std::string row = "0,2,Book,insert,-995,1,7,100";
+  for (const std::string& text : std::vector<std::string>{
+           "\ufeff" + head + "\r" + row + "\r",
+           "Orders; 8 May\n,,\n\n" + head + ",,\n\n,,,,,,,\n# A remark.\n" + row + ",,\n" + head +
+               ",,\n",
+           "," + head + ",note\n5," + row + ",\"two\nlines, \"\"quoted\"\"\"\n",
+           "sep=;\nAT_NS;Gateway;List;Op;Price;Time;ID;Value\n0;2;Book;INSERT;-995;1;7;100,00\n",
+           "value\tid\ttime\tprice\top\tlist\tgateway\tAt "
+           "ns\n100.0\t7\t1\t-995\tinsert\tBook\t+2\t0\n",
+           head + "\n\"0\", \"2\" , Book\u00a0, insert,\" -995\", 1, 7, 100 \n",
+       }) {
+    const Answer<Trace> trace = parse_file(text);
+    ASSERT_TRUE(trace) << trace.error() << " in " << text;
+    EXPECT_THAT(trace->lists, testing::ElementsAre("Book"));
+    ASSERT_EQ(trace->rows.size(), 1U);
+    const Row& only = trace->rows.front();
+    EXPECT_EQ(std::tuple(only.gateway, only.update, only.key, only.value),
+              std::tuple(2U, Update::kInsert, Key{-995, 1, 7}, 100U));
+  }
+}
+
+TEST(Trace, WhatIsAmbiguousIsRefusedWithItsCause) {
+  const std::string head = "at_ns;gateway;list;op;price;time;id;value";
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"", "line 1: the header lacks `at_ns`"},
+           {"Title\nat_ns;gateway;list;op;time;id;value\n", "line 2: the header lacks `price`"},
+           {head + ";ID\n", "the header has `id` twice"},
+           {head + "\r\n\r\n \r\n0;0;a;insert;1.000;1;1;1\n", "line 4: `price`"},
+           {head + "\n0;0;a;insert;1;1,7E+18;1;1\n", "with all its digits"},
+           {head + "\n0;0;a;insert;1;1700000000000000000.0;1;1\n", "with all its digits"},
+           {head + "\n0;0;a;cancel;1;1;1\n", "has 7 columns, not 8"},
+           {std::string("\xff\xfe"
+                        "a\0t\0",
+                        6),
+            "not UTF-8"},
+       }) {
+    const Answer<Trace> trace = parse_file(text);
+    ASSERT_FALSE(trace) << text;
+    EXPECT_THAT(trace.error(), testing::HasSubstr(cause));
+  }
+}
+
 }  // namespace
 }  // namespace farlist::floor

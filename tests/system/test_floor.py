@@ -94,6 +94,8 @@ def test_a_calm_floor_checks_everything_and_leaks_nothing(workload, report_of, t
     assert report["walks"]["bytes_per_entry"] > 0
     assert report["fabric"]["bytes_per_update"] > 0
     assert report["memory"]["leaked_slots"] == 0
+    bids, asks = ([level["price"] for level in report["book"][side]] for side in ("bids", "asks"))
+    assert bids == sorted(bids, reverse=True) and asks == sorted(asks) and min(bids + asks) > 0
     assert "Chart.js" in page.read_text() and "GOES_HERE" not in page.read_text()
 
 

@@ -28,9 +28,9 @@ struct Trace {
   std::string name;
   std::vector<std::string> lists;
   std::vector<Row> rows;
-  // The last row's line, if its value counts and no newline follows it. CSV allows that, but a row
-  // that was cut off within its value looks just the same.
-  std::optional<size_t> open_line;
+  // Says so if the last cell counts, and no newline follows it. CSV allows that, but a row that was
+  // cut off within that cell looks just the same.
+  std::optional<std::string> open_end;
 };
 
 // Refuses the whole trace for one bad row, and names its line.

@@ -92,7 +92,7 @@ void describe_results(Archive& archive, Results& results) {
   archive.plain(info.seed, info.nodes, info.memory_mib, info.gateways, info.checkers,
                 info.walks_in_flight, info.lists, info.sampled_lists, info.parts, info.run,
                 info.warmup, info.measured, info.row_width);
-  archive.plain(results.hosts.front(), results.updates, results.walks, results.memory,
+  archive.plain(results.hosts.front(), results.updates, results.walks, results.memory, results.book,
                 results.check_result.by_kind, results.check_result.spot_checks);
   archive.size(results.check_result.examples);
   for (std::string& example : results.check_result.examples) archive.text(example);

@@ -70,6 +70,16 @@ Report walks_of(const Results& results) {
   return walks;
 }
 
+// A floor's values are checksums, and no quantities. A bid list has its prices negated.
+Report levels_of(const BookSide& side, int64_t sign) {
+  Report levels = Report::array();
+  for (const Level& level : side.levels) {
+    if (level.orders == 0) break;
+    levels.push_back({{"price", sign * level.price}, {"orders", level.orders}});
+  }
+  return levels;
+}
+
 Report answers_of(const UpdateCounters& counters) {
   Report answers = {{"never_sent", counters.never_sent}};
   for (size_t i = 0; i < kErrorKinds; ++i) {
@@ -219,6 +229,8 @@ Report make_report(const Results& results) {
                       {"leaked_slots", results.memory.leaked_slots},
                       {"slots", results.memory.slots},
                       {"node_mib", info.memory_mib}};
+  report["book"] = {{"bids", levels_of(results.book[0], -1)},
+                    {"asks", levels_of(results.book[1], 1)}};
   report["check"] = check_of(results);
   report["processes"] = {
       {"nodes", info.nodes}, {"gateways", info.gateways}, {"checkers", info.checkers}};

@@ -46,6 +46,9 @@ void Results::merge(Results&& part) {
   updates.merge(part.updates);
   append(acked_by_gateway, part.acked_by_gateway);
   walks.merge(part.walks);
+  for (size_t side = 0; side < book.size(); ++side) {
+    if (part.book[side].levels.front().orders != 0) book[side] = part.book[side];
+  }
   append(fault_records, part.fault_records);
   append(history.operations, part.history.operations);
   append(history.walks, part.history.walks);

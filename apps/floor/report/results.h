@@ -2,6 +2,7 @@
 // on each, and their results are merged.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,12 @@ struct MemoryUse {
   uint32_t busiest_list_nodes = 0;
 };
 
+// The best prices of one side of the busiest instrument, when trading had ended.
+struct BookSide {
+  static constexpr size_t kLevels = 10;
+  std::array<Level, kLevels> levels{};  // Those without orders are not there.
+};
+
 struct Results {
   void merge(Results&& part);
   // Checks the history and the ledger into `check_result`, and frees their memory.
@@ -80,7 +87,8 @@ struct Results {
   std::vector<uint64_t> acked_by_gateway;
   WalkCounters walks;
   MemoryUse memory;
-  std::vector<NodeLoad> nodes;  // During the measured seconds.
+  std::array<BookSide, 2> book;  // The bids and the asks.
+  std::vector<NodeLoad> nodes;   // During the measured seconds.
   std::vector<FaultRecord> fault_records;
 
   History history;  // Timed from the start of trading.

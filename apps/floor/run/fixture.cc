@@ -256,6 +256,12 @@ Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
   }
   reading = {
       .ended = true, .failed = reading.failed || !walker.at_end(), .entries = walker.delivered()};
+  if (walker.at_end() && shared_.market().instrument_of(book) == 0) {
+    const auto levels = co_await client.depth(shared_.list(book), BookSide::kLevels);
+    BookSide& side = state_.book[shared_.market().is_bid(book) ? 0 : 1];
+    side = {};
+    if (levels) std::ranges::copy(*levels, side.levels.begin());
+  }
   co_return Result<void>();
 }
 
@@ -293,6 +299,7 @@ Answer<void> Fixture::count_leaks(AsyncClient& client) {
 
 void Fixture::report(Results& results) const {
   results.memory = state_.memory;
+  results.book = state_.book;
   const std::span<const LedgerLine> lines = state_.ledger.items();
   results.ledger.insert(results.ledger.end(), lines.begin(), lines.end());
   for (BookId book = 0; book < readings_.size(); ++book) {

@@ -39,6 +39,7 @@ class Fixture {
     Nanos round_trip = 0;
     uint64_t foreign_entries = 0;  // Entries of lists that are not this floor's.
     MemoryUse memory;
+    std::array<BookSide, 2> book;
   };
 
   // How far the final reading of one book has come.

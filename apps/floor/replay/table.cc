@@ -1,0 +1,161 @@
+#include "floor/replay/table.h"
+
+#include <csv.h>
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <fmt/format.h>
+
+namespace farlist::floor {
+namespace {
+
+constexpr std::string_view kSeparators = ",;\t|";
+constexpr size_t kLastLineOfAHeader = 1000;
+
+// The rows that are not empty, one after the other, as libcsv splits them.
+class Records {
+ public:
+  Records(std::string_view text, char separator) : rest_(text) {
+    csv_init(&parser_, CSV_REPALL_NL);
+    csv_set_delim(&parser_, separator);
+  }
+  Records(const Records&) = delete;
+  Records& operator=(const Records&) = delete;
+  ~Records() { csv_free(&parser_); }
+
+  bool next() {
+    while (!rest_.empty()) {
+      read_record();
+      if (!std::ranges::all_of(cells, &std::string::empty)) return true;
+    }
+    return false;
+  }
+
+  std::vector<std::string> cells;
+  size_t line = 0;  // Where the row begins.
+  bool has_newline = false;
+
+ private:
+  void read_record() {
+    cells.clear();
+    line = lines_read_ + 1;
+    has_newline = false;
+    // A quoted cell may have several lines.
+    while (!has_newline && !rest_.empty()) {
+      const size_t end = std::min(rest_.find_first_of("\r\n"), rest_.size() - 1);
+      const size_t size = end + (rest_.substr(end, 2) == "\r\n" ? 2 : 1);
+      csv_parse(&parser_, rest_.data(), size, add_cell, end_row, this);
+      rest_.remove_prefix(size);
+      ++lines_read_;
+    }
+    if (!has_newline) csv_fini(&parser_, add_cell, nullptr, this);
+  }
+
+  static void add_cell(void* bytes, size_t size, void* self) {
+    std::string& cell = static_cast<Records*>(self)->cells.emplace_back();
+    if (size != 0) cell.assign(static_cast<const char*>(bytes), size);
+    absl::StrReplaceAll({{"\u00a0", " "}}, &cell);
+    absl::StripAsciiWhitespace(&cell);
+  }
+  static void end_row(int /*terminator*/, void* self) {
+    static_cast<Records*>(self)->has_newline = true;
+  }
+
+  csv_parser parser_{};
+  std::string_view rest_;
+  size_t lines_read_ = 0;
+};
+
+struct Header {
+  char separator = ',';
+  size_t line = 1;
+  std::vector<std::string> names;  // As `plain_names` gives them.
+  std::vector<std::string_view> missing;
+};
+
+std::vector<std::string> plain_names(std::vector<std::string> cells) {
+  for (std::string& cell : cells) {
+    cell = absl::StrReplaceAll(absl::AsciiStrToLower(cell), {{" ", "_"}, {"-", "_"}, {"\n", "_"}});
+  }
+  return cells;
+}
+
+// The row that lacks the fewest of the columns, by any separator.
+Header find_header(std::string_view text, std::span<const std::string_view> columns) {
+  Header best{.missing = {columns.begin(), columns.end()}};
+  for (const char separator : kSeparators) {
+    Records records(text, separator);
+    while (!best.missing.empty() && records.next() && records.line <= kLastLineOfAHeader) {
+      Header header{separator, records.line, plain_names(records.cells)};
+      for (const std::string_view column : columns) {
+        if (std::ranges::count(header.names, column) == 0) header.missing.push_back(column);
+      }
+      if (header.missing.size() < best.missing.size()) best = std::move(header);
+    }
+  }
+  return best;
+}
+
+Answer<std::vector<size_t>> places_of(const Header& header,
+                                      std::span<const std::string_view> columns) {
+  if (!header.missing.empty()) {
+    return failure("line {}: the header lacks `{}`", header.line,
+                   fmt::join(header.missing, "`, `"));
+  }
+  std::vector<size_t> places;
+  for (const std::string_view column : columns) {
+    if (std::ranges::count(header.names, column) > 1) {
+      return failure("line {}: the header has `{}` twice", header.line, column);
+    }
+    places.push_back(std::ranges::find(header.names, column) - header.names.begin());
+  }
+  return places;
+}
+
+// A row that counts may begin with a hash too, in a column of its own, but fills more cells.
+bool is_remark(const std::vector<std::string>& cells, size_t columns) {
+  const size_t filled = cells.size() - std::ranges::count(cells, "");
+  return cells.front().starts_with('#') && filled <= columns / 2;
+}
+
+}  // namespace
+
+Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
+                        const std::function<Answer<void>(const TableRow&)>& visit) {
+  if (text.find('\0') != std::string_view::npos) {
+    return failure("line 1: the file is not UTF-8 text; save it as `CSV UTF-8`");
+  }
+  // Files that were put end to end have a byte order mark and a header each.
+  const std::string clean = absl::StrReplaceAll({text.data(), text.size()}, {{"\ufeff", ""}});
+  const Header header = find_header(clean, columns);
+  const Answer<std::vector<size_t>> places = places_of(header, columns);
+  FARLIST_TRY(places);
+  const size_t needed = std::ranges::max(*places) + 1;
+
+  std::vector<std::string_view> wanted(columns.size());
+  for (Records records(clean, header.separator); records.next();) {
+    const std::vector<std::string>& cells = records.cells;
+    if (records.line <= header.line || is_remark(cells, columns.size())) continue;
+    const auto surplus = std::span(cells).subspan(std::min(cells.size(), header.names.size()));
+    if (cells.size() < needed || !std::ranges::all_of(surplus, &std::string::empty)) {
+      return failure("line {}: has {} columns, not {}", records.line, cells.size(),
+                     header.names.size());
+    }
+    TableRow row{.line = records.line, .cells = wanted};
+    for (size_t i = 0; i < columns.size(); ++i) {
+      wanted[i] = cells[(*places)[i]];
+      if (!records.has_newline && (*places)[i] + 1 == cells.size()) row.open_column = i;
+    }
+    if (const Answer<void> taken = visit(row); !taken && plain_names(cells) != header.names) {
+      return failure("line {}: {}", records.line, taken.error());
+    }
+  }
+  return {};
+}
+
+}  // namespace farlist::floor

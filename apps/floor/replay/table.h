@@ -1,0 +1,26 @@
+// A CSV file as spreadsheets and people save it: with commas, semicolons, tabs or bars, with quotes
+// and blanks around its cells, and with titles above its header and empty rows anywhere.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/answer.h"
+
+namespace farlist::floor {
+
+struct TableRow {
+  size_t line = 0;
+  std::span<const std::string_view> cells;  // Those of the wanted columns, in their order.
+  // The wanted column, if any, whose cell ends the text without a newline, and so may be cut off.
+  std::optional<size_t> open_column;
+};
+
+// The header is the first row that has all the `columns`, in any order and letter case. Others are
+// ignored. An error, the visitor's too, begins with its line.
+Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
+                        const std::function<Answer<void>(const TableRow&)>& visit);
+
+}  // namespace farlist::floor
