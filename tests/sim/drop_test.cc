@@ -91,12 +91,15 @@ TEST_F(Drop, EveryCallOfEveryClientIsThenToldNoSuchList) {
   EXPECT_EQ(count(make(holder, "asks", 0)), 0);
 }
 
-TEST_F(Drop, AllMemoryComesBack) {
-  Caller& client = story_.new_client();
+TEST_F(Drop, AllMemoryComesBackWithoutTheSweep) {
+  Caller& client = story_.new_puppet();
   make(client, "asks", 150);
   ASSERT_GT(held_blocks(), held_at_first_ + 152);
   ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
-  story_.await_tidiness();
+  for (Era era = 0; era < 2 * Sightings::kEras; ++era) {
+    story_.pass_eras(1);
+    story_.world().timeline().run_for(50 * kMillisecond);
+  }
   EXPECT_EQ(held_blocks(), held_at_first_);
 }
 

@@ -97,7 +97,7 @@ TEST_F(FirstLinks, H6_CallOnAListThatDoesNotExistLeavesThemAlone) {
   const uint64_t first_link = story_.on_primary(slots_.at(5)).extra;
   Caller& stranger = story_.new_puppet();
   std::vector<Entry> entries;
-  const List list{slots_.at(5).block()};
+  const List list{slots_.at(5).block(), 1};
   EXPECT_EQ(
       answer(story_.run(stranger, stranger.process().client().scan(list, at(0), 99, entries))),
       "no_such_list");

@@ -59,7 +59,7 @@ class Records {
   static void add_cell(void* bytes, size_t size, void* self) {
     std::string& cell = static_cast<Records*>(self)->cells.emplace_back();
     if (size != 0) cell.assign(static_cast<const char*>(bytes), size);
-    absl::StrReplaceAll({{"\u00a0", " "}}, &cell);
+    absl::StrReplaceAll({{"\u00a0", " "}, {"\u2212", "-"}}, &cell);
     absl::StripAsciiWhitespace(&cell);
   }
   static void end_row(int /*terminator*/, void* self) {
