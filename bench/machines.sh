@@ -20,6 +20,7 @@
 #   FARLIST, WORKLOAD  the program and the workload; by default the release build and harlow.toml
 #   INIT_OPTIONS       for `farlist init`, such as --relay-always
 #   MEMORY_MIB         of each node; 256 by default
+#   SETTLING_S         the longest wait for every home to have a standby, before the floor; 60 by default
 #   SPARES             so many machines before the last run only a node, so that they can be struck
 #   STRIKES            what the first spares do to their nodes, such as "pause:5:3 kill:12": one stops
 #                      for 3 s after 5 measured seconds, and the next is killed after 12
@@ -45,7 +46,7 @@ port=$((7000 + 4 * run)) # And the next three: for the nodes, etcd's clients, et
 etcd_address=${hosts[nodes]}:$((port + 1))
 gatherer=("${hosts[nodes]}" $((port + 3)))
 cluster=etcd://$etcd_address/floor
-readonly PATIENCE_S=480 SETTLING_S=60
+readonly PATIENCE_S=900 SETTLING_S=${SETTLING_S:-60}
 
 refuse() {
   echo "machines.sh: $1" >&2
@@ -88,11 +89,12 @@ watch_host() {
 let_settle() {
   local until=$((SECONDS + SETTLING_S))
   while ((SECONDS < until)); do
-    "$farlist" status --cluster "$cluster" --json >status.json 2>status.log || true
+    timeout $((until - SECONDS + 1)) "$farlist" status --cluster "$cluster" --json >status.json 2>status.log ||
+      true
     if parts settled status.json; then return; fi
     sleep 1
   done
-  echo "The cluster has not settled in $SETTLING_S s; see $PWD/status.json. Going on."
+  echo "The cluster has not settled in $SETTLING_S s, or status is too slow to tell. Going on."
 }
 
 coordinate() {
