@@ -131,6 +131,40 @@ void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
   });
 }
 
+// The same on a connection that packs (P1). A fuzzer would be slow to learn that a block must begin
+// with its length, so the input is also tried behind the right one.
+void fuzz_unpacking(Bytes input, size_t piece_bytes) {
+  const auto length = static_cast<uint32_t>(input.size());
+  for (const Bytes front : {Bytes(), Bytes(std::as_bytes(std::span(&length, 1)))}) {
+    tcp::Unpacker unpacker;
+    FrameQueue plain;
+    unpacker.arrived().append(front);
+    in_pieces(input, piece_bytes, [&](Bytes piece) {
+      unpacker.arrived().append(piece);
+      return unpacker.unpack(plain);
+    });
+    FARLIST_CHECK(plain.bytes().size() <= tcp::kMostExpansion * input.size());
+    for (; !plain.empty(); plain.pop()) {
+      FARLIST_CHECK(plain.front() && plain.front_length() <= tcp::kMaxReplyFrameBytes);
+    }
+  }
+}
+
+// Any frames come out as they went in.
+void fuzz_packing(Bytes input, size_t frame_bytes) {
+  tcp::Packer packer;
+  tcp::Unpacker unpacker;
+  FrameQueue plain;
+  in_pieces(input, frame_bytes, [&](Bytes frame) {
+    plain.push(frame);
+    unpacker.arrived().append(packer.pack_block(plain));
+    FARLIST_CHECK(plain.empty() && unpacker.unpack(plain));
+    FARLIST_CHECK(plain.front() && std::ranges::equal(*plain.front(), frame));
+    plain.pop();
+    return true;
+  });
+}
+
 // What a peer without the secret can send, to an end that has come so many flights through a true
 // handshake. Whatever arrives, in whatever pieces, lets nobody in and yields no plain byte.
 void fuzz_handshake(Bytes input, bool to_server, size_t flights, size_t piece_bytes) {
@@ -235,18 +269,21 @@ void fuzz_relay(Bytes input) {
 
 // High to low: | log of the bytes in a piece 4 | stage 2 | to the server 1 | stream 1 |
 // What is not a stream is envelopes for a relay if the second bit is set, and otherwise a message:
-// raw in an even stage, and built from verbs in an odd one. A stream is plain frames in stage 0.
+// raw in stage 0, and built from verbs in stage 1. Stages 2 and 3 are for packing and unpacking
+// instead. A stream is plain frames in stage 0.
 // Otherwise it goes to a cipher, after one flight fewer than the stage, or after the whole
 // handshake in stage 3.
 void fuzz(uint8_t choice, Bytes input) {
-  if ((choice & 3) == 0) {
-    (choice & 4) != 0 ? fuzz_verbs(input) : fuzz_message(input);
+  const size_t stage = choice >> 2 & 3;
+  const size_t piece_bytes = size_t{1} << (choice >> 4);
+  if ((choice & 3) == 0 && stage < 2) {
+    stage == 1 ? fuzz_verbs(input) : fuzz_message(input);
+  } else if ((choice & 3) == 0) {
+    stage == 2 ? fuzz_packing(input, piece_bytes) : fuzz_unpacking(input, piece_bytes);
   } else if ((choice & 3) == 2) {
     fuzz_relay(input);
   } else {
     const bool to_server = (choice & 2) != 0;
-    const size_t stage = choice >> 2 & 3;
-    const size_t piece_bytes = size_t{1} << (choice >> 4);
     stage == 0 ? fuzz_frames(input, to_server, piece_bytes)
                : fuzz_handshake(input, to_server, stage == 3 ? 3 : stage - 1, piece_bytes);
   }

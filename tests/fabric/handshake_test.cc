@@ -80,6 +80,24 @@ TEST_F(HandshakeTest, ANodeLearnsWhichNodeCalls) {
   EXPECT_EQ(node_.cipher.psk_identity().caller, 9);
 }
 
+TEST_F(HandshakeTest, BothEndsPackIfTheCallerAsks) {
+  PskIdentity claim = psk_identity_;
+  claim.packs = 1;
+  End<CallerCipher> distant(context_, claim);
+  ASSERT_TRUE(node_.hear(distant.speak()) && distant.hear(node_.speak()) &&
+              node_.hear(distant.speak()));
+  const std::vector<std::byte> zeros(8000);
+  const auto send_zeros = [&](auto& from, auto& to) {
+    from.buffers.out.push(zeros);
+    const std::vector<std::byte> sealed = from.speak();
+    EXPECT_LT(sealed.size(), zeros.size() / 10);
+    ASSERT_TRUE(to.hear(sealed));
+    EXPECT_TRUE(std::ranges::equal(to.buffers.in.front().value(), zeros));
+  };
+  send_zeros(distant, node_);
+  send_zeros(node_, distant);
+}
+
 TEST_F(HandshakeTest, AHelloForADeadNodeCannotBeReaddressedToALivingOne) {
   const PskIdentity on_dead = PskIdentity::of_client({1, 5, "m5", 6}, context_);
   std::vector<std::byte> hello = End<CallerCipher>(context_, on_dead).speak();

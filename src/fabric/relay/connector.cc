@@ -52,6 +52,7 @@ void Connector::start_connection(const Location& found) {
   if (!socket) return;
   tcp::PskIdentity identity =
       tcp::PskIdentity::of_client(found.peer.identity(self_.cluster, neighbour_), context_);
+  identity.packs = 1;
   identity.caller = self_.node;
   identity.caller_incarnation = self_.incarnation;
   connection_.channel = {std::move(*socket),

@@ -207,9 +207,9 @@ class TcpTransport final : public DirectTransport {
     beyond_loopback_ |= address && !address->is_loopback();
     Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
-      connection.channel = {std::move(*socket),
-                            std::make_unique<CallerCipher>(
-                                context_, PskIdentity::of_client(connection.wanted, context_))};
+      PskIdentity identity = PskIdentity::of_client(connection.wanted, context_);
+      identity.packs = address->is_loopback() || address->is_local() ? 0 : 1;
+      connection.channel = {std::move(*socket), std::make_unique<CallerCipher>(context_, identity)};
     } else {
       disconnect(node);
     }
