@@ -131,7 +131,7 @@ void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
   });
 }
 
-// The same on a connection that packs (P1). A fuzzer would be slow to learn that a block must begin
+// The same on a connection that packs (X1). A fuzzer would be slow to learn that a block must begin
 // with its length, so the input is also tried behind the right one.
 void fuzz_unpacking(Bytes input, size_t piece_bytes) {
   const auto length = static_cast<uint32_t>(input.size());

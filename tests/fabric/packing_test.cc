@@ -96,7 +96,7 @@ TEST_F(PackingTest, AnEnvelopeOnAKnownRouteTakesLessThanAThird) {
   EXPECT_LT(packed_stream(frames).size(), frames.size() * frames[0].size() / 3);
 }
 
-TEST_F(PackingTest, P1_ADamagedStreamIsRefusedOrStaysWithinTheBounds) {
+TEST_F(PackingTest, X1_ADamagedStreamIsRefusedOrStaysWithinTheBounds) {
   const Frame sound = packed_stream({some_message(), Frame(900), in_envelope(1, some_message())});
   size_t refused = 0;
   for (int i = 0; i < 3000; ++i) {
@@ -111,7 +111,7 @@ TEST_F(PackingTest, P1_ADamagedStreamIsRefusedOrStaysWithinTheBounds) {
   EXPECT_GT(refused, 0);
 }
 
-TEST_F(PackingTest, P1_NeitherAnOverlongFrameNorAnOverlongBlockIsTaken) {
+TEST_F(PackingTest, X1_NeitherAnOverlongFrameNorAnOverlongBlockIsTaken) {
   Frame stream = packed_stream({Frame(kMaxReplyFrameBytes)});
   stream[0] = static_cast<std::byte>(std::to_integer<int>(stream[0]) + 1);  // One pair more,
   stream[4] = static_cast<std::byte>(std::to_integer<int>(stream[4]) + 16);

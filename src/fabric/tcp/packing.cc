@@ -102,7 +102,7 @@ bool Unpacker::unpack_block(std::span<const std::byte> block, FrameQueue& plain)
     std::memcpy(&label, from, sizeof label);  // Its fields leave out the bytes that follow it.
     const size_t bytes = LabelLength::of(label);
     const size_t chains = LabelChains::of(label);
-    if (bytes > kMaxReplyFrameBytes || chains * sizeof(ChainHeader) > bytes) return false;  // P1
+    if (bytes > kMaxReplyFrameBytes || chains * sizeof(ChainHeader) > bytes) return false;  // X1
     const size_t words = words_in_columns(bytes, chains);
     const auto room = histories_.begin_frame(LabelRoute::of(label), in_whole_pairs(words));
     from = unpack_words(from + kLabelBytes, end, room);

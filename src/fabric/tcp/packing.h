@@ -9,7 +9,7 @@
 // Frames of one client and target begin much alike. So both ends keep the first words of the latest
 // frame of each *route*, and those are the history from which the next one is predicted.
 //
-// P1: Whatever arrives, it unpacks to whole frames of at most kMaxReplyFrameBytes, and to at most
+// X1: Whatever arrives, it unpacks to whole frames of at most kMaxReplyFrameBytes, and to at most
 //     kMostExpansion times its size. Beyond those, an Unpacker holds less than 512 KiB.
 #pragma once
 
