@@ -45,6 +45,8 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [crowded-cores](crowded-cores.md) | 1,200 processes on one machine, and why that target is missed |
 | [cache-misses](cache-misses.md) | Where the time goes below the list, and which waiting rules are needed |
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
+| [packing](packing.md) | Making messages between machines smaller |
+| [relay-round-trip](relay-round-trip.md) | Where a relayed round trip goes, and the rivals of the grid |
 | [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
 | [simulator](simulator.md) | How it works, and every bug that it found |

@@ -17,9 +17,10 @@ Frame copy_of(std::span<const std::byte> bytes) { return {bytes.begin(), bytes.e
 
 Frame in_envelope(uint64_t client, std::span<const std::byte> contents) {
   const relay::RouteHeader route{.client = client, .fingerprint = ~client * client, .target = 7};
-  Frame frame = copy_of(std::as_bytes(std::span(&route, 1)));
-  frame.insert(frame.end(), contents.begin(), contents.end());
-  return frame;
+  FrameQueue frame;
+  frame.append(std::as_bytes(std::span(&route, 1)));
+  frame.append(contents);
+  return copy_of(frame.bytes());
 }
 
 Frame packed_stream(const std::vector<Frame>& frames) {

@@ -41,7 +41,7 @@ struct Shuffles {
     constexpr uint8_t kZero = 0x80;
     for (unsigned set = 0; set < together.size(); ++set) {
       apart[set].fill(kZero);
-      for (uint8_t byte = 0, place = 0; byte < sizeof(uint64_t); ++byte) {
+      for (size_t byte = 0, place = 0; byte < sizeof(uint64_t); ++byte) {
         if ((set >> byte & 1) == 0) continue;
         together[set][place] = byte;
         apart[set][byte] = place++;
