@@ -93,7 +93,10 @@ TEST_F(Drop, EveryCallOfEveryClientIsThenToldNoSuchList) {
 
 TEST_F(Drop, AllMemoryComesBackWithoutTheSweep) {
   Caller& client = story_.new_puppet();
-  make(client, "asks", 150);
+  Caller& filler = story_.new_client();
+  make(filler, "asks", 150);
+  filler.process().crash();
+  story_.await_tidiness();
   ASSERT_GT(held_blocks(), held_at_first_ + 152);
   ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
   for (Era era = 0; era < 2 * Sightings::kEras; ++era) {
