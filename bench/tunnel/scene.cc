@@ -51,7 +51,7 @@ std::vector<std::string> presets(const Scene& scene, const Workload::Cluster& cl
   if (scene.busiest != 0) nodes = std::min(nodes, kMostNodesForTheBusiest);
   const uint32_t machines = scaled(cluster.machines, 1.0 * nodes / cluster.nodes, kLeastNodes);
   return {fmt::format("cluster.nodes={}", nodes), fmt::format("cluster.machines={}", machines),
-          "gateways.in_flight=2048", "seconds=5"};
+          "gateways.in_flight=2048"};
 }
 
 }  // namespace
