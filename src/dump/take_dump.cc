@@ -38,22 +38,19 @@ struct Pass {
     bool had_company = ++open > 1;  // When the latest call began.
     Result<List> list = reading.head.value_or(List());
     if (!reading.head) list = co_await client.open(reading.dumped.name);
-    Result<std::optional<Key>> next = list.map([&](List) { return reading.from; });
-    for (bool goes_on = next.has_value(); goes_on;) {
+    Result<void> outcome = list.map([](List) {});
+    Cursor cursor{list.value_or(List()), reading.from};
+    for (bool goes_on = outcome.has_value(); goes_on;) {
       had_company = open > 1;
-      std::vector<Entry>& entries = reading.dumped.entries;
-      const size_t before = entries.size();
-      next = co_await client.scan(*list, *reading.from, only_entries.value_or(SIZE_MAX), entries);
-      if (next) reading.from = *next;
-      if (!next) entries.resize(before);  // A later pass would read those again.
-      goes_on = next && reading.from && !only_entries;
+      outcome = co_await client.advance(cursor, only_entries.value_or(SIZE_MAX), reading.dumped.entries);
+      reading.from = cursor.from;
+      goes_on = outcome && reading.from && !only_entries;
     }
     --open;
-    if (next) {
-      ++succeeded;
+    if (outcome) { ++succeeded;
       co_return Result<void>();
     }
-    reading.error = next.error();
+    reading.error = outcome.error();
     failed.push_back(&reading);
     may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
     unavailable += reading.may_go_on() ? 1 : 0;

@@ -1,5 +1,6 @@
 add_library(farlist_list STATIC
   calls.cc carrier.cc catalogue.cc clearer.cc closer.cc gap.cc harris.cc lifter.cc paces.cc
   paver.cc recent.cc
-  search.cc traffic.cc trawl.cc unlinker.cc walk_copies.cc walk_trails.cc walk_hints.cc walker.cc)
+  search.cc traffic.cc trawl.cc unlinker.cc walk.cc walk_flights.cc walk_hints.cc walk_patches.cc
+  walk_trails.cc walker.cc)
 target_link_libraries(farlist_list PUBLIC farlist_index)

@@ -17,9 +17,9 @@ class BatchSizer {
  public:
   static constexpr size_t kLeast = 64;
   static constexpr size_t kOnFastLink = 4096;
-  static constexpr size_t kMost = 32768;
+  static constexpr size_t kMost = 131072;
   // The batches that one client has open share this, which bounds their memory and their bursts.
-  static constexpr size_t kMostInAll = 2 * kMost;
+  static constexpr size_t kMostInAll = kMost;
 
   // An attempt begins, and may read about so many entries. The client's `usual_round_trip` counts
   // only until the first attempt has been timed.
@@ -37,17 +37,19 @@ class BatchSizer {
     const Nanos each = std::max(took / std::max(round_trips, 1U) - 2 * wait_for_core, kQuick);
     quickest_ = quickest_ ? std::min(each, *quickest_ + *quickest_ / 8 + 1) : each;
   }
-  // This cuts the size to a quarter, unless the attempt failed before its size could matter.
+  // This cuts the size to a quarter, unless the attempt failed before its size could matter, or long after: a short batch has holes just as deep, and reads fewer of them side by side.
   void interrupted(uint32_t round_trips) {
     --open_;
-    if (round_trips > 1) halvings_ = std::min(halvings_ + 2, kMostHalvings);
+    if (round_trips <= 1 || round_trips > kRoundTripsOfTheBulk) return;
+halvings_ = std::min(halvings_ + 2, kMostHalvings);
   }
 
  private:
   // With this, the work on a batch takes about as long as one round trip.
-  static constexpr Nanos kNanosOfAnEntry = 250;
+  static constexpr Nanos kNanosOfAnEntry = 200;
   static constexpr Nanos kQuick = 10 * kMicrosecond;  // No link counts as quicker.
-  static constexpr int kMostHalvings = 9;
+  static constexpr uint32_t kRoundTripsOfTheBulk = 8;
+static constexpr int kMostHalvings = 11;
   static_assert(kMost >> kMostHalvings == kLeast);
 
   size_t open_ = 0;

@@ -144,17 +144,15 @@ Task<Result<std::vector<std::string>>> Catalogue::names() {
 Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& names) {
   const Nanos deadline = memory_.scheduler().exact_active_time() + memory_.deadline();
   std::vector<Entry> entries;
-  for (std::optional<Key> from = Key::min(); from && names; entries.clear()) {
+  for (Cursor cursor{Name{.part = part}.catalogue()}; cursor.from && names; entries.clear()) {
     const auto earned = static_cast<Nanos>(names->size() / kNamesInADeadline);
     const Nanos more = std::min(earned, INT64_MAX / 2 / memory_.deadline()) * memory_.deadline();
     const auto scan = [&](Attempt attempt) {
-      return walker_.scan(attempt, Name{.part = part}.catalogue(), *from, SIZE_MAX, entries);
+      return walker_.advance(attempt, cursor, SIZE_MAX, entries);
     };
     const Operation operation(memory_, deadline + more, Urgency::kNow);
-    const auto next = co_await memory_.retry(operation, scan);
-    if (names && !next) names = tl::unexpected(next.error());
+    const Result<void> outcome = co_await memory_.retry(operation, scan); if (names && !outcome) names = tl::unexpected(outcome.error());
     if (!names) co_return;
-    from = *next;
     for (const Entry& entry : entries) names->push_back(Name{entry.key, part}.text());
   }
 }

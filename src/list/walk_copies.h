@@ -1,117 +1,154 @@
-// The copies of entries and fans that one attempt of a walk has read, and how it gets them.
+// The copies of entries, fans and leaves that a walk has asked for under one era. Replies are
+// stored straight into them, so each stays where it is.
 //
-// Most come by hints, all in one round trip. A *hole* is a link that leads to a node of which there
-// is no usable copy. The walk has to wait at each, so all the holes that are known ahead of it are
-// read together with the one at which it stands.
+// A node is asked for as a *hint*, which may be anything, or as a *hole*, to which a link has led.
 //
-// I1: A copy of an entry either validated itself (H1), or was read after a link had led to it. The
-//     same goes for a fan (S2, S3). It is found only under the generation that a link names (H2).
-// I2: Only decided links are given out or followed (M1). A copy of an entry whose link is not
-//     decided is dropped, and such a stone counts as missing. Both are read again as holes, by when
-//     their writers have usually finished. Only the node at which the walk stands is finished here.
-// I3: A hole is noted only at the link of a node that was unmarked and in the list when it was
-//     read, and moves on only through the marked nodes that this link leads to. So what is read
-//     ahead was reachable during this attempt, and cannot have been reused. Any other marked node
-//     may have left the list long ago, and its link may lead anywhere.
+// I1: A usable copy either validated itself (H1, S2), or was read as a hole, or is of a fan that has
+//     been confirmed (H11). An entry's is found only under the generation that a link names (H2).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <bitset>
 #include <memory>
 #include <vector>
 
-#include "base/prefetch.h"
+#include "index/page.h"
 #include "list/pointer_table.h"
-#include "list/position.h"
-#include "list/walk_hints.h"
+#include "slots/fan.h"
 
 namespace farlist {
 
+// A walk counts its *steps*, which are about a round trip each, to tell which of two reads was
+// made after the other had been answered.
+using StepNumber = uint32_t;
+
+// What a walk knows of a copy besides its words.
+struct CopyNotes {
+  enum State : uint8_t {
+    kAsked,        // Its words are on their way, and must not be looked at.
+    kUsable,       // I1
+    kUseless,      // The hint led to nothing that validates itself.
+    kUnconfirmed,  // It led to a fan whose stones are all marked.
+    kDamaged,      // A link led to what cannot be in the list (H5).
+  };
+  static constexpr uint32_t kNoLeaf = ~uint32_t{0};
+
+  bool has_hint() const { return leaf != kNoLeaf; }
+
+  StepNumber read_by = 0;   // The end of that step.
+  uint32_t leaf = kNoLeaf;  // The copy of the leaf that has its hint, in `cell`.
+  uint8_t cell = 0;
+  State state = kAsked;
+  bool is_hole = false;
+};
+
+struct EntryCopy : Slot, CopyNotes {
+  bool is_led_to = false;     // By the decided link of another copy, which is unmarked.
+  EntryCopy* next = nullptr;  // Of its link's target, if that was asked for when this came.
+};
+
+struct FanCopy : Fan, CopyNotes {
+  using Fan::Fan;
+
+  uint32_t first_witnessed = 0;  // In the latest read, which was of the stones up to `end`.
+  bool is_to_be_read_again = false;  // Only some stones, to see whether their links are decided.
+  std::bitset<Slices::kCount> known_decided;
+  // H11: its claim was seen to be the same by a read that left in this step.
+  StepNumber confirmed_in = 0;
+  bool is_being_confirmed = false;
+  Claim later_claim;
+};
+
+struct LeafCopy : Page {
+  Key expected_high;
+  uint32_t number = 0;
+  bool has_landed = false;
+};
+
 class WalkCopies {
  public:
-  WalkCopies(Memory& memory, Index& index) : memory_(memory), index_(index) {}
+  // The memory that a copy takes, as a number of entries.
+  static constexpr size_t kSizeOfAFan = sizeof(FanCopy) / sizeof(EntryCopy);
+  static constexpr size_t kSizeOfALeaf = sizeof(LeafCopy) / sizeof(EntryCopy);
 
-  void clear(List list, const Key& from);
-
-  // An entry that is read along with the hinted ones, since it probably has no hint.
-  struct Extra {
-    Pointer slot;
-    bool is_first = false;  // The head's link has led to it. Otherwise it is just one more hint.
-  };
-  // Reads what the hints lead to and is not here yet, in one round trip. Erases the stale hints.
-  Task<> read_hinted(Attempt attempt, const WalkHints& hints, Extra extra);
-  // Reads `needed`, the hole at which the walk stands, and with it about `most` of the nearest
-  // other holes before `horizon`. Afterwards the walk can pass `needed`, unless this has found
-  // damage. One round trip, or two.
-  Task<> read_holes(Attempt attempt, Pointer needed, size_t most, Key horizon);
-
-  // Gives a search the copies on both sides of its key.
-  void offer_neighbours(Position& at) const;
-  // Takes a copy from a search's read set.
-  void add(const Slot& entry);
-
-  // Moves `at` past stones, and gives the copy of the entry there. Null at a hole or the list's
-  // end.
-  const Slot* entry_at(Pointer& at);
-  // The same where `at` is the target of `slot`, which is one of these copies.
-  const Slot* after(const Slot& slot, Pointer& at) {
-    constexpr size_t kSlotsAhead = 64;  // A leaf's entries are together, in no order.
-    const size_t place = &slot - slots_.data();
-    if (place + kSlotsAhead < slots_.size()) prefetch_line(&slots_[place + kSlotsAhead]);
-    return next_[place] != kUnknown ? &slots_[next_[place]] : entry_at(at);
+  void clear() {
+    entries_.clear();
+    leaves_.clear();
+    places_.clear();
+    fans_.clear();
   }
-
-  // No entry that is still to be delivered has a lesser key. It is that of the last node passed.
-  const Key& reached() const { return reached_; }
-  void reach(const Key& key) { reached_ = std::max(reached_, key); }
-  // A node that cannot be where a link has led to it (H5), or null.
-  Pointer damage() const { return damage_; }
-  void note_damage(Pointer node) { damage_ = node; }
-  // The memory that the copies take, as a number of entries.
-  size_t size() const { return slots_.size() + fans_.size() * (sizeof(Fan) / sizeof(Slot)); }
-  // Entries that only links led to, and that should have had hints.
-  std::vector<Slot>& unhinted() { return unhinted_; }
-
- private:
-  static constexpr uint32_t kUnknown = ~uint32_t{0};
-
-  struct Hole {
-    Key behind;  // The key of the unmarked node at whose link it was noted.
-    Pointer node;
-  };
-
-  bool validates_itself(const Slot& slot) const {
-    return slot.is_linked_in(list_) && slot.claim.held();
+  size_t size() const {
+    return entries_.size() + fans_.size() * kSizeOfAFan + leaves_.size() * kSizeOfALeaf;
   }
   // No path through the copies is longer, unless it goes in a circle.
-  size_t nodes() const { return slots_.size() + fans_.size() * Slices::kCount; }
-  bool keep(const Slot& entry);
-  void connect();
-  void keep(std::unique_ptr<Fan> fan);
-  void note_hole_at(const Fan& fan, uint32_t stone);
-  std::span<const Hole> nearest_holes(size_t most, const Key& horizon);
-  Pointer first_missing(Pointer node) const;
-  std::optional<Link> decided_link(Pointer node) const;
-  const Fan* fan_of(Pointer stone) const;
-  bool in_fan(const Key& key) const;
+  size_t nodes() const { return entries_.size() + fans_.size() * Slices::kCount; }
 
-  Memory& memory_;
-  Index& index_;
-  List list_;
-  Key reached_;
-  Pointer damage_;
-  // The first `kept_` are copies. Any behind them are being read.
-  std::vector<Slot> slots_;
-  size_t kept_ = 0;
+  // These give null for a node that has not been asked for.
+  EntryCopy* entry(Pointer slot) {
+    const std::optional<uint32_t> place = places_.find(slot);
+    return place ? &entries_[*place] : nullptr;
+  }
+  FanCopy* fan(Pointer stone) {
+    const auto found = fans_.find(stone.block());
+    return found == fans_.end() ? nullptr : found->second.get();
+  }
+  LeafCopy& leaf(uint32_t number) { return leaves_[number]; }
+  const auto& fans() const { return fans_; }
+
+  void expect_entries(size_t more) { places_.expect(more); }
+  // These two give the node's copy, and whether it is new. A new one counts as asked for.
+  std::pair<EntryCopy&, bool> add_entry(Pointer slot) {
+    const size_t place = places_.find_or_add(slot, entries_.size());
+    if (place != entries_.size()) return {entries_[place], false};
+    EntryCopy& copy = entries_.add();
+    static_cast<CopyNotes&>(copy) = {};
+    copy.self = slot;
+    copy.is_led_to = false;
+    return {copy, true};
+  }
+  std::pair<FanCopy&, bool> add_fan(Pointer stone) {
+    const auto [place, is_new] = fans_.try_emplace(stone.block());
+    if (is_new) place->second = std::make_unique<FanCopy>(stone);
+    return {*place->second, is_new};
+  }
+  LeafCopy& add_leaf(Pointer page, const Key& expected_high) {
+    LeafCopy& copy = leaves_.add();
+    copy.self = page;
+    copy.expected_high = expected_high;
+    copy.number = leaves_.size() - 1;
+    copy.has_landed = false;
+    return copy;
+  }
+
+ private:
+  // Like a deque, but it keeps the chunks that a batch on a fast link needs, and does not wipe them.
+  template <typename T, size_t kInChunk>
+  class Arena {
+   public:
+    size_t size() const { return size_; }
+    T& operator[](size_t place) { return (*chunks_[place / kInChunk])[place % kInChunk]; }
+    T& add() {
+      if (size_ == chunks_.size() * kInChunk) chunks_.push_back(std::make_unique<Chunk>());
+      return (*this)[size_++];
+    }
+    void clear() {
+      constexpr size_t kChunksKept = 64;
+      if (chunks_.size() > kChunksKept) chunks_.resize(kChunksKept);
+      size_ = 0;
+    }
+
+   private:
+    using Chunk = std::array<T, kInChunk>;
+
+    std::vector<std::unique_ptr<Chunk>> chunks_;
+    size_t size_ = 0;
+  };
+
+  Arena<EntryCopy, 128> entries_;
+  Arena<LeafCopy, 4> leaves_;
   PointerTable places_;
-  // For each copy, the place of its link's target if that was here first. Looking them all up in
-  // one pass is quicker than one by one along the links, and finds the holes too.
-  std::vector<uint32_t> next_;
-  std::vector<std::unique_ptr<Fan>> fans_;
-  absl::flat_hash_map<uint32_t, size_t> fan_places_;  // By their blocks.
-  std::vector<Hole> holes_;
-  std::vector<WalkHints::Source> sources_;  // Of the hinted slots that are being read.
-  std::vector<Slot> unhinted_;
+  absl::flat_hash_map<uint32_t, std::unique_ptr<FanCopy>> fans_;  // By their blocks.
 };
 
 }  // namespace farlist

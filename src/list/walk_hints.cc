@@ -7,28 +7,31 @@
 namespace farlist {
 namespace {
 
+constexpr size_t kSpareHints = 8;  // Some are stale, or lie before the window.
+constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;  // Nearly every leaf has so many.
 constexpr size_t kUsualHintsInLeaf = Page::capacity(0) * 3 / 5;
 constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
-constexpr size_t kMostLeavesByCache = 128;  // Enough for a batch on a fast link.
+constexpr size_t kMostLeavesByCache = 128;  // Enough for a window on a fast link.
 constexpr size_t kFewEntriesInFan = Slices::kCount / 12;
 constexpr size_t kFewEmptyFans = 32;  // As a level that was busy until now has ahead of it.
 constexpr size_t kSpareFans = 2;
+constexpr size_t kEntriesForEachFanAtMost = 6;
+constexpr uint32_t kStepsBetweenReadsOfALeaf = 3;
+constexpr size_t kGrowthOfAllowance = 4;
+constexpr size_t kMostGrowth = 256;
+constexpr size_t kMostReportsInAWindow = 8;
 
-// Brings the hints of each home together. A leaf's entries are in few homes.
-void group_by_home(std::span<WalkHints::Source> sources) {
-  while (!sources.empty()) {
-    const auto in_home = [home = sources[0].slot.home()](const WalkHints::Source& source) {
-      return source.slot.home() == home;
-    };
-    sources = {std::partition(sources.begin(), sources.end(), in_home), sources.end()};
-  }
+// Calls `visit` with a stone of each fan that a hint stands for.
+template <typename Visit>
+void for_each_fan(Hint hint, const Visit& visit) {
+  visit(FanHint(hint).stone(0));
 }
 
-// Looks up the key's branch on each level, and not by the cache. A lookup tells their parents.
-Task<> look_up_branches(Attempt attempt, Tree& tree, List list, Key key) {
-  Page branch;
-  for (uint8_t level = 1; level < tree.root(list).level(); ++level) {
-    co_await tree.descend_to(attempt, list, level, key, branch);
+// Looks up the key's page on each level, and not by the cache. A lookup tells their parents.
+Task<> look_up_pages(Attempt attempt, Tree& tree, List list, Key key) {
+  Page page;
+  for (uint8_t level = tree.root(list).level(); level-- != 0;) {
+    co_await tree.descend_to(attempt, list, level, key, page);
   }
 }
 
@@ -36,62 +39,57 @@ Task<> look_up_branches(Attempt attempt, Tree& tree, List list, Key key) {
 
 void WalkHints::clear(List list) {
   list_ = list;
+  horizon_ = Key::max();
+  is_whole_ = true;
+  may_restore_ = false;
+  growth_ = 1;
+  reports_ = 0;
   leaves_.clear();
-  horizon_.reset();
-  complete_ = true;
+  guess_ = nullptr;
+  landed_.clear();
 }
 
-Task<> WalkHints::read(Attempt attempt, Key from, Extent extent, Slot* head) {
-  leaves_.clear();
+Task<> WalkHints::open_window(Attempt attempt, Key to, Extent extent) {
+  clear(list_);
+  extent_ = extent;
+  const Key from = patches_.first().from;
   const bool is_short = extent.wanted < kFewHintsInLeaf;
   const size_t count =
       2 + std::min(extent.wanted / kFewHintsInLeaf, extent.most / kUsualHintsInLeaf);
-  if (count > kMostLeavesByCache) co_await list_from_root(attempt, from, count);
-  if (leaves_.empty() && !is_short) co_await list_from_cache(attempt, from, count);
-  const bool guessed = leaves_.empty() && (is_short || is_one_leaf());
-  if (guessed) leaves_.emplace_back().self = tree_.guess_leaf(list_, from);
-
-  Round round(attempt);
-  for (Page& leaf : leaves_) read_page(round, leaf);
-  if (head != nullptr) read_slot(round, *head);
-  co_await round.run();
-  if (head != nullptr) co_await search_.take_head(round, list_, *head);
-  if (guessed) co_await check_guess(attempt, from, head != nullptr);
-  choose(from, extent.entries());
-}
-
-Task<> WalkHints::read_after_stall(Attempt attempt, Key from, Extent extent) {
-  co_await read(attempt, from, extent, nullptr);
-  const auto covers = [&](const Page& leaf) { return leaf.is(list_, 0) && leaf.covers(from); };
-  if (std::ranges::any_of(leaves_, covers)) co_return;
-  attempt.memory().try_in_background(Urgency::kNow, attempt.memory().homes().era(),
-                                     [&tree = tree_, list = list_, from](Attempt own) {
-                                       return look_up_branches(own, tree, list, from);
-                                     });
-  Page leaf;
-  const bool found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
-  if (!found) co_return;
-  leaves_.insert(leaves_.begin(), leaf);
-  choose(from, extent.entries());
+  if (count > kMostLeavesByCache) co_await list_from_root(attempt, from, to, count);
+  if (leaves_.empty() && !is_short) co_await list_from_cache(attempt, from, to, count);
+  may_restore_ = true;
+  if (!leaves_.empty()) {
+    // Branches that were read in the midst of a split may overlap.
+    std::ranges::sort(leaves_, {}, &ListedLeaf::high);
+    const auto twice = std::ranges::unique(leaves_, {}, &ListedLeaf::high);
+    leaves_.erase(twice.begin(), twice.end());
+    horizon_ = leaves_.back().high;
+  } else if (is_short || is_one_leaf()) {
+    guess_ = &flights_.copies().add_leaf(tree_.guess_leaf(list_, from), Key::max());
+    guess_->claim = Claim();
+    guess_->has_landed = !guess_->self;
+    if (guess_->self) flights_.to(guess_->self.home()).leaves.push_back(guess_);
+  }
 }
 
 // Lists `count` leaves in one round trip for each level of a tall index. The branches of a busy
 // list change too fast for the cache to know many in a row. Lists none if the root is amiss.
-Task<> WalkHints::list_from_root(Attempt attempt, Key from, size_t count) {
+Task<> WalkHints::list_from_root(Attempt attempt, Key from, Key to, size_t count) {
   Root root = tree_.root(list_);
   if (!root.page()) root = co_await tree_.read_root(attempt, list_);
   if (!root.page() || root.level() < 2) co_return;
-  std::vector<Pointer> below{root.page()};
+  std::vector<Child> below{{Key::max(), root.page()}};
   Round round(attempt);
   for (uint8_t level = root.level(); level != 0; --level) {
     branches_.clear();
-    for (const Pointer page : std::exchange(below, {})) branches_.emplace_back().self = page;
+    for (const Child& child : std::exchange(below, {})) branches_.emplace_back().self = child.page;
     for (Page& branch : branches_) read_page(round, branch);
     co_await round.run();
     if (level == root.level() && branches_[0].is(list_, level) && !branches_[0].leftmost()) {
       // The root has split, so the index may have grown taller.
       const Root now = co_await tree_.read_root(attempt, list_);
-      if (now.level() > root.level()) co_await list_from_root(attempt, from, count);
+      if (now.level() > root.level()) co_await list_from_root(attempt, from, to, count);
       co_return;
     }
     size_t most = count;
@@ -100,92 +98,261 @@ Task<> WalkHints::list_from_root(Attempt attempt, Key from, size_t count) {
       if (!branch.is(list_, level)) continue;
       for (const uint32_t index : branch.sorted()) {
         const Child child = *branch.child(index);
-        if (child.high >= from && below.size() < most) below.push_back(child.page);
+        const bool has_enough = below.size() == most || (!below.empty() && below.back().high >= to);
+        if (child.high >= from && !has_enough) below.push_back(child);
       }
     }
   }
-  for (const Pointer page : below) leaves_.emplace_back().self = page;
+  for (const Child& child : below) leaves_.push_back({child.page, child.high});
 }
 
 // The same in one round trip if the cache knows the lowest branches. This repairs what is amiss.
-Task<> WalkHints::list_from_cache(Attempt attempt, Key from, size_t count) {
-  for (std::optional<Key> next = from; next && leaves_.size() < count && !is_one_leaf();) {
+Task<> WalkHints::list_from_cache(Attempt attempt, Key from, Key to, size_t count) {
+  std::optional<Key> next = from;
+  const auto wants_more = [&] { return next && *next <= to && leaves_.size() < count; };
+  while (wants_more() && !is_one_leaf()) {
     const size_t branches = 1 + (count - leaves_.size()) / kFewLeavesInBranch;
     co_await tree_.fetch_branches(attempt, list_, *next, branches, branches_);
     if (branches_.empty()) break;
     for (const Page& branch : branches_) {
       for (const uint32_t index : branch.sorted()) {
         const Child child = *branch.child(index);
-        if (child.high >= *next && leaves_.size() < count) leaves_.emplace_back().self = child.page;
+        if (!wants_more() || child.high < *next) continue;
+        leaves_.push_back({child.page, child.high});
+        next = child.high.successor();
       }
     }
     next = branches_.back().high.successor();
   }
 }
 
-// Looks for the right leaf if the one that the cache gave does not cover `from`.
-Task<> WalkHints::check_guess(Attempt attempt, Key from, bool knows_root) {
-  Page& leaf = leaves_[0];
-  if (leaf.serves(list_, 0) && leaf.covers(from)) {
-    if (leaf.occupied() == 0) tree_.merge_if_sparse(list_, leaf.self, 0, leaf.leftmost());
-    co_return;
+Task<> WalkHints::check_guess(Attempt attempt, bool knows_root) {
+  LeafCopy& leaf = *guess_;
+  const Key from = patches_.first().from;
+  bool found = leaf.serves(list_, 0) && leaf.covers(from);
+  if (found && leaf.occupied() == 0) tree_.merge_if_sparse(list_, leaf.self, 0, leaf.leftmost());
+  if (!found && (!knows_root || tree_.root(list_).page())) {
+    found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
   }
-  bool found = !knows_root || tree_.root(list_).page();
-  if (found) found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
-  if (!found) leaves_.clear();
+  guess_ = nullptr;
+  if (!found) co_return;
+  horizon_ = leaf.expected_high = leaf.high;
+  leaves_.push_back({leaf.self, leaf.high, kNever});
+  landed_.push_back(&leaf);
 }
 
-// Takes whole leaves until there are enough hints. Only for a short batch is it worth sorting them.
-void WalkHints::choose(const Key& from, size_t entries) {
+void WalkHints::land(LeafCopy& leaf) {
+  leaf.has_landed = true;
+  if (&leaf != guess_) landed_.push_back(&leaf);
+}
+
+std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key) {
+  return std::ranges::lower_bound(leaves_, key, {}, &ListedLeaf::high);
+}
+
+bool WalkHints::ask(StepNumber step) {
+  bool is_first_time = take_leaves(step);
+  for (Key low = Key::min(); ListedLeaf& leaf : leaves_) {
+    if (leaf.due_in <= step && patches_.has_gap_within(low, leaf.high)) {
+      leaf.due_in = kNever;
+      is_first_time |= leaf.patience == 0;
+      flights_.to(leaf.page.home()).leaves.push_back(&flights_.copies().add_leaf(leaf.page, leaf.high));
+    }
+    low = leaf.high;
+  }
+  return is_first_time;
+}
+
+// Takes the leaves that have landed, in their order. The window ends where the allowance does.
+bool WalkHints::take_leaves(StepNumber step) {
+  if (landed_.empty()) return false;
+  std::ranges::sort(landed_, {}, &LeafCopy::expected_high);
+  // The list's first entry is nearly always in its first fans.
+  const size_t fans = std::max(
+      extent_.wanted == 1 ? 1 : kFewEmptyFans,
+      std::min(extent_.wanted / kFewEntriesInFan, extent_.most / kEntriesForEachFanAtMost));
+  Allowance left{std::min(extent_.entries() * growth_, extent_.most) + kSpareHints,
+                 (kSpareFans + fans) * growth_};
+  flights_.copies().expect_entries(std::min(left.entries, landed_.size() * kUsualHintsInLeaf));
+  bool is_first_time = false;
+  for (const LeafCopy* const leaf : landed_) {
+    const auto listed = leaf_for(leaf->expected_high);
+    if (listed == leaves_.end() || listed->page != leaf->self) continue;
+    if (!leaf->is(list_, 0) || leaf->high != listed->high) {
+      leaves_.erase(listed);  // If it was merged, the next has its keys.
+      continue;
+    }
+    const bool is_new = listed->patience == 0;
+    const size_t taken = take_hints(*leaf, *listed, left);
+    const bool was_worth_it = is_new || taken != 0;
+    listed->patience = was_worth_it ? kStepsBetweenReadsOfALeaf : 2 * listed->patience;
+    listed->due_in = step - 1 + listed->patience;
+    is_first_time |= is_new;
+    if (is_new && (left.entries == 0 || left.fans == 0)) {
+      horizon_ = listed->high;
+      leaves_.erase(listed + 1, leaves_.end());
+    }
+    find_split(*leaf);
+  }
+  landed_.clear();
+  if (!is_whole_) growth_ = std::min(kGrowthOfAllowance * growth_, kMostGrowth);
+  return is_first_time;
+}
+
+// A leaf that has split leads to one that was not listed. If that split is old, the client that
+// made it may have stopped before it had told the parent.
+void WalkHints::find_split(const LeafCopy& leaf) {
+  if (leaf.leftmost() || !leaf.low_known() || leaf.low >= leaf.high) return;
+  const auto listed = leaf_for(leaf.low);
+  if (listed == leaves_.end() || listed->page != leaf.self) return;
+  if (leaf.low < patches_.first().from) return;
+  leaves_.insert(listed, {leaf.left.target(), leaf.low});
+  const bool is_being_told = leaf.claim.era() + kLag > memory_.homes().era();
+  if (is_being_told || reports_++ >= kMostReportsInAWindow) return;
+  memory_.try_in_background(Urgency::kNow, memory_.homes().era(),
+                            [&tree = tree_, list = list_, key = leaf.low](Attempt own) {
+                              return look_up_pages(own, tree, list, key);
+                            });
+}
+
+// Gives how many nodes it has asked for. Only for a short window is it worth sorting the hints.
+size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left) {
   entries_.clear();
   fans_.clear();
-  const KeyPrefix first = prefix_of(from);
-  size_t ahead = 0;
-  for (size_t i = 0; i < leaves_.size() && ahead < entries + kSpareHints; ++i) {
-    const Page& leaf = leaves_[i];
-    if (!leaf.is(list_, 0)) continue;
-    const size_t before = entries_.size();
-    for_each_bit(leaf.occupied(), [&](uint32_t cell) {
-      const Hint hint = leaf.hint(cell);
-      const Source source{hint.slot(), static_cast<uint16_t>(i), static_cast<uint8_t>(cell)};
-      if (FanHint::is_one(hint)) return fans_.push_back(source);
-      entries_.push_back(source);
-      ahead += static_cast<size_t>(hint.prefix() >= first);
-    });
-    group_by_home(std::span(entries_).subspan(before));
-    horizon_ = std::max(horizon_.value_or(leaf.high), leaf.high);
+  const KeyPrefix first = prefix_of(patches_.first().from);
+  size_t before_window = 0;
+  for_each_bit(leaf.occupied(), [&](uint32_t index) {
+    const Hint hint = leaf.hint(index);
+    const auto cell = static_cast<uint8_t>(index);
+    if (FanHint::is_one(hint)) [[unlikely]] {
+      return for_each_fan(hint, [&](Pointer stone) { fans_.push_back({stone, cell}); });
+    }
+    entries_.push_back({hint.slot(), cell});
+    before_window += static_cast<size_t>(hint.prefix() < first);
+  });
+
+  const size_t hints = entries_.size() + fans_.size();
+  WalkCopies& copies = flights_.copies();
+  size_t known = 0;
+  const bool is_short = extent_.entries() * growth_ < kFewHintsInLeaf;
+  if (is_short) {
+    keep_nearest(leaf, entries_, left.entries);
+    // Fans beyond the entries that are wanted are of no use.
+    if (const size_t last = extent_.entries() + kSpareHints / 2; last < entries_.size()) {
+      const KeyPrefix bound = leaf.hint(entries_[last].cell).prefix();
+      std::erase_if(fans_, [&](Source fan) { return leaf.hint(fan.cell).prefix() > bound; });
+    }
   }
-  if (entries < kFewHintsInLeaf) keep_nearest(entries_, from, entries + kSpareHints);
-  if (!fans_.empty()) choose_fans(from, entries);
+  if (fans_.size() > left.fans) {
+    known = std::erase_if(fans_, [&](Source fan) { return copies.fan(fan.node) != nullptr; });
+  }
+  if (is_short || fans_.size() > left.fans) keep_nearest(leaf, fans_, left.fans);
+  listed.is_whole = known + entries_.size() + fans_.size() == hints;
+  is_whole_ &= listed.is_whole;
+
+  // A leaf's entries are in few homes, and those of one home share a chain if they are adjacent.
+  for (std::span<Source> rest = entries_; !rest.empty();) {
+    const auto in_home = [home = rest[0].node.home()](Source hint) {
+      return hint.node.home() == home;
+    };
+    rest = {std::partition(rest.begin(), rest.end(), in_home), rest.end()};
+  }
+  size_t entries = 0;
+  size_t fans = 0;
+  for (const auto [slot, cell] : entries_) entries += ask_for_entry(slot, leaf.number, cell) ? 1 : 0;
+  for (const auto [stone, cell] : fans_) fans += ask_for_fan(stone, leaf.number, cell) ? 1 : 0;
+  left.entries -= std::min(left.entries, entries - std::min(entries, before_window));
+  left.fans -= fans;
+  return entries + fans;
 }
 
-void WalkHints::choose_fans(const Key& from, size_t entries) {
-  // The list's first entry is nearly always in its first fans.
-  const size_t empty = entries == 1 ? 1 : kFewEmptyFans;
-  keep_nearest(fans_, from, kSpareFans + std::max(entries / kFewEntriesInFan, empty));
-
-  // Fans beyond the entries that are wanted are of no use.
-  const size_t last = entries + kSpareHints / 2;
-  if (entries_.size() <= last) return;
-  const KeyPrefix first = prefix_of(from);
-  std::vector<KeyPrefix> ahead;
-  for (const Source& source : entries_) {
-    if (hint(source).prefix() >= first) ahead.push_back(hint(source).prefix());
+// Keeps of `sources` the last before the first gap, and those that follow it, `most` in all.
+void WalkHints::keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most) {
+  const auto prefix = [&](Source source) { return leaf.hint(source.cell).prefix(); };
+  std::ranges::sort(sources, {}, [&](Source source) {
+    return prefix(source) | source.node.bits();
+  });
+  auto before = std::ranges::lower_bound(sources, prefix_of(patches_.first().from), {}, prefix);
+  if (before != sources.begin()) {
+    before = std::ranges::find(sources, before[-1].cell, &Source::cell);
   }
-  if (ahead.size() <= last) return;
-  std::ranges::nth_element(ahead, ahead.begin() + static_cast<ptrdiff_t>(last));
-  std::erase_if(fans_, [&](const Source& fan) { return hint(fan).prefix() > ahead[last]; });
+  sources.erase(sources.begin(), before);
+  if (sources.size() > most) sources.resize(most);
 }
 
-// Keeps of `sources` the last before `from`, and those that follow it, `most` in all.
-void WalkHints::keep_nearest(std::vector<Source>& sources, const Key& from, size_t most) {
-  const auto prefix = [&](const Source& source) { return hint(source).prefix(); };
-  std::ranges::sort(sources, {}, prefix);
-  const auto before = std::ranges::lower_bound(sources, prefix_of(from), {}, prefix);
-  if (before != sources.begin()) sources.erase(sources.begin(), before - 1);
-  if (sources.size() <= most) return;
-  sources.resize(most);
-  complete_ = false;
+void WalkHints::ask_for(Pointer node) {
+  node.is_stone() ? ask_for_fan(node, CopyNotes::kNoLeaf, 0)
+                  : ask_for_entry(node, CopyNotes::kNoLeaf, 0);
+}
+
+// These two give whether the node is new to the walk.
+inline bool WalkHints::ask_for_entry(Pointer slot, uint32_t leaf, uint8_t cell) {
+  if (!could_be_slot(memory_, slot)) {
+    if (leaf != CopyNotes::kNoLeaf) erase_cell_at(leaf, cell);
+    return false;
+  }
+  const auto [copy, is_new] = flights_.copies().add_entry(slot);
+  if (is_new) flights_.to(slot.home()).entries.push_back(&copy);
+  if (!copy.has_hint()) std::tie(copy.leaf, copy.cell) = std::pair(leaf, cell);
+  return is_new;
+}
+
+bool WalkHints::ask_for_fan(Pointer stone, uint32_t leaf, uint8_t cell) {
+  if (!could_be_stone(memory_, stone)) {
+    if (leaf != CopyNotes::kNoLeaf) erase_cell_at(leaf, cell);
+    return false;
+  }
+  const auto [copy, is_new] = flights_.copies().add_fan(Pointer::to_stone(stone, 0));
+  if (!is_new) return false;
+  copy.leaf = leaf;
+  copy.cell = cell;
+  copy.first_witnessed = Slices::kLast;  // Only that one usually leads to another fan (H10).
+  flights_.to(stone.home()).fans.push_back(&copy);
+  return true;
+}
+
+void WalkHints::erase_cell_at(uint32_t leaf, uint8_t cell) {
+  post_cell(memory_, memory_.homes().era(), flights_.copies().leaf(leaf).cell_ref(cell), Cell());
+}
+
+void WalkHints::erase_hint(const EntryCopy& entry) {
+  if (entry.has_hint()) erase_cell_at(entry.leaf, entry.cell);
+}
+
+void WalkHints::erase_hint_if_stale(const FanCopy& fan) {
+  if (!fan.has_hint()) return;
+  const FanHint hint(flights_.copies().leaf(fan.leaf).hint(fan.cell));
+  if (!hint.stands_for(fan, list_)) erase_cell_at(fan.leaf, fan.cell);
+}
+
+void WalkHints::restore(Era era) {
+  std::vector<const EntryCopy*>& unhinted = patches_.unhinted();
+  std::erase_if(unhinted, [&](const EntryCopy* entry) {
+    if (!may_restore_ || entry->has_hint() || entry->state != CopyNotes::kUsable) return true;
+    const auto leaf = leaf_for(entry->key);
+    return leaves_.empty() ? guess_ != nullptr : leaf == leaves_.end() || !leaf->is_whole;
+  });
+  if (unhinted.empty()) return;
+
+  // The entries among stones get no hints.
+  const auto key_of = [](const EntryCopy* entry) { return entry->key; };
+  std::ranges::sort(unhinted, {}, key_of);
+  std::vector<bool> is_in_fan(unhinted.size());
+  for (const auto& [block, fan] : flights_.copies().fans()) {
+    if (fan->state != CopyNotes::kUsable) continue;
+    const auto place_of = [&](const Key& key) {
+      return is_in_fan.begin() + (std::ranges::lower_bound(unhinted, key, {}, key_of) - unhinted.begin());
+    };
+    const Slices slices = fan->slices();
+    if (slices.base < slices.end()) std::fill(place_of(slices.base), place_of(slices.end()), true);
+  }
+  std::vector<Slot> entries;
+  for (size_t i = 0; i < unhinted.size(); ++i) {
+    if (!is_in_fan[i]) entries.push_back(static_cast<const Slot&>(*unhinted[i]));
+  }
+  unhinted.clear();
+  // A list without an index gets one only if it is long enough.
+  if (entries.size() >= (leaves_.empty() ? kSpareHints : 1)) index_.restore(era, std::move(entries));
 }
 
 }  // namespace farlist

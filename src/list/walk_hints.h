@@ -1,11 +1,14 @@
-// The first step of a walk's batch: reading the leaves of the index that cover it, and choosing the
-// hints that are worth following. No answer depends on anything here (H1).
+// A walk's use of the index. It goes through its list in *windows*: it lists the leaves that cover
+// some thousands of entries, reads them, and asks for the nodes that their hints name. A leaf is
+// read again while a gap lies in it, since the index of a busy list learns of new entries sooner
+// than links lead to them. No answer depends on anything here (H1).
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "list/search.h"
+#include "list/walk_flights.h"
+#include "list/walk_patches.h"
 
 namespace farlist {
 
@@ -19,59 +22,88 @@ struct Extent {
 
 class WalkHints {
  public:
-  // Some of the hints that are followed are stale, or lie before the batch.
-  static constexpr size_t kSpareHints = 8;
-  // Nearly every leaf has so many.
-  static constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;
+  WalkHints(Memory& memory, Index& index, Flights& flights, Patches& patches)
+      : memory_(memory), index_(index), tree_(index.tree()), flights_(flights), patches_(patches) {}
 
-  // A hint, and where it was found.
-  struct Source {
-    Pointer slot;
-    uint16_t leaf;
-    uint8_t cell;
-  };
-
-  WalkHints(Tree& tree, Search& search) : tree_(tree), search_(search) {}
-
+  // Leaves a window without an index, which reaches to the list's end.
   void clear(List list);
-  // Reads the leaves from `from` on, and chooses their hints. It takes one round trip for the
-  // leaves, which also reads `head` unless that is null, and up to one for each level above them.
-  Task<> read(Attempt attempt, Key from, Extent extent, Slot* head);
-  // The same for a walk that has stalled at `from`. The leaves are listed by the branches above, so
-  // the cause may be a page that its parent lacks. This finds such a page, and tells the parent.
-  Task<> read_after_stall(Attempt attempt, Key from, Extent extent);
+  // Lists the leaves from the first gap on, and no further than `to`. That takes up to one round
+  // trip for each level above them. For a few entries it takes none, and *guesses* one leaf.
+  Task<> open_window(Attempt attempt, Key to, Extent extent);
+  // The greatest key that the window's leaves cover.
+  const Key& horizon() const { return horizon_; }
+  size_t leaves() const { return leaves_.size(); }
+  // Whether it has an index, and has left out none of the hints that it has read.
+  bool is_whole() const { return !leaves_.empty() && is_whole_; }
 
-  // What the last `read` chose. Entries of one home are mostly adjacent, and can share a chain.
-  std::span<const Source> entries() const { return entries_; }
-  std::span<const Source> fans() const { return fans_; }
-  Hint hint(const Source& source) const { return leaves_[source.leaf].hint(source.cell); }
-  CellRef cell(const Source& source) const { return leaves_[source.leaf].cell_ref(source.cell); }
+  // Books the reads of a step: of the nodes that the leaves which have landed name, and of the
+  // leaves that are due. Gives whether some of that is for the first time in this window.
+  bool ask(StepNumber step);
+  void ask_for(Pointer node);
+  void land(LeafCopy& leaf);
 
-  bool found_index() const { return !leaves_.empty(); }
-  // The greatest key that the leaves have covered. Without an index it is the greatest of all.
-  Key horizon() const { return horizon_.value_or(Key::max()); }
-  // Whether every hint up to there was chosen.
-  bool complete() const { return complete_; }
+  bool has_guess_to_check() const { return guess_ != nullptr && guess_->has_landed; }
+  // Looks for the right leaf if the guess was wrong. The head may just have told of the root.
+  Task<> check_guess(Attempt attempt, bool knows_root);
+
+  // Erases the hint, if any, that led to a node which is not in the list.
+  void erase_hint(const EntryCopy& entry);
+  void erase_hint_if_stale(const FanCopy& fan);
+  // Stores hints for the entries that the patches have found without. It must precede the dropping
+  // of the copies.
+  void restore(Era era);
 
  private:
-  Task<> list_from_root(Attempt attempt, Key from, size_t count);
-  Task<> list_from_cache(Attempt attempt, Key from, size_t count);
-  Task<> check_guess(Attempt attempt, Key from, bool knows_root);
+  struct ListedLeaf {
+    Pointer page;
+    Key high;
+    StepNumber due_in = 0;  // kNever while it is being read.
+    uint32_t patience = 0;  // Steps between two reads. Zero until the first has been taken.
+    bool is_whole = false;  // All its hints were taken.
+  };
+  // A hint, and where it was found in the leaf in hand.
+  struct Source {
+    Pointer node;
+    uint8_t cell;
+  };
+  // What one step may still ask for.
+  struct Allowance {
+    size_t entries;
+    size_t fans;
+  };
+  static constexpr StepNumber kNever = ~StepNumber{0};
+
+  Task<> list_from_root(Attempt attempt, Key from, Key to, size_t count);
+  Task<> list_from_cache(Attempt attempt, Key from, Key to, size_t count);
   bool is_one_leaf() const { return tree_.root(list_).page() && tree_.root(list_).level() == 0; }
+  std::vector<ListedLeaf>::iterator leaf_for(const Key& key);
 
-  void choose(const Key& from, size_t entries);
-  void choose_fans(const Key& from, size_t entries);
-  void keep_nearest(std::vector<Source>& sources, const Key& from, size_t most);
+  bool take_leaves(StepNumber step);
+  void find_split(const LeafCopy& leaf);
+  size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
+  void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
+  bool ask_for_entry(Pointer slot, uint32_t leaf, uint8_t cell);
+  bool ask_for_fan(Pointer stone, uint32_t leaf, uint8_t cell);
+  void erase_cell_at(uint32_t leaf, uint8_t cell);
 
+  Memory& memory_;
+  Index& index_;
   Tree& tree_;
-  Search& search_;
+  Flights& flights_;
+  Patches& patches_;
   List list_;
+  Extent extent_;
+  Key horizon_ = Key::max();
+  bool is_whole_ = true;
+  bool may_restore_ = false;
+  size_t growth_ = 1;    // Of the allowance, since it has been too small.
+  size_t reports_ = 0;   // Of leaves that their parents lack.
+  std::vector<ListedLeaf> leaves_;  // By rising key.
+  LeafCopy* guess_ = nullptr;
+  std::vector<LeafCopy*> landed_;
   std::vector<Page> branches_;
-  std::vector<Page> leaves_;
   std::vector<Source> entries_;
   std::vector<Source> fans_;
-  std::optional<Key> horizon_;
-  bool complete_ = true;
 };
 
 }  // namespace farlist

@@ -2,7 +2,7 @@
 // others add entries ahead of it faster than it delivers them. Each of its batches then succeeds,
 // and yet it never ends, and a caller that keeps the entries grows for ever (H7).
 //
-// A batch does not say which walk it belongs to. So a *trail* is known by the list and the key at
+// A `scan` does not say which walk it belongs to. So a *trail* is known by the list and the key at
 // which its next batch will begin. No entry that a walk shows or skips depends on anything here.
 #pragma once
 
@@ -23,7 +23,7 @@ struct Trail {
   // is the caller's.
   Nanos chased = 0;
   Nanos left_at = 0;        // In Scheduler::active_time.
-  bool is_chasing = false;  // The last entry that it delivered was no older than the walk.
+  
 };
 
 class WalkTrails {

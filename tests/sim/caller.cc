@@ -137,18 +137,20 @@ Task<> Caller::settle() { return process_.deadlines().watch_settling(process_.cl
 
 Task<Result<std::vector<Entry>>> Caller::walk(List list, Key from, size_t batch) {
   std::vector<Entry> all;
-  for (std::optional<Key> next = from; next;) {
-    History::Walk walk{process_.id, list, world_.timeline().moment(), *next};
+  // Every other walk keeps its cursor, so that a batch may show what an earlier one has read.
+  const bool keeps_cursor = ++walks_ % 2 == 1;
+  const auto began = world_.timeline().moment();
+  for (Cursor cursor{list, from}; cursor.from;) {
+    if (!keeps_cursor) cursor.walk = 0;
+    History::Walk walk{process_.id, list, keeps_cursor ? began : world_.timeline().moment(), *cursor.from};
     world_.timeline().trace("p{} begins a walk", process_.id);
     const auto result =
-        co_await watch("scan", process_.client().scan(list, walk.from, batch, walk.entries));
+        co_await watch("scan", process_.client().advance(cursor, batch, walk.entries));
     world_.timeline().trace("p{} ends #{}: {} entries, {}", process_.id, walk.began,
                             walk.entries.size(), result ? "ok" : code(result.error()));
     if (walk.entries.size() > batch) world_.timeline().fail("a batch was longer than asked");
-    if (walk.entries.empty() && result && *result) world_.timeline().fail("a batch was empty");
-    // What came before an error is a correct beginning.
-    const auto after_last = walk.entries.empty() ? walk.from : walk.entries.back().key.successor();
-    next = walk.until = result.value_or(after_last);
+    if (walk.entries.empty() && result && cursor.from) world_.timeline().fail("a batch was empty");
+    walk.until = cursor.from;  // What came before an error is a correct beginning.
     all.insert(all.end(), walk.entries.begin(), walk.entries.end());
     history_.walked(std::move(walk));
     if (!result) {

@@ -12,9 +12,9 @@ class CheckedWalk {
  public:
   CheckedWalk(const SharedState& shared, WorkerState& worker, AsyncClient& client, BookId book,
               std::vector<Entry>& buffer)
-      : worker_(worker), client_(client), list_(shared.list(book)), book_(book), batch_(buffer) {}
+      : worker_(worker), client_(client), cursor_{shared.list(book)}, book_(book), batch_(buffer) {}
 
-  bool at_end() const { return !from_; }
+  bool at_end() const { return !cursor_.from; }
   bool is_correct() const { return correct_; }
   size_t delivered() const { return delivered_; }
 
@@ -27,10 +27,9 @@ class CheckedWalk {
 
   WorkerState& worker_;
   AsyncClient& client_;
-  List list_;
+  Cursor cursor_;
   BookId book_;
   std::vector<Entry>& batch_;
-  std::optional<Key> from_ = Key::min();
   Key last_ = Key::min();  // No order of the floor has this key.
   size_t delivered_ = 0;
   bool correct_ = true;

@@ -1,0 +1,383 @@
+#include "list/walk.h"
+
+#include <algorithm>
+
+#include "list/batch_sizer.h"
+
+namespace farlist {
+namespace {
+
+constexpr uint32_t kMostStepsOfABatch = 64;
+// So many steps after the bulk of a window, most gaps have closed, and a gap may cost more bytes.
+constexpr uint32_t kStepsOfMostGaps = 1;
+constexpr uint32_t kStepsBeforeGuessingByFirstLinks = 2;
+constexpr uint32_t kStepsOfAChase = 8;
+constexpr uint32_t kStepsBehindBeforeSearching = 6;
+constexpr uint32_t kStepsPastHorizonBeforeWidening = 2;
+constexpr size_t kGrowthOfAWindow = 8;
+constexpr size_t kMostToCatchUp = 4096;
+constexpr size_t kLeavesWorthSpreading = 16;
+constexpr size_t kMostCopiesForEachRead = 5;
+constexpr size_t kSpareCopies = 2048;  // For the fans of a short window.
+
+Task<> read_era(Attempt attempt, Eras& eras, std::shared_ptr<Era> era) {
+  co_await eras.read(attempt);
+  *era = attempt.memory().homes().era();
+}
+
+}  // namespace
+
+void Walk::begin(List list, const Key& from, const Key& to, Pointer before) {
+  list_ = list;
+  to_ = to;
+  era_word_.reset();
+  patches_.clear(from, to);
+  extent_ = {};
+  ways_back_.clear();
+  if (before) ways_back_.push_back(before);
+  need_ = Need::kNewEra;
+  step_ = 0;
+}
+
+Task<> Walk::read(Attempt attempt, size_t limit, size_t most) {
+  limit_ = limit;
+  most_ = most;
+  most_size_ = kMostCopiesForEachRead * most + kSpareCopies;
+  Operation& operation = attempt.operation();
+  const uint8_t expiries = operation.expiries;
+  const auto has_expired = [&] { return era_ + kLag < memory_.homes().era(); };
+  if (need_ == Need::kNothing) {
+    // A window in which it has only just begun is worth going on with, and any other is replaced
+    // while that is cheap.
+    const bool is_first_attempt = operation.cost.round_trips == 0;
+    if (is_past_horizon() || (is_first_attempt && !hints_.is_whole())) need_ = Need::kWindow;
+    if (uses_index_ != search_.may_use_index(attempt, list_)) need_ = Need::kRoom;
+    const bool is_ageing = era_ + kLag / 2 <= memory_.homes().era();
+    if (need_ == Need::kWindow && is_first_attempt && is_ageing) need_ = Need::kNewEra;
+  }
+  if (has_expired()) need_ = Need::kNewEra;
+
+  for (uint32_t steps = 0; !has_whole_batch(limit); ++steps) {
+    if (need_ == Need::kNothing) {
+      const bool is_spent = is_past_horizon() || is_full() || steps >= kMostStepsOfABatch;
+      if (is_full()) need_ = Need::kRoom;  // I2
+      if (is_spent && patches_.ready() != 0) break;
+      if (has_expired()) {
+        operation.expiries = expiries + 1;
+        co_await attempt.interrupt();
+      }
+      steps_past_horizon_ = is_past_horizon() ? steps_past_horizon_ + 1 : 0;
+      if (steps_past_horizon_ > kStepsPastHorizonBeforeWidening && !is_full()) {
+        need_ = Need::kWiderWindow;
+      }
+    }
+    if (memory_.late(operation)) co_await attempt.interrupt();  // D1
+    if (need_ != Need::kNothing) co_await open_window(attempt, need_);
+    co_await step(attempt.in_era(era_));
+  }
+}
+
+void Walk::rest() {
+  hints_.restore(era_);
+  trawl_.reset();
+}
+
+Task<> Walk::open_window(Attempt attempt, Need need) {
+  hints_.restore(era_);
+  if (need != Need::kWiderWindow) drop_copies();
+  if (patches_.found() - patches_.ready() > most_size_) patches_.forget_all_but_first();  // I2
+  if (need == Need::kNewEra) {  // I1
+    era_ = memory_.homes().era();
+    trawl_.reset();
+    patches_.set_adrift();
+    steps_behind_ = 0;
+    for (const Patch& patch : patches_.all()) {
+      const size_t last = std::min(patch.found.size(), Patches::kEntriesToGoBackTo);
+      for (const auto& found : std::span(patch.found).last(last)) ways_back_.push_back(found.slot);
+      if (patch.stone) ways_back_.push_back(patch.stone);
+    }
+  }
+  need_ = Need::kRoom;  // In case this is interrupted.
+
+  // If others cancel from the front, it takes more hints each time, until those reach an entry that
+  // is still there.
+  const size_t wanted = limit_ - patches_.ready();
+  const size_t wider = std::min(kGrowthOfAWindow * extent_.entries(), kMostToCatchUp);
+  const bool widens = need == Need::kWiderWindow || (need == Need::kRoom && step_ != 0);
+  extent_ = {.wanted = widens ? std::max(wanted, wider) : wanted, .most = most_};
+  hints_.clear(list_);
+  uses_index_ = search_.may_use_index(attempt, list_);
+  if (uses_index_) co_await hints_.open_window(attempt.in_era(era_), to_, extent_);
+  if (most_ > BatchSizer::kOnFastLink && hints_.leaves() >= kLeavesWorthSpreading) {
+    flights_.spread();
+  }
+  steps_past_horizon_ = 0;
+  need_ = Need::kNothing;
+}
+
+void Walk::drop_copies() {
+  flights_.clear(list_);
+  hints_.clear(list_);
+  has_asked_for_head_ = false;
+  front_ = {};
+  guesses_.clear();
+  unconfirmed_.clear();
+}
+
+Task<> Walk::step(Attempt attempt) {
+  ++step_;
+  const Patch& first = patches_.first();
+  const bool awaits_head = first.state == Patch::kAdrift && first.from == Key::min();
+  steps_behind_ = first.is_behind() && !awaits_head ? steps_behind_ + 1 : 0;
+  if (steps_behind_ > kStepsBehindBeforeSearching) co_return co_await search_for_first_gap(attempt);
+  if (first.state == Patch::kOpen && steps_since_bulk_ > kStepsOfMostGaps &&
+      search_.should_trawl(list_, attempt.operation().cost.round_trips, first.at, trawl_)) {
+    const std::optional<Slot> entry = co_await trawl_->take(attempt, first.at, first.reached);
+    if (entry) {
+      take_from_outside(*entry);
+      co_return sweep();
+    }
+  }
+  if (steps_since_bulk_ >= kStepsOfAChase && limit_ > 1 && !era_word_) ask_for_era();
+
+  plan();
+  most_copies_ = std::max(most_copies_, flights_.copies().size());
+  if (first.state == Patch::kDamaged) co_return;
+  if (first.state == Patch::kOpen && memory_.homes().lost(first.at.home())) {
+    co_await attempt.fail(Error::kLost);
+  }
+  if (!flights_.is_idle()) {
+    co_await flights_.run(attempt, step_);
+    const Step<void> outcome = flights_.unload([&](const Flight& flight) { absorb(flight); });
+    sweep();
+    if (!outcome) co_await attempt.interrupt(outcome.error());
+  } else if (!hints_.has_guess_to_check()) {
+    FARLIST_CHECK(first.state == Patch::kAdrift);
+    co_await search_for_first_gap(attempt);
+  }
+  if (hints_.has_guess_to_check() && !has_whole_batch(limit_)) {
+    co_await hints_.check_guess(attempt, has_asked_for_head_);
+  }
+}
+
+// Hints have given the first patch no anchor near its gap. A search also unlinks what is in the way.
+Task<> Walk::search_for_first_gap(Attempt attempt) {
+  Position at(list_, patches_.first().from, Position::Goal::kGap);
+  co_await harris_.find(attempt, at);
+  search_.end(attempt, at);
+  patches_.lead_first_to(at.next(), step_);
+  if (at.next() && !at.next().is_stone()) take_from_outside(*at.copy_of(at.next()));
+  steps_behind_ = 0;
+  sweep();
+}
+
+// Requires that the entry is usable and decided, and was read under `era_`.
+void Walk::take_from_outside(const Slot& entry) {
+  const auto [copy, is_new] = flights_.copies().add_entry(entry.self);
+  if (!is_new && copy.state == CopyNotes::kAsked) return;
+  static_cast<Slot&>(copy) = entry;
+  copy.state = CopyNotes::kUsable;
+  copy.read_by = step_;
+  copy.next = nullptr;
+}
+
+// In the background, since the era's home may be out of service while the list's homes are not.
+void Walk::ask_for_era() {
+  era_word_ = std::make_shared<Era>(kTimeless);
+  memory_.try_in_background(Urgency::kNow, kTimeless, [&eras = eras_, era = era_word_](Attempt own) {
+    return read_era(own, eras, era);
+  });
+}
+
+// Books the reads of one step. Holes go first, since they need not validate themselves.
+void Walk::plan() {
+  patches_.wake(hints_.horizon(), limit_);
+  const Patch& first = patches_.first();
+  if (first.state == Patch::kAdrift && first.from == Key::min() && !has_asked_for_head_) {
+    has_asked_for_head_ = true;
+    flights_.to(head_of(list_).home()).head = {.self = head_of(list_)};
+  }
+  bool has_holes = false;
+  for (Patch& patch : patches_.awake()) has_holes |= ask_for_hole(patch);
+  for (FanCopy* const fan : to_read_again_) {
+    fan->state = CopyNotes::kAsked;
+    fan->is_hole = true;
+  }
+  to_read_again_.clear();
+  const bool is_bulk = hints_.ask(step_);
+  steps_since_bulk_ = is_bulk || step_ == 1 ? 0 : steps_since_bulk_ + 1;
+  memory_.stats().hops += static_cast<uint64_t>(has_holes && !is_bulk);
+
+  for (const Pointer node : ways_back_) hints_.ask_for(node);
+  ways_back_.clear();
+  for (const auto& [key, node] : guesses_) {
+    if (patches_.has_gap_within(key, key.successor().value_or(key))) hints_.ask_for(node);
+  }
+  guesses_.clear();
+  std::erase_if(unconfirmed_, [&](FanCopy* fan) {
+    const bool is_in_gap = fan->state == CopyNotes::kUnconfirmed &&
+                           patches_.has_gap_within(fan->slices().base, fan->slices().end());
+    if (is_in_gap) ask_to_confirm(*fan);
+    return !is_in_gap;
+  });
+}
+
+// Books what the patch needs to go on, unless that is on its way. Gives whether it is a hole.
+bool Walk::ask_for_hole(Patch& patch) {
+  const Pointer at = patch.at;
+  if (patch.state != Patch::kOpen || memory_.homes().lost(at.home())) return false;
+  if (!is_place_of_a_node(memory_.geometry(), at)) {
+    patch.state = Patch::kDamaged;
+    return false;
+  }
+  // The writers of other links have usually finished by the time that the first patch needs them.
+  const bool must_decide = &patch == &patches_.first();
+  if (!at.is_stone()) {
+    const auto [entry, is_new] = flights_.copies().add_entry(at);
+    if (!is_new && entry.state == CopyNotes::kAsked) return false;
+    entry.state = CopyNotes::kAsked;
+    entry.is_hole = true;
+    Flight& flight = flights_.to(at.home());
+    flight.entries.push_back(&entry);
+    if (must_decide) flight.entry_to_decide = &entry;
+    return true;
+  }
+
+  const auto [fan, is_new] = flights_.copies().add_fan(at);
+  if (is_new || fan.state == CopyNotes::kUseless) {
+    fan = FanCopy(at);
+    fan.is_hole = true;
+    fan.first_witnessed = steps_since_bulk_ < kStepsOfMostGaps ? Slices::kLast : at.stone();
+    flights_.to(at.home()).fans.push_back(&fan);
+  } else if (fan.state == CopyNotes::kUnconfirmed) {
+    ask_to_confirm(fan);
+  } else if (fan.state == CopyNotes::kUsable) {
+    // The stone's link is not known to be decided. Its target may do instead (H10).
+    const Pointer target = fan.link(at.stone()).target();
+    if (!target.is_stone()) hints_.ask_for(target);
+    const EntryCopy* const entry = target.is_stone() ? nullptr : flights_.copies().entry(target);
+    const bool may_do = entry != nullptr && entry->state == CopyNotes::kAsked;
+    if (may_do && steps_since_bulk_ < kStepsOfMostGaps) return true;
+    if (!std::exchange(fan.is_to_be_read_again, true)) {
+      fan.first = fan.end = at.stone();
+      flights_.to(at.home()).fans.push_back(&fan);
+      to_read_again_.push_back(&fan);
+    }
+    fan.first = fan.first_witnessed = std::min(fan.first, at.stone());
+    fan.end = std::max(fan.end, at.stone() + 1);
+    if (must_decide) flights_.to(at.home()).fan_to_decide = &fan;
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Walk::ask_to_confirm(FanCopy& fan) {
+  if (memory_.homes().lost(fan.block.home) || std::exchange(fan.is_being_confirmed, true)) return;
+  flights_.to(fan.block.home).claims.push_back(&fan);
+}
+
+void Walk::absorb(const Flight& flight) {
+  if (flight.head && patches_.first().state == Patch::kAdrift) {
+    front_ = flight.head->link.target();
+    patches_.lead_first_to(front_, step_);
+  }
+  for (LeafCopy* const leaf : flight.leaves) hints_.land(*leaf);
+  for (EntryCopy* const entry : flight.entries) absorb(*entry);
+  for (FanCopy* const fan : flight.fans) absorb(*fan, flight.sent_in);
+  for (FanCopy* const fan : flight.claims) {  // H11
+    fan->is_being_confirmed = false;
+    if (fan->state != CopyNotes::kUnconfirmed) continue;
+    fan->confirmed_in = flight.sent_in;
+    if (!fan->later_claim.is_same_use(fan->claim())) fan->state = CopyNotes::kUseless;
+  }
+}
+
+inline void Walk::absorb(EntryCopy& entry) {
+  entry.read_by = step_;
+  entry.next = nullptr;
+  const bool is_ours = entry.is_entry_of(list_);
+  const bool validates_itself = is_ours && entry.owner.linked() && entry.claim.held();  // H1
+  if (validates_itself || (is_ours && entry.is_hole)) [[likely]] {
+    entry.state = CopyNotes::kUsable;
+    fresh_.push_back(&entry);
+  } else if (entry.is_hole) {
+    entry.state = CopyNotes::kDamaged;  // Its flight was admitted, so it has not been reused.
+  } else {
+    entry.state = CopyNotes::kUseless;
+    if (!entry.is_held_by(list_)) hints_.erase_hint(entry);
+  }
+  // Whatever a node in a gap points to is worth a try, since no link may lead there for long.
+  if (is_ours && (entry.link.marked() || entry.state != CopyNotes::kUsable || !entry.decided())) {
+    guesses_.push_back({entry.key, entry.link.target()});
+  }
+  if (is_ours && steps_since_bulk_ >= kStepsBeforeGuessingByFirstLinks) {
+    guesses_.push_back({entry.key, FirstLink(entry.extra).target()});
+  }
+}
+
+void Walk::absorb(FanCopy& fan, StepNumber sent_in) {
+  fan.read_by = step_;
+  if (!fan.is_hole) hints_.erase_hint_if_stale(fan);
+  if (!fan.is_fan_of(list_)) {
+    fan.state = fan.is_hole ? CopyNotes::kDamaged : CopyNotes::kUseless;
+    return;
+  }
+  for (uint32_t i = fan.first_witnessed; i < fan.end; ++i) fan.known_decided[i] = fan.decided(i);
+  fan.first = 0;
+  fan.end = Slices::kCount;
+  if (std::exchange(fan.is_to_be_read_again, false)) {
+    fan.state = CopyNotes::kUsable;
+    return;
+  }
+
+  const bool is_usable = fan.is_hole || fan.is_linked_in(list_);
+  if (is_usable) {
+    fan.state = CopyNotes::kUsable;
+  } else if (fan.owner().linked()) {
+    fan.state = CopyNotes::kUnconfirmed;
+    fan.confirmed_in = sent_in;
+    unconfirmed_.push_back(&fan);
+  } else {
+    fan.state = CopyNotes::kUseless;
+  }
+  const Slices slices = fan.slices();
+  bool is_led_to = false;
+  for (uint32_t i = fan.first_known_linked(); i < Slices::kCount; ++i) {  // S2
+    const Link link = fan.link(i);
+    const bool is_anchor = is_usable && !link.marked();
+    if (is_anchor && !is_led_to) anchors_.push_back({slices.key_of(i), fan.pointer(i)});
+    const bool leads_to_next = link.target() == fan.pointer(i + 1);
+    if (!is_anchor && !leads_to_next) guesses_.push_back({slices.key_of(i), link.target()});
+    is_led_to = leads_to_next && (is_led_to || is_anchor);
+  }
+}
+
+// Looking up all the new links in one pass is quicker than one by one along the list. It also shows
+// which entries are not worth a patch of their own.
+void Walk::sweep() {
+  WalkCopies& copies = flights_.copies();
+  const EntryCopy* const front = front_ && !front_.is_stone() ? copies.entry(front_) : nullptr;
+  const bool knows_front = front != nullptr && front->state == CopyNotes::kUsable;
+  for (EntryCopy* const entry : fresh_) {
+    entry->next = copies.entry(entry->link.target());
+    if (!entry->link.marked()) [[likely]] {
+      if (entry->next != nullptr && entry->decided()) entry->next->is_led_to = true;
+    } else if (knows_front && entry->key < front->key) {
+      hints_.erase_hint(*entry);  // It has been unlinked, and its hint left behind.
+    }
+  }
+  for (const EntryCopy* const entry : fresh_) {
+    if (entry->is_led_to || entry->is_hole || entry->link.marked()) continue;
+    anchors_.push_back({entry->key, entry->self});
+  }
+  const Era now = memory_.homes().era();
+  const Patches::Terms terms{.era = era_,
+                             .era_word = era_word_ ? *era_word_ : kTimeless,
+                             .overdue = now - std::min(now, kLag)};
+  patches_.sweep(copies, terms, anchors_);
+  fresh_.clear();
+  anchors_.clear();
+}
+
+}  // namespace farlist

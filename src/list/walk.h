@@ -1,0 +1,118 @@
+// One walk, from its first batch to its last. Each step reads whatever is wanted by then: leaves of
+// the index, the nodes that their hints name (walk_hints.h), and the node at which each patch stands
+// (walk_patches.h). Only the gaps between patches are ever read again.
+//
+// I1: All copies, and all pointers that are not taken for mere hints, belong to `era_`, under which
+//     every step reads.
+// I2: Once the copies take several times the memory of a window, they are dropped, and so are the
+//     later patches if they have found as much. So a walk's memory depends neither on the list nor
+//     on how long it takes.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "list/harris.h"
+#include "list/walk_hints.h"
+
+namespace farlist {
+
+class Walk {
+ public:
+  Walk(Memory& memory, Eras& eras, Index& index, Search& search, HarrisList& harris)
+      : memory_(memory),
+        eras_(eras),
+        search_(search),
+        harris_(harris),
+        flights_(memory, search),
+        hints_(memory, index, flights_, patches_) {}
+  Walk(const Walk&) = delete;
+  Walk& operator=(const Walk&) = delete;
+
+  // Begins anew. `before` is a hint to an entry that lies just before `from`, or null.
+  void begin(List list, const Key& from, const Key& to, Pointer before);
+  // Reads until `limit` entries are ready, or some are and it is no use waiting for more, or it has
+  // come to its end or to damage. It reads about `most` entries at once. An interruption loses
+  // nothing that it has proved.
+  Task<> read(Attempt attempt, size_t limit, size_t most);
+  // To be called after each `read`, however that ended.
+  void rest();
+  // Frees most of its memory. Only `begin` may follow.
+  void end() { drop_copies(); }
+
+  bool has_whole_batch(size_t limit) const {
+    const Patch::State state = patches_.first().state;
+    return patches_.ready() >= limit || state == Patch::kClosed || state == Patch::kDamaged;
+  }
+  Patches& patches() { return patches_; }
+  List list() const { return list_; }
+  const Key& to() const { return to_; }
+  // The memory that it takes, as a number of entries.
+  size_t size() { return flights_.copies().size() + patches_.found(); }
+  // The most that its copies have taken.
+  size_t most_copies() const { return most_copies_; }
+
+ private:
+  // A pointer that was found in a node with `key`.
+  struct Guess {
+    Key key;
+    Pointer node;
+  };
+  enum class Need : uint8_t { kNothing, kWindow, kWiderWindow, kRoom, kNewEra };
+
+  bool is_full() { return flights_.copies().size() > most_size_; }
+  bool is_past_horizon() const { return patches_.first().from > hints_.horizon(); }
+  Task<> open_window(Attempt attempt, Need need);
+  void drop_copies();
+  Task<> step(Attempt attempt);
+  Task<> search_for_first_gap(Attempt attempt);
+  void take_from_outside(const Slot& entry);
+  void ask_for_era();
+
+  void plan();
+  bool ask_for_hole(Patch& patch);
+  void ask_to_confirm(FanCopy& fan);
+
+  void absorb(const Flight& flight);
+  void absorb(EntryCopy& entry);
+  void absorb(FanCopy& fan, StepNumber sent_in);
+  void sweep();
+
+  Memory& memory_;
+  Eras& eras_;
+  Search& search_;
+  HarrisList& harris_;
+  Flights flights_;
+  Patches patches_;
+  WalkHints hints_;
+
+  List list_;
+  Key to_;
+  Era era_ = 0;
+  std::shared_ptr<Era> era_word_;  // Null until it is asked for, and then kTimeless until it is read.
+  std::unique_ptr<Trawl> trawl_;
+  Need need_ = Need::kNothing;
+  bool uses_index_ = false;
+  bool has_asked_for_head_ = false;
+  Pointer front_;  // To which the head has led.
+  size_t limit_ = 0;
+  size_t most_ = 0;
+  size_t most_size_ = 0;
+  size_t most_copies_ = 0;
+  Extent extent_;  // Of the window.
+
+  StepNumber step_ = 0;
+  uint32_t steps_since_bulk_ = 0;  // Since it last read a leaf or its nodes for the first time.
+  uint32_t steps_behind_ = 0;      // These two are of the first patch.
+  uint32_t steps_past_horizon_ = 0;
+
+  // What one step leaves for the next.
+  std::vector<EntryCopy*> fresh_;
+  std::vector<Anchor> anchors_;
+  std::vector<Pointer> ways_back_;  // Hints of new anchors.
+  std::vector<Guess> guesses_;
+  std::vector<FanCopy*> unconfirmed_;
+  std::vector<FanCopy*> to_read_again_;  // Within `plan`.
+};
+
+}  // namespace farlist

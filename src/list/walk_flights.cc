@@ -1,0 +1,145 @@
+#include "list/walk_flights.h"
+
+#include <algorithm>
+
+#include "index/page_access.h"
+
+namespace farlist {
+namespace {
+
+constexpr size_t kMostSlotsInChain = 128;
+
+// Adjacent ones of one home share a chain.
+void read_entries(Round& round, std::span<EntryCopy*> entries) {
+  while (!entries.empty()) {
+    const HomeId home = entries[0]->self.home();
+    const size_t most = std::min(entries.size(), kMostSlotsInChain);
+    size_t count = 1;
+    while (count < most && entries[count]->self.home() == home) ++count;
+    round.read_blocks(entries.first(count));
+    entries = entries.subspan(count);
+  }
+}
+
+}  // namespace
+
+void Flight::clear() {
+  entries.clear();
+  fans.clear();
+  leaves.clear();
+  claims.clear();
+  head.reset();
+  entry_to_decide = nullptr;
+  fan_to_decide = nullptr;
+  outcome.reset();
+}
+
+void Flights::clear(List list) {
+  list_ = list;
+  is_spread_ = false;
+  common_.clear();
+  boarding_.clear();
+  gates_.clear();
+  out_.clear();
+  if (shared_.use_count() > 1) shared_ = std::make_shared<Shared>();
+  shared_->copies.clear();
+  shared_->landed = 0;
+}
+
+void Flights::spread() {
+  if (std::exchange(is_spread_, true)) return;
+  rebook(common_);
+  common_.clear();
+}
+
+Flight& Flights::own_flight_to(HomeId home) {
+  Flight*& flight = gates_[home];
+  if (flight == nullptr) flight = boarding_.emplace_back(std::make_shared<Flight>()).get();
+  return *flight;
+}
+
+// A home may have been lost meanwhile. That fails the walk only if it comes to need the home.
+void Flights::rebook(const Flight& failed) {
+  const auto book = [&](auto* copy, HomeId home, auto list) {
+    if (!memory_.homes().worth_trying(home) && (!copy->is_hole || memory_.homes().lost(home))) {
+      copy->state = CopyNotes::kUseless;
+    } else {
+      (to(home).*list).push_back(copy);
+    }
+  };
+  for (EntryCopy* const entry : failed.entries) book(entry, entry->self.home(), &Flight::entries);
+  for (FanCopy* const fan : failed.fans) book(fan, fan->block.home, &Flight::fans);
+  for (FanCopy* const fan : failed.claims) fan->is_being_confirmed = false;
+  for (LeafCopy* const leaf : failed.leaves) to(leaf->self.home()).leaves.push_back(leaf);
+  if (failed.head) to(failed.head->self.home()).head = failed.head;
+}
+
+Task<> Flights::run(Attempt attempt, StepNumber step) {
+  if (!is_spread_) {
+    common_.sent_in = step;
+    common_.outcome = co_await attempt.run(read(attempt, search_, list_, common_));
+    co_return;
+  }
+  Operation& operation = attempt.operation();
+  Scheduler& scheduler = memory_.scheduler();
+  Shared& shared = *shared_;
+  shared.step = step;
+  shared.awaited = boarding_.size();
+  shared.is_patient = true;
+  if (boarding_.size() > 1 || !out_.empty()) scheduler.spawn(lose_patience(memory_, step, shared_));
+  for (const std::shared_ptr<Flight>& flight : boarding_) {
+    flight->sent_in = step;
+    out_.push_back(flight);
+    scheduler.spawn(fly(Operation(memory_, operation.deadline, operation.urgency), attempt.era(),
+                        search_, list_, flight, shared_));
+  }
+  boarding_.clear();
+  gates_.clear();
+  while (!shared.is_over()) co_await shared.landing.wait();
+
+  uint32_t round_trips = 1;
+  for (const std::shared_ptr<Flight>& flight : out_) {
+    if (flight->sent_in == step) round_trips = std::max(round_trips, flight->round_trips);
+  }
+  operation.cost.round_trips += round_trips;
+}
+
+Task<> Flights::fly(Operation operation, Era era, Search& search, List list,
+                    std::shared_ptr<Flight> flight, std::shared_ptr<Shared> shared) {
+  const Attempt attempt(operation, era);
+  const Step<void> outcome = co_await attempt.run(read(attempt, search, list, *flight));
+  flight->outcome = outcome;
+  flight->round_trips = operation.cost.round_trips;
+  ++shared->landed;
+  shared->awaited -= static_cast<size_t>(flight->sent_in == shared->step);
+  if (shared->is_over()) shared->landing.notify_all(operation.memory->scheduler());
+}
+
+Task<> Flights::lose_patience(Memory& memory, StepNumber step, std::shared_ptr<Shared> shared) {
+  co_await memory.scheduler().sleep(memory.rtt().round_trip() * 3 / 2);
+  if (shared->step != step) co_return;
+  shared->is_patient = false;
+  if (shared->is_over()) shared->landing.notify_all(memory.scheduler());
+}
+
+Task<> Flights::read(Attempt attempt, Search& search, List list, Flight& flight) {
+  Round round(attempt);
+  for (LeafCopy* const leaf : flight.leaves) read_page(round, *leaf);
+  if (flight.head) read_slot(round, *flight.head);
+  read_entries(round, flight.entries);
+  for (FanCopy* const fan : flight.fans) round.read_array(*fan, fan->first_witnessed);
+  for (FanCopy* const fan : flight.claims) {
+    round.read(fan->block.word(Slot::kClaimWord), 1, &fan->later_claim);
+  }
+  co_await round.run();
+
+  if (flight.head) co_await search.take_head(round, list, *flight.head);
+  EntryCopy* const entry = flight.entry_to_decide;
+  if (entry != nullptr && entry->is_entry_of(list) && !entry->decided()) {
+    co_await finish_link(round, *entry);
+  }
+  FanCopy* const fan = flight.fan_to_decide;
+  if (fan != nullptr && fan->is_fan_of(list) && !fan->decided()) co_await finish_links(round, *fan);
+}
+
+}  // namespace farlist
