@@ -42,12 +42,14 @@ struct Pass {
     Cursor cursor{list.value_or(List()), reading.from};
     for (bool goes_on = outcome.has_value(); goes_on;) {
       had_company = open > 1;
-      outcome = co_await client.advance(cursor, only_entries.value_or(SIZE_MAX), reading.dumped.entries);
+      outcome =
+          co_await client.advance(cursor, only_entries.value_or(SIZE_MAX), reading.dumped.entries);
       reading.from = cursor.from;
       goes_on = outcome && reading.from && !only_entries;
     }
     --open;
-    if (outcome) { ++succeeded;
+    if (outcome) {
+      ++succeeded;
       co_return Result<void>();
     }
     reading.error = outcome.error();

@@ -151,7 +151,8 @@ Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& nam
       return walker_.advance(attempt, cursor, SIZE_MAX, entries);
     };
     const Operation operation(memory_, deadline + more, Urgency::kNow);
-    const Result<void> outcome = co_await memory_.retry(operation, scan); if (names && !outcome) names = tl::unexpected(outcome.error());
+    const Result<void> outcome = co_await memory_.retry(operation, scan);
+    if (names && !outcome) names = tl::unexpected(outcome.error());
     if (!names) co_return;
     for (const Entry& entry : entries) names->push_back(Name{entry.key, part}.text());
   }

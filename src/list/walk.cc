@@ -86,7 +86,7 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
   hints_.restore(era_);
   if (need != Need::kWiderWindow) drop_copies();
   if (patches_.found() - patches_.ready() > most_size_) patches_.forget_all_but_first();  // I2
-  if (need == Need::kNewEra) {  // I1
+  if (need == Need::kNewEra) {                                                            // I1
     era_ = memory_.homes().era();
     trawl_.reset();
     patches_.set_adrift();
@@ -160,7 +160,8 @@ Task<> Walk::step(Attempt attempt) {
   }
 }
 
-// Hints have given the first patch no anchor near its gap. A search also unlinks what is in the way.
+// Hints have given the first patch no anchor near its gap. A search also unlinks what is in the
+// way.
 Task<> Walk::search_for_first_gap(Attempt attempt) {
   Position at(list_, patches_.first().from, Position::Goal::kGap);
   co_await harris_.find(attempt, at);
@@ -184,9 +185,9 @@ void Walk::take_from_outside(const Slot& entry) {
 // In the background, since the era's home may be out of service while the list's homes are not.
 void Walk::ask_for_era() {
   era_word_ = std::make_shared<Era>(kTimeless);
-  memory_.try_in_background(Urgency::kNow, kTimeless, [&eras = eras_, era = era_word_](Attempt own) {
-    return read_era(own, eras, era);
-  });
+  memory_.try_in_background(
+      Urgency::kNow, kTimeless,
+      [&eras = eras_, era = era_word_](Attempt own) { return read_era(own, eras, era); });
 }
 
 // Books the reads of one step. Holes go first, since they need not validate themselves.

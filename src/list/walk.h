@@ -1,6 +1,6 @@
 // One walk, from its first batch to its last. Each step reads whatever is wanted by then: leaves of
-// the index, the nodes that their hints name (walk_hints.h), and the node at which each patch stands
-// (walk_patches.h). Only the gaps between patches are ever read again.
+// the index, the nodes that their hints name (walk_hints.h), and the node at which each patch
+// stands (walk_patches.h). Only the gaps between patches are ever read again.
 //
 // I1: All copies, and all pointers that are not taken for mere hints, belong to `era_`, under which
 //     every step reads.
@@ -89,7 +89,8 @@ class Walk {
   List list_;
   Key to_;
   Era era_ = 0;
-  std::shared_ptr<Era> era_word_;  // Null until it is asked for, and then kTimeless until it is read.
+  std::shared_ptr<Era>
+      era_word_;  // Null until it is asked for, and then kTimeless until it is read.
   std::unique_ptr<Trawl> trawl_;
   Need need_ = Need::kNothing;
   bool uses_index_ = false;

@@ -3,7 +3,8 @@
 //
 // A node is asked for as a *hint*, which may be anything, or as a *hole*, to which a link has led.
 //
-// I1: A usable copy either validated itself (H1, S2), or was read as a hole, or is of a fan that has
+// I1: A usable copy either validated itself (H1, S2), or was read as a hole, or is of a fan that
+// has
 //     been confirmed (H11). An entry's is found only under the generation that a link names (H2).
 #pragma once
 
@@ -51,7 +52,7 @@ struct EntryCopy : Slot, CopyNotes {
 struct FanCopy : Fan, CopyNotes {
   using Fan::Fan;
 
-  uint32_t first_witnessed = 0;  // In the latest read, which was of the stones up to `end`.
+  uint32_t first_witnessed = 0;      // In the latest read, which was of the stones up to `end`.
   bool is_to_be_read_again = false;  // Only some stones, to see whether their links are decided.
   std::bitset<Slices::kCount> known_decided;
   // H11: its claim was seen to be the same by a read that left in this step.
@@ -122,7 +123,8 @@ class WalkCopies {
   }
 
  private:
-  // Like a deque, but it keeps the chunks that a batch on a fast link needs, and does not wipe them.
+  // Like a deque, but it keeps the chunks that a batch on a fast link needs, and does not wipe
+  // them.
   template <typename T, size_t kInChunk>
   class Arena {
    public:

@@ -62,10 +62,10 @@ class Flights {
   struct Shared {
     WalkCopies copies;
     Signal landing;
-    size_t landed = 0;         // Flights that have not been unloaded.
-    StepNumber step = 0;       // The latest.
-    size_t awaited = 0;        // Flights of that step that are still out.
-    bool is_patient = false;   // It waits for all of those.
+    size_t landed = 0;        // Flights that have not been unloaded.
+    StepNumber step = 0;      // The latest.
+    size_t awaited = 0;       // Flights of that step that are still out.
+    bool is_patient = false;  // It waits for all of those.
     bool is_over() const { return landed != 0 && (awaited == 0 || !is_patient); }
   };
 

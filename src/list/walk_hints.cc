@@ -152,11 +152,12 @@ std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key)
 
 bool WalkHints::ask(StepNumber step) {
   bool is_first_time = take_leaves(step);
-  for (Key low = Key::min(); ListedLeaf& leaf : leaves_) {
+  for (Key low = Key::min(); ListedLeaf & leaf : leaves_) {
     if (leaf.due_in <= step && patches_.has_gap_within(low, leaf.high)) {
       leaf.due_in = kNever;
       is_first_time |= leaf.patience == 0;
-      flights_.to(leaf.page.home()).leaves.push_back(&flights_.copies().add_leaf(leaf.page, leaf.high));
+      flights_.to(leaf.page.home())
+          .leaves.push_back(&flights_.copies().add_leaf(leaf.page, leaf.high));
     }
     low = leaf.high;
   }
@@ -259,7 +260,8 @@ size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance
   }
   size_t entries = 0;
   size_t fans = 0;
-  for (const auto [slot, cell] : entries_) entries += ask_for_entry(slot, leaf.number, cell) ? 1 : 0;
+  for (const auto [slot, cell] : entries_)
+    entries += ask_for_entry(slot, leaf.number, cell) ? 1 : 0;
   for (const auto [stone, cell] : fans_) fans += ask_for_fan(stone, leaf.number, cell) ? 1 : 0;
   left.entries -= std::min(left.entries, entries - std::min(entries, before_window));
   left.fans -= fans;
@@ -269,9 +271,8 @@ size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance
 // Keeps of `sources` the last before the first gap, and those that follow it, `most` in all.
 void WalkHints::keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most) {
   const auto prefix = [&](Source source) { return leaf.hint(source.cell).prefix(); };
-  std::ranges::sort(sources, {}, [&](Source source) {
-    return prefix(source) | source.node.bits();
-  });
+  std::ranges::sort(sources, {},
+                    [&](Source source) { return prefix(source) | source.node.bits(); });
   auto before = std::ranges::lower_bound(sources, prefix_of(patches_.first().from), {}, prefix);
   if (before != sources.begin()) {
     before = std::ranges::find(sources, before[-1].cell, &Source::cell);
@@ -341,7 +342,8 @@ void WalkHints::restore(Era era) {
   for (const auto& [block, fan] : flights_.copies().fans()) {
     if (fan->state != CopyNotes::kUsable) continue;
     const auto place_of = [&](const Key& key) {
-      return is_in_fan.begin() + (std::ranges::lower_bound(unhinted, key, {}, key_of) - unhinted.begin());
+      return is_in_fan.begin() +
+             (std::ranges::lower_bound(unhinted, key, {}, key_of) - unhinted.begin());
     };
     const Slices slices = fan->slices();
     if (slices.base < slices.end()) std::fill(place_of(slices.base), place_of(slices.end()), true);
@@ -352,7 +354,8 @@ void WalkHints::restore(Era era) {
   }
   unhinted.clear();
   // A list without an index gets one only if it is long enough.
-  if (entries.size() >= (leaves_.empty() ? kSpareHints : 1)) index_.restore(era, std::move(entries));
+  if (entries.size() >= (leaves_.empty() ? kSpareHints : 1))
+    index_.restore(era, std::move(entries));
 }
 
 }  // namespace farlist

@@ -96,8 +96,8 @@ class WalkHints {
   Key horizon_ = Key::max();
   bool is_whole_ = true;
   bool may_restore_ = false;
-  size_t growth_ = 1;    // Of the allowance, since it has been too small.
-  size_t reports_ = 0;   // Of leaves that their parents lack.
+  size_t growth_ = 1;               // Of the allowance, since it has been too small.
+  size_t reports_ = 0;              // Of leaves that their parents lack.
   std::vector<ListedLeaf> leaves_;  // By rising key.
   LeafCopy* guess_ = nullptr;
   std::vector<LeafCopy*> landed_;

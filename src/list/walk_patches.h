@@ -10,7 +10,8 @@
 // I1: Every link followed was that of a node in the list at some time during the walk, or leads no
 //     further than such a link did (H6, H10). So a patch has found every entry that is present for
 //     the whole walk, from its anchor's key up to `from`.
-// I2: That is a fact about keys, and outlives every era. Pointers do not. In a new era each patch is
+// I2: That is a fact about keys, and outlives every era. Pointers do not. In a new era each patch
+// is
 //     *adrift* until it has a new anchor at or before `from`.
 // I3: An entry is found only if its own link is unmarked and decided (M1). Entries are given out
 //     only from the first patch, so that no gap lies before them.

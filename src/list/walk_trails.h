@@ -22,8 +22,7 @@ struct Trail {
   // How long its batches have taken since it last delivered an older entry. The time between them
   // is the caller's.
   Nanos chased = 0;
-  Nanos left_at = 0;        // In Scheduler::active_time.
-  
+  Nanos left_at = 0;  // In Scheduler::active_time.
 };
 
 class WalkTrails {

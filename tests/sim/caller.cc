@@ -140,9 +140,10 @@ Task<Result<std::vector<Entry>>> Caller::walk(List list, Key from, size_t batch)
   // Every other walk keeps its cursor, so that a batch may show what an earlier one has read.
   const bool keeps_cursor = ++walks_ % 2 == 1;
   const auto began = world_.timeline().moment();
-  for (Cursor cursor{list, from}; cursor.from;) {
+  for (farlist::Cursor cursor{list, from}; cursor.from;) {
     if (!keeps_cursor) cursor.walk = 0;
-    History::Walk walk{process_.id, list, keeps_cursor ? began : world_.timeline().moment(), *cursor.from};
+    History::Walk walk{process_.id, list, keeps_cursor ? began : world_.timeline().moment(),
+                       *cursor.from};
     world_.timeline().trace("p{} begins a walk", process_.id);
     const auto result =
         co_await watch("scan", process_.client().advance(cursor, batch, walk.entries));

@@ -49,7 +49,7 @@ class Caller {
   World& world_;
   History& history_;
   Process& process_;
-uint64_t walks_ = 0;
+  uint64_t walks_ = 0;
 };
 
 }  // namespace farlist::sim
