@@ -205,9 +205,10 @@ void Walk::plan() {
     fan->is_hole = true;
   }
   to_read_again_.clear();
-  const bool is_bulk = hints_.ask(step_);
-  steps_since_bulk_ = is_bulk || step_ == 1 ? 0 : steps_since_bulk_ + 1;
-  memory_.stats().hops += static_cast<uint64_t>(has_holes && !is_bulk);
+  const bool is_past_bulk = !hints_.awaits_first_leaves();
+  hints_.ask(step_);
+  steps_since_bulk_ = is_past_bulk ? steps_since_bulk_ + 1 : 0;
+  memory_.stats().hops += static_cast<uint64_t>(has_holes && is_past_bulk);
 
   for (const Pointer node : ways_back_) hints_.ask_for(node);
   ways_back_.clear();

@@ -103,7 +103,7 @@ class Walk {
   Extent extent_;  // Of the window.
 
   StepNumber step_ = 0;
-  uint32_t steps_since_bulk_ = 0;  // Since it last read a leaf or its nodes for the first time.
+  uint32_t steps_since_bulk_ = 0;  // Since the one that read what the window's leaves name.
   uint32_t steps_behind_ = 0;      // These two are of the first patch.
   uint32_t steps_past_horizon_ = 0;
 

@@ -42,6 +42,7 @@ void WalkHints::clear(List list) {
   horizon_ = Key::max();
   is_whole_ = true;
   may_restore_ = false;
+  has_taken_leaves_ = false;
   growth_ = 1;
   reports_ = 0;
   leaves_.clear();
@@ -150,23 +151,22 @@ std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key)
   return std::ranges::lower_bound(leaves_, key, {}, &ListedLeaf::high);
 }
 
-bool WalkHints::ask(StepNumber step) {
-  bool is_first_time = take_leaves(step);
+void WalkHints::ask(StepNumber step) {
+  if (!landed_.empty()) take_leaves(step);
   for (Key low = Key::min(); ListedLeaf & leaf : leaves_) {
     if (leaf.due_in <= step && patches_.has_gap_within(low, leaf.high)) {
       leaf.due_in = kNever;
-      is_first_time |= leaf.patience == 0;
+
       flights_.to(leaf.page.home())
           .leaves.push_back(&flights_.copies().add_leaf(leaf.page, leaf.high));
     }
     low = leaf.high;
   }
-  return is_first_time;
 }
 
 // Takes the leaves that have landed, in their order. The window ends where the allowance does.
-bool WalkHints::take_leaves(StepNumber step) {
-  if (landed_.empty()) return false;
+void WalkHints::take_leaves(StepNumber step) {
+  has_taken_leaves_ = true;
   std::ranges::sort(landed_, {}, &LeafCopy::expected_high);
   // The list's first entry is nearly always in its first fans.
   const size_t fans = std::max(
@@ -175,7 +175,7 @@ bool WalkHints::take_leaves(StepNumber step) {
   Allowance left{std::min(extent_.entries() * growth_, extent_.most) + kSpareHints,
                  (kSpareFans + fans) * growth_};
   flights_.copies().expect_entries(std::min(left.entries, landed_.size() * kUsualHintsInLeaf));
-  bool is_first_time = false;
+
   for (const LeafCopy* const leaf : landed_) {
     const auto listed = leaf_for(leaf->expected_high);
     if (listed == leaves_.end() || listed->page != leaf->self) continue;
@@ -188,7 +188,7 @@ bool WalkHints::take_leaves(StepNumber step) {
     const bool was_worth_it = is_new || taken != 0;
     listed->patience = was_worth_it ? kStepsBetweenReadsOfALeaf : 2 * listed->patience;
     listed->due_in = step - 1 + listed->patience;
-    is_first_time |= is_new;
+
     if (is_new && (left.entries == 0 || left.fans == 0)) {
       horizon_ = listed->high;
       leaves_.erase(listed + 1, leaves_.end());
@@ -197,7 +197,6 @@ bool WalkHints::take_leaves(StepNumber step) {
   }
   landed_.clear();
   if (!is_whole_) growth_ = std::min(kGrowthOfAllowance * growth_, kMostGrowth);
-  return is_first_time;
 }
 
 // A leaf that has split leads to one that was not listed. If that split is old, the client that

@@ -33,12 +33,15 @@ class WalkHints {
   // The greatest key that the window's leaves cover.
   const Key& horizon() const { return horizon_; }
   size_t leaves() const { return leaves_.size(); }
+  bool awaits_first_leaves() const {
+    return !has_taken_leaves_ && (guess_ != nullptr || !leaves_.empty());
+  }
   // Whether it has an index, and has left out none of the hints that it has read.
   bool is_whole() const { return !leaves_.empty() && is_whole_; }
 
   // Books the reads of a step: of the nodes that the leaves which have landed name, and of the
-  // leaves that are due. Gives whether some of that is for the first time in this window.
-  bool ask(StepNumber step);
+  // leaves that are due.
+  void ask(StepNumber step);
   void ask_for(Pointer node);
   void land(LeafCopy& leaf);
 
@@ -78,7 +81,7 @@ class WalkHints {
   bool is_one_leaf() const { return tree_.root(list_).page() && tree_.root(list_).level() == 0; }
   std::vector<ListedLeaf>::iterator leaf_for(const Key& key);
 
-  bool take_leaves(StepNumber step);
+  void take_leaves(StepNumber step);
   void find_split(const LeafCopy& leaf);
   size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
   void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
@@ -96,6 +99,7 @@ class WalkHints {
   Key horizon_ = Key::max();
   bool is_whole_ = true;
   bool may_restore_ = false;
+  bool has_taken_leaves_ = false;
   size_t growth_ = 1;               // Of the allowance, since it has been too small.
   size_t reports_ = 0;              // Of leaves that their parents lack.
   std::vector<ListedLeaf> leaves_;  // By rising key.
