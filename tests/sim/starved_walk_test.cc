@@ -118,7 +118,7 @@ void fill_with_marked_entries(Story& story) {
   }
 }
 
-TEST(WalkMemory, I4_BatchThatFindsNothingToDeliverHoldsABoundedNumberOfCopies) {
+TEST(WalkMemory, BatchThatFindsNothingToDeliverHoldsABoundedNumberOfCopies) {
   Story story({}, kRoomy);
   fill_with_marked_entries(story);
   Caller& reader = story.new_puppet();

@@ -121,5 +121,96 @@ TEST(Walks, BatchTakesNoEntryOfASharedVectorForItsOwn) {
   }
 }
 
+// A walk in short batches, which reads some hints ahead.
+class Cursors : public testing::Test {
+ protected:
+  Cursors() {
+    story_.walk();  // It gives hints to the entries that are older than the index.
+    story_.world().timeline().run_for(20 * kMillisecond);
+  }
+
+  Prices advance(Caller& client, farlist::Cursor& cursor, size_t limit) {
+    std::vector<Entry> entries;
+    cost_ = {};
+    EXPECT_TRUE(
+        story_.run(client, client.process().client().advance(cursor, limit, entries, &cost_)));
+    Prices prices;
+    for (const Entry& entry : entries) prices.push_back(entry.key.price);
+    return prices;
+  }
+  Prices the_rest(farlist::Cursor& cursor) {
+    Prices prices;
+    while (cursor.from) std::ranges::copy(advance(reader_, cursor, 3), std::back_inserter(prices));
+    return prices;
+  }
+  void insert_behind_2(Caller& client) {
+    ASSERT_TRUE(story_.run(client, client.insert(story_.list(), {2, 1, 0}, 0)));
+  }
+
+  Story story_{prices_up_to(kEntries), kIndexed};
+  Caller& reader_ = story_.new_puppet();
+  farlist::Cursor cursor_{story_.list()};
+  Cost cost_;
+};
+
+TEST_F(Cursors, BatchShowsWhatAnEarlierOneHasRead) {
+  EXPECT_EQ(advance(reader_, cursor_, 2), (Prices{1, 2}));
+  EXPECT_EQ(advance(reader_, cursor_, 2), (Prices{3, 4}));
+  EXPECT_EQ(cost_.round_trips, 0U);
+}
+
+TEST_F(Cursors, H12_WalkThatBeginsWhereAnotherStandsReadsAfresh) {
+  advance(reader_, cursor_, 2);
+  insert_behind_2(reader_);
+  farlist::Cursor later{story_.list(), cursor_.from};
+  EXPECT_EQ(advance(reader_, later, 2), (Prices{2, 3}));
+}
+
+TEST_F(Cursors, H12_OtherClientGoesOnWithoutWhatItHasReadForItsOwnWalk) {
+  Caller& other = story_.new_puppet();
+  farlist::Cursor earlier{story_.list()};
+  advance(other, earlier, 2);
+  insert_behind_2(other);
+  EXPECT_EQ(advance(reader_, cursor_, 2), (Prices{1, 2}));
+  EXPECT_EQ(advance(other, cursor_, 2), (Prices{2, 3}));
+}
+
+TEST_F(Cursors, CallerMayMoveIt) {
+  advance(reader_, cursor_, 2);
+  cursor_.from = at(23);
+  EXPECT_EQ(the_rest(cursor_), (Prices{23, 24}));
+}
+
+TEST_F(Cursors, BothBoundsAreIncluded) {
+  const auto between = [&](Key from, Key to) {
+    farlist::Cursor cursor{story_.list(), from, to};
+    return the_rest(cursor);
+  };
+  EXPECT_EQ(between(at(5), at(9)), (Prices{5, 6, 7, 8, 9}));
+  EXPECT_EQ(between({5, 0, 1}, {7, 0, 1}), (Prices{6, 7}));
+  EXPECT_EQ(between(at(24), at(24)), Prices{24});
+  EXPECT_EQ(between(Key::min(), at(0)), Prices{});
+  EXPECT_EQ(between(at(9), at(5)), Prices{});
+}
+
+// The node at which the first patch stands is cancelled, and its slot is used again.
+TEST(Walks, H12_NoPointerOutlivesItsEra) {
+  Story story(prices_up_to(6), {.slots_per_home = 8, .pages_per_home = 0});
+  Caller& reader = story.new_puppet();
+  story.pause_before(reader, Story::read_of(story.slot_of(4)));
+  const auto walked = story.start(reader, reader.walk(story.list()));
+  story.await_cues();
+  Caller& trader = story.new_puppet();
+  ASSERT_EQ(story.cancel(trader, 4), "ok");
+  story.run(trader, trader.settle());
+  story.reclaim();
+  const Claim retired = story.on_primary(story.slot_of(4)).claim;
+  for (int64_t price = 100; story.on_primary(story.slot_of(4)).claim == retired; ++price) {
+    ASSERT_EQ(story.insert(trader, price), "ok");
+  }
+  reader.process().resume();
+  EXPECT_EQ(answer(story.finish(walked)), "ok");
+}
+
 }  // namespace
 }  // namespace farlist::sim
