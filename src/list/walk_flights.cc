@@ -8,6 +8,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kMostSlotsInChain = 128;
+constexpr size_t kSentForEachStraggler = 8;
 
 // Adjacent ones of one home share a chain.
 void read_entries(Round& round, std::span<EntryCopy*> entries) {
@@ -115,8 +116,16 @@ Task<> Flights::fly(Operation operation, Era era, Search& search, List list,
   if (shared->is_over()) shared->landing.notify_all(operation.memory->scheduler());
 }
 
+// A long step takes several round trips to come in. That is no lateness, as long as many flights
+// are out and some of them land.
 Task<> Flights::lose_patience(Memory& memory, StepNumber step, std::shared_ptr<Shared> shared) {
-  co_await memory.scheduler().sleep(memory.rtt().round_trip() * 3 / 2);
+  const size_t few = shared->awaited / kSentForEachStraggler;
+  co_await memory.scheduler().sleep(memory.rtt().round_trip());
+  for (size_t before = SIZE_MAX; shared->step == step && shared->awaited < before;) {
+    before = shared->awaited;
+    co_await memory.scheduler().sleep(memory.rtt().round_trip() / 2);
+    if (shared->awaited <= few) break;
+  }
   if (shared->step != step) co_return;
   shared->is_patient = false;
   if (shared->is_over()) shared->landing.notify_all(memory.scheduler());

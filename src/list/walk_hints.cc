@@ -153,14 +153,18 @@ std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key)
 
 void WalkHints::ask(StepNumber step) {
   if (!landed_.empty()) take_leaves(step);
-  for (Key low = Key::min(); ListedLeaf & leaf : leaves_) {
-    if (leaf.due_in <= step && patches_.has_gap_within(low, leaf.high)) {
-      leaf.due_in = kNever;
-
-      flights_.to(leaf.page.home())
-          .leaves.push_back(&flights_.copies().add_leaf(leaf.page, leaf.high));
+  auto leaf = leaves_.begin();
+  for (const Patch& patch : patches_.awake()) {
+    if (patch.state == Patch::kClosed) break;
+    while (leaf != leaves_.end() && leaf->high < patch.reached) ++leaf;
+    for (; leaf != leaves_.end(); ++leaf) {
+      if (leaf->due_in <= step) {
+        leaf->due_in = kNever;
+        LeafCopy& copy = flights_.copies().add_leaf(leaf->page, leaf->high);
+        flights_.to(leaf->page.home()).leaves.push_back(&copy);
+      }
+      if (patch.to && leaf->high >= *patch.to) break;
     }
-    low = leaf.high;
   }
 }
 
@@ -219,8 +223,7 @@ void WalkHints::find_split(const LeafCopy& leaf) {
 size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left) {
   entries_.clear();
   fans_.clear();
-  const KeyPrefix first = prefix_of(patches_.first().from);
-  size_t before_window = 0;
+
   for_each_bit(leaf.occupied(), [&](uint32_t index) {
     const Hint hint = leaf.hint(index);
     const auto cell = static_cast<uint8_t>(index);
@@ -228,8 +231,13 @@ size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance
       return for_each_fan(hint, [&](Pointer stone) { fans_.push_back({stone, cell}); });
     }
     entries_.push_back({hint.slot(), cell});
-    before_window += static_cast<size_t>(hint.prefix() < first);
   });
+  size_t before_window = 0;
+  if (const Key& from = patches_.first().from; from > leaf.lower_bound()) {
+    before_window = std::ranges::count_if(entries_, [&, first = prefix_of(from)](Source entry) {
+      return leaf.hint(entry.cell).prefix() < first;
+    });
+  }
 
   const size_t hints = entries_.size() + fans_.size();
   WalkCopies& copies = flights_.copies();
@@ -250,17 +258,9 @@ size_t WalkHints::take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance
   listed.is_whole = known + entries_.size() + fans_.size() == hints;
   is_whole_ &= listed.is_whole;
 
-  // A leaf's entries are in few homes, and those of one home share a chain if they are adjacent.
-  for (std::span<Source> rest = entries_; !rest.empty();) {
-    const auto in_home = [home = rest[0].node.home()](Source hint) {
-      return hint.node.home() == home;
-    };
-    rest = {std::partition(rest.begin(), rest.end(), in_home), rest.end()};
-  }
-  size_t entries = 0;
+  const size_t entries = ask_for_entries(entries_, leaf.number);
   size_t fans = 0;
-  for (const auto [slot, cell] : entries_)
-    entries += ask_for_entry(slot, leaf.number, cell) ? 1 : 0;
+
   for (const auto [stone, cell] : fans_) fans += ask_for_fan(stone, leaf.number, cell) ? 1 : 0;
   left.entries -= std::min(left.entries, entries - std::min(entries, before_window));
   left.fans -= fans;
@@ -281,22 +281,42 @@ void WalkHints::keep_nearest(const Page& leaf, std::vector<Source>& sources, siz
 }
 
 void WalkHints::ask_for(Pointer node) {
-  node.is_stone() ? ask_for_fan(node, CopyNotes::kNoLeaf, 0)
-                  : ask_for_entry(node, CopyNotes::kNoLeaf, 0);
+  Source source{node, 0};
+  if (!node.is_stone()) ask_for_entries({&source, 1}, CopyNotes::kNoLeaf);
+  if (node.is_stone()) ask_for_fan(node, CopyNotes::kNoLeaf, 0);
 }
 
-// These two give whether the node is new to the walk.
-inline bool WalkHints::ask_for_entry(Pointer slot, uint32_t leaf, uint8_t cell) {
-  if (!could_be_slot(memory_, slot)) {
-    if (leaf != CopyNotes::kNoLeaf) erase_cell_at(leaf, cell);
-    return false;
+// Gives how many are new to the walk. A leaf's entries are in few homes, and those of one home
+// share a chain if they are adjacent.
+size_t WalkHints::ask_for_entries(std::span<Source> sources, uint32_t leaf) {
+  WalkCopies& copies = flights_.copies();
+  const BlockRange slots = memory_.geometry().slots();
+  size_t count = 0;
+  while (!sources.empty()) {
+    const HomeId home = sources[0].node.home();
+    const bool is_worth_trying = memory_.homes().worth_trying(home);
+    Flight* flight = nullptr;
+    size_t others = 0;
+    for (const auto [slot, cell] : sources) {
+      if (slot.home() != home) {
+        sources[others++] = {slot, cell};
+      } else if (!is_worth_trying || !slots.has(slot.index())) [[unlikely]] {
+        if (leaf != CopyNotes::kNoLeaf) erase_cell_at(leaf, cell);
+      } else {
+        const auto [copy, is_new] = copies.add_entry(slot);
+        if (is_new || !copy.has_hint()) std::tie(copy.leaf, copy.cell) = std::pair(leaf, cell);
+        if (!is_new) continue;
+        if (flight == nullptr) flight = &flights_.to(home);
+        flight->entries.push_back(&copy);
+        ++count;
+      }
+    }
+    sources = sources.first(others);
   }
-  const auto [copy, is_new] = flights_.copies().add_entry(slot);
-  if (is_new) flights_.to(slot.home()).entries.push_back(&copy);
-  if (!copy.has_hint()) std::tie(copy.leaf, copy.cell) = std::pair(leaf, cell);
-  return is_new;
+  return count;
 }
 
+// Gives whether it is new to the walk.
 bool WalkHints::ask_for_fan(Pointer stone, uint32_t leaf, uint8_t cell) {
   if (!could_be_stone(memory_, stone)) {
     if (leaf != CopyNotes::kNoLeaf) erase_cell_at(leaf, cell);

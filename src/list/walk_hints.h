@@ -85,7 +85,7 @@ class WalkHints {
   void find_split(const LeafCopy& leaf);
   size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
   void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
-  bool ask_for_entry(Pointer slot, uint32_t leaf, uint8_t cell);
+  size_t ask_for_entries(std::span<Source> sources, uint32_t leaf);
   bool ask_for_fan(Pointer stone, uint32_t leaf, uint8_t cell);
   void erase_cell_at(uint32_t leaf, uint8_t cell);
 

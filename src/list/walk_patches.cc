@@ -115,46 +115,52 @@ void Patches::sweep(WalkCopies& copies, const Terms& terms, std::span<Anchor> an
 }
 
 void Patches::follow(Patch& patch, WalkCopies& copies, const Terms& terms) {
-  const EntryCopy* entry = nullptr;  // Of `at`, where that is known without a look.
-  for (size_t steps_left = copies.nodes() + 1; patch.state == Patch::kOpen; --steps_left) {
+  size_t nodes_left = copies.nodes() + 1;  // In a sound list each is another.
+  for (Passage passage = Passage::kPassed; passage == Passage::kPassed;) {
+    if (patch.state != Patch::kOpen) break;
     if (!patch.at || (patch.to && patch.reached >= *patch.to)) {
       patch.state = Patch::kClosed;
-    } else if (steps_left == 0) [[unlikely]] {
+    } else if (nodes_left-- == 0) {
       patch.state = Patch::kDamaged;
-    } else if (entry == nullptr && patch.at.is_stone()) {
+    } else if (patch.at.is_stone()) {
       FanCopy* const fan = copies.fan(patch.at);
-      if (fan == nullptr || pass_stones(patch, *fan, copies) == Passage::kStopped) break;
+      passage = fan != nullptr ? pass_stones(patch, *fan, copies) : Passage::kStopped;
     } else {
-      if (entry == nullptr) entry = copies.entry(patch.at);
-      if (entry == nullptr || pass_entry(patch, *entry, terms) == Passage::kStopped) break;
-      entry = patch.at == entry->link.target() ? entry->next : nullptr;
+      const EntryCopy* const entry = copies.entry(patch.at);
+      passage = entry != nullptr ? pass_entries(patch, entry, terms) : Passage::kStopped;
     }
   }
   if (patch.state != Patch::kClosed) patch.from = std::max(patch.from, patch.reached);
 }
 
-inline Patches::Passage Patches::pass_entry(Patch& patch, const EntryCopy& entry,
-                                            const Terms& terms) {
-  if (entry.state != CopyNotes::kUsable) {
-    if (entry.state == CopyNotes::kDamaged) patch.state = Patch::kDamaged;
-    return Passage::kStopped;
-  }
-  if (!arrives(patch, entry.key) || !entry.decided()) return Passage::kStopped;  // I3
-  patch.at = entry.link.target();
-  patch.led_by = std::max(patch.led_by, entry.read_by);
+// Passes the entry at which the patch stands, and with it those that follow plainly.
+Patches::Passage Patches::pass_entries(Patch& patch, const EntryCopy* entry, const Terms& terms) {
+  if (entry->state == CopyNotes::kDamaged) patch.state = Patch::kDamaged;
+  if (entry->state != CopyNotes::kUsable) return Passage::kStopped;
+  if (!arrives(patch, entry->key) || !entry->decided()) return Passage::kStopped;  // I3
+  patch.at = entry->link.target();
+  patch.led_by = std::max(patch.led_by, entry->read_by);
   // A marked entry's link may lead to a replacement, which has to be found (M5).
-  if (entry.link.marked()) return Passage::kPassed;
+  if (entry->link.marked()) return Passage::kPassed;
 
-  if (entry.key >= patch.from) {
-    patch.found.push_back({entry.entry(), entry.self});
-    patch.oldest_claim = std::min(patch.oldest_claim, entry.claim.era());
-    if (!entry.has_hint() && entry.claim.era() <= terms.overdue) unhinted_.push_back(&entry);
+  const Key to = patch.to.value_or(Key::max());
+  const auto follows_plainly = [&](const EntryCopy* next) {
+    return next != nullptr && next->state == CopyNotes::kUsable && !next->link.marked() &&
+           next->decided() && next->key > entry->key && next->key < to;
+  };
+  for (const bool is_in_gap = entry->key >= patch.from; is_in_gap; entry = entry->next) {
+    patch.found.push_back({entry->entry(), entry->self});
+    patch.oldest_claim = std::min(patch.oldest_claim, entry->claim.era());
+    patch.led_by = std::max(patch.led_by, entry->read_by);
+    if (!entry->has_hint() && entry->claim.era() <= terms.overdue) unhinted_.push_back(entry);
+    if (is_newer_than_walk(*entry, terms) || !follows_plainly(entry->next)) break;
   }
-  if (is_newer_than_walk(entry, terms)) [[unlikely]] {
-    patch.at = FirstLink(entry.extra).target();
-    shortcuts_ += static_cast<uint64_t>(patch.at != entry.link.target());
+  patch.at = entry->link.target();
+  if (is_newer_than_walk(*entry, terms)) [[unlikely]] {
+    patch.at = FirstLink(entry->extra).target();
+    shortcuts_ += static_cast<uint64_t>(patch.at != entry->link.target());
   }
-  const std::optional<Key> successor = entry.key.successor();
+  const std::optional<Key> successor = entry->key.successor();
   if (successor) patch.reached = *successor;
   if (!successor) patch.state = Patch::kClosed;
   return Passage::kPassed;

@@ -107,7 +107,7 @@ class Patches {
   enum class Passage : uint8_t { kPassed, kStopped };
 
   void follow(Patch& patch, WalkCopies& copies, const Terms& terms);
-  Passage pass_entry(Patch& patch, const EntryCopy& entry, const Terms& terms);
+  Passage pass_entries(Patch& patch, const EntryCopy* entry, const Terms& terms);
   static Passage pass_stones(Patch& patch, FanCopy& fan, WalkCopies& copies);
 
   std::vector<Patch> patches_ = std::vector<Patch>(1);  // By rising key. Only the last is closed.

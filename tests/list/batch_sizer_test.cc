@@ -6,7 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kFast = 20 * kMicrosecond;
-constexpr Nanos kSlow = 12 * kMillisecond;
+constexpr Nanos kSlow = 30 * kMillisecond;
 
 size_t attempt(BatchSizer& sizer, Nanos round_trip, bool interrupted = false) {
   const size_t size = sizer.begin(round_trip);
@@ -26,7 +26,7 @@ TEST(BatchSizer, TakesALinkForSlowOnlyIfNoRecentAttemptWasQuick) {
   for (int i = 0; i < 100; ++i) {
     EXPECT_EQ(attempt(sizer, i % 20 == 0 ? kFast : kSlow), BatchSizer::kOnFastLink);
   }
-  for (int i = 0; i < 60; ++i) attempt(sizer, kSlow);
+  for (int i = 0; i < 70; ++i) attempt(sizer, kSlow);
   EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
 }
 
@@ -44,13 +44,20 @@ TEST(BatchSizer, DoesNotShrinkBecauseAnIdleClientWasRefusedAtOnce) {
   EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
 }
 
+TEST(BatchSizer, DoesNotShrinkBecauseHolesTookLong) {
+  BatchSizer sizer;
+  sizer.begin(kSlow);
+  sizer.interrupted(40);
+  EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
+}
+
 TEST(BatchSizer, ShrinksWhileAttemptsAreInterruptedAndThenRecovers) {
   BatchSizer sizer;
   attempt(sizer, kSlow, true);
   EXPECT_EQ(attempt(sizer, kSlow, true), BatchSizer::kMost / 4);
   for (int i = 0; i < 100; ++i) attempt(sizer, kSlow, true);
   EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kLeast);
-  for (int i = 0; i < 8; ++i) attempt(sizer, kSlow);
+  for (int i = 0; i < 10; ++i) attempt(sizer, kSlow);
   EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
 }
 
