@@ -7,61 +7,67 @@ namespace {
 
 constexpr size_t kFirstBatch = batch_after(0);
 
-// Shows `visit` the entries from `from` on, for as long as it returns true.
+// Shows `visit` the entries for as long as it returns true.
 template <typename Visit>
-Task<Result<void>> walk(const Scan& scan, std::optional<Key> from, size_t batch, Visit& visit) {
+Task<Result<void>> walk(const Source& source, size_t batch, Visit& visit) {
   std::vector<Entry> entries;
-  for (size_t seen = 0; from; entries.clear()) {
-    const Result<std::optional<Key>> next = co_await scan(*from, batch, entries);
-    for (const Entry& entry : entries) {
-      if (!visit(entry)) co_return Result<void>();
+  Cursor cursor{source.list};
+  Result<void> outcome;
+  for (size_t seen = 0; outcome && cursor.from; entries.clear()) {
+    outcome = co_await source.advance(cursor, batch, entries);
+    if (!std::ranges::all_of(entries, std::ref(visit))) {
+      outcome = Result<void>();
+      break;
     }
-    if (!next) co_return tl::unexpected(next.error());
-    from = *next;
     seen += entries.size();
     batch = std::max(batch, batch_after(seen));
   }
-  co_return Result<void>();
+  source.forget(cursor);
+  co_return outcome;
 }
 
 // The first entry, or the first with the id.
-Task<Result<Entry>> find(Scan scan, std::optional<uint64_t> id) {
+Task<Result<Entry>> find(Source source, std::optional<uint64_t> id) {
   Result<Entry> found = tl::unexpected(Error::kAbsent);
   auto visit = [&](const Entry& entry) {
     if (!id || entry.key.id == *id) found = entry;
     return !found;
   };
-  const Result<void> walked = co_await walk(scan, Key::min(), id ? kFirstBatch : 1, visit);
+  const Result<void> walked = co_await walk(source, id ? kFirstBatch : 1, visit);
   co_return walked ? found : tl::unexpected(walked.error());
 }
 
 }  // namespace
 
-Task<Result<Entry>> first(Scan scan) { return find(std::move(scan), std::nullopt); }
+Task<Result<Entry>> first(Source source) { return find(std::move(source), std::nullopt); }
 
-Task<Result<Entry>> locate(Scan scan, uint64_t id) { return find(std::move(scan), id); }
+Task<Result<Entry>> locate(Source source, uint64_t id) { return find(std::move(source), id); }
 
-Task<Result<uint64_t>> count(Scan scan) {
+Task<Result<uint64_t>> count(Source source) {
   uint64_t entries = 0;
   auto visit = [&](const Entry& /*entry*/) {
     ++entries;
     return true;
   };
-  const Result<void> walked = co_await walk(scan, Key::min(), SIZE_MAX, visit);
+  const Result<void> walked = co_await walk(source, SIZE_MAX, visit);
   co_return walked.map([&] { return entries; });
 }
 
-Task<Result<void>> range(Scan scan, int64_t low, int64_t high, std::vector<Entry>& out) {
-  auto visit = [&](const Entry& entry) {
-    if (entry.key.price <= high) out.push_back(entry);
-    return entry.key.price <= high;
-  };
-  const Key from{.price = low};
-  co_return co_await walk(scan, from, kFirstBatch, visit);
+Task<Result<void>> range(Source source, int64_t low, int64_t high, std::vector<Entry>& out) {
+  Cursor cursor{source.list, Key{.price = low}, Key{high, UINT64_MAX, UINT64_MAX}};
+  // An empty range still finds out whether its list exists.
+  std::vector<Entry> ignored;
+  if (low > high) cursor = {source.list, Key::min(), Key::min()};
+  Result<void> outcome;
+  while (outcome && cursor.from) {
+    outcome = co_await source.advance(cursor, SIZE_MAX, low > high ? ignored : out);
+  }
+  source.forget(cursor);
+  co_return outcome;
 }
 
 // A level is known to be whole only once the walk has come to the next.
-Task<Result<std::vector<Level>>> depth(Scan scan, size_t levels) {
+Task<Result<std::vector<Level>>> depth(Source source, size_t levels) {
   std::vector<Level> found;
   auto visit = [&](const Entry& entry) {
     if (found.empty() || found.back().price != entry.key.price) {
@@ -74,7 +80,7 @@ Task<Result<std::vector<Level>>> depth(Scan scan, size_t levels) {
     ++level.orders;
     return true;
   };
-  const Result<void> walked = co_await walk(scan, Key::min(), kFirstBatch, visit);
+  const Result<void> walked = co_await walk(source, kFirstBatch, visit);
   if (!walked) co_return tl::unexpected(walked.error());
   co_return found;
 }

@@ -27,16 +27,15 @@ Task<Result<void>> Emptier::clear(List list, Job& job) {
   // It may be only the index that is out of reach.
   if (!outcome && outcome.error() != Error::kNoSuchList) outcome = Result<void>();
   std::vector<Entry> entries;
-  for (std::optional<Key> from = Key::min(); outcome && from;) {
-    const Result<std::optional<Key>> next = co_await scan(list, *from, entries);
+  for (Cursor cursor{list}; outcome && cursor.from;) {
+    const Result<void> walked = co_await advance(cursor, entries);
     std::erase_if(entries, [&](const Entry& entry) { return !job.takes(entry.account); });
     Group group(memory_.scheduler());
     for (size_t i = std::min(entries.size(), kCancelsAtOnce); i != 0; --i) {
       group.spawn(cancel_all(list, entries, job, outcome));
     }
     co_await group.join();
-    if (!next) co_return tl::unexpected(next.error());
-    from = *next;
+    if (!walked) co_return walked;
   }
   co_return outcome;
 }
@@ -65,17 +64,16 @@ Task<> Emptier::clear_some(Progress& progress, Job& job) {
 
 Task<Result<void>> Emptier::check_whole(List list) {
   std::vector<Entry> entries;
-  for (std::optional<Key> from = Key::min(); from; entries.clear()) {
-    const Result<std::optional<Key>> next = co_await scan(list, *from, entries);
-    if (!next) co_return tl::unexpected(next.error());
-    from = *next;
+  Result<void> walked;
+  for (Cursor cursor{list}; walked && cursor.from; entries.clear()) {
+    walked = co_await advance(cursor, entries);
   }
-  co_return Result<void>();
+  co_return walked;
 }
 
-Task<Result<std::optional<Key>>> Emptier::scan(List list, Key& from, std::vector<Entry>& entries) {
-  return memory_.retry(memory_.begin(), [this, list, &from, &entries](Attempt attempt) {
-    return walker_.scan(attempt, list, from, SIZE_MAX, entries);
+Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries) {
+  return memory_.retry(memory_.begin(), [this, &cursor, &entries](Attempt attempt) {
+    return walker_.advance(attempt, cursor, SIZE_MAX, entries);
   });
 }
 

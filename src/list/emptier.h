@@ -76,7 +76,7 @@ class Emptier {
   Task<> read_hinted_nodes(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job);
-  Task<Result<std::optional<Key>>> scan(List list, Key& from, std::vector<Entry>& entries);
+  Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries);
   Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
 
   Memory& memory_;
