@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <optional>
 #include <vector>
 
 #include "farlist/task.h"
@@ -15,14 +14,17 @@ namespace farlist::readings {
 // use. They grow until the walker finds them long enough for the network.
 constexpr size_t batch_after(size_t delivered) { return std::max<size_t>(64, 4 * delivered); }
 
-// AsyncClient::scan of one list.
-using Scan = std::function<Task<Result<std::optional<Key>>>(Key from, size_t limit,
-                                                            std::vector<Entry>& out)>;
+// A list, and how to walk it.
+struct Source {
+  List list;
+  std::function<Task<Result<void>>(Cursor&, size_t limit, std::vector<Entry>& out)> advance;
+  std::function<void(const Cursor&)> forget;  // For a walk that stops before its end.
+};
 
-Task<Result<Entry>> first(Scan scan);
-Task<Result<Entry>> locate(Scan scan, uint64_t id);
-Task<Result<uint64_t>> count(Scan scan);
-Task<Result<void>> range(Scan scan, int64_t low, int64_t high, std::vector<Entry>& out);
-Task<Result<std::vector<Level>>> depth(Scan scan, size_t levels);
+Task<Result<Entry>> first(Source source);
+Task<Result<Entry>> locate(Source source, uint64_t id);
+Task<Result<uint64_t>> count(Source source);
+Task<Result<void>> range(Source source, int64_t low, int64_t high, std::vector<Entry>& out);
+Task<Result<std::vector<Level>>> depth(Source source, size_t levels);
 
 }  // namespace farlist::readings

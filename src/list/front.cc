@@ -129,11 +129,12 @@ Task<> Front::skip_by_walking() {
   pred_.reset();
   seen_.clear();
   for (std::vector<Entry> first;; first.clear()) {
-    Key from = reached_;
-    const auto walked = co_await walker_.scan(attempt_, of_, from, 1, first);
+    Cursor cursor{of_, reached_, {limit_price_, Key::max().time, Key::max().id}};
+    const Result<void> walked = co_await walker_.advance(attempt_, cursor, 1, first);
+    walker_.forget(cursor);
     if (!walked) co_await attempt_.fail(walked.error());
     at_ = Pointer();
-    if (first.empty() || first.front().key.price > limit_price_) co_return;
+    if (first.empty()) co_return;
     reached_ = first.front().key;
     Position at(of_, reached_, Position::Goal::kEntry);
     const bool present = co_await list_.find(attempt_, at);

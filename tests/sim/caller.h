@@ -72,6 +72,7 @@ class Caller {
   Process& process_;
   bool asks_for_doubts_ = false;
   std::deque<InDoubt> doubts_;
+  uint64_t walks_ = 0;
 };
 
 }  // namespace farlist::sim
