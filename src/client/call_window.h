@@ -6,6 +6,11 @@
 // shrinks while round trips are longer than a *target*, and grows while they are shorter. The
 // target leaves much room above the idle network, since hundreds of machines have long round trips
 // well before they are saturated.
+//
+// A link may become slower. A client at rest sees that directly, and a busy one by its own
+// cuts. The *pace* is the window divided by the round trip. Cuts that shorten a queue keep it, and
+// on a slow link it falls with the window. Once it has collapsed, the cuts are undone, and the
+// round trip of that moment is the idle one. How many round trips a call takes plays no part.
 #pragma once
 
 #include <algorithm>
@@ -19,56 +24,48 @@ namespace farlist {
 
 class CallWindow {
  public:
+  // What a client has seen since it last adjusted its window.
+  struct Sample {
+    Nanos round_trip;
+    size_t used;         // The most calls that had begun.
+    size_t expired = 0;  // Attempts that have outlived their eras while other calls waited.
+    bool waited_for_core = false;
+  };
+
   // Between machines, round trips vary in ways that no idle time foretells, so the target is
   // looser. A long deadline does not loosen it, since each attempt must still end within its eras.
   CallWindow(Nanos deadline, bool between_machines)
       : slack_(std::min(deadline, kLongestDeadline) /
                (between_machines ? kLooseSlacksInADeadline : kSlacksInADeadline)) {}
 
-  size_t size() const { return static_cast<size_t>(std::min(size_, ceiling_)); }
+  size_t size() const { return static_cast<size_t>(std::clamp(size_, 1.0, ceiling_)); }
 
   // Divides the target. While slots are short they are reused at the pace of the eras, which
   // follows the round trip. So any queue then costs rate.
   void tighten_by(Nanos factor) { tightness_ = factor; }
 
-  // To be called about once in the time that a call takes. `used` is the most calls that had begun
-  // meanwhile, and `expired` how many attempts have outlived their eras.
-  void adjust(Nanos round_trip, size_t used, size_t expired = 0) {
-    // The target can creep up in a real overload. Once so many calls have begun that all their
-    // attempts expire, only their deadlines would end them.
-    if (used > kAtFirst && expired > used / kCallsForAnExpiry) {
-      ceiling_ = std::min(ceiling_, std::max(kAtFirst, std::min<double>(ceiling_, used) / 2));
+  // To be called about once in the time that a call takes.
+  void adjust(const Sample& seen) {
+    const auto used = static_cast<double>(seen.used);
+    // Once so many calls have begun that their attempts expire, only their deadlines would end them.
+    const double harmless = seen.waited_for_core ? kLeastOnCrowdedCore : kAtFirst;
+    if (used > harmless && seen.expired > seen.used / kCallsForAnExpiry) {
+      ceiling_ = std::min(ceiling_, std::max(harmless, std::min(ceiling_, used) / 2));
     }
-    idle_round_trip_ = std::min(idle_round_trip_.value_or(round_trip), round_trip);
-    const double ratio = static_cast<double>(target()) / static_cast<double>(round_trip);
-    if (ratio >= 1) return widen(std::min(ratio, 2.0), used);
-    if (cuts_.count == 0) cuts_ = {.size_before = size_, .used_before = used};
-    cuts_.longest_round_trip = std::max(cuts_.longest_round_trip, round_trip);
-    if (cuts_.cost_the_rate(round_trip, used)) {
-      // The delay is no queue of calls. The network has become slower, and is now nearly idle.
-      idle_round_trip_ = round_trip;
-      size_ = std::max<double>(size_, std::min<double>(cuts_.size_before, cuts_.used_before));
-      cuts_.count = 0;
-    } else if (cuts_.count >= kMostCutsInARow) {
-      // That is likely here too, but the queue may be that of other clients.
-      idle_round_trip_ = 2 * round_trip / kIdleRoundTripsInTarget;
-    } else {
-      ++cuts_.count;
-      size_ = std::max(1.0, std::min<double>(size_, used) * std::clamp(ratio, 0.5, kLeastCut));
-    }
+    idle_round_trip_ = std::min(idle_round_trip_, seen.round_trip);
+    const double ratio =
+        static_cast<double>(target()) / static_cast<double>(seen.round_trip * tightness_);
+    if (ratio >= 1) return widen(seen.waited_for_core ? 2 : std::min(ratio, 2.0), used);
+    const double factor = seen.waited_for_core ? 0.5 : std::clamp(ratio, 0.5, kLeastCut);
+    if (!seen.waited_for_core && seen.round_trip > target()) return cut(factor, seen);
+    // Neither a shortage nor the wait for a core says anything of the link. With very few calls in
+    // a turn on a crowded core, each would be dearer.
+    before_cuts_.reset();
+    size_ = std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
   }
-  // The same for a client that has been waiting for its core. That wait says nothing of the
-  // network, and with very few calls in a turn each would be dearer. But thousands would outlive
-  // their eras.
-  // If attempts have `expired` meanwhile, as they then do, the window stays low for long.
-  void adjust_on_crowded_core(Nanos round_trip, size_t used, size_t expired) {
-    if (used > kLeastOnCrowdedCore && expired > used / kCallsForAnExpiry) {
-      ceiling_ = std::max(kLeastOnCrowdedCore, std::min<double>(ceiling_, used) / 2);
-    }
-    idle_round_trip_ = std::min(idle_round_trip_.value_or(round_trip), round_trip);
-    if (round_trip <= target()) return widen(2, used);
-    cuts_.count = 0;
-    size_ = std::max(kLeastOnCrowdedCore, std::min<double>(size_, used) / 2);
+  // For a client that has next to nothing to do, and so sees the link without a queue of its own.
+  void note_idle_link(Nanos quickest_reply) {
+    idle_round_trip_ = std::max(idle_round_trip_, quickest_reply);
   }
   // For a client that holds calls back for another reason. Short round trips then say nothing of a
   // larger window, and the whole backlog would begin at once when that reason ends (RFC 2861).
@@ -83,41 +80,42 @@ class CallWindow {
   static constexpr Nanos kSlacksInADeadline = 256;
   static constexpr Nanos kLooseSlacksInADeadline = 32;
   static constexpr double kLeastCut = 0.8;
-  static constexpr int kMostCutsInARow = 12;
-  static constexpr double kLeastShareOfRate = 0.25;
-  static constexpr size_t kCallsThatShowARate = 32;  // The rate of fewer is mostly chance.
+  static constexpr double kLeastShareOfPace = 0.125;
 
-  // The cuts since the window last grew.
-  struct Cuts {
-    int count = 0;
-    double size_before = 0;
-    size_t used_before = 0;
-    Nanos longest_round_trip = 0;
-
-    // While calls queue at the nodes, fewer of them get as much done. So a rate that has collapsed
-    // shows that they did not, even if round trips became shorter, as they do under jitter.
-    bool cost_the_rate(Nanos round_trip, size_t used) const {
-      const double rate_before = static_cast<double>(used_before) / longest_round_trip;
-      const double rate = static_cast<double>(used) / round_trip;
-      return used_before >= kCallsThatShowARate && rate < kLeastShareOfRate * rate_before;
-    }
+  // When the window last began to shrink.
+  struct BeforeCuts {
+    double size;
+    Nanos longest_round_trip;  // Since then, as the measured one lags behind a queue that builds.
   };
 
-  Nanos target() const {
-    return (kIdleRoundTripsInTarget * *idle_round_trip_ + slack_) / tightness_;
+  Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack_; }
+  void widen(double factor, double used) {
+    before_cuts_.reset();
+    if (used >= static_cast<double>(size())) ceiling_ += 1;
+    size_ = std::max(size_, 1.0);
+    size_ = std::min(size_ * factor + 1 / size_, std::max(kAtFirst, 2 * used));
   }
-  void widen(double factor, size_t used) {
-    cuts_.count = 0;
-    if (used >= size()) ceiling_ += 1;
-    size_ = std::min(size_ * factor + 1 / size_, std::max<double>(kAtFirst, 2 * used));
+  void cut(double factor, const Sample& seen) {
+    size_ = std::min(size_, std::max<double>(seen.used, 1));
+    BeforeCuts& before = before_cuts_ ? *before_cuts_ : before_cuts_.emplace(BeforeCuts{size_, 0});
+    before.longest_round_trip = std::max(before.longest_round_trip, seen.round_trip);
+    const double pace_before = before.size / static_cast<double>(before.longest_round_trip);
+    const double pace = size_ / static_cast<double>(seen.round_trip);
+    if (pace > kLeastShareOfPace * pace_before) {
+      size_ *= factor;
+      return;
+    }
+    idle_round_trip_ = seen.round_trip;
+    size_ = before.size;
+    before_cuts_.reset();
   }
 
   Nanos slack_;
   Nanos tightness_ = 1;
-  double size_ = kAtFirst;
+  double size_ = kAtFirst;  // Cuts may take it below the one call that always begins.
   double ceiling_ = std::numeric_limits<double>::infinity();  // It grows by a call at a time.
-  Cuts cuts_;
-  std::optional<Nanos> idle_round_trip_;  // The least that has been seen.
+  std::optional<BeforeCuts> before_cuts_;
+  Nanos idle_round_trip_ = kSecond;  // The least that has been seen.
 };
 
 }  // namespace farlist

@@ -75,6 +75,7 @@ Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
 Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
   const Result<List> before = co_await open(attempt, name);
   if (before) co_return tl::unexpected(Error::kExists);
+  slots_.keep_stock();  // For the catalogue's entry, in the same round trips as the head's claim.
   const Result<Held> block = co_await take_head(attempt, name);
   if (!block) co_return tl::unexpected(block.error());
   const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3

@@ -17,8 +17,8 @@ namespace farlist {
 // over ahead of every era that was ever handed out.
 //
 // The rest bears on time alone (upkeep/janitor.h). A *stand-in* is any client but a janitor that
-// can do the whole upkeep. The period is how long the era must last to suit a janitor's round
-// trips, and tells others how long to wait before they take over. A stand-in has none, and that
+// can do the whole upkeep. The period is how long a janitor means the era to
+// last, and tells others how long to wait before they take over. A stand-in has none, and that
 // field says instead whether it asks for relief.
 struct EraWord {
   using Ticks = Field<24, 40>;
@@ -36,6 +36,7 @@ struct EraWord {
   HomeId home = 0;
   uint64_t word = 0;
 
+  static constexpr HomeId home_of(Era era) { return static_cast<HomeId>(era / (Ticks::kMax + 1)); }
   constexpr Era era() const { return Era{home} * (Ticks::kMax + 1) + Ticks::of(word) + kLag; }
   constexpr bool used_up() const { return Ticks::of(word) == Ticks::kMax; }
   // Zero if nobody has advanced this word yet, or since it leapt.

@@ -82,6 +82,7 @@ void ReuseMonitor::note_if_safe(Era era) {
 // E3, for all blocks: an owner word is written only under the claim that the block has.
 void ReuseMonitor::check_writer(const Effect& effect) {
   const Access& access = effect.access;
+  if (world_.geometry().is_note(access.offset())) return;
   const bool is_slot = access.offset() / Geometry::kSlotBytes < world_.geometry().slots().end;
   if (access.offset() % (is_slot ? Geometry::kSlotBytes : Geometry::kPageBytes) != 0) return;
   if ((Owner(access.desired).kind() == Owner::kFan) != access.in_fan(world_.geometry())) {

@@ -211,18 +211,52 @@ TEST_F(SlowLink, WalkOfABusyListGetsHundredsOfEntriesInARoundTrip) {
   EXPECT_LT(walk(far, busy.list, cost).size(), near.size());
 }
 
-// A known issue: the janitor's link alone sets the length of an era.
-TEST_F(SlowLink, DISABLED_ClientFarFromTheJanitorIsServed) {
-  Book book{fill("quiet", 60)};
-  Caller& near = new_client();
-  start(near, keep_trading(near, book, 10 * kRoundTrip, 0));
-  Caller& far = story_.new_client({.latency = 80 * kMillisecond});
-  int served = 0;
-  for (int64_t price = 100; price < 110; ++price) {
-    served += answer(story_.run(far, far.insert(book.list, at(price), 0))) == "ok" ? 1 : 0;
+class DistantClient : public SlowLink {
+ protected:
+  Caller& connect() {
+    Caller& far = story_.new_client({.latency = 75 * kMillisecond});
+    far.process().is_steady = true;
+    far.process().engine().memory().batcher().rtt().expect(150 * kMillisecond);
+    return far;
   }
-  finish({&near});
-  EXPECT_GE(served, 9) << "the inserts ended unavailable";
+  Era eras_in(Nanos duration) {
+    const Homes& homes = near_.process().engine().memory().homes();
+    const Era before = homes.era();
+    timeline_.run_for(duration);
+    return homes.era() - before;
+  }
+
+  DistantClient() { start(near_, keep_trading(near_, book_, 10 * kRoundTrip, 0)); }
+  ~DistantClient() override { finish({&near_}); }
+
+  Book book_{fill("quiet", 60)};
+  Caller& near_ = new_client();
+};
+
+TEST_F(DistantClient, U3_IsServedWhileOthersTradeNearTheJanitor) {
+  Caller& far = connect();
+  EXPECT_EQ(answer(story_.run(far, far.create("own"))), "ok");
+  for (int64_t price = 100; price < 110; ++price) {
+    EXPECT_EQ(answer(story_.run(far, far.insert(book_.list, at(price), 0))), "ok");
+  }
+  for (int64_t price = 100; price < 110; ++price) {
+    EXPECT_EQ(answer(story_.run(far, far.cancel(book_.list, at(price)))), "ok");
+  }
+  EXPECT_EQ(answer(story_.run(far, far.walk(book_.list))), "ok");
+}
+
+TEST_F(DistantClient, U3_SlowsTheErasOnlyWhileItMakesCalls) {
+  Caller& far = connect();
+  const Era usual = eras_in(2 * kSecond);
+  for (int i = 0; i < 5; ++i) story_.run(far, far.find(book_.list, at(i)));
+  EXPECT_LT(eras_in(kSecond), usual / 3);
+  timeline_.run_for(3 * kSecond);
+  EXPECT_GT(eras_in(2 * kSecond), usual * 2 / 3);
+
+  // Nor does a janitor that comes later take the old request for a new one.
+  const Geometry& geometry = story_.world().geometry();
+  const Placement at = story_.world().route(0).at;
+  EXPECT_EQ(story_.world().words(at.primary)[geometry.request_for_time() / kWordBytes], 0U);
 }
 
 enum class Order : uint8_t { kAscending, kDescending, kRandom };
