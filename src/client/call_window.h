@@ -16,7 +16,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <limits>
-#include <optional>
 
 #include "base/time.h"
 
@@ -60,7 +59,7 @@ class CallWindow {
     if (!seen.waited_for_core && seen.round_trip > target()) return cut(factor, seen);
     // Neither a shortage nor the wait for a core says anything of the link. With very few calls in
     // a turn on a crowded core, each would be dearer.
-    before_cuts_.reset();
+    before_cuts_ = {};
     size_ = std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
   }
   // For a client that has next to nothing to do, and so sees the link without a queue of its own.
@@ -84,20 +83,21 @@ class CallWindow {
 
   // When the window last began to shrink.
   struct BeforeCuts {
-    double size;
-    Nanos longest_round_trip;  // Since then, as the measured one lags behind a queue that builds.
+    double size = 0;  // Zero if it is not shrinking.
+    Nanos longest_round_trip = 0;  // Since then, as the measured one lags behind a queue that builds.
   };
 
   Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack_; }
   void widen(double factor, double used) {
-    before_cuts_.reset();
+    before_cuts_ = {};
     if (used >= static_cast<double>(size())) ceiling_ += 1;
     size_ = std::max(size_, 1.0);
     size_ = std::min(size_ * factor + 1 / size_, std::max(kAtFirst, 2 * used));
   }
   void cut(double factor, const Sample& seen) {
     size_ = std::min(size_, std::max<double>(seen.used, 1));
-    BeforeCuts& before = before_cuts_ ? *before_cuts_ : before_cuts_.emplace(BeforeCuts{size_, 0});
+    BeforeCuts& before = before_cuts_;
+    if (before.size == 0) before.size = size_;
     before.longest_round_trip = std::max(before.longest_round_trip, seen.round_trip);
     const double pace_before = before.size / static_cast<double>(before.longest_round_trip);
     const double pace = size_ / static_cast<double>(seen.round_trip);
@@ -107,14 +107,14 @@ class CallWindow {
     }
     idle_round_trip_ = seen.round_trip;
     size_ = before.size;
-    before_cuts_.reset();
+    before_cuts_ = {};
   }
 
   Nanos slack_;
   Nanos tightness_ = 1;
   double size_ = kAtFirst;  // Cuts may take it below the one call that always begins.
   double ceiling_ = std::numeric_limits<double>::infinity();  // It grows by a call at a time.
-  std::optional<BeforeCuts> before_cuts_;
+  BeforeCuts before_cuts_;
   Nanos idle_round_trip_ = kSecond;  // The least that has been seen.
 };
 

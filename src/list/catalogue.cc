@@ -10,6 +10,7 @@ constexpr std::string_view kLetters =
     "-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 constexpr size_t kLongestName = 32;
 constexpr size_t kNamesInADeadline = 1000;
+constexpr Nanos kRoundTripsOfLeisure = 32;  // A create takes about a dozen.
 constexpr uint64_t kBase = kLetters.size() + 1;  // Digit 0 is not used, so that lengths differ.
 
 // A number of 256 bits, the lowest word first.
@@ -73,10 +74,13 @@ Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
 }
 
 Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
+  // A client whose deadline holds few round trips claims both slots while it looks the name up.
+  const bool hurries = kRoundTripsOfLeisure * memory_.rtt().distance() > memory_.deadline();
+  if (hurries) slots_.keep_stock();
   const Result<List> before = co_await open(attempt, name);
   if (before) co_return tl::unexpected(Error::kExists);
-  slots_.keep_stock();  // For the catalogue's entry, in the same round trips as the head's claim.
-  const Result<Held> block = co_await take_head(attempt, name);
+  Task<Result<Held>> taking = hurries ? slots_.take(attempt.operation()) : take_head(attempt, name);
+  const Result<Held> block = co_await taking;
   if (!block) co_return tl::unexpected(block.error());
   const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3
   const Step<Result<List>> list = co_await attempt.run(create_in(as_claimed, name, *block));
