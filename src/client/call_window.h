@@ -62,9 +62,10 @@ class CallWindow {
     before_cuts_ = {};
     size_ = std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
   }
-  // For a client that has next to nothing to do, and so sees the link without a queue of its own.
+  // For a client that has next to nothing to do, and so sees the link without a queue of its own. Even
+  // its quickest reply may have waited for this client's turn, so only half of that counts.
   void note_idle_link(Nanos quickest_reply) {
-    idle_round_trip_ = std::max(idle_round_trip_, quickest_reply);
+    idle_round_trip_ = std::max(idle_round_trip_, quickest_reply / 2);
   }
   // For a client that holds calls back for another reason. Short round trips then say nothing of a
   // larger window, and the whole backlog would begin at once when that reason ends (RFC 2861).
