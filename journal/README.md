@@ -85,7 +85,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
 - [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
-- [A client that is far from the cluster is not served (open)](bugs/distant-client.md)
+- [A client that is far from the cluster was not served](bugs/distant-client.md)
 - [A dump left its draft behind, and `restore` blamed the cluster's size](bugs/drafts-and-room.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)

@@ -46,7 +46,8 @@ class CallWindow {
   // To be called about once in the time that a call takes.
   void adjust(const Sample& seen) {
     const auto used = static_cast<double>(seen.used);
-    // Once so many calls have begun that their attempts expire, only their deadlines would end them.
+    // Once so many calls have begun that their attempts expire, only their deadlines would end
+    // them.
     const double harmless = seen.waited_for_core ? kLeastOnCrowdedCore : kAtFirst;
     if (used > harmless && seen.expired > seen.used / kCallsForAnExpiry) {
       ceiling_ = std::min(ceiling_, std::max(harmless, std::min(ceiling_, used) / 2));
@@ -60,10 +61,11 @@ class CallWindow {
     // Neither a shortage nor the wait for a core says anything of the link. With very few calls in
     // a turn on a crowded core, each would be dearer.
     before_cuts_ = {};
-    size_ = std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
+    size_ =
+        std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
   }
-  // For a client that has next to nothing to do, and so sees the link without a queue of its own. Even
-  // its quickest reply may have waited for this client's turn, so only half of that counts.
+  // For a client that has next to nothing to do, and so sees the link without a queue of its own.
+  // Even its quickest reply may have waited for this client's turn, so only half of that counts.
   void note_idle_link(Nanos quickest_reply) {
     idle_round_trip_ = std::max(idle_round_trip_, quickest_reply / 2);
   }
@@ -85,7 +87,8 @@ class CallWindow {
   // When the window last began to shrink.
   struct BeforeCuts {
     double size = 0;  // Zero if it is not shrinking.
-    Nanos longest_round_trip = 0;  // Since then, as the measured one lags behind a queue that builds.
+    Nanos longest_round_trip =
+        0;  // Since then, as the measured one lags behind a queue that builds.
   };
 
   Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack_; }

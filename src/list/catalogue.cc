@@ -10,7 +10,7 @@ constexpr std::string_view kLetters =
     "-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 constexpr size_t kLongestName = 32;
 constexpr size_t kNamesInADeadline = 1000;
-constexpr Nanos kRoundTripsOfLeisure = 32;  // A create takes about a dozen.
+constexpr Nanos kRoundTripsOfLeisure = 32;       // A create takes about a dozen.
 constexpr uint64_t kBase = kLetters.size() + 1;  // Digit 0 is not used, so that lengths differ.
 
 // A number of 256 bits, the lowest word first.

@@ -5,7 +5,8 @@
 // need, and as long as the most distant client that is making calls needs.
 //
 // I1: A distant client *asks for time* in a word beside the era's, again and again while it makes
-//     calls. A request is granted for two seconds, so one that has stopped slows nobody's reuse (U3).
+//     calls. A request is granted for two seconds, so one that has stopped slows nobody's reuse
+//     (U3).
 #pragma once
 
 #include "slots/eras.h"

@@ -58,7 +58,9 @@ TEST(CallWindow, SoonLearnsASlowerLinkHoweverFewCallsHaveBegun) {
   for (const size_t wanted : {1, 3, 50, 2000}) {
     CallWindow window(2 * kSecond, true);
     window.adjust({kQuick, 1});
-    const auto adjust = [&] { window.adjust({150 * kMillisecond, std::min(wanted, window.size())}); };
+    const auto adjust = [&] {
+      window.adjust({150 * kMillisecond, std::min(wanted, window.size())});
+    };
     for (int i = 0; i < 4; ++i) adjust();
     for (int i = 0; i < 100; ++i, adjust()) ASSERT_GE(window.size(), wanted);
   }
