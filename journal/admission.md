@@ -110,9 +110,10 @@ not shorten the round trip are enough, where twelve cuts were. That replaces the
 | the pace alone | 2,964: windows hovered at 50 to 120 | 0.93 | 0.86 to 0.93 |
 | and a shortage's tighter target never counts as a slower link | | | 0.93 to 0.98 |
 | and the quickest reply at rest | 0 | 0.83 to 0.86, and a slow recovery | 0.97 |
-| **half of that reply** | 0 | HALF | |
+| half of that reply | 0 | 0.92 to 0.95, and a slow recovery with one seed of three | |
+| **the same, but only between machines** | 0 | as with the pace alone | |
 
-The gateways of that story are so slow that even their quickest reply has waited for their own turn.
+The gateways of that story are so slow that even their quickest reply has waited for their own turn. On one host no link can become slower, so a client does not look for that there.
 
 The window counts round trips, and never how many of them a call takes, so rivals do not shrink it. They could through the ceiling, which halves when attempts expire. That now needs calls to be waiting too.
 

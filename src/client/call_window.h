@@ -34,7 +34,8 @@ class CallWindow {
   // Between machines, round trips vary in ways that no idle time foretells, so the target is
   // looser. A long deadline does not loosen it, since each attempt must still end within its eras.
   CallWindow(Nanos deadline, bool between_machines)
-      : slack_(std::min(deadline, kLongestDeadline) /
+      : between_machines_(between_machines),
+        slack_(std::min(deadline, kLongestDeadline) /
                (between_machines ? kLooseSlacksInADeadline : kSlacksInADeadline)) {}
 
   size_t size() const { return static_cast<size_t>(std::clamp(size_, 1.0, ceiling_)); }
@@ -67,6 +68,7 @@ class CallWindow {
   // For a client that has next to nothing to do, and so sees the link without a queue of its own.
   // Even its quickest reply may have waited for this client's turn, so only half of that counts.
   void note_idle_link(Nanos quickest_reply) {
+    if (!between_machines_) return;  // On one host it can only be the client that is slow.
     idle_round_trip_ = std::max(idle_round_trip_, quickest_reply / 2);
   }
   // For a client that holds calls back for another reason. Short round trips then say nothing of a
@@ -114,6 +116,7 @@ class CallWindow {
     before_cuts_ = {};
   }
 
+  bool between_machines_;
   Nanos slack_;
   Nanos tightness_ = 1;
   double size_ = kAtFirst;  // Cuts may take it below the one call that always begins.
