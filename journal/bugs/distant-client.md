@@ -20,6 +20,7 @@ With two tap devices that delay each packet by 75 ms, beside a trader and two ja
 and a walk in 0.3 to 0.5 s. Connecting took 2.6 s, most of it with etcd.
 
 **What remains.** One distant client slows the reuse of slots and fans for all, to eight of its eras. A client that awaits slots hastens the eras regardless, and one that lacks fans does not.
+Its insert can lose every race for a link that near clients change within each of its round trips, and a home that moves costs it two or three of its 13.
 A client with some nodes near and others far may take itself for near.
 
 **Test.** `DistantClient.*`.

@@ -226,7 +226,10 @@ class DistantClient : public SlowLink {
     return homes.era() - before;
   }
 
-  DistantClient() { start(near_, keep_trading(near_, book_, 10 * kRoundTrip, 0)); }
+  DistantClient() {
+    start(near_, keep_trading(near_, book_, 10 * kRoundTrip, 0));
+    timeline_.run_for(3 * kSecond);  // The janitor gives every home its standby.
+  }
   ~DistantClient() override { finish({&near_}); }
 
   Book book_{fill("quiet", 60)};
@@ -236,11 +239,12 @@ class DistantClient : public SlowLink {
 TEST_F(DistantClient, U3_IsServedWhileOthersTradeNearTheJanitor) {
   Caller& far = connect();
   EXPECT_EQ(answer(story_.run(far, far.create("own"))), "ok");
-  for (int64_t price = 100; price < 110; ++price) {
-    EXPECT_EQ(answer(story_.run(far, far.insert(book_.list, at(price), 0))), "ok");
+  // Among the resting orders. At the list's end the near client would win every race.
+  for (int64_t price = 10; price < 20; ++price) {
+    EXPECT_EQ(answer(story_.run(far, far.insert(book_.list, {price, 1, 0}, 0))), "ok");
   }
-  for (int64_t price = 100; price < 110; ++price) {
-    EXPECT_EQ(answer(story_.run(far, far.cancel(book_.list, at(price)))), "ok");
+  for (int64_t price = 10; price < 20; ++price) {
+    EXPECT_EQ(answer(story_.run(far, far.cancel(book_.list, Key{price, 1, 0}))), "ok");
   }
   EXPECT_EQ(answer(story_.run(far, far.walk(book_.list))), "ok");
 }
