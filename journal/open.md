@@ -64,15 +64,13 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **Overload costs more than 15% of the rate in three cases** ([admission](admission.md)). 400 simulated gateways whose nodes are the limit deliver 0.7 to 0.8 of their best rate. Crowded gateways with
   thousands of calls open on one busy list deliver two thirds, and beside busy loops a quarter. And the loose window that TCP has is not covered by the story, in which it delivers 0.5 to 0.8 and recovers slowly.
   `FourHundredGatewaysAndBusyNodes` therefore demands only 0.65. No story runs the loose window, and only unit tests check the window of a crowded core.
-  The window has grown several rules for telling a queue from a slow link, and is the first thing to simplify.
 - On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over, the first time (B14, [wrong suspicions](wrong-suspicions.md)).
   On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
 - If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip
   from 2 to 130 ms, and five walks failed. If slots only await reuse, it may take more than 2 s to work off an overload's backlog:
   most rows of [that table](slots.md#a-shortage-must-cost-nothing) were not measured again after [the hoarding](bugs/hoarded-slots.md) was mended.
 - Slots that come free go to whoever is quickest. While near clients use them all up, every insert of a distant one is `unavailable`, and never `full`.
-- A link that becomes many times slower can have calls refused for some seconds, until the client's window has learnt it. A client with fewer
-  than 32 calls begun may not learn it at all if the link has much jitter ([admission](admission.md#a-link-that-becomes-slower)).
+- If a link slows down under load to just about the window's target, jitter can keep the window too small until the client has rested ([admission](admission.md#one-rule-for-a-slower-link)).
 - One of six runs of `storm` had a wait of 1.7 s, which is not explained.
 - 120 walkers get about half as much from a core as 8 do, and a walker may give way too much to other work on its core. The 26 GB that starved checkers once seemed to take
   were not seen again, and are not explained ([walks](walks.md#walkers-that-starve-each-other)).

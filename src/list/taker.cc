@@ -8,6 +8,7 @@ constexpr size_t kMemos = 4096;
 }  // namespace
 
 Task<Result<Taken>> Taker::take(Attempt attempt, List list, const Terms& terms) {
+  list_.note_take(attempt.era());
   std::optional<Taken> taken;
   const auto body = [&](Attempt own, NewEntry* successor) {
     return try_to_take(own, list, terms, successor, taken);
