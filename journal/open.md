@@ -42,6 +42,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - On three machines, a home stops if [the receiver of its drained copy](bugs/receiver-of-a-drain.md) falls silent.
 - A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment, and a janitor [keeps busy](bugs/janitor-busy-without-room.md) while homes have no room for a mirror.
 - Some inserts of a [rush into an empty list](bugs/rush-into-an-empty-list.md) fail, mostly on a slow link.
+- `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
+- A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
 - A `replace` whose mark one copy refuses for its age ends `unknown`, although a settled search could tell, as it does for an insert. A starved client with a thousand calls open met that up to 28 times in 1,000.
 - `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
 - A password that etcd has refused is [tried again without a pause](bugs/storm-after-a-new-password.md), four times for each call, but for the clients' routine reading. A pause would also keep a node from

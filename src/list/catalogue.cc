@@ -6,7 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr size_t kNamesInADeadline = 1000;
-constexpr Nanos kRoundTripsOfLeisure = 32;       // A create takes about a dozen.
+constexpr Nanos kRoundTripsOfLeisure = 32;  // A create takes about a dozen.
 
 }  // namespace
 

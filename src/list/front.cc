@@ -76,7 +76,9 @@ Task<Slot*> Front::find() {
 }
 
 const Fan* Front::fan_of(Pointer stone) const {
-  const auto has_it = [stone](const Fan& fan) { return fan.has(stone) && stone.stone() >= fan.first; };
+  const auto has_it = [stone](const Fan& fan) {
+    return fan.has(stone) && stone.stone() >= fan.first;
+  };
   const auto found = std::ranges::find_if(fans_, has_it);
   return found != fans_.end() ? &*found : nullptr;
 }

@@ -20,7 +20,7 @@ class Front {
  public:
   // What has been at the list's front. Any may be null.
   struct Hints {
-    std::array<Held, 3> slots;     // Each with its claim, if that is known.
+    std::array<Held, 3> slots;      // Each with its claim, if that is known.
     std::array<Pointer, 4> stones;  // By which fans were entered.
   };
 
