@@ -53,10 +53,10 @@ Each row adds to the one before. The figures are orders a second, and round trip
 | The head and the last take's slots in one round trip, and passed marks unlinked on the way | 31,600; 3.17 | 22,400; 8.7 | 22,600; 13.6 |
 | What follows a rival's receipt is read with it | 29,700; 3.18 | 20,200; 8.0 | 19,300; 13.6 |
 | The last take's first four fans are read with the head | 27,900; 3.17 | 25,300; 7.6 | 21,500; 12.9 |
-| A client that takes lays a fan only after six losses | 28,900; 3.17 | 41,700; 4.0 | 41,200 to 45,600; 5.7 |
+| A client that takes lays a fan only after six losses | 31,300; 3.17 | 38,200; 4.1 | 30,000 to 44,900; 6.2 |
 
 We guessed that rivals for the first entry were the cost. Counting showed 4.4 reads of fans for each take, and 0.8 of slots: the matchers' inserts raced at the end of a level, a paver laid dozens of fans, and
-the level was then eaten, which left them in front of every take. Going to the walker after two fans gained nothing (19,400 to 20,100; 13.4). Without any fans four matchers did 37,100 to 43,600, and 5.7.
+the level was then eaten, which left them in front of every take. Going to the walker after two fans gained nothing (19,400 to 20,100; 13.4). Without any fans four matchers did 37,100 to 45,600, and 5.7.
 A book into which other clients rush orders at the best price still has such fans, and its takes are slow for as long as they lie there.
 
 The main job took 0.5% more instructions for all this, and the same round trips.
