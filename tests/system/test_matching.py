@@ -36,7 +36,15 @@ def test_each_answer_of_take_and_of_a_conditional_cancel(up):
     ]
     cluster = up()
     assert cluster.script(line for line, _ in conversation) == [answer for _, answer in conversation]
-    wrong = ["take a 1 0", "take a 1", "take a 1 -1", "take a 1 1 4294967296", "cancel a 1 2 3 x", "resolve", "resolve 1"]
+    wrong = [
+        "take a 1 0",
+        "take a 1",
+        "take a 1 -1",
+        "take a 1 1 4294967296",
+        "cancel a 1 2 3 x",
+        "resolve",
+        "resolve 1",
+    ]
     assert all(answer.startswith("error invalid ") for answer in cluster.script(wrong))
     assert cluster.script(["take b 1 1"])[0].startswith("error no_such_list")
     cluster.await_tidy(live=0)
@@ -58,7 +66,11 @@ def resolved(shell):
 
 @pytest.mark.parametrize(
     "update, done, left",
-    [("replace asks 995 {} 7 100 70", "ok", "ok 70"), ("take asks 995 30", "ok 995 {} 7 30 70", "ok 70"), ("cancel asks 995 {} 7", "ok", "absent")],
+    [
+        ("replace asks 995 {} 7 100 70", "ok", "ok 70"),
+        ("take asks 995 30", "ok 995 {} 7 30 70", "ok 70"),
+        ("cancel asks 995 {} 7", "ok", "absent"),
+    ],
     ids=["replace", "take", "cancel"],
 )
 def test_an_update_that_ends_unknown_while_all_nodes_are_paused_is_resolved(up, update, done, left):
