@@ -47,11 +47,11 @@ Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments
   return validate(joined);
 }
 
-// Chooses the columns of the relay grid. A square grid needs the fewest connections, but a small
-// cluster is faster as one row, where no message takes a second hop.
+// Chooses the columns of the relay grid. A square grid needs the fewest connections, but a single
+// row is quicker, since no message takes a second hop: journal/relay-round-trip.md.
 uint32_t default_relay_columns(uint32_t nodes) {
-  constexpr uint32_t kLeast = 8;
-  return std::max(kLeast, static_cast<uint32_t>(std::ceil(std::sqrt(nodes))));
+  constexpr uint32_t kLongestRow = 100;
+  return nodes <= kLongestRow ? kLongestRow : static_cast<uint32_t>(std::ceil(std::sqrt(nodes)));
 }
 
 // An earlier attempt has fixed the settings for good. An option that is left out takes their value.
