@@ -94,3 +94,7 @@ On a fast network turns bound the packets only by the node's thread, which a bus
 
 A message takes three times a loaded link's round trip. One is the link. One is the wait for the turn: half a cycle, which comes out as long as a link's round trip since waits fall mostly into the long cycles. One is five stays in sockets and
 threads, of 0.2 to 0.5 ms each, mostly for a core. More packets shorten the second and lengthen the first: with 12,200 in place of 6,800 a message took 12.0 ms and not 10.2. Half of the node's time is the kernel's, and a third of that is waking others.
+
+## The shipped program
+
+A second question for 32 machines: does the program as it ships, without probes and with its history checked, gain as much over the grid, and what does packing gain by itself?
