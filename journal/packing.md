@@ -51,7 +51,7 @@ A leaner encoding of verbs was not built. It would shorten only requests, and co
 
 ## On 31 machines
 
-With its share of `harlow.toml`, over two hops, a machine sent 25 MB/s, with TCP's and TLS's headers, where earlier versions had sent 74. Over [one hop](relay-round-trip.md) it is 14.5,
+With its share of `harlow.toml`, over two hops, a machine sent 23 MB/s, with TCP's and TLS's headers, and 67 without packing. The waits were about the same, since no link was full. Over [one hop](relay-round-trip.md) it is 14.5,
 which is 1.45 KB for each update with its five walked entries and all upkeep. Packing and unpacking took about an eighth of the node's thread, or 0.09 of a core.
 
 ## What it costs besides

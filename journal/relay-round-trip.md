@@ -98,3 +98,13 @@ threads, of 0.2 to 0.5 ms each, mostly for a core. More packets shorten the seco
 ## The shipped program
 
 A second question for 32 machines: does the program as it ships, without probes and with its history checked, gain as much over the grid, and what does packing gain by itself?
+
+Five runs of 20 s on another 31 machines, whose hosts took only 0.2 of a core. None had an error or a wrong answer, and each walked 1.54M to 1.62M entries a second. Times are in ms.
+
+| order | program | idle round trip | loaded | median | p99 | MB/s sent by the median machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | the grid with ticks, not packed | 4.4 | 13.5 | 26 | 237 | 67 |
+| 2, 5 | and packed | 4.5, 4.3 | 13.6, 11.4 | 27, 24 | 231, 176 | 22, 23 |
+| 1, 3 | **and one row, with turns** | 1.8, 2.1 | 8.2, 6.9 | 17, 14 | 123, 104 | 14, 15 |
+
+So at this size, where no link was full, packing by itself gains bytes and hardly any time. The row and its turns take 40% off the round trip and nearly half off the p99.
