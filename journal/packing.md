@@ -54,6 +54,11 @@ A leaner encoding of verbs was not built. It would shorten only requests, and co
 With its share of `harlow.toml`, over two hops, a machine sent 23 MB/s, with TCP's and TLS's headers, and 67 without packing. The waits were about the same, since no link was full. Over [one hop](relay-round-trip.md) it is 14.5,
 which is 1.45 KB for each update with its five walked entries and all upkeep. Packing and unpacking took about an eighth of the node's thread, or 0.09 of a core.
 
+## The decoder
+
+It refuses a frame above 64 KB and a block above 90 KB, and nothing expands more than 20 times. `fabric_fuzz` has two more readers: any frames must come out as they went in, and any bytes must stay
+within those bounds. 2.9 million inputs to those two alone, begun from real frames and under the address and undefined-behaviour sanitizers, found nothing.
+
 ## What it costs besides
 
 The size of a record now depends on the values in it. Whoever can both place orders and watch the network may learn how like the neighbouring words his own are. An order's fields
