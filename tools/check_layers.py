@@ -17,6 +17,7 @@ LAYERS = (
     "src/directory",
     "src/membership",
     "src/runtime",
+    "src/placement",
     "src/mirror",
     "src/slots",
     "src/index",

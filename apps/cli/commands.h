@@ -10,6 +10,7 @@ void add_down(CLI::App& program);
 void add_drain(CLI::App& program);
 void add_dump(CLI::App& program);
 void add_floor(CLI::App& program);
+void add_grow(CLI::App& program);
 void add_init(CLI::App& program);
 void add_janitor(CLI::App& program);
 void add_merge(CLI::App& program);

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "base/log.h"
+#include "placement/planner.h"
+#include "upkeep/survey.h"
 
 namespace farlist {
 namespace {
@@ -93,10 +95,17 @@ Answer<void> FirstHomes::remake_damaged() {
           damaged->size(), nodes_.size(), memory_.homes().nodes().size());
     }
     engine_.run(collect());
-    std::vector<Plan> plans = plan(*damaged);
-    engine_.run(prepare_all(plans));
-    std::erase_if(plans, [](const Plan& plan) { return plan.failed; });
-    if (!plans.empty()) FARLIST_TRY(commit(plans));
+    std::vector<Draft> drafts = draft(*damaged);
+    engine_.run(prepare_drafts(memory_.regions(), drafts));
+    std::vector<Proposal> proposals;
+    for (const Draft& one : drafts) {
+      if (!one.failed) proposals.push_back(one.proposal);
+    }
+    const std::vector<Commit> outcomes =
+        engine_.run(commit_placements(memory_.regions(), std::move(proposals), &directory_));
+    if (std::ranges::count(outcomes, Commit::kUnknown) != 0) {
+      return failure("{}", memory_.homes().last_error());
+    }
   }
 }
 
@@ -108,104 +117,36 @@ Task<> FirstHomes::collect() {
   co_await group.join();
 }
 
-// Each home goes to the emptiest nodes on different machines. A bundle that fails leaves its
-// regions reserved until its homes have been remade, so it takes at most half of a node's spares.
-std::vector<FirstHomes::Plan> FirstHomes::plan(std::span<const HomeId> homes) {
-  struct Giver {
-    const NodeInfo* node;
-    std::vector<Copy> spares;
-    size_t kept = 0;
-
-    double emptiness() const { return static_cast<double>(spares.size()) / node->regions; }
-  };
-  std::vector<Giver> givers;
-  std::map<std::string_view, size_t> by_machine;
-  for (const Inventory& node : nodes_) {
-    Giver& giver = givers.emplace_back(Giver{&node.node});
-    for (size_t region = 0; region < node.keys.size(); ++region) {
-      const Copy copy{{node.node.id, static_cast<RegionId>(region)}, node.keys[region]};
-      if (copy.key.spare()) giver.spares.push_back(copy);
-    }
-    giver.kept = giver.spares.size() / 2;
-    by_machine[node.node.machine] += node.keys.size();
+// A bundle that fails leaves its regions reserved until its homes have been remade, so it takes at
+// most half of a node's spares.
+std::vector<Draft> FirstHomes::draft(std::span<const HomeId> homes) {
+  Survey survey(memory_.homes(), nodes_);
+  placement::Layout layout = survey.layout();
+  for (const HomeId home : homes) layout.homes[home].copies = {placement::kNone, placement::kNone};
+  std::map<uint32_t, size_t> by_machine;
+  for (placement::Node& node : layout.nodes) {
+    node.spare -= node.spare / 2;
+    node.margin = 0;
+    by_machine[node.machine] += node.regions;
   }
   size_t regions = 0;  // However large a machine is, it can give each home only one.
-  for (const auto& [machine, all] : by_machine) regions += std::min(all, memory_.homes().count());
-  const bool with_standbys = regions >= kRegionsOfAHome * memory_.homes().count();
+  for (const auto& [machine, all] : by_machine) regions += std::min(all, layout.homes.size());
+  const bool with_standbys = regions >= kRegionsOfAHome * layout.homes.size();
 
-  std::vector<Plan> plans;
-  for (const HomeId home : homes.first(std::min(homes.size(), Directory::kLargestBundle))) {
-    const Placement before = memory_.homes().record(home).at;
-    std::ranges::sort(givers, std::greater{}, &Giver::emptiness);
-    std::vector<Copy> spares;
-    std::vector<std::string_view> machines;
-    for (Giver& giver : givers) {
-      if (spares.size() == (with_standbys ? kRegionsOfAHome : 2)) break;
-      if (giver.spares.size() <= giver.kept) continue;
-      if (std::ranges::count(machines, giver.node->machine) != 0) continue;
-      const auto spare = std::ranges::find_if(
-          giver.spares, [&](const Copy& copy) { return !before.names(copy.site); });  // R8
-      if (spare == giver.spares.end()) continue;
-      machines.emplace_back(giver.node->machine);
-      spares.push_back(*spare);
-      giver.spares.erase(spare);
-    }
-    // A home that would fare worse than the first can wait for the next bundle.
-    if (spares.size() < (plans.empty() ? 2 : plans.front().spares.size())) continue;
-    for (size_t i = spares.size(); i > 1; --i) {
-      std::swap(spares[i - 1], spares[memory_.random().below(i)]);
-    }
-    // A repairer that takes over such a reservation changes its fence key (R15), and so shuts out
-    // the zeros of a founder that has paused.
-    const uint32_t nonce = FenceKey::nonce_for_standby(memory_.random().below(FenceKey::kNonces));
-    const Site standby = spares.size() == kRegionsOfAHome ? spares.back().site : Site();
-    const Placement next{before.epoch + 1, spares[0].site, spares[1].site, nonce, standby};
-    plans.push_back({{home, next}, std::move(spares)});
+  std::vector<placement::Home> planned = placement::plan_new_homes(
+      std::move(layout), std::min(homes.size(), Directory::kLargestBundle), memory_.random());
+  const auto lacks_standby = [](const placement::Home& at) { return at.standby == placement::kNone; };
+  // A home that would fare worse than others can wait for the next bundle.
+  if (with_standbys && !std::ranges::all_of(planned, lacks_standby)) {
+    std::erase_if(planned, lacks_standby);
   }
-  return plans;
-}
-
-Task<> FirstHomes::prepare(Copy spare, Route route, bool& failed) {
-  Regions& regions = memory_.regions();
-  const Copy reserved{spare.site, FenceKey::reserved(route.home, route.at.epoch, route.at.nonce)};
-  bool prepared = false;
-  if (spare.site == route.at.standby) {
-    prepared = co_await regions.prepare_standby(spare, route);
-  } else {
-    prepared = co_await regions.rekey(spare, reserved.key);
-    if (prepared && spare.key.state() != FenceKey::kPristine) {
-      prepared = co_await regions.clear(reserved, 0);
-    }
+  std::vector<Draft> drafts;
+  for (size_t i = 0; i < planned.size(); ++i) {
+    if (!with_standbys) planned[i].standby = placement::kNone;
+    auto one = survey.draft(homes[i], memory_.homes().record(homes[i]).at, planned[i]);
+    if (one) drafts.push_back(std::move(*one));
   }
-  failed |= !prepared;
-}
-
-Task<> FirstHomes::prepare_all(std::span<Plan> plans) {
-  Group group(memory_.scheduler());
-  for (Plan& plan : plans) {
-    for (const Copy& spare : plan.spares) group.spawn(prepare(spare, plan.route, plan.failed));
-  }
-  co_await group.join();
-}
-
-Answer<void> FirstHomes::commit(std::span<const Plan> plans) {
-  std::vector<Proposal> proposals;
-  for (const auto& [route, spares, failed] : plans) {
-    Proposal& proposal = proposals.emplace_back(Proposal{route.home, route.at});
-    for (size_t i = 0; i < spares.size(); ++i) {
-      const auto node = std::ranges::find(nodes_, spares[i].site.node,
-                                          [](const Inventory& one) { return one.node.id; });
-      proposal.donors.at(i) = {node->node.id, node->node.incarnation};
-    }
-  }
-  const Directory::Answers<Placement> held = directory_.advance_each(proposals);
-  std::vector<Route> accepted;
-  for (size_t i = 0; i < plans.size() && held[i]; ++i) {
-    if (*held[i] == plans[i].route.at) accepted.push_back(plans[i].route);
-  }
-  engine_.run(memory_.regions().open_new(std::move(accepted)));
-  for (const Answer<Placement>& one : held) FARLIST_TRY(one);
-  return {};
+  return drafts;
 }
 
 }  // namespace farlist

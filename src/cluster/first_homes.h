@@ -7,6 +7,7 @@
 
 #include "client/engine.h"
 #include "directory/cluster_directory.h"
+#include "mirror/commit.h"
 
 namespace farlist {
 
@@ -24,18 +25,9 @@ class FirstHomes {
   bool learn_era();
 
  private:
-  struct Plan {
-    Route route;
-    std::vector<Copy> spares;  // For the primary, the mirror and perhaps the standby.
-    bool failed = false;       // One of them could not be prepared.
-  };
-
   bool is_whole(HomeId home) const;
-  std::vector<Plan> plan(std::span<const HomeId> homes);
+  std::vector<Draft> draft(std::span<const HomeId> homes);
   Task<> collect();
-  Task<> prepare(Copy spare, Route route, bool& failed);
-  Task<> prepare_all(std::span<Plan> plans);
-  Answer<void> commit(std::span<const Plan> plans);
 
   Engine& engine_;
   Memory& memory_;

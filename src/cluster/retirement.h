@@ -13,7 +13,7 @@
 namespace farlist {
 
 // Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
-// `for_good` also gives up the room that is kept for its return (upkeep/roster.h).
+// `for_good` also gives up the room that is kept for its return (placement/capacity.h).
 // Without `gives_up_data` it refuses a node that a home may not be able to do without.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
                          bool for_good, bool gives_up_data);

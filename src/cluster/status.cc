@@ -56,6 +56,10 @@ class StatusBuilder {
     const Homes& homes = observer_.homes();
     ClusterStatus status{
         .homes = static_cast<uint32_t>(homes.count()), .slots = slots_, .index_pages = pages_};
+    // Janitors make these homes before any insert is told `full`.
+    const size_t unmade = homes.room_for_more([this](NodeId id) { return observer_.answers(id); });
+    status.slots.free += unmade * observer_.range().size();
+    status.slots.total += unmade * observer_.range().size();
     std::vector<uint32_t> homes_by_node(Site::kNowhere + 1);
     for (size_t home = 0; home < homes.count(); ++home) {
       const Copies copies = observer_.copies(home);

@@ -1,5 +1,4 @@
-// What a balancer remembers of the nodes from one run to the next, and so which of them it counts
-// on: for copies, and when it decides how many homes the cluster can protect.
+// What a balancer remembers of the nodes from one run to the next, and so how far it counts on each.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,6 +7,7 @@
 #include <vector>
 
 #include "mirror/regions.h"
+#include "placement/layout.h"
 
 namespace farlist {
 
@@ -17,14 +17,9 @@ class Roster {
   void note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered,
             Nanos now);
   bool knows_all(const std::vector<NodeInfo>& registered) const;
-  // Whether the node has answered for long enough to be given copies and standbys.
-  bool trusts(NodeId node) const;
-  // For how long the node's process had been on the roster at the last inventory. Those that were
-  // there at the first count as old.
-  Nanos age(NodeId node) const;
-  // How many homes would have a standby each, and still two copies after the loss of any machine.
-  static size_t room_for_homes(const std::vector<NodeInfo>& registered,
-                               const std::vector<Inventory>& answered);
+  // Of a node that answered at the last inventory, as did `nodes` in all. Those that were there at
+  // the first count as old.
+  placement::Standing standing(NodeId node, size_t nodes) const;
 
  private:
   struct Member {

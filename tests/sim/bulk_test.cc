@@ -288,11 +288,12 @@ TEST_F(Bulk, R10_BundlesThatAreRefusedDoNotUseUpTheRoom) {
 
 TEST_F(Bulk, R10_TwoProposalsForOneHomeGoInDifferentVisits) {
   Caller& client = story_.new_puppet();
-  std::vector<Story::Outcome<std::optional<Route>>> outcomes;
+  std::vector<Story::Outcome<Commit>> outcomes;
   for (int i = 0; i < 3; ++i) {
-    outcomes.push_back(story_.start(client, homes(client).advance(world_.record(0))));
+    outcomes.push_back(
+        story_.start(client, commit_placement(memory(client).regions(), world_.record(0))));
   }
-  for (const auto& outcome : outcomes) EXPECT_TRUE(story_.finish(outcome));
+  for (const auto& outcome : outcomes) EXPECT_EQ(story_.finish(outcome), Commit::kAccepted);
 }
 
 // The answer to the first request has been made, and has yet to arrive, when the node restarts.

@@ -108,7 +108,7 @@ TEST(WithoutTheDirectory, DISABLED_HomeInAMoveServesAfterADeath) {
 
 // The proposal of the first new home takes a second to reach the directory. Meanwhile its machines
 // die, each while `status` shows every mirror.
-TEST(NewHome, DISABLED_IsNotBornLost) {
+TEST(NewHome, IsNotBornLost) {
   Story story({10}, {.machines = 4, .pages_per_home = 0, .standbys = true});
   World& world = story.world();
   world.network().deaths_are_heard = false;  // Or the directory would decline it (R12).

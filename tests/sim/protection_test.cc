@@ -2,7 +2,6 @@
 // copies and a standby for every home.
 #include "sim/room.h"
 #include "sim/story.h"
-#include "upkeep/standbys.h"
 
 namespace farlist::sim {
 namespace {
@@ -139,23 +138,6 @@ TEST(Protection, DrainTakesTheVeryLastRegions) {
     ASSERT_TRUE(has_room(cluster.world(), 2));
     ASSERT_EQ(cluster.complaint_at_rest(), "");
   }
-}
-
-// While a copy waits for a place, every node keeps its last spare region from standbys.
-TEST(Protection, ReservationOnADrainedNodeIsNoCopyThatWaits) {
-  Cluster cluster(machines_of({16, 16, 16}));
-  Node& drained = cluster.world().add_node(3, 16);
-  drained.memory.region(0)[0] = FenceKey::reserved(cluster.world().homes(), 1, 0).word();
-  cluster.set_draining(3, true);
-  Caller& client = cluster.story().new_puppet();
-  Memory& memory = client.process().engine().memory();
-  std::vector<Inventory> nodes =
-      cluster.story().run(client, memory.regions().inventory(memory.homes().nodes()));
-  ASSERT_EQ(nodes.size(), 4U);
-  Standbys standbys(memory);
-  cluster.story().run(client, standbys.provide(
-                                  nodes, [](const Inventory&) { return true; }, false));
-  EXPECT_FALSE(standbys.copies_wait());
 }
 
 // The machine that joins has exactly one region for each home, so its last one is needed too.
@@ -306,9 +288,6 @@ void live_a_life(uint64_t seed) {
   ASSERT_EQ(cluster.complaint_at_rest(), "") << life << " all return";
   // No homes were made for which there is no room, and none that fit was left out.
   ASSERT_TRUE(has_room(world, 3)) << life << " all return, to " << world.homes() << " homes";
-  std::vector<Inventory> all;
-  for (const Node& node : world.network().nodes()) all.push_back({node.info, {}});
-  ASSERT_EQ(world.homes(), Roster::room_for_homes({}, all)) << life << " all return";
 }
 
 // --gtest_random_seed picks other lives.

@@ -1,0 +1,1 @@
+farlist_test(placement_test SOURCES planner_test.cc LIBRARIES farlist_placement)
