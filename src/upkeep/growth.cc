@@ -45,7 +45,7 @@ Task<bool> Growth::fill_the_room() {
   if (const bool loaded = co_await homes_.reload(); !loaded) co_return false;
   std::vector<Inventory> answered = co_await memory_.regions().inventory(homes_.nodes());
   Survey survey(homes_, std::move(answered));
-  co_return co_await make_homes(survey, survey.room_for_homes(), /*with_standbys=*/true);
+  co_return co_await make_homes(survey, survey.room_for_homes(), /*with_standbys=*/false);
 }
 
 Task<> Growth::grow_if_needed(Survey& survey) {

@@ -24,6 +24,12 @@ class Cluster {
     janitor.engine().become_janitor();
     return janitor;
   }
+  // As `farlist grow` does.
+  void grow() {
+    Caller& client = story_.new_puppet();
+    story_.run(client, client.process().engine().balancer().growth().fill_the_room());
+    client.process().crash();
+  }
   void set_draining(size_t machine, bool draining) {
     for (Node& node : world().network().nodes()) {
       if (node.machine != machine) continue;
@@ -90,6 +96,9 @@ TEST(Protection, EveryHomeGetsAStandbyAfterAMachineJoins) {
   cluster.world().add_node(3, 128);
   EXPECT_EQ(cluster.complaint_at_rest(), "");
   EXPECT_TRUE(has_room(cluster.world(), 3));
+  EXPECT_EQ(cluster.world().homes(), homes);
+  cluster.grow();
+  EXPECT_EQ(cluster.complaint_at_rest(), "");
   EXPECT_GE(cluster.world().homes(), homes * 4 / 3 - 1);
 }
 
@@ -102,6 +111,7 @@ TEST(Protection, LongServicingOfTheSmallestMachineMakesNoHomes) {
   EXPECT_EQ(cluster.complaint_at_rest(), "");
   world.set_state(0, Node::kDead);
   cluster.wait(kLongerThanAnyAbsence);
+  cluster.grow();
   world.set_state(0, Node::kUp);
   cluster.set_draining(0, false);
   EXPECT_EQ(cluster.complaint_at_rest(), "");
@@ -115,6 +125,7 @@ TEST(Protection, LongAbsenceOfTheSmallestMachineMakesNoHomes) {
   cluster.add_janitor();
   world.set_state(0, Node::kDead);
   cluster.wait(kLongerThanAnyAbsence);
+  cluster.grow();
   world.set_state(0, Node::kUp);
   EXPECT_EQ(cluster.complaint_at_rest(), "");
   EXPECT_EQ(world.homes(), homes);
@@ -216,6 +227,54 @@ TEST(Protection, JanitorWithoutTheDirectoryKeepsNoHomeFromARestartedNode) {
   EXPECT_EQ(cluster.world().record(0).at, eras_home);
 }
 
+// The new machines may all come before the first old one goes, or after the last, or in between.
+TEST(Protection, MachinesAreExchangedInAnyOrder) {
+  std::string order = "+++---";
+  do {
+    Cluster cluster(machines_of({16, 16, 16}));
+    World& world = cluster.world();
+    cluster.add_janitor();
+    for (size_t drained = 0; const char step : order) {
+      if (step == '+') {
+        world.add_node(world.machines(), 16);
+      } else {
+        cluster.set_draining(drained++, true);
+      }
+      cluster.wait(7 * kSecond);
+    }
+    ASSERT_EQ(cluster.complaint_at_rest(), "") << order;
+    ASSERT_TRUE(has_room(world, 3)) << order;
+    for (const size_t machine : {0, 1, 2, 3}) world.set_state(machine, Node::kDead);
+    ASSERT_EQ(cluster.complaint_at_rest(), "") << order;
+    ASSERT_TRUE(world.shows_all_mirrored()) << order;
+    ASSERT_EQ(cluster.story().walk(), Prices{10});
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Protection, JanitorsLeaveANewClusterAsItIs) {
+  Cluster cluster({{0, 64}, {0, 32}, {1, 64}, {2, 48}, {2, 16}, {3, 20}, {4, 128}});
+  const std::vector<Placement> founded = cluster.world().registry().placements();
+  cluster.add_janitor();
+  cluster.wait(10 * kSecond);
+  EXPECT_EQ(cluster.world().registry().placements(), founded);
+}
+
+TEST(Protection, HomesAreMadeAsTheSlotsFillUpAndNoInsertIsToldFullBefore) {
+  Cluster cluster(machines_of({16, 16, 16}));
+  World& world = cluster.world();
+  const size_t homes = world.homes();
+  cluster.add_janitor();
+  for (const size_t machine : {3, 4, 5}) world.add_node(machine, 16);
+  cluster.wait(10 * kSecond);
+  Caller& client = cluster.story().new_client();
+  int64_t price = 11;
+  std::string_view said;
+  while ((said = cluster.story().insert(client, price)) == "ok") ++price;
+  EXPECT_EQ(said, "full");
+  EXPECT_EQ(world.homes(), 2 * homes);
+  EXPECT_EQ(cluster.complaint_at_rest(), "");
+}
+
 uint32_t draw_size(Dice& dice) {
   return dice.one_in(2) ? 16 << dice.below(3) : dice.between(12, 80);
 }
@@ -280,13 +339,18 @@ void live_a_life(uint64_t seed) {
       if (is_mirrored()) continue;
     }
     ASSERT_EQ(cluster.complaint_at_rest(), "") << life;
+    if (dice.one_in(2)) {
+      life += " it is told to grow;";
+      cluster.grow();
+      ASSERT_EQ(cluster.complaint_at_rest(), "") << life;
+    }
   }
   for (const size_t machine : away) {
     world.set_state(machine, Node::kUp);
     cluster.set_draining(machine, false);
   }
   ASSERT_EQ(cluster.complaint_at_rest(), "") << life << " all return";
-  // No homes were made for which there is no room, and none that fit was left out.
+  // No homes were made for which there is no room.
   ASSERT_TRUE(has_room(world, 3)) << life << " all return, to " << world.homes() << " homes";
 }
 
