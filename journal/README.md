@@ -19,6 +19,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [failover](failover.md) | Who repairs a home, and how the others find out |
 | [wrong-suspicions](wrong-suspicions.md) | Telling a node that waits for a core from one that has stopped |
 | [standby](standby.md) | Serving at once after a failure, and copying later |
+| [placement](placement.md) | One planner and one commit, and when homes are made |
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
@@ -96,7 +97,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
-- [After a machine is exchanged, the cluster lacks room (open)](bugs/exchanged-machine.md)
+- [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
@@ -122,7 +123,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
-- [A janitor keeps busy while homes have no room for a mirror (open)](bugs/janitor-busy-without-room.md)
+- [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
@@ -157,7 +158,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
-- [A home stops if the receiver of its drained copy falls silent (open)](bugs/receiver-of-a-drain.md)
+- [A home stopped if the receiver of its drained copy fell silent](bugs/receiver-of-a-drain.md)
+- [A home was born lost](bugs/born-lost.md)
 - [On shm, a refused second process cut the running node off for good](bugs/refused-node-on-shm.md)
 - [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)

@@ -176,3 +176,10 @@ in place of keys. A second reader found the order within each key demanded as be
 
 `ClientTest.CallsForOneKey*` failed in its first whole CI run, under the thread sanitizer on a crowded host. No call was out of order. About a thousand had begun at once, and outlasted their eras, so that some
 replaces ended `unknown`. It now lets 16 begin at once. All 4,000 are still made together.
+
+## Homes that are made only when needed
+
+A machine that joins no longer brings homes at once ([why](placement.md#when-homes-are-made)). Tests that waited for those homes now run `grow` first, and so do those that demand that *no* homes are made beside a machine that is away.
+`Protection.OutlastsAnySequence*` grows after half of its steps, and no longer demands a full count at the end. Two thirds of the schedules' joins are followed by a growth.
+`Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound` waits for its home to be made anew, and not to be lost. `Protection.ReservationOnADrainedNodeIsNoCopyThatWaits` called a class that is gone, and the story beside it remains.
+No second reader has checked these yet.

@@ -36,11 +36,10 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
-- A machine that is [exchanged in the wrong order](bugs/exchanged-machine.md) leaves the cluster short of room for good.
 - Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
 - Some calls of a [mass cancel](bugs/mass-cancel-fails-calls.md#what-remains) fail if many of its entries have no hints, or its client lacks a core.
-- On three machines, a home stops if [the receiver of its drained copy](bugs/receiver-of-a-drain.md) falls silent.
-- A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment, and a janitor [keeps busy](bugs/janitor-busy-without-room.md) while homes have no room for a mirror.
+- A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment.
+- A new home whose machines both die before it has served is [still declared lost](bugs/born-lost.md) if there is no room to make it anew, or the era cannot be read.
 - Some inserts of a [rush into an empty list](bugs/rush-into-an-empty-list.md) fail, mostly on a slow link.
 - A `replace` whose mark one copy refuses for its age ends `unknown`, although a settled search could tell, as it does for an insert. A starved client with a thousand calls open met that up to 28 times in 1,000.
 - `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
@@ -108,7 +107,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 ## Leads that testers had no time for
 
 - If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
-- A third machine with no spare region may stall a filling home after a death. Only a cluster that has grown from two machines could come to that.
 - The log says that a home went to its new nodes even if its opening was refused.
 - Three batches of 8,000 inserts in ascending order ended with 2,791 `unavailable`, at their tails, with a round trip of 2 ms on a crowded host. That is probably the admission, and was not repeated on a quiet one.
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200.
@@ -119,7 +117,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - `drain` may say that a node can be stopped although an `--undo` has landed meanwhile.
 - A dump that is killed by SIGKILL leaves its draft behind.
 - `fabric/tcp/tls.cc` also checks that OpenSSL is running before it uses it, which is not enough if a thread of the application is in a call during the exit.
-- A janitor makes room for only the first home that it finds with one copy. If that one cannot be helped, others may wait.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
 - Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
 

@@ -35,8 +35,8 @@ Answer<void> grow(const Arguments& arguments) {
         "two copies of every home. See `farlist status`",
         known, kPatience / kSecond);
   }
-  fmt::print("The cluster had {} homes, and has {}. No more fit on the nodes that answer.\n", before,
-             homes.count());
+  fmt::print("The cluster had {} homes, and has {}. No more fit on the nodes that answer.\n",
+             before, homes.count());
   return {};
 }
 
@@ -48,8 +48,10 @@ void add_grow(CLI::App& program) {
       program,
       {"grow", "Make all the homes that the nodes have room for, before they are needed",
        "--cluster /tmp/book\n\n"
-       "Janitors make more homes once seven eighths of the slots are in use. Run this after adding\n"
-       "many machines, so that each gets enough homes to carry its share. Homes are never removed,\n"
+       "Janitors make more homes once seven eighths of the slots are in use. Run this after "
+       "adding\n"
+       "many machines, so that each gets enough homes to carry its share. Homes are never "
+       "removed,\n"
        "so first drain the machines that are to go."},
       [arguments] { return to_exit(grow(*arguments)); });
   add_cluster_option(command, arguments->cluster);

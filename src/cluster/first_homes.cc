@@ -135,7 +135,9 @@ std::vector<Draft> FirstHomes::draft(std::span<const HomeId> homes) {
 
   std::vector<placement::Home> planned = placement::plan_new_homes(
       std::move(layout), std::min(homes.size(), Directory::kLargestBundle), memory_.random());
-  const auto lacks_standby = [](const placement::Home& at) { return at.standby == placement::kNone; };
+  const auto lacks_standby = [](const placement::Home& at) {
+    return at.standby == placement::kNone;
+  };
   // A home that would fare worse than others can wait for the next bundle.
   if (with_standbys && !std::ranges::all_of(planned, lacks_standby)) {
     std::erase_if(planned, lacks_standby);

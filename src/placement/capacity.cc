@@ -58,6 +58,16 @@ size_t homes_that_fit(std::span<const NodeInfo> nodes, const std::function<bool(
   return room;
 }
 
+size_t places_for(size_t homes, std::span<const NodeInfo> nodes) {
+  Sizes machines;
+  for (const NodeInfo& node : nodes) {
+    if (!node.draining && !node.ended) machines[node.machine] += node.regions;
+  }
+  size_t places = 0;
+  for (const auto& [name, regions] : machines) places += std::min(regions, homes);
+  return places;
+}
+
 size_t homes_needed(size_t homes, double used) {
   if (used < kFullEnoughToGrow) return homes;
   return static_cast<size_t>(std::ceil(static_cast<double>(homes) * used / kFullAfterGrowing));

@@ -15,6 +15,9 @@ namespace farlist::placement {
 // How many homes would have a standby each, and still two copies after the loss of any machine.
 size_t homes_that_fit(std::span<const NodeInfo> nodes, const std::function<bool(NodeId)>& answers);
 
+// How many regions `homes` homes could have on the nodes that are neither draining nor have ended.
+size_t places_for(size_t homes, std::span<const NodeInfo> nodes);
+
 // How many homes there should be in place of `homes`, of whose slots the share `used` is taken.
 size_t homes_needed(size_t homes, double used);
 

@@ -48,7 +48,8 @@ bool Roster::knows_all(const std::vector<NodeInfo>& registered) const {
 placement::Standing Roster::standing(NodeId node, size_t nodes) const {
   using placement::Standing;
   const auto found = members_.find(node);
-  if (found == members_.end() || found->second.answers < kAnswersToTrust) return Standing::kDoubtful;
+  if (found == members_.end() || found->second.answers < kAnswersToTrust)
+    return Standing::kDoubtful;
   if (!found->second.joined_at) return Standing::kSettled;
   const Nanos age = noted_at_ - *found->second.joined_at;
   if (age < kAgeForStandbys) return Standing::kNew;

@@ -1,4 +1,5 @@
-// What a balancer remembers of the nodes from one run to the next, and so how far it counts on each.
+// What a balancer remembers of the nodes from one run to the next, and so how far it counts on
+// each.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

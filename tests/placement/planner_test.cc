@@ -1,4 +1,5 @@
-// The planner's invariants, over random clusters and random lives. --gtest_random_seed picks others.
+// The planner's invariants, over random clusters and random lives. --gtest_random_seed picks
+// others.
 #include "placement/planner.h"
 
 #include <gtest/gtest.h>
@@ -149,7 +150,8 @@ class Model {
     bool repaired = false;
     const size_t count = layout_.nodes.size();
     for (Home& home : layout_.homes) {
-      for (size_t i = 0, start = random_.below(count); home.state == Home::kAlone && i < count; ++i) {
+      for (size_t i = 0, start = random_.below(count); home.state == Home::kAlone && i < count;
+           ++i) {
         Node& node = layout_.nodes[(start + i) % count];
         if (node.spare == 0 || node.draining) continue;
         if (node.machine == layout_.nodes[home.copies[0]].machine) continue;
@@ -180,7 +182,8 @@ class Model {
       for (const Step& step : *steps) {
         const Home& home = layout_.homes[step.home];
         ASSERT_TRUE(homes.insert(step.home).second) << "a home has two steps";
-        ASSERT_TRUE(step.standby != kNone || some_home_is_needy || home.state == Home::kDue) << "I2";
+        ASSERT_TRUE(step.standby != kNone || some_home_is_needy || home.state == Home::kDue)
+            << "I2";
         for (const NodeId node : {step.standby, step.to == home.standby ? kNone : step.to}) {
           if (node == kNone) continue;
           ASSERT_FALSE(layout_.nodes[node].draining) << "I1";

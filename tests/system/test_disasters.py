@@ -206,8 +206,11 @@ def test_two_machines_are_filled_once_the_third_is_given_up_for_good(up):
         cluster.start("node", "--id", node, "--machine", machine, "--memory-mib", 16)
     cluster.await_status(lambda s: len(s["nodes"]) == 5 and all(node["homes"] for node in s["nodes"][3:]))
     regions_of_the_third = 32
-    assert cluster.await_mirrors()["homes"] <= regions_of_the_third
+    cluster.await_mirrors()
+    cluster.run("grow")
+    assert cluster.status()["homes"] <= regions_of_the_third
     cluster.run("retire", "--node", 2, "--for-good")
+    cluster.run("grow")
     cluster.await_status(lambda status: status["homes"] > regions_of_the_third)
 
 

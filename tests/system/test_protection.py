@@ -26,12 +26,42 @@ def test_every_home_gets_a_standby_after_a_machine_joins_and_after_one_returns(u
     cluster = up(memory_mib=32)
     before = await_standbys(cluster)["homes"]
     cluster.start("node", "--machine", "new", "--memory-mib", 32)
+    cluster.await_status(lambda status: len(status["nodes"]) == 4)
+    assert await_standbys(cluster)["homes"] == before
+    cluster.run("grow")
     status = await_standbys(cluster, homes=before * 4 // 3 - 1)
 
     send(signal.SIGKILL, status["nodes"][:1])
     cluster.await_mirrors()
     cluster.restart(0)
     await_standbys(cluster)
+
+
+def test_a_machine_that_is_added_before_the_old_one_is_drained_leaves_room_for_a_death(up):
+    cluster = up()
+    cluster.perform(["create book", *inserts("book", PRICES)])
+    cluster.start("node", "--id", 3, "--machine", "new", "--memory-mib", 4)
+    nodes = cluster.await_status(lambda status: len(status["nodes"]) == 4 and status["nodes"][3]["homes"])["nodes"]
+    cluster.run("drain", "--node", 0)
+    send(signal.SIGKILL, nodes[:1])
+    await_standbys(cluster)
+
+    send(signal.SIGKILL, nodes[1:2])
+    cluster.await_mirrors()
+    assert cluster.script(["walk book"]) == walk_lines(PRICES)
+    assert "room for only 14 of the 28 copies" in cluster.run("drain", "--node", 2, "--wait-s", 0, exits=2)
+
+
+def test_the_memory_of_added_machines_counts_at_once_and_takes_inserts(up):
+    cluster = up()
+    before = cluster.status()
+    for node in 3, 4:
+        cluster.start("node", "--id", node, "--machine", f"m{node}", "--memory-mib", 4)
+    cluster.await_status(lambda status: status["slots"]["total"] > before["slots"]["total"] * 3 // 2)
+    prices = range(before["slots"]["total"] * 5 // 4)
+    cluster.perform(["create book", *inserts("book", prices)])
+    assert await_standbys(cluster)["homes"] > before["homes"]
+    assert cluster.script(["walk book"]) == walk_lines(prices)
 
 
 @pytest.mark.long
