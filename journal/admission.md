@@ -89,6 +89,34 @@ hovered for 2 of 16 seeds of the story. With the idle round trip taken anew it d
 Judging the rate of any number of calls broke the recovery of 400 gateways, and judging it across widenings broke that of 16. A client
 that raises its target in a real overload keeps the queues long for everybody, so the rule is a compromise.
 
+### One rule for a slower link
+
+Those two rules were too slow for hundreds of small clients. In the wind tunnel at 34 ms the busiest list had 163,000 calls refused in 4 s, with idle nodes. The cause is that the idle round trip
+was the least ever seen. Delay alone cannot tell a slower link from the queue of others, so these were considered:
+
+| evidence | why not |
+| --- | --- |
+| Nodes report how long a message waited | It says nothing of full links, which are what fails on real machines. It would have been one more rule. |
+| The kernel's least round trip of a connection | Relays and proxies hide the way. |
+| All clients pause together at each era, as in BBR's ProbeRTT | About a tenth of the rate in overload, by estimate. And under jitter an idle link is several times quicker than a busy one. |
+| The quickest recent reply, always | A client's own queue on a narrow link would pass for the link, and grow sixfold each time. |
+
+We kept the rate's rule, and made it work for any number of calls: the window may shrink below one call on paper, so the *pace* of a client with one call can collapse too. Three halvings that do
+not shorten the round trip are enough, where twelve cuts were. That replaces the count of cuts, the threshold of 32 calls, and the second way to raise the target. A client at rest also takes its link from its quickest reply.
+
+| single runs | refused in the tunnel, at 34 ms | `FourHundredBusyGateways` | `...HardlyAnyMemory` |
+| --- | --- | --- | --- |
+| before | 163,555 | 0.93 of the best | 0.92 to 1.0 |
+| the pace alone | 2,964: windows hovered at 50 to 120 | 0.93 | 0.86 to 0.93 |
+| and a shortage's tighter target never counts as a slower link | | | 0.93 to 0.98 |
+| and the quickest reply at rest | 0 | 0.83 to 0.86, and a slow recovery | 0.97 |
+| half of that reply | 0 | 0.92 to 0.95, and a slow recovery with one seed of three | |
+| **the same, but only between machines** | 0 | as with the pace alone | |
+
+The gateways of that story are so slow that even their quickest reply has waited for their own turn. On one host no link can become slower, so a client does not look for that there.
+
+The window counts round trips, and never how many of them a call takes, so rivals do not shrink it. They could through the ceiling, which halves when attempts expire. That now needs calls to be waiting too.
+
 ### Between machines the target must be loose
 
 On 32 virtual machines the idle round trip is 4 ms, and under their share of Harlow's floor it is 15 to 20 ms, with stalls of hundreds.
