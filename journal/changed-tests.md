@@ -182,4 +182,5 @@ replaces ended `unknown`. It now lets 16 begin at once. All 4,000 are still made
 A machine that joins no longer brings homes at once ([why](placement.md#when-homes-are-made)). Tests that waited for those homes now run `grow` first, and so do those that demand that *no* homes are made beside a machine that is away.
 `Protection.OutlastsAnySequence*` grows after half of its steps, and no longer demands a full count at the end. Two thirds of the schedules' joins are followed by a growth.
 `Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound` waits for its home to be made anew, and not to be lost. `Protection.ReservationOnADrainedNodeIsNoCopyThatWaits` called a class that is gone, and the story beside it remains.
+`PriceLevel.SlotsComeBackSoonAfterAGatewayHasDiedHalfway` did not set its scene with 3 seeds of 61, since the gateway had under 1,000 slots marked as it died. It now dies once it has more.
 No second reader has checked these yet.

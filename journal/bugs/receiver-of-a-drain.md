@@ -9,4 +9,4 @@ that could take one is draining (R12). By the code, a reboot is such a silence t
 **Fix.** Rule R24. We had thought that a repair would have to give a copy to a draining node, which R11 and R12 forbid. But the directory still names the drained copy's region, so the home needs that node already.
 The survivor is copied over that region. It gets a fence key of its own for that, since a rival who reaches only the other two regions writes the standby's words there, and the two must not mix.
 
-**Tests.** `Upkeep.R24_*` and `TakingBack.R24_*`.
+**Tests.** `Upkeep.R24_*` and `TakingBack.R24_*`. Schedules seldom get there, so 30,000 narrow ones were also run with repairers that take a copy back whenever they can. All passed.

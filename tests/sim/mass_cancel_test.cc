@@ -73,10 +73,12 @@ class PriceLevel : public testing::Test {
     return orders;
   }
   // Its unlinks are far behind its marks, so it leaves up to half of the orders marked.
-  void kill_a_gateway_halfway() {
+  // Or as soon after that as it leaves more than `marked` slots behind.
+  void kill_a_gateway_halfway(size_t marked = 0) {
     Process& gateway = story_.new_client({}).process();
     const Job& job = start(gateway, newest_first(), orders_ / 2);
     story_.run_until([&] { return job.done >= orders_ / 2; });
+    while (job.callers != 0 && marked_slots() <= marked) timeline_.run_for(kMillisecond);
     gateway.crash();
   }
   void expect_all_cancelled(std::vector<uint64_t> orders, size_t callers) {
@@ -159,7 +161,7 @@ TEST_F(PriceLevel, SlotsComeBackSoonAfterAGatewayHasDiedHalfway) {
   fill(30'000);
   start_janitor();
   timeline_.run_for(100 * kMillisecond);
-  kill_a_gateway_halfway();
+  kill_a_gateway_halfway(1000);
   EXPECT_GT(marked_slots(), 1000U);
   timeline_.run_for(5 * kSecond);
   EXPECT_EQ(marked_slots(), 0U);
