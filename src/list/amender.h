@@ -22,10 +22,9 @@ class Amender {
   // One attempt to find an entry and to `amend` it. It is given a slot for the successor, or null.
   using Body = absl::FunctionRef<Task<Change>(Attempt, NewEntry*)>;
 
-  Amender(Memory& memory, Allocator& slots, Locality& locality, Index& index, HarrisList& list,
+  Amender(Allocator& slots, Locality& locality, Index& index, HarrisList& list,
           Closer& closer, Unlinker& unlinker, Outcomes& outcomes)
-      : memory_(memory),
-        slots_(slots),
+      : slots_(slots),
         locality_(locality),
         index_(index),
         list_(list),
@@ -43,7 +42,6 @@ class Amender {
  private:
   Task<Change> run_with_a_slot(Attempt attempt, List list, Key key, Body body);
 
-  Memory& memory_;
   Allocator& slots_;
   Locality& locality_;
   Index& index_;

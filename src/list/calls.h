@@ -24,7 +24,7 @@ class Calls {
         unlinker_(memory, slots, index, search, list, closer_),
         clearer_(memory, index, unlinker_),
         outcomes_(memory, list),
-        amender_(memory, slots, locality, index, list, closer_, unlinker_, outcomes_) {}
+        amender_(slots, locality, index, list, closer_, unlinker_, outcomes_) {}
 
   // No chain that links the entry is newer than `latest`.
   Task<Result<Handle>> insert(Attempt attempt, List list, Entry entry, Era latest = kTimeless);
