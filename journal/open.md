@@ -43,7 +43,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - Some inserts of a [rush into an empty list](bugs/rush-into-an-empty-list.md) fail, mostly on a slow link.
 - `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
 - A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
-- A `replace` whose mark one copy refuses for its age ends `unknown`, although a settled search could tell, as it does for an insert. A starved client with a thousand calls open met that up to 28 times in 1,000.
 - `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
 - A password that etcd has refused is [tried again without a pause](bugs/storm-after-a-new-password.md), four times for each call, but for the clients' routine reading. A pause would also keep a node from
   answering a roll call once its password is right again, and `retire` relies on that answer. So none was added.

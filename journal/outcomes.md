@@ -38,6 +38,12 @@ and a stale copy would have had that unlinked. It was found by reading, and is r
 The step that makes it cheap is that absence is evidence. A client in doubt retires nothing, so a slot that was reused early was retired by a rival who had won. Only what the sweep and the clearer retire
 is kept, and of that not the anonymous marks, which are what a mass cancel leaves. `status` counts kept slots as free, since an insert that needs them gets them.
 
+## An update that has time left
+
+A starved client's update ended `unknown` with most of its deadline left: its CAS went unanswered, and the repetition was refused for its age. With a thousand calls open, up to 28 replaces in 1,000 had
+ended so. Now such an update asks what `resolve` would, in the present era, and begins anew if it was not done. That also replaced the insert's own look at a CAS that could land no more.
+A mark that is not signed still tells nothing if it is there (V5), so a plain cancel gains only where its CAS had not arrived.
+
 ## The account
 
 The slot had no word left. The first link had 20 spare bits and the owner 9, and its kind gave 3 more. So the slot is still 64 bytes, and the main job took 0.4% more instructions.

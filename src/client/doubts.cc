@@ -26,7 +26,7 @@ bool Doubts::has(List list, const Key& key) {
 
 // No update of the key can end meanwhile, and so be forgotten by mistake (O1).
 Task<> Doubts::shut_out(Attempt attempt, List list, Key key) {
-  co_await calls_.shut_out_late_changes(attempt, list, key);
+  co_await calls_.outcomes().shut_out_late_changes(attempt, list, key);
   keys_.erase({list.id, key});
 }
 

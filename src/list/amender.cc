@@ -71,8 +71,10 @@ Task<Change> Amender::amend(Attempt attempt, Slot& victim, std::optional<uint64_
     successor->become_receipt(victim.key);
   }
   const Link::Mark mark = successor != nullptr ? Link::kSigned : Link::kAnonymous;
-  const Change change = co_await list_.mark(attempt, victim, mark, successor);
-  if (change == Change::kUnknown) outcomes_.doubt_mark(attempt, victim, mark, successor);
+  Change change = co_await list_.mark(attempt, victim, mark, successor);
+  if (change == Change::kUnknown) {
+    change = co_await outcomes_.settle_mark(attempt, victim, mark, successor);
+  }
   if (change != Change::kDone) co_return change;
 
   if (value) index_.add(attempt.era(), successor->slot(), Leaf(), Contention::kSome);

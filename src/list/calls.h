@@ -34,9 +34,6 @@ class Calls {
                                std::optional<uint64_t> expected);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
   Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
-  // Afterwards every CAS that was sent earlier to update the key has taken effect, or never will.
-  Task<> shut_out_late_changes(Attempt attempt, List list, const Key& key);
-  Task<Result<Resolution>> resolve(Attempt attempt, Doubt doubt);
 
   Amender& amender() { return amender_; }
   Outcomes& outcomes() { return outcomes_; }
@@ -54,8 +51,7 @@ class Calls {
   bool takes_from_stock(List list);
   bool is_shortage(const Operation& operation, Error error) const;
   Task<Result<uint64_t>> find_when_full(Operation& operation, List list, const Key& key);
-  Task<Change> conclude_unlinked(Attempt attempt, NewEntry& entry, Step<Change> step);
-  Task<Result<bool>> was_linked(Attempt attempt, const Slot& entry);
+  Task<Change> conclude(Attempt attempt, NewEntry& entry, Step<Change> step);
   void publish(Attempt attempt, Position& at, const Slot& entry);
   bool era_is_fresh() const;
   Task<Change> cancel_by_handle(Attempt attempt, Handle handle, Link::Mark mark);

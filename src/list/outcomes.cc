@@ -2,22 +2,78 @@
 
 namespace farlist {
 
-Outcomes::Question Outcomes::about_link(Era era, const Slot& entry) {
-  return {.list = entry.owner.list(), .key = entry.key, .era = era, .entry = entry.held()};
+Task<Change> Outcomes::settle_link(Attempt attempt, const Slot& entry, Change change) {
+  return settle(attempt, {.list = entry.owner.list(),
+                          .key = entry.key,
+                          .era = attempt.era(),
+                          .may_land = change == Change::kUnknown,
+                          .entry = entry.held()});
 }
 
-void Outcomes::doubt_link(Attempt attempt, const Slot& entry) {
-  add(attempt.operation(), about_link(attempt.era(), entry));
-}
-
-void Outcomes::doubt_mark(Attempt attempt, const Slot& victim, Link::Mark mark,
-                          const NewEntry* successor) {
+Task<Change> Outcomes::settle_mark(Attempt attempt, Slot& victim, Link::Mark mark,
+                                   const NewEntry* successor) {
   Question question{.list = victim.owner.list(), .key = victim.key, .era = attempt.era()};
   if (successor != nullptr) question.entry = successor->slot().held();
   question.victim = victim.held();
   question.mark = victim.link.pointing_to(
       question.entry ? question.entry->pointer : victim.link.target(), mark);
-  add(attempt.operation(), question);
+  const Change change = co_await settle(attempt, question);
+  if (change == Change::kDone) victim.set_link(question.mark);
+  co_return change;
+}
+
+// The CAS cannot be repeated once its era is refused, which may be long before the deadline. The
+// attempts that are made here are in the present era.
+Task<Change> Outcomes::settle(Attempt attempt, Question question) {
+  Operation& operation = attempt.operation();
+  if (!memory_.late(operation)) {
+    const auto body = [&](Attempt next) { return decide(next, question); };
+    const Result<bool> is_done = co_await memory_.retry<Operation&>(operation, body);
+    if (is_done && *is_done) co_return Change::kDone;
+    if (is_done) co_await attempt.interrupt();
+  }
+  add(operation, question);
+  co_return Change::kUnknown;
+}
+
+Task<Result<Resolution>> Outcomes::resolve(Attempt attempt, Doubt doubt) {
+  if (doubt.id < first_id_ || doubt.id >= next_id_) co_return tl::unexpected(Error::kInvalid);
+  const std::optional<Question> asked = question(doubt);
+  if (!asked) co_return Resolution{Resolution::kForgotten};
+  Result<bool> is_done = asked->is_done.value_or(false);
+  if (!asked->is_done) is_done = co_await decide(attempt, *asked);
+  if (!is_done) co_return Resolution{Resolution::kForgotten};
+  const auto found = questions_.find(doubt.id);
+  if (found != questions_.end()) found->second.is_done = *is_done;
+  co_return *is_done ? Resolution{Resolution::kDone, asked->answer}
+                     : Resolution{Resolution::kNotDone};
+}
+
+Task<Result<bool>> Outcomes::decide(Attempt attempt, Question question) {
+  if (question.may_land) {  // K1
+    const Step<void> shut =
+        co_await attempt.run(shut_out_late_changes(attempt, question.list, question.key));
+    // In a list that has been dropped every link is marked, so no CAS can land (X4).
+    if (!shut && shut.error().fatal != Error::kNoSuchList) co_await attempt.interrupt(shut.error());
+  }
+  const std::optional<bool> is_done = co_await find_out(attempt, question);
+  if (!is_done) co_return tl::unexpected(Error::kUnknown);
+  co_return *is_done;
+}
+
+// A CAS that updates the key can win only while its link holds the value that it expects. For so
+// long that link decides whether the key is present (S1), so a search ends there. Any later version
+// of it makes the CAS a loser, be it this one or a rival's (O2).
+Task<> Outcomes::shut_out_late_changes(Attempt attempt, List list, const Key& key) {
+  Position at(list, key, Position::Goal::kEntry);
+  co_await list_.find(attempt, at);
+  const Slot& decider = at.deciding_entry();
+  // The CAS was sent to two copies, and so under a fence key that this home no longer has.
+  if (memory_.homes().read_only(decider.self.home())) co_return;
+  Round round(attempt);
+  const Link renewed = decider.link.pointing_to(decider.link.target());
+  const CasResult cas = co_await list_.cas_link(round, decider, renewed);
+  if (cas.outcome > CasResult::kLost) co_await attempt.interrupt();
 }
 
 void Outcomes::add(Operation& operation, const Question& question) {
@@ -39,11 +95,6 @@ void Outcomes::set_answer(const Operation& operation, const Resolution::Answer& 
 std::optional<Outcomes::Question> Outcomes::question(Doubt doubt) const {
   const auto found = questions_.find(doubt.id);
   return found != questions_.end() ? std::optional(found->second) : std::nullopt;
-}
-
-void Outcomes::note(Doubt doubt, bool is_done) {
-  const auto found = questions_.find(doubt.id);
-  if (found != questions_.end()) found->second.is_done = is_done;
 }
 
 Task<std::optional<bool>> Outcomes::find_out(Attempt attempt, Question question) {

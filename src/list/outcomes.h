@@ -1,4 +1,5 @@
-// What became of the updates that ended `unknown` (rules K1 to K6).
+// What became of the updates that are in doubt (rules K1 to K6). One that has time left finds that
+// out by itself. Otherwise it ends `unknown`, and its caller may ask later.
 //
 // Such an update has sent one CAS whose fate it does not know. Once that CAS has been shut out, one
 // slot tells: the new entry's if it was to link one, and otherwise the entry's that it was to mark.
@@ -24,6 +25,7 @@ class Outcomes {
     List list;
     Key key;
     Era era = 0;                  // Of the CAS.
+    bool may_land = true;         // Or may be half done.
     std::optional<Held> entry;    // The new entry or the receipt to which it was to lead.
     std::optional<Held> victim;   // If it was a mark.
     Link mark;                    // The victim's link, if it won.
@@ -33,26 +35,31 @@ class Outcomes {
 
   Outcomes(Memory& memory, HarrisList& list) : memory_(memory), list_(list) {}
 
-  // These three do nothing unless the operation's caller has asked for a Doubt.
-  void doubt_link(Attempt attempt, const Slot& entry);
-  // `victim` has the link that the CAS expected.
-  void doubt_mark(Attempt attempt, const Slot& victim, Link::Mark mark, const NewEntry* successor);
+  // These two follow a CAS in doubt. They give kDone, or interrupt the attempt if it was not done
+  // and never will be. After kUnknown the operation's caller has a Doubt, if it has asked for one.
+  Task<Change> settle_link(Attempt attempt, const Slot& entry, Change change);
+  // `victim` has the link that the CAS expected, and after kDone the mark.
+  Task<Change> settle_mark(Attempt attempt, Slot& victim, Link::Mark mark,
+                           const NewEntry* successor);
+  // What to tell of that Doubt if it was done.
   void set_answer(const Operation& operation, const Resolution::Answer& answer);
 
-  bool has_given(Doubt doubt) const { return doubt.id >= first_id_ && doubt.id < next_id_; }
+  Task<Result<Resolution>> resolve(Attempt attempt, Doubt doubt);
   // Nothing if it is too old.
   std::optional<Question> question(Doubt doubt) const;
-  void note(Doubt doubt, bool is_done);
 
-  // Whether the CAS won, or nothing if the memory no longer tells. Requires that it can land no
-  // more, and is not half done.
-  Task<std::optional<bool>> find_out(Attempt attempt, Question question);
-  static Question about_link(Era era, const Slot& entry);
+  // Afterwards every CAS that was sent earlier to update the key has taken effect, or never will.
+  Task<> shut_out_late_changes(Attempt attempt, List list, const Key& key);
 
  private:
   enum class Use : uint8_t { kSame, kReusedAfterARival, kForgotten };
 
+  Task<Change> settle(Attempt attempt, Question question);
   void add(Operation& operation, const Question& question);
+  // Whether the CAS won, or kUnknown if the memory no longer tells.
+  Task<Result<bool>> decide(Attempt attempt, Question question);
+  // Requires that the CAS can land no more, and is not half done.
+  Task<std::optional<bool>> find_out(Attempt attempt, Question question);
   static Task<Use> look_at(Attempt attempt, Held block, Era era, Slot& slot);
 
   Memory& memory_;

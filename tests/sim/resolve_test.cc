@@ -12,9 +12,8 @@ class Doubting : public testing::Test {
  protected:
   Doubting() { client_.ask_for_doubts(); }
 
-  // Its CAS meets these fates, and its client is cut off until the call has ended.
   template <typename T>
-  void leave_in_doubt(Caller& client, Task<Result<T>> call, Fate on_mirror, Fate on_primary) {
+  auto start_in_doubt(Caller& client, Task<Result<T>> call, Fate on_mirror, Fate on_primary) {
     const auto its_own = [](const Cue& link) {  // A take may unlink what it passes, too.
       return [link](const Access& access) {
         return link(access) && (std::is_same_v<T, Handle> || Link(access.desired).marked());
@@ -24,30 +23,54 @@ class Doubting : public testing::Test {
     story_.befall(client, its_own(story_.link_on_primary()), on_primary);
     const auto outcome = story_.start(client, std::move(call));
     story_.await_cues();
+    return outcome;
+  }
+
+  // Its CAS meets these fates, and its client is cut off until the call has ended.
+  template <typename T>
+  void leave_in_doubt(Caller& client, Task<Result<T>> call, Fate on_mirror, Fate on_primary) {
+    const auto outcome = start_in_doubt(client, std::move(call), on_mirror, on_primary);
     client.process().mute.set();
     ASSERT_EQ(answer(story_.finish(outcome)), "unknown");
     client.process().mute.reset();
   }
 
-  // An insert is of 5, and the others change 10.
   void leave_in_doubt(Update update, Fate on_mirror, Fate on_primary) {
-    const auto leave = [&](auto call) {
-      leave_in_doubt(client_, std::move(call), on_mirror, on_primary);
-    };
+    make(update,
+         [&](auto call) { leave_in_doubt(client_, std::move(call), on_mirror, on_primary); });
+  }
+
+  // Its CAS meets this fate, and its client gets no core until the CAS is too old to be repeated.
+  void expect_ok_though_starved(Update update, Fate fate) {
+    make(update, [&](auto call) {
+      const auto outcome = start_in_doubt(client_, std::move(call), fate, fate);
+      client_.process().pause();
+      story_.pass_eras(kLag + 2);
+      client_.process().resume();
+      EXPECT_EQ(answer(story_.finish(outcome)), "ok");
+    });
+  }
+
+  // An insert is of 5, and the others change 10.
+  void make(Update update, const auto& with) {
     switch (update) {
       case Update::kInsert:
-        return leave(client_.insert(list_, at(5), 5));
+        return with(client_.insert(list_, at(5), 5));
       case Update::kCancel:
-        return leave(client_.cancel(list_, at(10)));
+        return with(client_.cancel(list_, at(10)));
       case Update::kRemove:
-        return leave(client_.remove(list_, at(10), 10));
+        return with(client_.remove(list_, at(10), 10));
       case Update::kReplace:
-        return leave(client_.replace(list_, at(10), 10, 7));
+        return with(client_.replace(list_, at(10), 10, 7));
       case Update::kTakePart:
-        return leave(client_.take(list_, kAnyPrice, 3));
+        return with(client_.take(list_, kAnyPrice, 3));
       case Update::kTakeAll:
-        return leave(client_.take(list_, kAnyPrice, 10));
+        return with(client_.take(list_, kAnyPrice, 10));
     }
+  }
+  static uint64_t shares_after(Update update) {
+    constexpr std::array<uint64_t, 6> kShares{35, 20, 20, 27, 27, 20};
+    return kShares.at(static_cast<size_t>(update));
   }
 
   std::string_view verdict(Caller& client) {
@@ -99,6 +122,20 @@ class EachUpdate : public Doubting, public testing::WithParamInterface<Update> {
 INSTANTIATE_TEST_SUITE_P(Doubting, EachUpdate,
                          testing::Values(Update::kInsert, Update::kCancel, Update::kRemove,
                                          Update::kReplace, Update::kTakePart, Update::kTakeAll));
+
+TEST_P(EachUpdate, WithTimeLeftFindsOutThatItWasDone) {
+  expect_ok_though_starved(GetParam(), Fate::kUnanswered);
+  EXPECT_EQ(shares(), shares_after(GetParam()));
+  story_.await_tidiness();
+}
+
+TEST_P(EachUpdate, WithTimeLeftBeginsAnewIfItWasNotDone) {
+  expect_ok_though_starved(GetParam(), Fate::kHeld);
+  story_.world().network().release();
+  story_.await_cues();
+  EXPECT_EQ(shares(), shares_after(GetParam()));
+  story_.await_tidiness();
+}
 
 TEST_P(EachUpdate, K1_ThatWasNotDoneCannotLandAfterwards) {
   leave_in_doubt(GetParam(), Fate::kHeld, Fate::kHeld);
