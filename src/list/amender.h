@@ -22,8 +22,8 @@ class Amender {
   // One attempt to find an entry and to `amend` it. It is given a slot for the successor, or null.
   using Body = absl::FunctionRef<Task<Change>(Attempt, NewEntry*)>;
 
-  Amender(Allocator& slots, Locality& locality, Index& index, HarrisList& list,
-          Closer& closer, Unlinker& unlinker, Outcomes& outcomes)
+  Amender(Allocator& slots, Locality& locality, Index& index, HarrisList& list, Closer& closer,
+          Unlinker& unlinker, Outcomes& outcomes)
       : slots_(slots),
         locality_(locality),
         index_(index),
