@@ -15,6 +15,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
 | [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
+| [sweep](sweep.md) | Notes of what has changed, and a budget of bytes |
 | [slots](slots.md) | Claims without free lists, and where entries are put |
 | [failover](failover.md) | Who repairs a home, and how the others find out |
 | [wrong-suspicions](wrong-suspicions.md) | Telling a node that waits for a core from one that has stopped |

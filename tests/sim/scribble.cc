@@ -22,8 +22,8 @@ void Scribbler::scribble() {
 
   const Placement at = world_.route(page.self.home()).at;
   // The sweep owes no visit to a home in which, as far as it can know, nothing has changed.
-  const std::span<uint64_t> mirror = world_.words(at.mirror);
-  mirror[header::kLastChange / kWordBytes] = mirror[header::kMinEra / kWordBytes] + kLag;
+  const Era era = world_.words(at.mirror)[header::kMinEra / kWordBytes] + kLag;
+  world_.note_change(Page::word(page.self, 0), era);
   for (const Site site : {at.primary, at.mirror}) {
     if (dice_.one_in(4)) continue;
     for (uint32_t word = 0; word < Page::kWords; ++word) {

@@ -99,7 +99,7 @@ class Waymarks : public testing::TestWithParam<Stretch> {
     const Held block{Pointer(place.home(), place.index(), claim.generation()), claim};
     const Address header = block.pointer.address(range);
     const Link link = story_.on_primary(pred).link;
-    story_.forge({place.home(), header::kLastChange}, era);
+    story_.world().note_change(header, era);
     story_.forge(header.word(Slot::kClaimWord), claim.word());
     story_.run(story_.janitor(), write_fan(block, slices, link.target()));
     story_.forge(link_of(pred), link.pointing_to(Pointer::to_stone(block.pointer, 0)).word());
