@@ -35,4 +35,11 @@ This cost still follows the size of memory, up to that budget. Raising the minim
 
 ## Measurements
 
-MEASUREMENTS
+Eight nodes of 1 GiB on links of 1 Gbit/s, with two gateways that make 6,000 calls a second on 4,000 lists. One run, on three cores of a crowded host, and with packed messages:
+
+| | calls a second | longest wait | into a janitor's machine |
+| --- | --- | --- | --- |
+| before | about 3,000 | 0.5 s | all that the link takes |
+| now | 6,000 | 21 ms | 2 to 3 MB/s, and 1 into the other's |
+
+An update of `bench/cost.py` takes 1,935 bytes, and took 1,936. Nothing was measured on separate machines.
