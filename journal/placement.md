@@ -14,6 +14,8 @@ The janitors, the founder and `grow` all use it. `mirror/commit.h` is the only w
 A repairer still picks its own spare region, among four nodes that it samples. Calls wait for it, so it cannot look at the whole cluster. The planner only keeps a region spare for each home that is alone.
 Before, every full node gave up one standby in each run, whether or not that helped.
 
+The source was meant to shrink, and grew by 500 lines. Keeping the planner pure takes a model, and code that fills it and reads it back. The four fixes below are new code too.
+
 **New homes are planned to the end.** They are placed greedily, and the planner's steps are then applied on paper until it has none. So janitors find nothing to do in a new cluster.
 
 **Tests.** `tests/placement` draws clusters of 2 to 9 machines with unequal nodes, lets them join, drain, die, return and grow, and drops steps at random. It compares the end with a count that knows nothing
