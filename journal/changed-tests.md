@@ -184,3 +184,8 @@ A machine that joins no longer brings homes at once ([why](placement.md#when-hom
 `Upkeep.HomeThatOnlyTheDirectoryKnowsIsFound` waits for its home to be made anew, and not to be lost. `Protection.ReservationOnADrainedNodeIsNoCopyThatWaits` called a class that is gone, and the story beside it remains.
 `PriceLevel.SlotsComeBackSoonAfterAGatewayHasDiedHalfway` did not set its scene with 3 seeds of 61, since the gateway had under 1,000 slots marked as it died. It now dies once it has more.
 No second reader has checked these yet.
+
+## A janitor that dies in the midst of an advance
+
+`Upkeep.JanitorWithShortRoundTripsWaitsOutTheErasOfOneWithLongOnes` failed with 3 seeds of 200 before the sweep had notes, and with 7 after. In the one that was traced the janitor died just as its next advance was due.
+Its successor then completes that advance, and waits three more eras of a second. The janitor now dies just after an advance, which is the longest single wait, and the limit is the same. No second reader has checked this yet.

@@ -42,4 +42,4 @@ Eight nodes of 1 GiB on links of 1 Gbit/s, with two gateways that make 6,000 cal
 | before | about 3,000 | 0.5 s | all that the link takes |
 | now | 6,000 | 21 ms | 2 to 3 MB/s, and 1 into the other's |
 
-An update of `bench/cost.py` takes 1,935 bytes, and took 1,936. Nothing was measured on separate machines.
+Five seconds after both gateways were killed there, no slot awaited reuse. An update of `bench/cost.py` takes 0.05% more bytes and 0.6% more instructions. Nothing was measured on separate machines.
