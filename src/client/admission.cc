@@ -115,9 +115,7 @@ size_t Admission::room_on_network(Nanos now, size_t wanted) {
     const size_t expired = all_expired - std::exchange(expired_before_, all_expired);
     const size_t used = std::exchange(window_used_, 0);
     window_.tighten_by(slots_.is_short() ? kTightnessInAShortage : 1);
-    if (used <= 1 && queue_.empty() && !waited_for_core_) {
-      window_.note_idle_link(memory_.rtt().distance());
-    }
+    if (used <= 1 && queue_.empty() && !waited_for_core_) window_.note_idle_link(round_trip);
     // On a busy list attempts may expire because of their rivals. That is no overload, as long as
     // the client keeps up with its callers.
     const bool has_backlog = queue_.has_older_than(now - round_trip);

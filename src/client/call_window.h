@@ -66,10 +66,9 @@ class CallWindow {
         std::max(seen.waited_for_core ? kLeastOnCrowdedCore : 1, std::min(size_, used) * factor);
   }
   // For a client that has next to nothing to do, and so sees the link without a queue of its own.
-  // Even its quickest reply may have waited for this client's turn, so only half of that counts.
-  void note_idle_link(Nanos quickest_reply) {
-    if (!between_machines_) return;  // On one host it can only be the client that is slow.
-    idle_round_trip_ = std::max(idle_round_trip_, quickest_reply / 2);
+  // On one host there is no link to become slower, and it can only be the client that is slow.
+  void note_idle_link(Nanos round_trip) {
+    if (between_machines_) idle_round_trip_ = round_trip;
   }
   // For a client that holds calls back for another reason. Short round trips then say nothing of a
   // larger window, and the whole backlog would begin at once when that reason ends (RFC 2861).
@@ -122,7 +121,7 @@ class CallWindow {
   double size_ = kAtFirst;  // Cuts may take it below the one call that always begins.
   double ceiling_ = std::numeric_limits<double>::infinity();  // It grows by a call at a time.
   BeforeCuts before_cuts_;
-  Nanos idle_round_trip_ = kSecond;  // The least that has been seen.
+  Nanos idle_round_trip_ = kSecond;  // The least since the link was last seen idle.
 };
 
 }  // namespace farlist
