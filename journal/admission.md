@@ -102,7 +102,7 @@ was the least ever seen. Delay alone cannot tell a slower link from the queue of
 | The quickest recent reply, always | A client's own queue on a narrow link would pass for the link, and grow sixfold each time. |
 
 We kept the rate's rule, and made it work for any number of calls: the window may shrink below one call on paper, so the *pace* of a client with one call can collapse too. Three halvings that do
-not shorten the round trip are enough, where twelve cuts were. That replaces the count of cuts, the threshold of 32 calls, and the second way to raise the target. A client at rest also takes its link from its quickest reply.
+not shorten the round trip are enough, where twelve cuts were. That replaces the count of cuts, the threshold of 32 calls, and the second way to raise the target. Between machines, a client at rest also takes its round trip for the idle one.
 
 | single runs | refused in the tunnel, at 34 ms | `FourHundredBusyGateways` | `...HardlyAnyMemory` |
 | --- | --- | --- | --- |
@@ -110,10 +110,15 @@ not shorten the round trip are enough, where twelve cuts were. That replaces the
 | the pace alone | 2,964: windows hovered at 50 to 120 | 0.93 | 0.86 to 0.93 |
 | and a shortage's tighter target never counts as a slower link | | | 0.93 to 0.98 |
 | and the quickest reply at rest | 0 | 0.83 to 0.86, and a slow recovery | 0.97 |
-| half of that reply | 0 | 0.92 to 0.95, and a slow recovery with one seed of three | |
-| **the same, but only between machines** | 0 | as with the pace alone | |
+| half of that reply | 0 by the window | 0.92 to 0.95, and a slow recovery with one seed of three | |
+| the same, but only between machines | the same | as with the pace alone | |
+| **the mean round trip at rest, only between machines** | the same | the same | |
 
 The gateways of that story are so slow that even their quickest reply has waited for their own turn. On one host no link can become slower, so a client does not look for that there.
+
+Half of the quickest reply was too little at 24 ms with a jitter of 0.8 and one machine slower by 40 ms: about 2,200 calls were refused in 4 s, at windows of 8 to 64. A client measures mostly the slowest of its
+open messages, so its round trip grows with their number. With the mean at rest every window stayed at 2,048, also with that machine slower by 100 ms. The 100 to 1,300 calls that still failed without having begun
+had waited for an earlier call for their key, which had taken over 1.5 s.
 
 The window counts round trips, and never how many of them a call takes, so rivals do not shrink it. They could through the ceiling, which halves when attempts expire. That now needs calls to be waiting too.
 
