@@ -109,6 +109,7 @@ TEST(Shortcut, ClientThatHasBeenIdleLooksBeforeItCancels) {
 
     owner.process().resume();
     EXPECT_EQ(story.cancel(owner, 20), "ok");
+    EXPECT_EQ(stats(owner).doubts, 0U);
   }
 }
 
@@ -147,6 +148,7 @@ TEST(Shortcut, ReplacerThatHasRestedSendsNoCasInItsLastEra) {
     story.pass_eras(1);
     client.process().resume();
     EXPECT_EQ(answer(story.finish(replaced)), "ok");
+    EXPECT_EQ(stats(client).doubts, 0U);
   }
 }
 
