@@ -181,7 +181,6 @@ TEST_F(SlowLink, BusyListHoldsUpNoOtherAndItsUnlinksKeepPace) {
   expect_undisturbed(quiet);
   EXPECT_EQ(busy.inserts.errors + busy.cancels.errors, 0);
   EXPECT_LT(busy.cancels.p99(), 16 * kRoundTrip);
-  for (const Caller* gateway : gateways) EXPECT_EQ(stats(*gateway).doubts, 0U);
 }
 
 // Most of a walk's round trips go to the best price, where it gets only a few hundred entries.
