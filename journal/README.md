@@ -39,6 +39,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |
 | [drop](drop.md) | Dropping and clearing lists, and keeping a dropped list's holder from the next with its id |
+| [csv](csv.md) | Traces as spreadsheets save them |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |

@@ -44,3 +44,8 @@ Seconds for a million entries, from Python, with three nodes, a janitor and the 
 | its round trips, in millions | 1.26 | 1.29 | 1.13 |
 
 The first column is what following links gains: by key, an entry without a hint costs five hops. The last is what the direct unlink gains. A million of the round trips are the marks, of which 512 share a message.
+
+## A million lists
+
+One shell with 64 commands open created and dropped a million lists, a tenth of them with an entry, on three nodes of 4 MiB. That took 30 s on two cores, no command failed, and the shell stayed below 32 MB.
+Four seconds later all 38,262 slots were free. Five pages stayed, which the catalogue's eight lists may keep.
