@@ -29,7 +29,7 @@ There it is nearly free, since a search without a sighting just begins at the he
 Pages are found by reading the owners of all pages, once for each batch of dropped lists that had an index. That is 6 KiB for each MiB of memory. Going down the index is cheaper, but a client that died halfway would leave the rest
 to the sweep's random checks.
 
-The simulator found one bug, in its 101st schedule: an insert that lost its CAS to the mark went on from the marked head. One schedule in eight now has lists that come and go. Their ids pass on to a list that is
+The simulator found two bugs. An insert that lost its CAS to the mark went on from the marked head. And the sweep never settled a mark that had reached only the primary, which took 200,000 schedules to show. One schedule in eight now has lists that come and go. Their ids pass on to a list that is
 then called through the old one in only one schedule of 500, so X2 and X5 rest on stories.
 
 ## Clear

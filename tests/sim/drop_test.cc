@@ -252,18 +252,37 @@ TEST_F(Drop, DoomedListTakesNoEntry) {
   EXPECT_EQ(ask(late, of(late).insert(list, at(500), 1)), "no_such_list");
 }
 
+TEST_F(Drop, MarkOnThePrimaryAloneIsMadeALoser) {
+  Caller& dropper = story_.new_puppet();
+  const List list = make(dropper, "asks", 0);
+  story_.leave_half_done(Story::kPrimary, dropper, of(dropper).drop("asks"));
+  story_.await_tidiness();
+  EXPECT_FALSE(story_.on_primary(head_of(list)).link.marked());
+  EXPECT_EQ(count(list), 0);
+}
+
+TEST_F(Drop, MarkOnTheMirrorAloneEndsTheList) {
+  Caller& dropper = story_.new_puppet();
+  make(dropper, "asks", 0);
+  story_.leave_half_done(Story::kMirror, dropper, of(dropper).drop("asks"));
+  story_.await_tidiness();
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+Task<> write_a_fan(Attempt attempt, Allocator& fans, List list) {
+  const std::optional<Held> block = co_await fans.take_in(attempt, 1, Allocator::Need::kRequired);
+  Round round(attempt);
+  Fan::write(round, block.value(), list, {at(5), 0}, Pointer());
+  co_await round.run();
+}
+
 // X4
 TEST_F(Drop, FanThatWasNeverLinkedOutlivesItsListOnlyBriefly) {
   Caller& client = story_.new_puppet();
   const List list = make(client, "asks", 0);
   Engine& engine = client.process().engine();
   Allocator fans(engine.memory(), engine.eras(), story_.world().geometry().fans(), 1);
-  const auto write_fan = [&](Attempt attempt) -> Task<> {
-    const std::optional<Held> block = co_await fans.take_in(attempt, 1, Allocator::Need::kRequired);
-    Round round(attempt);
-    Fan::write(round, block.value(), list, {at(5), 0}, Pointer());
-    co_await round.run();
-  };
+  const auto write_fan = [&](Attempt attempt) { return write_a_fan(attempt, fans, list); };
   const Era era = engine.memory().homes().era();
   ASSERT_TRUE(story_.run(client, engine.memory().try_once(Urgency::kNow, era, write_fan)));
   ASSERT_EQ(ask(client, of(client).drop("asks")), "ok");
