@@ -124,12 +124,20 @@ void farlist_wait(farlist_client* client, uint64_t limit_us) {
 const char* farlist_code(uint32_t status) {
   if (const std::optional<Error> error = to_error(status)) return code(*error).data();
   if (status == FARLIST_DIFFERS) return "differs";
+  if (status == FARLIST_SELF) return "self";
+  if (status == FARLIST_NOT_DONE) return "not_done";
+  if (status == FARLIST_FORGOTTEN) return "forgotten";
   return status == FARLIST_OK ? "ok" : "no_such_status";
 }
 
 const char* farlist_explain(uint32_t status) {
   if (const std::optional<Error> error = to_error(status)) return explain(*error).data();
   if (status == FARLIST_DIFFERS) return "the entry holds another value; nothing changed";
+  if (status == FARLIST_SELF) return "the first entry has the taker's account; nothing changed";
+  if (status == FARLIST_NOT_DONE) return "the update has not taken effect, and never will";
+  if (status == FARLIST_FORGOTTEN) {
+    return "the outcome is kept only for a minute, and only while memory is not short";
+  }
   return status == FARLIST_OK ? "done" : "no status has this number";
 }
 
