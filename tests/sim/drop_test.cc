@@ -177,6 +177,8 @@ TEST_F(Drop, HolderNeverReachesTheListThatHasItsId) {
   EXPECT_EQ(ask(client, of(client).replace(dropped, at(70), 1, 2)), "no_such_list");
   EXPECT_EQ(ask(client, of(client).range(dropped, 70, 80, entries)), "no_such_list");
   EXPECT_EQ(ask(client, of(client).first(dropped)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).take(dropped, 1000, 1)), "no_such_list");
+  EXPECT_EQ(ask(client, of(client).remove(dropped, at(101))), "no_such_list");
   EXPECT_EQ(ask(client, of(client).clear(dropped)), "no_such_list");
   EXPECT_THAT(entries, IsEmpty());
   EXPECT_EQ(count(heir), 101);
