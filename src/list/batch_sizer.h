@@ -37,19 +37,17 @@ class BatchSizer {
     const Nanos each = std::max(took / std::max(round_trips, 1U) - 2 * wait_for_core, kQuick);
     quickest_ = quickest_ ? std::min(each, *quickest_ + *quickest_ / 8 + 1) : each;
   }
-  // This cuts the size to a quarter, unless the attempt failed before its size could matter, or
-  // long after: a short batch has holes just as deep, and reads fewer of them side by side.
+  // This cuts the size to a quarter, unless the attempt failed before its size could matter.
   void interrupted(uint32_t round_trips) {
     --open_;
-    if (round_trips <= 1 || round_trips > kRoundTripsOfTheBulk) return;
-    halvings_ = std::min(halvings_ + 2, kMostHalvings);
+    if (round_trips > 1) halvings_ = std::min(halvings_ + 2, kMostHalvings);
   }
 
  private:
   // With this, the work on a batch takes about as long as one round trip.
   static constexpr Nanos kNanosOfAnEntry = 200;
   static constexpr Nanos kQuick = 10 * kMicrosecond;  // No link counts as quicker.
-  static constexpr uint32_t kRoundTripsOfTheBulk = 8;
+
   static constexpr int kMostHalvings = 11;
   static_assert(kMost >> kMostHalvings == kLeast);
 

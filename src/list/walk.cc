@@ -8,8 +8,9 @@ namespace farlist {
 namespace {
 
 constexpr uint32_t kMostStepsOfABatch = 64;
-// So many steps after the bulk of a window, most gaps have closed, and a gap may cost more bytes.
+// So many steps after the bulk of a window, most gaps have closed.
 constexpr uint32_t kStepsOfMostGaps = 1;
+constexpr size_t kFewGaps = 128;
 constexpr uint32_t kStepsBeforeGuessingByFirstLinks = 2;
 constexpr uint32_t kStepsOfAChase = 8;
 constexpr uint32_t kStepsBehindBeforeSearching = 6;
@@ -17,7 +18,7 @@ constexpr uint32_t kStepsPastHorizonBeforeWidening = 2;
 constexpr size_t kGrowthOfAWindow = 8;
 constexpr size_t kMostToCatchUp = 4096;
 constexpr size_t kLeavesWorthSpreading = 16;
-constexpr size_t kMostCopiesForEachRead = 5;
+constexpr size_t kMostCopiesForEachRead = 4;
 constexpr size_t kSpareCopies = 2048;  // For the fans of a short window.
 
 Task<> read_era(Attempt attempt, Eras& eras, std::shared_ptr<Era> era) {
@@ -27,14 +28,13 @@ Task<> read_era(Attempt attempt, Eras& eras, std::shared_ptr<Era> era) {
 
 }  // namespace
 
-void Walk::begin(List list, const Key& from, const Key& to, Pointer before) {
+void Walk::begin(List list, const Key& from, const Key& to, const Way& way) {
   list_ = list;
   to_ = to;
   era_word_.reset();
   patches_.clear(from, to);
   extent_ = {};
-  ways_back_.clear();
-  if (before) ways_back_.push_back(before);
+  ways_back_.assign(way.begin(), way.end());
   need_ = Need::kNewEra;
   step_ = 0;
 }
@@ -77,6 +77,20 @@ Task<> Walk::read(Attempt attempt, size_t limit, size_t most) {
   }
 }
 
+Walk::Way Walk::fans_up_to(const Key& key) {
+  std::vector<const FanCopy*> fans;
+  for (const auto& [block, fan] : flights_.copies().fans()) {
+    if (fan->state == CopyNotes::kUsable && fan->slices().base <= key && fan->is_linked_in(list_)) {
+      fans.push_back(fan.get());
+    }
+  }
+  std::ranges::sort(fans, {}, [](const FanCopy* fan) { return fan->slices().base; });
+  Way way;
+  for (const FanCopy* const fan : std::span(fans).first(std::min(fans.size(), kLongestWay)))
+    way.push_back(fan->pointer(0));
+  return way;
+}
+
 void Walk::rest() {
   hints_.restore(era_);
   trawl_.reset();
@@ -98,6 +112,7 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
     }
   }
   need_ = Need::kRoom;  // In case this is interrupted.
+  steps_since_bulk_ = steps_past_horizon_ = 0;
 
   // If others cancel from the front, it takes more hints each time, until those reach an entry that
   // is still there.
@@ -111,7 +126,6 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
   if (most_ > BatchSizer::kOnFastLink && hints_.leaves() >= kLeavesWorthSpreading) {
     flights_.spread();
   }
-  steps_past_horizon_ = 0;
   need_ = Need::kNothing;
 }
 
@@ -224,6 +238,12 @@ void Walk::plan() {
   });
 }
 
+// Whether to save bytes, at the risk of another step. The last few gaps decide how long it takes.
+bool Walk::is_frugal() {
+  const bool is_of_long_bulk = steps_since_bulk_ < kStepsOfMostGaps && limit_ > BatchSizer::kLeast;
+  return is_of_long_bulk || patches_.awake().size() > kFewGaps;
+}
+
 // Books what the patch needs to go on, unless that is on its way. Gives whether it is a hole.
 bool Walk::ask_for_hole(Patch& patch) {
   const Pointer at = patch.at;
@@ -249,17 +269,17 @@ bool Walk::ask_for_hole(Patch& patch) {
   if (is_new || fan.state == CopyNotes::kUseless) {
     fan = FanCopy(at);
     fan.is_hole = true;
-    fan.first_witnessed = steps_since_bulk_ < kStepsOfMostGaps ? Slices::kLast : at.stone();
+    fan.first_witnessed = is_frugal() ? Slices::kLast : at.stone();
     flights_.to(at.home()).fans.push_back(&fan);
   } else if (fan.state == CopyNotes::kUnconfirmed) {
     ask_to_confirm(fan);
   } else if (fan.state == CopyNotes::kUsable) {
     // The stone's link is not known to be decided. Its target may do instead (H10).
     const Pointer target = fan.link(at.stone()).target();
-    if (!target.is_stone()) hints_.ask_for(target);
+    hints_.ask_for(target);
     const EntryCopy* const entry = target.is_stone() ? nullptr : flights_.copies().entry(target);
     const bool may_do = entry != nullptr && entry->state == CopyNotes::kAsked;
-    if (may_do && steps_since_bulk_ < kStepsOfMostGaps) return true;
+    if (may_do && is_frugal()) return true;
     if (!std::exchange(fan.is_to_be_read_again, true)) {
       fan.first = fan.end = at.stone();
       flights_.to(at.home()).fans.push_back(&fan);

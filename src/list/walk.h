@@ -9,6 +9,8 @@
 //     on how long it takes.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <vector>
 
@@ -19,6 +21,10 @@ namespace farlist {
 
 class Walk {
  public:
+  static constexpr size_t kLongestWay = 6;
+  // Hints of nodes that a walk will probably need, and that the index may lack.
+  using Way = absl::InlinedVector<Pointer, kLongestWay>;
+
   Walk(Memory& memory, Eras& eras, Index& index, Search& search, HarrisList& harris)
       : memory_(memory),
         eras_(eras),
@@ -29,8 +35,7 @@ class Walk {
   Walk(const Walk&) = delete;
   Walk& operator=(const Walk&) = delete;
 
-  // Begins anew. `before` is a hint to an entry that lies just before `from`, or null.
-  void begin(List list, const Key& from, const Key& to, Pointer before);
+  void begin(List list, const Key& from, const Key& to, const Way& way);
   // Reads until `limit` entries are ready, or some are and it is no use waiting for more, or it has
   // come to its end or to damage. It reads about `most` entries at once. An interruption loses
   // nothing that it has proved.
@@ -44,7 +49,11 @@ class Walk {
     const Patch::State state = patches_.first().state;
     return patches_.ready() >= limit || state == Patch::kClosed || state == Patch::kDamaged;
   }
+  // Whether it has read what the leaves of its window name, and is left with the holes.
+  bool is_past_bulk() const { return steps_since_bulk_ != 0; }
   Patches& patches() { return patches_; }
+  // The first of the fans in use that it has read and that begin no later than `key`.
+  Way fans_up_to(const Key& key);
   List list() const { return list_; }
   const Key& to() const { return to_; }
   // The memory that it takes, as a number of entries.
@@ -70,6 +79,7 @@ class Walk {
   void ask_for_era();
 
   void plan();
+  bool is_frugal();
   bool ask_for_hole(Patch& patch);
   void ask_to_confirm(FanCopy& fan);
 

@@ -44,13 +44,6 @@ TEST(BatchSizer, DoesNotShrinkBecauseAnIdleClientWasRefusedAtOnce) {
   EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
 }
 
-TEST(BatchSizer, DoesNotShrinkBecauseHolesTookLong) {
-  BatchSizer sizer;
-  sizer.begin(kSlow);
-  sizer.interrupted(40);
-  EXPECT_EQ(attempt(sizer, kSlow), BatchSizer::kMost);
-}
-
 TEST(BatchSizer, ShrinksWhileAttemptsAreInterruptedAndThenRecovers) {
   BatchSizer sizer;
   attempt(sizer, kSlow, true);

@@ -61,7 +61,7 @@ TEST(Walks, M1_EntryThatWasReadAheadIsDecidedBeforeItIsFollowed) {
 // reused.
 TEST(Walks, H2_NothingIsReadAheadOfAnEntryThatHasLeftTheList) {
   Story story(prices_up_to(kEntries), kIndexed);
-  erase_hint(story, 3);
+  for (const int64_t price : {8, 9}) erase_hint(story, price);
   leave_marked(story, 10);
   const Pointer next = story.slot_of(11);
   const Pointer gone = Pointer::to_block(next.block(), next.generation() - 1);
