@@ -44,6 +44,9 @@ enum farlist_call_kind {
   FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
   FARLIST_SCAN_FROM = 10,  // The same from `key` on.
   FARLIST_SETTLE = 11,
+  // As FARLIST_SCAN_FROM, but quicker on a long and busy list. `value` is the Cursor's `walk`
+  // (types.h): zero for a walk's first batch, and then that of the last reply.
+  FARLIST_ADVANCE = 19,
 };
 
 // Ascending by price, then time, then id. Every value is allowed. A bid list negates its prices.

@@ -41,7 +41,7 @@ Steps = Generator[bytes, list[Reply], T]
 
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
-_SCAN_FROM, _SETTLE = 10, 11
+_SETTLE, _ADVANCE = 11, 19
 _OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
 _NAME = struct.Struct("40s")
 _ENTRY = struct.Struct("=qQQQI4x")
@@ -197,16 +197,17 @@ class Walk:
         self._next = checked_key(start)
         self._left = UNSIGNED[-1] if limit is None else checked("limit", limit)
         self._batch = _FIRST_BATCH
+        self._number = 0  # By which the library finds what it has read ahead.
         self.error: Error | None = None
 
     def goes_on(self) -> bool:
         return self._left > 0
 
     def request(self, most: int = UNSIGNED[-1]) -> bytes:
-        return _request(_SCAN_FROM, self._of, self._next, limit=min(most, self._left))
+        return _request(_ADVANCE, self._of, self._next, self._number, limit=min(most, self._left))
 
     def take(self, reply: Reply) -> bytes:
-        _, _, price, time, order, _, more, rows, _ = reply
+        _, _, price, time, order, self._number, more, rows, _ = reply
         self._next = price, time, order
         self._left = self._left - len(rows) // _ENTRY.size if more else 0
         if reply[_STATUS] != _OK:

@@ -65,6 +65,15 @@ Task<> scan(AsyncClient& client, List list, Key from, size_t limit, Reply& reply
   set_rows(reply, entries);
 }
 
+Task<> advance(AsyncClient& client, Cursor cursor, size_t limit, Reply& reply) {
+  std::vector<Entry> entries;
+  Task<> batch = answer(reply, client.advance(cursor, limit, entries));
+  co_await batch;
+  set_rows(reply, entries);
+  if (reply.status == FARLIST_OK) put(reply, cursor.from);
+  reply.value = cursor.walk;
+}
+
 Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply) {
   const List list{request.list};
   const auto key = std::bit_cast<Key>(request.key);
@@ -91,6 +100,8 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
       return scan(client, list, Key::min(), limit, reply);
     case FARLIST_SCAN_FROM:
       return scan(client, list, key, limit, reply);
+    case FARLIST_ADVANCE:
+      return advance(client, {.list = list, .from = key, .walk = request.value}, limit, reply);
     case FARLIST_SETTLE:
       return client.settle();
     default:

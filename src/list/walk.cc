@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kMostStepsOfABatch = 64;
 // So many steps after the bulk of a window, most gaps have closed.
 constexpr uint32_t kStepsOfMostGaps = 1;
+constexpr size_t kSpareGaps = 5;
+constexpr uint32_t kMostDoublingsOfGaps = 6;
 constexpr size_t kFewGaps = 128;
 constexpr uint32_t kStepsBeforeGuessingByFirstLinks = 2;
 constexpr uint32_t kStepsOfAChase = 8;
@@ -84,7 +86,9 @@ Walk::Way Walk::fans_up_to(const Key& key) {
       fans.push_back(fan.get());
     }
   }
-  std::ranges::sort(fans, {}, [](const FanCopy* fan) { return fan->slices().base; });
+  std::ranges::sort(fans, {}, [](const FanCopy* fan) {
+    return std::pair(fan->slices().base, fan->pointer(0).bits());
+  });
   Way way;
   for (const FanCopy* const fan : std::span(fans).first(std::min(fans.size(), kLongestWay)))
     way.push_back(fan->pointer(0));
@@ -206,7 +210,10 @@ void Walk::ask_for_era() {
 
 // Books the reads of one step. Holes go first, since they need not validate themselves.
 void Walk::plan() {
-  patches_.wake(hints_.horizon(), limit_);
+  // Most gaps hold an entry, so a short walk needs few of them, unless it finds them empty.
+  const size_t most_awake = (limit_ + kSpareGaps)
+                            << std::min(steps_since_bulk_, kMostDoublingsOfGaps);
+  patches_.wake(hints_.horizon(), limit_, most_awake);
   const Patch& first = patches_.first();
   if (first.state == Patch::kAdrift && first.from == Key::min() && !has_asked_for_head_) {
     has_asked_for_head_ = true;

@@ -63,9 +63,9 @@ void Patches::clear(const Key& from, const Key& to) {
   unhinted_.clear();
 }
 
-void Patches::wake(const Key& horizon, size_t limit) {
+void Patches::wake(const Key& horizon, size_t limit, size_t most) {
   size_t entries = ready();
-  for (awake_ = 1; awake_ < patches_.size(); ++awake_) {
+  for (awake_ = 1; awake_ < std::min(patches_.size(), most); ++awake_) {
     entries += patches_[awake_].found.size();
     if (entries >= limit || patches_[awake_].from > horizon) break;
   }

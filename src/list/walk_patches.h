@@ -75,8 +75,8 @@ class Patches {
   std::span<Patch> all() { return patches_; }
   // Those that are worth reading for, which always include the first.
   std::span<Patch> awake() { return std::span(patches_).first(awake_); }
-  // Chooses them: they begin no later than `horizon`, and come before the `limit`th entry.
-  void wake(const Key& horizon, size_t limit);
+  // Chooses up to `most`: they begin no later than `horizon`, and come before the `limit`th entry.
+  void wake(const Key& horizon, size_t limit, size_t most);
   // Whether one of them may need a node from `low` to `high`.
   bool has_gap_within(const Key& low, const Key& high) const;
 
