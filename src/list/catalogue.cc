@@ -1,76 +1,19 @@
 #include "list/catalogue.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace farlist {
 namespace {
 
-constexpr std::string_view kLetters =
-    "-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
-constexpr size_t kLongestName = 32;
 constexpr size_t kNamesInADeadline = 1000;
-constexpr Nanos kRoundTripsOfLeisure = 32;       // A create takes about a dozen.
-constexpr uint64_t kBase = kLetters.size() + 1;  // Digit 0 is not used, so that lengths differ.
-
-// A number of 256 bits, the lowest word first.
-struct Wide {
-  std::array<uint64_t, 4> words{};
-
-  void push(uint64_t base, __uint128_t digit) {
-    for (uint64_t& word : words) {
-      digit += static_cast<__uint128_t>(word) * base;
-      word = static_cast<uint64_t>(digit);
-      digit >>= 64;
-    }
-  }
-  uint64_t pop(uint64_t base) {
-    __uint128_t rest = 0;
-    for (auto word = words.rbegin(); word != words.rend(); ++word) {
-      rest = rest << 64 | *word;
-      *word = static_cast<uint64_t>(rest / base);
-      rest %= base;
-    }
-    return static_cast<uint64_t>(rest);
-  }
-};
-
-// Names that end alike still spread over the parts.
-uint64_t scatter(const Key& key) { return mix(key.price ^ mix(key.time ^ mix(key.id))); }
+constexpr Nanos kRoundTripsOfLeisure = 32;  // A create takes about a dozen.
 
 }  // namespace
-
-std::optional<Name> Name::parse(std::string_view text) {
-  if (text.empty() || text.size() > kLongestName) return std::nullopt;
-  Wide number;
-  for (const char letter : text) {
-    const size_t digit = kLetters.find(letter);
-    if (digit == std::string_view::npos) return std::nullopt;
-    number.push(kBase, digit + 1);
-  }
-  const uint64_t rest = number.pop(kParts);
-  // The lowest word leads, as it is the one in which names differ most.
-  const Key key{static_cast<int64_t>(number.words[0]), number.words[1], number.words[2]};
-  return Name{key, static_cast<uint32_t>((rest + scatter(key)) % kParts)};
-}
-
-uint64_t Name::low_bits() const {
-  return static_cast<uint64_t>(key.price) * kParts + (part - scatter(key)) % kParts;
-}
-
-std::string Name::text() const {
-  Wide number{{static_cast<uint64_t>(key.price), key.time, key.id}};
-  number.push(kParts, (part - scatter(key)) % kParts);
-  std::string text;
-  while (const uint64_t digit = number.pop(kBase)) text += kLetters[digit - 1];
-  std::ranges::reverse(text);
-  return text;
-}
 
 Task<Result<List>> Catalogue::open(Attempt attempt, Name name) {
   const Result<uint64_t> head = co_await calls_.find(attempt, name.catalogue(), name.key);
   if (!head) co_return tl::unexpected(Error::kNoSuchList);
-  co_return List{static_cast<uint32_t>(*head)};
+  co_return List::of(*head);
 }
 
 Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
@@ -78,6 +21,7 @@ Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
   const bool hurries = kRoundTripsOfLeisure * memory_.rtt().distance() > memory_.deadline();
   if (hurries) slots_.keep_stock();
   const Result<List> before = co_await open(attempt, name);
+  if (before) co_await dropper_.help_if_dropped(attempt, *before);
   if (before) co_return tl::unexpected(Error::kExists);
   Task<Result<Held>> taking = hurries ? slots_.take(attempt.operation()) : take_head(attempt, name);
   const Result<Held> block = co_await taking;
@@ -118,35 +62,52 @@ HomeId Catalogue::first_home_for(Name name) {
 
 // The catalogue entry is to the head what a link is to an entry, so the same rules apply to it.
 Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) {
-  const List list{block.pointer.block()};
-  const Slot head{.owner = Owner(list, Owner::kHead, block.claim),
+  const Slot head{.owner = Owner({block.pointer.block()}, Owner::kHead, block.claim),
                   .key = name.key,
                   .value = name.part,
+                  .claim = block.claim,
                   .self = block.pointer};
+  const List list = head.headed_list();
   Round round(attempt);
   round.write_block(head.address(), user_words(head));
   co_await round.run();
 
-  const Entry entry{name.key, list.id};
+  const Entry entry{name.key, list.number()};
   const Result<Handle> entered =
       co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
   if (!entered) co_return tl::unexpected(entered.error());
-  set_linked_bit(memory_, attempt.era(), Urgency::kNow, head.address(), head.owner);
+  set_linked_bit_of_head(memory_, attempt.era(), head);
   co_return list;
 }
 
-// The parts are read side by side, so that together they take no longer than one.
 Task<Result<std::vector<std::string>>> Catalogue::names() {
-  Result<std::vector<std::string>> names;
+  const Result<Listing> all = co_await read_all();
+  if (!all) co_return tl::unexpected(all.error());
+  std::vector<std::string> names;
+  for (const auto& [name, list] : *all) names.push_back(name.text());
+  std::ranges::sort(names);
+  co_return names;
+}
+
+Task<Result<std::vector<List>>> Catalogue::lists() {
+  const Result<Listing> all = co_await read_all();
+  if (!all) co_return tl::unexpected(all.error());
+  std::vector<List> lists;
+  for (const auto& [name, list] : *all) lists.push_back(list);
+  co_return lists;
+}
+
+// The parts are read side by side, so that together they take no longer than one.
+Task<Result<Catalogue::Listing>> Catalogue::read_all() {
+  Result<Listing> names;
   Group group(memory_.scheduler());
   for (uint32_t part = 0; part < Name::kParts; ++part) group.spawn(add_names(part, names));
   co_await group.join();
-  if (names) std::ranges::sort(*names);
   co_return names;
 }
 
 // No one deadline would suit catalogues of every size, so it grows with what has been read.
-Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& names) {
+Task<> Catalogue::add_names(uint32_t part, Result<Listing>& names) {
   const Nanos deadline = memory_.scheduler().exact_active_time() + memory_.deadline();
   std::vector<Entry> entries;
   for (Cursor cursor{Name{.part = part}.catalogue()}; cursor.from && names; entries.clear()) {
@@ -159,7 +120,9 @@ Task<> Catalogue::add_names(uint32_t part, Result<std::vector<std::string>>& nam
     const Result<void> outcome = co_await memory_.retry(operation, scan);
     if (names && !outcome) names = tl::unexpected(outcome.error());
     if (!names) co_return;
-    for (const Entry& entry : entries) names->push_back(Name{entry.key, part}.text());
+    for (const Entry& entry : entries) {
+      names->emplace_back(Name{entry.key, part}, List::of(entry.value));
+    }
   }
 }
 
