@@ -89,6 +89,20 @@ TEST_F(CInterface, EachCallGivesEachOfItsAnswers) {
   EXPECT_STREQ(static_cast<const farlist_name*>(reply_.rows)[1], "b");
 }
 
+TEST_F(CInterface, WalkGoesOnByItsNumberOrWithoutIt) {
+  for (const farlist_request& insert : inserts(6)) ASSERT_EQ(call(insert), FARLIST_OK);
+  ASSERT_EQ(call({.call = FARLIST_ADVANCE, .key = {-1, 0, 0}, .limit = 2}), FARLIST_OK);
+  const uint64_t number = reply_.value;
+  EXPECT_NE(number, 0U);
+  for (const uint64_t first : {2, 4}) {  // The second time, the number is out of date.
+    ASSERT_EQ(reply_.more, 1U);
+    ASSERT_EQ(call({.call = FARLIST_ADVANCE, .key = reply_.key, .value = number, .limit = 2}),
+              FARLIST_OK);
+    ASSERT_EQ(reply_.row_count, 2U);
+    EXPECT_EQ(static_cast<const farlist_entry*>(reply_.rows)->value, first);
+  }
+}
+
 TEST_F(CInterface, BadInputIsRefused) {
   EXPECT_EQ(call({}), FARLIST_INVALID);
   EXPECT_EQ(call({.call = 999}), FARLIST_INVALID);
