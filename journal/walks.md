@@ -1,5 +1,7 @@
 # Walks
 
+[Walks in patches](walks-in-patches.md) have since replaced the list of holes. The sizing and the backoff remain.
+
 **The problem.** On separate machines, checkers walked a fortieth of what was asked. A walk of a busy list got about 50
 entries in a round trip, and needs 300. A batch waits for its round trips one after another, so two things count: how many
 entries it has, and how many round trips it spends on *holes*, which are links to nodes of which it has no copy.
@@ -105,7 +107,7 @@ A walker cannot tell other walkers from work that never gives way. So after thre
 waiting until the machine's clock reaches a multiple of 4 s. All then try again together, as they must to free the core.
 
 **Memory.** We did not see the 26 GB again: no checker had more than 16 MB of its own, and the mean peak fell from 8 MB to 6. One thing had no bound but the
-deadline. An attempt that had delivered nothing went on asking the index, and kept every copy. It now drops them at four times its size (I4 in `list/walker.h`).
+deadline. An attempt that had delivered nothing went on asking the index, and kept every copy. It now drops them at four times its size (now I2 in `list/walk.h`).
 At first it ended there. But the next attempt then had to search for that place, through the marked entries and one at a time, so with a round trip of 2 ms
 no walk got past 28,000 of them in its deadline. The rest had bounds: four spare buffers, eight batches of hints being restored, 16 MiB of backlog for each node, and the floor's logs, which have 128M changes in all.
 

@@ -69,18 +69,16 @@ struct LeafCopy : Page {
 
 class WalkCopies {
  public:
-  // The memory that a copy takes, as a number of entries.
-  static constexpr size_t kSizeOfAFan = sizeof(FanCopy) / sizeof(EntryCopy);
-  static constexpr size_t kSizeOfALeaf = sizeof(LeafCopy) / sizeof(EntryCopy);
-
   void clear() {
     entries_.clear();
     leaves_.clear();
     places_.clear();
     fans_.clear();
   }
+  // The memory that they take, as a number of entries.
   size_t size() const {
-    return entries_.size() + fans_.size() * kSizeOfAFan + leaves_.size() * kSizeOfALeaf;
+    const size_t bytes = fans_.size() * sizeof(FanCopy) + leaves_.size() * sizeof(LeafCopy);
+    return entries_.size() + bytes / sizeof(EntryCopy);
   }
   // No path through the copies is longer, unless it goes in a circle.
   size_t nodes() const { return entries_.size() + fans_.size() * Slices::kCount; }

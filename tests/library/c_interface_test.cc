@@ -60,7 +60,7 @@ class CInterface : public ClusterTest {
   }
 
   farlist_client* client_ = nullptr;
-  uint32_t list_ = 0;
+  uint64_t list_ = 0;
   farlist_reply reply_{};
 };
 
