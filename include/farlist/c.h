@@ -17,7 +17,8 @@ extern "C" {
 #endif
 // NOLINTBEGIN(modernize-use-using)
 
-// Only FARLIST_UNKNOWN leaves any doubt. After the others but FARLIST_OK, nothing has changed.
+// Only FARLIST_UNKNOWN and FARLIST_FORGOTTEN leave any doubt. After the others but FARLIST_OK,
+// nothing has changed.
 enum farlist_status {
   FARLIST_OK = 0,
   FARLIST_EXISTS = 1,        // The key, or the list's name, is taken.
@@ -26,9 +27,12 @@ enum farlist_status {
   FARLIST_NO_SUCH_LIST = 4,  // No list has this name or number.
   FARLIST_FULL = 5,          // No free memory. Cancels make room.
   FARLIST_UNAVAILABLE = 6,   // Needed memory was out of reach until the deadline. Retry.
-  FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Repeat it.
+  FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Resolve it.
   FARLIST_LOST = 8,          // Every sound copy of something needed is gone. Do not retry.
   FARLIST_DIFFERS = 64,      // The entry holds the reply's `value`, and not what was expected.
+  FARLIST_SELF = 65,         // The first entry, at the reply's `key`, has the taker's own account.
+  FARLIST_NOT_DONE = 66,     // The update that was in doubt has not taken effect, and never will.
+  FARLIST_FORGOTTEN = 67,    // The cluster can no longer tell whether it has.
 };
 
 // Each with the fields of the request that it reads, and then those of the reply that it sets.
@@ -44,6 +48,12 @@ enum farlist_call_kind {
   FARLIST_SCAN = 9,        // list, limit -> rows of farlist_entry, more, key
   FARLIST_SCAN_FROM = 10,  // The same from `key` on.
   FARLIST_SETTLE = 11,
+  FARLIST_REMOVE = 12,     // list, key -> value
+  FARLIST_REMOVE_IF = 13,  // The same if the value is `expected`.
+  // list, key.price: the limit, value: the quantity -> key, value: what it took, left, account
+  FARLIST_TAKE = 14,
+  FARLIST_TAKE_FOR = 15,  // The same, but not from an entry of `account`.
+  FARLIST_RESOLVE = 16,   // value: a reply's `doubt` -> resolved, and the reply of that update
   // As FARLIST_SCAN_FROM, but quicker on a long and busy list. `value` is the Cursor's `walk`
   // (types.h): zero for a walk's first batch, and then that of the last reply.
   FARLIST_ADVANCE = 19,
@@ -110,6 +120,9 @@ typedef struct farlist_reply {
   // The client's. Valid until its next farlist_call, farlist_call_many, farlist_poll or end.
   const void* rows;
   uint32_t account;
+  uint32_t resolved;  // The farlist_call_kind of an update that FARLIST_RESOLVE found to be done.
+  uint64_t left;
+  uint64_t doubt;  // With FARLIST_UNKNOWN. Zero for a clear or a drop, which are to be repeated.
 } farlist_reply;
 
 // As Options in types.h. Zero or null gives the default.

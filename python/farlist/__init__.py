@@ -10,18 +10,21 @@ Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
 from . import _log
-from .client import ENTRY_DTYPE, Client, Entry, Key, Level, List, connect
+from .client import ENTRY_DTYPE, Client, Entry, Key, Level, List, Taken, connect
 from .errors import (
     Absent,
     CannotConnect,
     Differs,
     Error,
     Exists,
+    Forgotten,
     Full,
     Incomplete,
     Invalid,
     Lost,
     NoSuchList,
+    NotDone,
+    OwnEntry,
     Unavailable,
     Unknown,
 )
@@ -35,6 +38,7 @@ __all__ = [
     "Entry",
     "Error",
     "Exists",
+    "Forgotten",
     "Full",
     "Incomplete",
     "Invalid",
@@ -43,6 +47,9 @@ __all__ = [
     "List",
     "Lost",
     "NoSuchList",
+    "NotDone",
+    "OwnEntry",
+    "Taken",
     "Unavailable",
     "Unknown",
     "connect",

@@ -68,6 +68,15 @@ class Level(NamedTuple):
     orders: int
 
 
+class Taken(NamedTuple):
+    """What `take` took from an entry, and what it left. The entry is gone if that is 0."""
+
+    key: Key
+    quantity: int
+    left: int
+    account: int
+
+
 LEAST_KEY = Key(SIGNED[0], 0, 0)
 
 

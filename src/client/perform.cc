@@ -39,6 +39,33 @@ void put(Reply& reply, const Replaced& replaced) {
   reply.value = replaced.value;
 }
 
+void put(Reply& reply, const Removed& removed) {
+  if (!removed.done) reply.status = FARLIST_DIFFERS;
+  reply.value = removed.value;
+}
+
+void put(Reply& reply, const Taken& taken) {
+  put(reply, Entry{taken.key, taken.quantity, taken.account});
+  if (taken.self) reply.status = FARLIST_SELF;
+  reply.left = taken.left;
+}
+
+void put(Reply& /*reply*/, std::monostate /*cancelled*/) {}
+
+void put(Reply& reply, const Resolution& resolution) {
+  // In the order of Resolution::Answer.
+  constexpr std::array kCalls{FARLIST_CANCEL, FARLIST_CREATE,  FARLIST_INSERT,
+                              FARLIST_REMOVE, FARLIST_REPLACE, FARLIST_TAKE};
+  static_assert(kCalls.size() == std::variant_size_v<Resolution::Answer>);
+  if (resolution.verdict != Resolution::kDone) {
+    reply.status =
+        resolution.verdict == Resolution::kNotDone ? FARLIST_NOT_DONE : FARLIST_FORGOTTEN;
+    return;
+  }
+  reply.resolved = kCalls.at(resolution.answer.index());
+  std::visit([&](const auto& answer) { put(reply, answer); }, resolution.answer);
+}
+
 void put(Reply& reply, const std::optional<Key>& next) {
   reply.more = next ? 1 : 0;
   if (next) reply.key = std::bit_cast<farlist_key>(*next);
@@ -89,24 +116,38 @@ Task<> clear(AsyncClient& client, uint64_t list, std::optional<uint32_t> account
   return answer(reply, client.clear(List::of(list), account));
 }
 
-Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply) {
+Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply, Doubt* doubt) {
   const List list = List::of(request.list);
   const auto key = std::bit_cast<Key>(request.key);
   const std::string_view name(request.name, strnlen(request.name, sizeof(request.name)));
   const size_t limit = request.limit == 0 ? SIZE_MAX : request.limit;
   switch (request.call) {
     case FARLIST_CREATE:
-      return answer(reply, client.create(name));
+      return answer(reply, client.create(name, doubt));
     case FARLIST_OPEN:
       return answer(reply, client.open(name));
     case FARLIST_NAMES:
       return answer(reply, client.names());
     case FARLIST_INSERT:
-      return answer(reply, client.insert_entry(list, Entry{key, request.value, request.account}));
+      return answer(reply, client.insert_entry(list, Entry{key, request.value, request.account},
+                                               nullptr, doubt));
     case FARLIST_CANCEL:
-      return answer(reply, client.cancel(list, key));
+      return answer(reply, client.cancel(list, key, nullptr, doubt));
     case FARLIST_REPLACE:
-      return answer(reply, client.replace(list, key, request.expected, request.value));
+      return answer(reply,
+                    client.replace(list, key, request.expected, request.value, nullptr, doubt));
+    case FARLIST_REMOVE:
+      return answer(reply, client.remove(list, key, std::nullopt, nullptr, doubt));
+    case FARLIST_REMOVE_IF:
+      return answer(reply, client.remove(list, key, request.expected, nullptr, doubt));
+    case FARLIST_TAKE:
+      return answer(reply,
+                    client.take(list, key.price, request.value, std::nullopt, nullptr, doubt));
+    case FARLIST_TAKE_FOR:
+      return answer(reply,
+                    client.take(list, key.price, request.value, request.account, nullptr, doubt));
+    case FARLIST_RESOLVE:
+      return answer(reply, client.resolve({request.value}));
     case FARLIST_FIND:
       return answer(reply, client.find(list, key));
     case FARLIST_FIRST:
@@ -144,7 +185,9 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
 Task<Reply> perform(AsyncClient& client, farlist_request request) {
   Reply reply;
   reply.tag = request.tag;
-  co_await dispatch(client, request, reply);
+  Doubt doubt;
+  co_await dispatch(client, request, reply, &doubt);
+  reply.doubt = doubt.id;
   co_return reply;
 }
 
