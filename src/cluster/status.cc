@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <unordered_map>
 
 #include "base/wait_until.h"
 #include "cluster/memory_image.h"
@@ -11,20 +12,6 @@ namespace {
 
 constexpr uint64_t kSlotsInSample = 16384;
 constexpr Nanos kTimeToBeSeated = 2 * kSecond;
-
-void count(const SlotSample& sample, uint64_t weight, SlotCounts& counts) {
-  counts.free += weight * sample.free;
-  counts.awaiting_reuse += weight * sample.retired;
-  for (const Slot& slot : sample.held) {
-    if (is_catalogue_head(slot.self)) continue;
-    if (!slot.intact() || !slot.owner.linked() || slot.link.marked()) {
-      counts.awaiting_reuse += weight;
-    } else if (slot.owner.kind() == Owner::kEntry && !is_catalogue(slot.owner.list())) {
-      counts.live += weight;
-    }
-  }
-  counts.total = counts.live + counts.awaiting_reuse + counts.free;
-}
 
 class StatusBuilder {
  public:
@@ -46,13 +33,12 @@ class StatusBuilder {
     if (!pages_in_use) co_return false;
     pages_.total += observer_.pages().size();
     pages_.in_use += *pages_in_use;
-    const uint64_t live_before = slots_.live;
-    count(*sample, step_, slots_);
-    live_by_node_[copy.site.node] += slots_.live - live_before;
+    count(*sample, copy.site.node);
     co_return true;
   }
 
-  ClusterStatus finish(const std::set<HomeId>& unread) const {
+  ClusterStatus finish(const std::set<HomeId>& unread) {
+    count_reached_candidates();
     const Homes& homes = observer_.homes();
     ClusterStatus status{
         .homes = static_cast<uint32_t>(homes.count()), .slots = slots_, .index_pages = pages_};
@@ -92,11 +78,64 @@ class StatusBuilder {
   }
 
  private:
+  // An entry without its linked bit. It may be in its list, since that bit is written later, and is
+  // left to the sweep if the home has moved meanwhile.
+  struct Candidate {
+    Pointer next;
+    NodeId node;
+  };
+
+  void count(const SlotSample& sample, NodeId node) {
+    const uint64_t weight = step_;
+    slots_.free += weight * sample.free;
+    slots_.awaiting_reuse += weight * sample.retired;
+    for (const Slot& slot : sample.held) {
+      if (is_catalogue_head(slot.self)) continue;
+      const bool is_entry = slot.owner.kind() == Owner::kEntry && !is_catalogue(slot.owner.list());
+      const bool stands = slot.intact() && !slot.link.marked();
+      if (stands && slot.owner.linked()) {
+        if (is_entry) count_live(node);
+        if (step_ == 1) note_target(slot.link.target());
+        continue;
+      }
+      slots_.awaiting_reuse += weight;
+      if (stands && is_entry) candidates_[slot.self.block()] = {slot.link.target(), node};
+    }
+    slots_.total = slots_.live + slots_.awaiting_reuse + slots_.free;
+  }
+
+  void count_live(NodeId node) {
+    slots_.live += step_;
+    live_by_node_[node] += step_;
+  }
+
+  void note_target(Pointer target) {
+    if (target.home() >= observer_.homes().count()) return;
+    if (target.block() >= is_target_.size()) is_target_.resize(target.block() + 1);
+    is_target_[target.block()] = true;
+  }
+
+  void count_reached_candidates() {
+    std::vector<uint32_t> reached;
+    for (const auto& [block, candidate] : candidates_) {
+      if (block < is_target_.size() && is_target_[block]) reached.push_back(block);
+    }
+    for (const uint32_t first : reached) {
+      for (auto one = candidates_.extract(first); one;
+           one = candidates_.extract(one.mapped().next.block())) {
+        slots_.awaiting_reuse -= step_;
+        count_live(one.mapped().node);
+      }
+    }
+  }
+
   Observer& observer_;
   uint32_t step_ = 1;
   SlotCounts slots_;
   PageCounts pages_;
   std::vector<uint64_t> live_by_node_;
+  std::unordered_map<uint32_t, Candidate> candidates_;  // By block.
+  std::vector<bool> is_target_;  // By block: whether the link of a live slot leads to it.
 };
 
 }  // namespace

@@ -66,6 +66,12 @@ class AuditTest : public testing::Test {
     damage_mirror(slot, word, value);
   }
 
+  void clear_linked_bit(Pointer slot) {
+    const Claim first_use = Claim().taken_in(1);
+    ASSERT_EQ(slot.generation(), first_use.generation());
+    damage(slot, Slot::kOwnerWord, Owner(list_, Owner::kEntry, first_use).word());
+  }
+
   // Links a fan behind an entry, with its stones at `price`.
   void lay_fan(Pointer pred, Pointer next, int64_t price) {
     const Held block{Pointer(0, engine_->memory().geometry().fans().first, 1),
@@ -169,6 +175,23 @@ TEST_F(AuditTest, ALinkToAFreedSlotStaysAFlawWhateverBecomesOfThatSlot) {
     damage(entries_[2], Slot::kClaimWord, (taken ? Claim().taken_in(1) : Claim()).word());
   }
   EXPECT_THAT(report.get().value().flaws, Contains(HasSubstr("leads to a slot")));
+}
+
+// The write of that bit is refused if the home moves just then, and is left to the sweep.
+TEST_F(AuditTest, StatusCountsEntriesThatLackTheirLinkedBitIfALinkLeadsToThem) {
+  for (const size_t entry : {0, 2, 3}) clear_linked_bit(entries_[entry]);
+  const auto counts = [this] {
+    for (;;) {
+      const ClusterStatus status =
+          StatusReader::connect(folder())->read(StatusDepth::kFull).value();
+      uint64_t by_node = 0;
+      for (const NodeStatus& node : status.nodes) by_node += node.live_entries;
+      if (status.homes_out_of_reach == 0) return std::pair(status.slots.live, by_node);
+    }
+  };
+  EXPECT_THAT(counts(), testing::Pair(5, 5));
+  damage(entries_[1], Slot::kLinkWord, Link(entries_[4]).word());
+  EXPECT_THAT(counts(), testing::Pair(3, 3));
 }
 
 // In a busy list the entries among stones come and go, so there is often a break just there.
