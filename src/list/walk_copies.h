@@ -70,8 +70,10 @@ struct LeafCopy : Page {
 class WalkCopies {
  public:
   // The memory that a copy takes, as a number of entries.
+  // NOLINTBEGIN(bugprone-sizeof-expression)
   static constexpr size_t kSizeOfAFan = sizeof(FanCopy) / sizeof(EntryCopy);
   static constexpr size_t kSizeOfALeaf = sizeof(LeafCopy) / sizeof(EntryCopy);
+  // NOLINTEND(bugprone-sizeof-expression)
 
   void clear() {
     entries_.clear();
