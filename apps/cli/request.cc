@@ -58,15 +58,26 @@ std::string name_lines(const Reply& reply) {
   return lines;
 }
 
+std::string ok_taken(const Reply& reply, uint64_t /*rows*/) {
+  return fmt::format("ok {} {} {} {} {}{}", reply.key.price, reply.key.time, reply.key.id,
+                     reply.value, reply.left, account_word(reply.account));
+}
+
+std::string ok_resolved(const Reply& reply, uint64_t rows) {
+  return reply.resolved == FARLIST_TAKE ? ok_taken(reply, rows) : ok(reply, rows);
+}
+
 constexpr bool kReads = true;
 constexpr bool kUpdates = false;
 
 constexpr auto kForms = std::to_array<Form>({
     {"create LIST", FARLIST_CREATE, Reach::kList, kUpdates, ok},
     {"insert LIST PRICE TIME ID VALUE [ACCOUNT]", FARLIST_INSERT, Reach::kKey, kUpdates, ok},
-    {"cancel LIST PRICE TIME ID", FARLIST_CANCEL, Reach::kKey, kUpdates, ok},
+    {"cancel LIST PRICE TIME ID [EXPECTED]", FARLIST_CANCEL, Reach::kKey, kUpdates, ok},
     {"find LIST PRICE TIME ID", FARLIST_FIND, Reach::kKey, kReads, ok_value},
     {"replace LIST PRICE TIME ID OLD NEW", FARLIST_REPLACE, Reach::kKey, kUpdates, ok},
+    {"take LIST LIMIT_PRICE QUANTITY [ACCOUNT]", FARLIST_TAKE, Reach::kList, kUpdates, ok_taken},
+    {"resolve", FARLIST_RESOLVE, Reach::kEveryList, kUpdates, ok_resolved},
     {"walk LIST [LIMIT]", FARLIST_SCAN, Reach::kList, kReads, end_count, entry_lines},
     {"range LIST LOW HIGH", FARLIST_RANGE, Reach::kList, kReads, end_count, entry_lines},
     {"depth LIST LEVELS", FARLIST_DEPTH, Reach::kList, kReads, end_count, level_lines},
@@ -99,6 +110,15 @@ Answer<void> parse_word(std::string_view role, std::string_view word, Request& r
   farlist_request& call = request.call;
   if (role == "[ACCOUNT]" && call.call == FARLIST_CLEAR) call.call = FARLIST_CLEAR_ACCOUNT;
   if (role == "LIST|*" && word == "*") call.list = FARLIST_EVERY_LIST;
+  if (role == "[ACCOUNT]" && call.call == FARLIST_TAKE) call.call = FARLIST_TAKE_FOR;
+  if (role == "[EXPECTED]") {
+    call.call = FARLIST_REMOVE_IF;
+    return parse_number("EXPECTED", word, call.expected);
+  }
+  if (role == "QUANTITY" && (!parse_decimal(word, call.value) || call.value == 0)) {
+    return failure("QUANTITY must be a decimal number from 1 to {}", UINT64_MAX);
+  }
+  if (role == "LIMIT_PRICE") return parse_number(role, word, call.key.price);
   if (role == "HIGH") return parse_number(role, word, call.high);
   if (role == "LEVELS") return parse_number(role, word, call.limit);
   if (role == "PRICE" || role == "LOW") return parse_number(role, word, call.key.price);
@@ -168,7 +188,10 @@ std::string last_line(const Form& form, const Reply& reply, uint64_t rows) {
       return form.last_line(reply, rows);
     case FARLIST_EXISTS:
     case FARLIST_ABSENT:
+    case FARLIST_NOT_DONE:
       return code;
+    case FARLIST_SELF:
+      return fmt::format("{} {} {} {}", code, reply.key.price, reply.key.time, reply.key.id);
     case FARLIST_DIFFERS:
       return fmt::format("{} {}", code, reply.value);
     default:

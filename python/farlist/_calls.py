@@ -24,29 +24,34 @@ from ._values import (
     AnyKey,
     Array,
     Entry,
+    Key,
     Level,
+    Taken,
     checked,
     checked_key,
 )
-from .errors import Differs, Error, Incomplete, Invalid, from_code
+from .errors import Differs, Error, Incomplete, Invalid, OwnEntry, Unknown, from_code
 
 T = TypeVar("T")
 
-# The status, list, price, time, id, value, more, rows and account of a farlist_reply.
-Reply = tuple[int, int, int, int, int, int, int, bytes, int]
+# The status, list, price, time, id, value, more, rows, account, resolved, left and doubt of a farlist_reply.
+Reply = tuple[int, int, int, int, int, int, int, bytes, int, int, int, int]
 _STATUS: Final = 0
 _LIST: Final = 1
 _VALUE: Final = 5
 _ROWS: Final = 7
+_RESOLVED: Final = 9
+_DOUBT: Final = 11
 
 Steps = Generator[bytes, list[Reply], T]
 
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
-_SCAN_FROM, _SETTLE = 10, 11
+_SCAN_FROM, _SETTLE, _REMOVE, _REMOVE_IF, _TAKE, _TAKE_FOR, _RESOLVE = range(10, 17)
 _LOCATE, _COUNT, _RANGE, _DEPTH, _CLEAR, _CLEAR_ACCOUNT, _DROP = range(20, 27)
 EVERY_LIST = UNSIGNED[-1]
-_OK, _EXISTS, _ABSENT, _INVALID, _DIFFERS = 0, 1, 2, 3, 64
+_OK, _EXISTS, _ABSENT, _INVALID, _UNKNOWN, _DIFFERS, _SELF = 0, 1, 2, 3, 7, 64, 65
+_ON_A_KEY = {_INSERT, _CANCEL, _REPLACE, _FIND, _REMOVE, _REMOVE_IF}
 _NAME = struct.Struct("40s")
 _ENTRY = struct.Struct("=qQQQI4x")
 _LEVEL = struct.Struct("=qQQQ")
@@ -83,13 +88,17 @@ def _named(call: int, name: str) -> bytes:
 
 
 def keys_of(requests: bytes) -> set[bytes]:
-    return {key for call, key in _CALL_AND_KEY.iter_unpack(requests) if _INSERT <= call <= _FIND}
+    return {key for call, key in _CALL_AND_KEY.iter_unpack(requests) if call in _ON_A_KEY}
 
 
 def _error(reply: Reply) -> Error:
     status = reply[_STATUS]
     if status == _DIFFERS:
         return Differs(reply[_VALUE])
+    if status == _SELF:
+        return OwnEntry(_taken(reply).key)
+    if status == _UNKNOWN:
+        return Unknown(_native.explain(status), reply[_DOUBT])
     return from_code(_native.code(status), _native.explain(status))
 
 
@@ -168,6 +177,37 @@ def cancel_many(of: int, keys: Iterable[AnyKey]) -> Steps[None]:
     return _updates(_request(_CANCEL, of, key) for key in keys)
 
 
+def remove(of: int, key: AnyKey, expected: int | None) -> Steps[int]:
+    call = _REMOVE if expected is None else _REMOVE_IF
+    request = _request(call, of, key, expected=0 if expected is None else checked("expected", expected))
+    return (yield from _one(request))[_VALUE]
+
+
+def _taken(reply: Reply) -> Taken:
+    _, _, price, time, order, quantity, _, _, account, _, left, _ = reply
+    return Taken(Key(price, time, order), quantity, left, account)
+
+
+def take(of: int, limit_price: int, quantity: int, account: int | None) -> Steps[Taken | None]:
+    limit = checked("limit_price", limit_price, SIGNED), 0, 0
+    quantity = checked("quantity", quantity, UNSIGNED[1:])
+    if account is None:
+        request = _request(_TAKE, of, limit, quantity)
+    else:
+        request = _request(_TAKE_FOR, of, limit, quantity, account=checked("account", account, ACCOUNTS))
+    reply = yield from _one(request, _ABSENT)
+    return _taken(reply) if reply[_STATUS] == _OK else None
+
+
+def resolve(unknown: Unknown) -> Steps[Taken | int | None]:
+    reply = yield from _one(_request(_RESOLVE, value=checked("doubt", unknown.doubt)), _INVALID)
+    if reply[_STATUS] == _INVALID:
+        raise Invalid("this is no doubt of this client's, or one of a clear or a drop, which is to be repeated")
+    if reply[_RESOLVED] == _TAKE:
+        return _taken(reply)
+    return reply[_VALUE] if reply[_RESOLVED] == _REMOVE else None
+
+
 def _replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:
     return _request(_REPLACE, of, key, checked("new", new), checked("old", old))
 
@@ -195,7 +235,7 @@ def find_many(of: int, keys: Iterable[AnyKey]) -> Steps[list[int | None]]:
 
 def _entry_or_none(request: bytes) -> Steps[Entry | None]:
     reply = yield from _one(request, _ABSENT)
-    status, _, price, time, order, value, _, _, account = reply
+    status, _, price, time, order, value, _, _, account, *_ = reply
     return Entry.of(price, time, order, value, account) if status == _OK else None
 
 
@@ -245,7 +285,7 @@ class Walk:
         return _request(_SCAN_FROM, self._of, self._next, limit=min(most, self._left))
 
     def take(self, reply: Reply) -> bytes:
-        _, _, price, time, order, _, more, rows, _ = reply
+        _, _, price, time, order, _, more, rows, *_ = reply
         self._next = price, time, order
         self._left = self._left - len(rows) // _ENTRY.size if more else 0
         if reply[_STATUS] != _OK:

@@ -18,7 +18,8 @@ from typing import TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
-from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Level
+from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Level, Taken
+from .errors import Unknown
 
 __all__ = ["Client", "List", "connect"]
 
@@ -39,6 +40,12 @@ class List(BaseList["Client"]):
 
     async def cancel_many(self, keys: Iterable[AnyKey]) -> None:
         await self._client._run(_calls.cancel_many(self._id, keys))
+
+    async def remove(self, key: AnyKey, expected: int | None = None) -> int:
+        return await self._client._run(_calls.remove(self._id, key, expected))
+
+    async def take(self, limit_price: int, quantity: int, account: int | None = None) -> Taken | None:
+        return await self._client._run(_calls.take(self._id, limit_price, quantity, account))
 
     async def replace(self, key: AnyKey, old: int, new: int) -> None:
         await self._client._run(_calls.replace(self._id, key, old, new))
@@ -129,6 +136,9 @@ class Client:
 
     async def clear_all(self, account: int | None = None) -> int:
         return await self._run(_calls.clear(_calls.EVERY_LIST, account))
+
+    async def resolve(self, unknown: Unknown) -> Taken | int | None:
+        return await self._run(_calls.resolve(unknown))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())

@@ -9,10 +9,10 @@ from typing import TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
-from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Key, Level
-from .errors import Absent
+from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Key, Level, Taken
+from .errors import Absent, Unknown
 
-__all__ = ["ENTRY_DTYPE", "Client", "Entry", "Key", "Level", "List", "connect"]
+__all__ = ["ENTRY_DTYPE", "Client", "Entry", "Key", "Level", "List", "Taken", "connect"]
 
 T = TypeVar("T")
 
@@ -60,6 +60,18 @@ class List(BaseList["Client"]):
 
     def cancel_many(self, keys: Iterable[AnyKey]) -> None:
         self._client._run(_calls.cancel_many(self._id, keys))
+
+    def remove(self, key: AnyKey, expected: int | None = None) -> int:
+        """Cancels the entry, if it holds `expected`, and gives its value. Raises `Differs`, `Absent`."""
+        return self._client._run(_calls.remove(self._id, key, expected))
+
+    def take(self, limit_price: int, quantity: int, account: int | None = None) -> Taken | None:
+        """Takes up to `quantity` from the first entry, in one atomic step.
+
+        Gives None if no entry has a price up to `limit_price`. Raises `OwnEntry` if the
+        first has `account`. After `Unknown` never repeat it, but `resolve` it.
+        """
+        return self._client._run(_calls.take(self._id, limit_price, quantity, account))
 
     def replace(self, key: AnyKey, old: int, new: int) -> None:
         """Sets the value to `new` if it is `old`. Raises `Differs`, `Absent`, `Full`."""
@@ -180,6 +192,13 @@ class Client:
     def clear_all(self, account: int | None = None) -> int:
         """`List.clear` in every list."""
         return self._run(_calls.clear(_calls.EVERY_LIST, account))
+
+    def resolve(self, unknown: Unknown) -> Taken | int | None:
+        """What the `take` or `remove` that raised `unknown` would have returned, or None for another update.
+
+        Raises `NotDone` if it has not taken effect, and `Forgotten` after a minute.
+        """
+        return self._run(_calls.resolve(unknown))
 
     def names(self) -> list[str]:
         """The name of every list, sorted."""

@@ -1,4 +1,4 @@
-"""Why a call did not do what it was asked. Only `Unknown` leaves any doubt."""
+"""Why a call did not do what it was asked. Only `Unknown` and `Forgotten` leave any doubt."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -21,7 +21,7 @@ class Absent(Error, LookupError):
 
 
 class Differs(Error):
-    """The entry holds `value`, and not what `replace` expected. Nothing changed."""
+    """The entry holds `value`, and not what was expected. Nothing changed."""
 
     def __init__(self, value: int) -> None:
         super().__init__(value)
@@ -48,7 +48,30 @@ class Unavailable(Error):
 
 
 class Unknown(Error):
-    """The update may have taken effect, or may yet, wholly. Repeat it to settle it."""
+    """The update may have taken effect, or may yet, wholly. `Client.resolve` tells."""
+
+    def __init__(self, explanation: str = "", doubt: int = 0) -> None:
+        super().__init__(explanation)
+        self.doubt = doubt
+
+
+class NotDone(Error):
+    """The update that was `Unknown` has not taken effect, and never will."""
+
+
+class Forgotten(Error):
+    """The cluster can no longer tell what became of the update that was `Unknown`."""
+
+
+class OwnEntry(Error):
+    """The first entry, at `key`, has the taker's own account. Nothing changed."""
+
+    def __init__(self, key: tuple[int, int, int]) -> None:
+        super().__init__(key)
+        self.key = key
+
+    def __str__(self) -> str:
+        return f"the first entry, {tuple(self.key)}, has the taker's account; nothing changed"
 
 
 class Lost(Error):
@@ -86,7 +109,8 @@ _BY_CODE = {
     "no_such_list": NoSuchList,
     "full": Full,
     "unavailable": Unavailable,
-    "unknown": Unknown,
+    "not_done": NotDone,
+    "forgotten": Forgotten,
     "lost": Lost,
 }
 

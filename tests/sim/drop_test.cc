@@ -132,6 +132,16 @@ TEST_P(DyingDropper, LeavesTheListWholeOrOthersFinish) {
 }
 INSTANTIATE_TEST_SUITE_P(AtCas, DyingDropper, testing::Values(0, 1, 2, 3, 100, 303, 310, 400, 700));
 
+TEST_F(Drop, MarkThatReachedOnlyThePrimaryIsMadeALoser) {
+  Caller& dropper = story_.new_puppet();
+  const List list = make(dropper, "asks", 0);
+  story_.leave_half_done(Story::kPrimary, dropper, of(dropper).drop("asks"));
+  ASSERT_TRUE(story_.on_primary(head_of(list)).link.marked());
+  story_.reclaim();
+  EXPECT_FALSE(story_.on_primary(head_of(list)).link.marked());
+  EXPECT_EQ(count(list), 0);
+}
+
 TEST_F(Drop, CreateFinishesForADropperThatHasPaused) {
   Caller& client = story_.new_puppet();
   const List list = make(client, "asks", 5);

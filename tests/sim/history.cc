@@ -54,7 +54,7 @@ bool History::keep_in_order(Call& call) {
 // in which they come first.
 void History::leave_convoy(Call& call) {
   const auto found = convoys_.find({call.process, call.subject});
-  if (found == convoys_.end()) return;
+  if (found == convoys_.end() || std::ranges::count(found->second, &call) == 0) return;
   bool is_later = false;
   for (Call* other : found->second) {
     is_later |= other == &call;
@@ -97,6 +97,12 @@ void History::failed(Call& call, Error error) {
   } else {
     timeline_.fail("p{} was told `unknown` of a call that changes nothing", call.process);
   }
+}
+
+void History::resolved(Call& call, bool took_effect) {
+  std::erase(doubts_, &call);
+  call.step.ended = timeline_.moment();
+  call.step.certain = call.counts = took_effect;
 }
 
 void History::walked(Walk walk) {
@@ -143,7 +149,18 @@ void History::check() {
   if (timeline_.failure()) return;
   std::map<Subject, std::vector<Step>> steps;
   for (const Call& call : calls_) {
-    if (call.counts) steps[call.subject].push_back(call.step);
+    if (call.counts && call.has_key) steps[call.subject].push_back(call.step);
+  }
+  for (const Call& call : calls_) {
+    if (!call.counts || call.has_key) continue;
+    for (auto& [subject, of_key] : steps) {
+      const auto could_be_its = [&call, key = subject.second](const Mark& mark) {
+        return mark.process == call.process && mark.sent >= call.step.began &&
+               mark.key.value_or(key) == key;
+      };
+      if (subject.first == call.subject.first && std::ranges::any_of(marks_, could_be_its))
+        of_key.push_back(call.step);
+    }
   }
   for (const Walk& walk : walks_) add_walk(walk, steps);
   for (const auto& [subject, of_key] : steps) {

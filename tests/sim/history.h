@@ -21,6 +21,9 @@ class History {
     Step step;
     bool counts = true;
     bool is_update = false;
+    // A take has no key until it ends. If it never does, it may have changed any key that its
+    // process has marked meanwhile.
+    bool has_key = true;
   };
   // One batch of a walk, which claims to be all there was from `from` to just before `until`.
   struct Walk {
@@ -43,17 +46,29 @@ class History {
   void took_effect(Call& call);
   void only_saw(Call& call, uint64_t value);
   void failed(Call& call, Error error);
+  // Says what became of a call that had failed with kUnknown.
+  void resolved(Call& call, bool took_effect);
   void walked(Walk walk);
 
   // The process's open calls will never end.
   void abandon(ProcessId process);
   // A change of a link that was sent at `sent` has now won on a mirror.
   void landed(ProcessId process, Moment sent);
+  // The same for an entry's mark, on either copy. The key is not known if its home is out of sight.
+  void marked(ProcessId process, Moment sent, std::optional<Key> key) {
+    marks_.push_back({process, sent, key});
+  }
 
   // Fails the timeline if some answer was wrong.
   void check();
 
  private:
+  struct Mark {
+    ProcessId process;
+    Moment sent;
+    std::optional<Key> key;
+  };
+
   void leave_convoy(Call& call);
   void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
 
@@ -63,6 +78,7 @@ class History {
   // The open calls that are kept in order, oldest first.
   std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> convoys_;
   std::vector<Walk> walks_;
+  std::vector<Mark> marks_;
 };
 
 std::string show(const Key& key);
