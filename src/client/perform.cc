@@ -95,6 +95,15 @@ Task<> scan(AsyncClient& client, List list, Key from, size_t limit, Reply& reply
   set_rows(reply, entries);
 }
 
+Task<> advance(AsyncClient& client, Cursor cursor, size_t limit, Reply& reply) {
+  std::vector<Entry> entries;
+  Task<> batch = answer(reply, client.advance(cursor, limit, entries));
+  co_await batch;
+  set_rows(reply, entries);
+  if (reply.status == FARLIST_OK) put(reply, cursor.from);
+  reply.value = cursor.walk;
+}
+
 Task<> range(AsyncClient& client, List list, int64_t low, int64_t high, Reply& reply) {
   std::vector<Entry> entries;
   Task<> all = answer(reply, client.range(list, low, high, entries));
@@ -147,6 +156,8 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
       return scan(client, list, Key::min(), limit, reply);
     case FARLIST_SCAN_FROM:
       return scan(client, list, key, limit, reply);
+    case FARLIST_ADVANCE:
+      return advance(client, {.list = list, .from = key, .walk = request.value}, limit, reply);
     case FARLIST_SETTLE:
       return client.settle();
     case FARLIST_LOCATE:
