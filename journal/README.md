@@ -37,10 +37,12 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes, both since removed |
 | [stones](stones.md) | The same, solved by dummy nodes; the head of a list; clients that starve |
 | [walks](walks.md) | How much a walk reads at once, and how it gets through a busy list |
+| [walks in patches](walks-in-patches.md) | How a walk withstands churn and slow machines, and why it has a cursor |
 | [carried-fans](carried-fans.md) | The crowd at a new best price; fans for long keys |
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |
 | [drop](drop.md) | Dropping and clearing lists, and keeping a dropped list's holder from the next with its id |
+| [csv](csv.md) | Traces as spreadsheets save them |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |
