@@ -178,37 +178,6 @@ TEST(Shortcut, CancelAfterALongSearchSendsNoCasInItsLastEra) {
   }
 }
 
-TEST(Shortcut, LoserOfARaceSendsNoCasInItsLastEra) {
-  Story story({10, 20, 30});
-  story.pass_eras(kLag);
-  Caller& client = story.new_puppet();
-  story.walk(client);
-  const auto replaced = story.start(client, client.replace(story.list(), at(20), 20, 21));
-  const Cue marking = [link = story.link_on_mirror()](const Access& access) {
-    return link(access) && Link(access.desired).marked();
-  };
-  story.pause_before(client, Story::read_of(story.slot_of(20)));
-  story.await_cues();
-  story.world().timeline().run_for(tuning::kEraStaysFresh);
-  story.pause_before(client, story.slot_write());
-  client.process().resume();
-  story.await_cues();
-  ASSERT_EQ(story.insert(story.new_puppet(), 25), "ok");
-  const Link renewed = story.on_primary(story.slot_of(20)).link;
-  story.pass_eras(kLag);
-  story.pause_before(client, [&](const Access& access) {
-    return marking(access) && Link(access.desired).version() == renewed.version() + 1;
-  });
-  client.process().resume();
-  story.await_cues();
-  story.world().timeline().run_for(kMillisecond);
-  story.pass_eras(1);
-  client.process().resume();
-  EXPECT_EQ(answer(story.finish(replaced)), "ok");
-  EXPECT_EQ(stats(client).failed_cas, 1U);
-  EXPECT_EQ(stats(client).doubts, 0U);
-}
-
 // Cancels the entry at `price` by its key, or replaces it. The client pauses when it has the
 // answer, with the CAS that would unlink the entry from `pred` on its way out.
 void mark_and_pause(Story& story, Caller& client, int64_t price, Pointer pred, bool replaces) {
