@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
 - [A task that was destroyed after its client wrote into freed memory](bugs/trawl-outlives-its-client.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
+- [A paused node served on after its twin's end had been recorded](bugs/paused-original.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)

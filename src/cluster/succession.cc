@@ -77,6 +77,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     if (!registered) parts_.lock.leave();  // The record may name this process all the same.
     FARLIST_TRY(registered);
     if (!*registered) continue;
+    parts_.coroner.stop_twins(id, fate);
     if (last->incarnation != self.node.incarnation) parts_.lock.remove(last->incarnation);
     return self.node.ledger;
   }

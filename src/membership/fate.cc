@@ -26,6 +26,31 @@ struct Witnesses {
   }
 };
 
+// With the record, so many meet every quorum (L1).
+size_t half_of(const Seats& witnesses) { return (witnesses.size() + 1) / 2; }
+
+// Puts the last beat of the record's term into its witnesses' ledgers. Gives how many have it, and
+// waits for no more than half of them.
+size_t end_term(Ledgers& ledgers, NodeId node, const LeaseRecord& record) {
+  const uint32_t offset = ledger::beat_of(node);
+  const uint64_t last = record.beat.last_of_term().word;
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& witness : record.witnesses) ledgers.cas(witness, offset, 0, last);
+  size_t fenced = 0;
+  const Nanos until = ledgers.now() + 2 * kTimeToAnswer;
+  while (fenced < half_of(record.witnesses) && ledgers.awaits_reply() && ledgers.now() < until) {
+    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
+      if (reply.round != round || !reply.found) continue;
+      if (*reply.found >= last || reply.found == reply.expected) {
+        ++fenced;
+      } else {
+        ledgers.cas(reply.seat, offset, *reply.found, last);
+      }
+    }
+  }
+  return fenced;
+}
+
 }  // namespace
 
 bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
@@ -47,11 +72,11 @@ bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeIn
   });
 }
 
-Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
-                          Beat beat, Testimonies* testimonies) {
+Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
+                                 const NodeInfo& process, Beat beat, Testimonies* testimonies) {
   const Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
-  if (held->is_new) return {};
+  if (held->is_new) return held->record;
   const auto outrun = failure("it was retired, or a copy of it on another machine has outlived it");
   beat.word = std::max(beat.word, held->record.beat.first_of_term().word);
   if (beat.is_outrun_by(held->record.beat.word)) return outrun;
@@ -81,44 +106,32 @@ Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
       in_favour.push_back(reply.seat);
     }
   }
-  return {};
+  return LeaseRecord{process.incarnation, held->record.beat, witnesses};
 }
 
 // The record comes first, since the process could otherwise change its witnesses.
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
-  constexpr int kMostTries = 5;
   Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
   LeaseRecord& record = held->record;
-  Answer<Witnesses> found = Witnesses::of(directory, record);
+  const Answer<Witnesses> found = Witnesses::of(directory, record);
   FARLIST_TRY(found);
-  Seats& witnesses = found->seats;
-  const size_t needed = (witnesses.size() + 1) / 2;
+  const Seats& witnesses = found->seats;
+  const size_t needed = half_of(witnesses);
   const auto too_few = [&](size_t count) {
     return failure(
         "node {} cannot be stopped from here: only {} of its {} witnesses answer, so it may be "
         "serving beside the others",
-        process.id, count, record.witnesses.size());
+        process.id, count, witnesses.size());
   };
-  const uint32_t offset = ledger::beat_of(process.id);
-  Ledgers::Words words = ledgers.read_all(witnesses, offset, kTimeToAnswer);
-  if (words.size() < needed) return too_few(words.size());
+  const size_t answering = ledgers.answering(witnesses, kTimeToAnswer).size();
+  if (answering < needed) return too_few(answering);
 
   record.beat = record.beat.last_of_term();
   FARLIST_TRY(record.put(directory.store(), process.id));
-  const uint64_t last = record.beat.word;
-  for (int tries = 0;; ++tries) {
-    const size_t fenced =
-        std::ranges::count_if(words, [&](const auto& entry) { return entry.second >= last; });
-    if (fenced >= needed) break;
-    if (tries == kMostTries) return too_few(fenced);
-    std::erase_if(witnesses, [&](const Seat& one) { return !words.contains(one.ledger); });
-    for (const Seat& witness : witnesses) {
-      const uint64_t word = words[witness.ledger];
-      ledgers.cas(witness, offset, word, std::max(word, last));
-    }
-    words = ledgers.read_all(witnesses, offset, kTimeToAnswer);
-  }
+  record.witnesses = witnesses;
+  const size_t fenced = end_term(ledgers, process.id, record);
+  if (fenced < needed) return too_few(fenced);
   ledgers.pause(Lease::kLength + Lease::kLength / 10);  // A tenth more, for a clock that runs slow.
   return {};
 }
@@ -149,15 +162,20 @@ Fate Coroner::examine(const NodeInfo& process, Testimonies* testimonies) {
   Remains remains = Remains::of(locks_, process.incarnation);
   if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
   if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
-  const Answer<void> is_the_node = check_not_a_twin(process, remains.last_beat, testimonies);
-  if (!is_the_node) {
+  const Answer<LeaseRecord> lease = check_not_a_twin(process, remains.last_beat, testimonies);
+  if (!lease) {
     if (testimonies != nullptr && !remains.ledger.empty()) {
       std::ignore =
           testimonies->give(directory_->store(), process, remains.ledger, ledgers_->now());
     }
-    return {Fate::kUnknown, is_the_node.error()};
+    return {Fate::kUnknown, lease.error()};
   }
-  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
+  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger), .lease = *lease};
+}
+
+// Before the end is recorded, this would spoil the proof for a second try.
+void Coroner::stop_twins(NodeId node, const Fate& fate) {
+  if (!fate.lease.witnesses.empty()) end_term(*ledgers_, node, fate.lease);
 }
 
 Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
@@ -172,7 +190,7 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
 // own answer, and one that has gone gets a moment to record that.
 Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
                                      const std::function<void()>& stop_serving) {
-  Answer<void> is_the_node;
+  Answer<LeaseRecord> is_the_node;
   std::ignore = wait_until(kTimeToAnswer, [&] {
     is_the_node = check_not_a_twin(self, last);
     return is_the_node.has_value();
@@ -189,29 +207,33 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   const std::optional<Registration> last = directory_->registration(node).value_or(std::nullopt);
   if (!last || last->node.ended || last->node.incarnation != process) return;
   if (last->process.state() != ProcessIdentity::State::kEnded) return;
+  const Fate fate = fate_of(last->node);
   // The last step changes nothing if a new process has registered meanwhile.
-  if (fate_of(last->node).kind != Fate::kEnded || !directory_->declare_ended(last->node)) return;
+  if (fate.kind != Fate::kEnded || !directory_->declare_ended(last->node)) return;
+  stop_twins(node, fate);
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
 Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
-  const Fate::Kind fate = fate_of(process).kind;
-  if (fate != Fate::kEnded && ledgers_) {
+  const Fate fate = fate_of(process);
+  if (fate.kind != Fate::kEnded && ledgers_) {
     FARLIST_TRY(fence(*directory_, *ledgers_, process));
-  } else if (fate == Fate::kRunning) {
+  } else if (fate.kind == Fate::kRunning) {
     return failure(
         "node {} is only paused or cut off: its process has not ended, and could serve again. "
         "Wake it, or end it first",
         process.id);
   }
-  return directory_->declare_ended(process, for_good);
+  FARLIST_TRY(directory_->declare_ended(process, for_good));
+  stop_twins(process.id, fate);
+  return {};
 }
 
 // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
 // node.
-Answer<void> Coroner::check_not_a_twin(const NodeInfo& process, Beat last,
-                                       Testimonies* testimonies) {
-  if (!ledgers_ || is_on_one_host_) return {};
+Answer<LeaseRecord> Coroner::check_not_a_twin(const NodeInfo& process, Beat last,
+                                              Testimonies* testimonies) {
+  if (!ledgers_ || is_on_one_host_) return LeaseRecord();
   return check_latest(*directory_, *ledgers_, process, last, testimonies);
 }
 

@@ -8,7 +8,8 @@
 //
 // A machine that is cloned while a node runs has a *twin* of that process, whose word or lock must
 // not pass for the node's. Nothing on the machine tells the two apart, but the witnesses do: the
-// node is the one that has made the latest beat.
+// node is the one that has made the latest beat. A twin that is paused may have made that one too.
+// So whoever records an end on the word of a lock then has the witnesses stop any twin that wakes.
 #pragma once
 
 #include "directory/ledgers.h"
@@ -21,9 +22,10 @@ namespace farlist {
 // Watches its witnesses for most of a second. False proves nothing.
 bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 // Fails unless a quorum shows that no copy of the process has got beyond `beat`. Failing a
-// quorum, it goes by the `testimonies`, if it is given any.
-Answer<void> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
-                          Beat beat, Testimonies* testimonies = nullptr);
+// quorum, it goes by the `testimonies`, if it is given any. Gives the process's term and witnesses.
+Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
+                                 const NodeInfo& process, Beat beat,
+                                 Testimonies* testimonies = nullptr);
 // L4. It changes nothing unless enough witnesses answer.
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 
@@ -38,6 +40,7 @@ struct Fate {
   std::string doubt;  // Why its released lock does not count, if so.
   // The words of its ledger, if it has ended and the next process may take over its seats.
   std::vector<uint64_t> ledger;
+  LeaseRecord lease;  // It has witnesses only if the end rests on the lock.
 };
 
 // Its calls block. It works while the council lacks a majority, since it is ends that mend that.
@@ -48,6 +51,8 @@ class Coroner {
   Fate fate_of(const NodeInfo& process);
   // For the heir of a process that has missed its roll call. It gives and takes testimonies (T3).
   Fate fate_of_absentee(const NodeInfo& process);
+  // To be called once the directory has this end, or the node's next process.
+  void stop_twins(NodeId node, const Fate& fate);
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
@@ -67,8 +72,8 @@ class Coroner {
   Coroner() = default;
 
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
-  Answer<void> check_not_a_twin(const NodeInfo& process, Beat last,
-                                Testimonies* testimonies = nullptr);
+  Answer<LeaseRecord> check_not_a_twin(const NodeInfo& process, Beat last,
+                                       Testimonies* testimonies = nullptr);
 
   std::filesystem::path locks_;
   std::unique_ptr<ClusterDirectory> directory_;

@@ -7,7 +7,7 @@ import pytest
 from deployment import NAMES, deploy, group_of, on_machine, outlast_leases  # noqa: F401
 from harness import eventually, long
 from test_succession import Newcomer
-from test_twins import lock_of
+from test_twins import clone_lock_of
 
 
 def is_down(status, node):
@@ -140,11 +140,8 @@ def test_clones_of_all_machines_do_not_depose_originals_that_reach_etcd(nft, dep
     """The clones have the locks of ended twins, and reach nothing but etcd."""
     cluster, elsewhere = deploy(2), 9
     cluster.freeze(0, 1)
-    for lock in map(lock_of, cluster.nodes.values()):
-        words = lock.read_bytes()
-        lock.unlink()
-        lock.touch(0o600)
-        lock.write_bytes(words)
+    for node in cluster.nodes.values():
+        clone_lock_of(node)
     cluster.thaw(0, 1)
     ports = ", ".join(address.rpartition(":")[2] for address in cluster.listen.values())
     rule = f"meta skgid {group_of(elsewhere)} tcp dport {{ {ports} }} reject with tcp reset"

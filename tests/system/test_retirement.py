@@ -7,6 +7,7 @@ import pytest
 
 from deployment import NAMES, ask_all, deploy, group_of, on_machine, pids  # noqa: F401
 from harness import eventually, send
+from test_twins import clone_lock_of
 
 
 def retire_together(cluster, nodes, *options):
@@ -102,3 +103,21 @@ def test_retire_gives_up_an_unneeded_node_whose_witnesses_have_all_been_restarte
     cluster.run("retire", "--node", 3)
     assert cluster.status()["nodes"][3]["retired"]
     cluster.assert_whole()
+
+
+def test_paused_nodes_whose_twins_have_ended_stop_when_they_wake_without_etcd(nft, deploy):  # noqa: F811
+    """Their clones have their latest beats, so `retire` there takes those ends for theirs."""
+    cluster = deploy(3)
+    cloned = 0, 1
+    cluster.freeze(*cloned)
+    groups = ", ".join(str(group_of(node)) for node in cloned)
+    nft("add table inet t; add chain inet t out { type filter hook output priority 0; }")
+    nft(f"add rule inet t out meta skgid {{ {groups} }} tcp dport {cluster.member.rpartition(':')[2]} drop")
+    for node in cloned:
+        clone_lock_of(cluster.nodes[node])
+        cluster.run("retire", "--node", node)
+
+    cluster.thaw(*cloned)
+    for node in cloned:
+        eventually(lambda: cluster.nodes[node].poll() == 2)
+        assert "its witnesses have a later beat" in cluster.log_of(node)

@@ -72,6 +72,14 @@ def free_lock_of(node):
     lock.touch(0o600)
 
 
+def clone_lock_of(node):
+    """The same for a frozen node, with the beat and the ledger that a clone would have."""
+    lock = lock_of(node)
+    words = lock.read_bytes()
+    free_lock_of(node)
+    lock.write_bytes(words)
+
+
 def read_word(file, offset):
     with open(file, "rb") as words:
         return int.from_bytes(os.pread(words.fileno(), 8, offset), sys.byteorder)

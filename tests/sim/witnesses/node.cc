@@ -109,7 +109,7 @@ void Node::wake(bool has_the_address) {
 bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process) {
   const Stage::Directory directory = stage.open_directory(coroner, Heed::kObjections);
   const Judge::Start start = stage.judge.start();
-  const Answer<void> is_latest =
+  const Answer<LeaseRecord> is_latest =
       check_latest(*directory, *stage.open_ledgers(coroner), process.info_, process.last_noted_);
   stage.timeline.trace("the end of {}: {}", process.name_,
                        is_latest ? "counts" : is_latest.error());
