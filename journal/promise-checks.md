@@ -181,3 +181,67 @@ It took three parts. With 220 s of faults each, 15 scenarios passed in 23 minute
 and their records are lost. The judge was seen to get a sixth of a core. Those nine then passed with 70 s of faults each.
 
 `tests/outside` found no violation: with namespaces in 1,231 s, 134 faults and 9.0 million calls (seed 906224460), and on shm in 1,220 s, 507 faults and 43.9 million calls (seed 550165341).
+
+## 8 January 2027, at 446717e, with seed 323295
+
+This is the first check of the witnesses as a whole. It had six cores of a host with a load of 120 to 255, and ran up to eight scenes on them at once.
+That was too many, and caused most of the failures below. Each repeat was made once, with the same limits.
+
+### The promises
+
+20 of 24 scenarios passed, with 1,242,577 calls in all. 55 promises held, and **six broke.** No answer was wrong.
+
+| scenario | broke | cause | repeated at normal priority |
+| --- | --- | --- | --- |
+| `superseded-of-2` | P33, P47 | It wants one of two machines to go on alone, and [has been replaced](changed-tests.md). | No. |
+| `shm-slow` | P31, P46, P74, P78 | It had begun at idle priority, and later scenes starved it. The check itself stalled 29 times. | Passed. |
+| `tcp-chaos` | P74 | The same, with 69 stalls. A walk of the restored dump was `unavailable`. | Passed. |
+| `tcp-machines` | P74 | The same, with 67 stalls. | **P47 broke.** |
+
+**That break of P47 is open.** At rest `status` counted 2,935 entries, and walks and `check` 2,936. A janitor made 18 moves in those two seconds, so `status` probably read a home in the midst of one.
+That was not proved. The code that counts is as at 45e9a01.
+
+### The scripts
+
+The rolling restart of three nodes of 1 GiB kept all 100 lists. Of the other 78 scripts 60 passed at once, among them all those for a lost or old etcd and for retired, restored or cloned nodes.
+
+| did not pass | why |
+| --- | --- |
+| `pause_under_load`, `cut_under_many_gateways`, `superseded_region`, `superseded_accept` | They presume that half may go on alone, and have been replaced. |
+| `superseded_pair`, `superseded_same_address` | They presume that too. See below. |
+| `sweep_floods_link`, `partial_dump_slow`, `drain_too_slow` | They failed at 45e9a01 too. |
+| `name_reused`, `passing_clients`, `paused_repairer`, `python_exit`, `stale_accept` | Each ran out of its 88 s. With fewer scenes beside them they passed, in 35 to 75 s. |
+| `overheard`, `slow_drain` | They missed 1 s and 20 s with 1.04 s and 25 s. With fewer scenes they passed, with 0.12 s and 17 s. |
+| `connection_flood` | Its rate fell from 9,458 to 2,043, as other scenes began on its cores. Alone it passed, with 106%. |
+| `etcd_member` | It ran out of its 88 s. Alone it passed, with a longest wait of 79 ms. |
+
+### Two more scripts cannot pass safely
+
+`superseded_pair` and `superseded_same_address` cut two of four machines off from the rest and from etcd. They judge nothing unless, eight seconds later, a gateway there gets an insert acknowledged, or homes are lost.
+So node 0 would have to keep its lease by node 1's vote alone. It must also keep it without node 1, since any one machine may die. Those two quorums do not meet, so a twin could take the second, and `retire` could not fence the first.
+
+Variants kept every assertion, and added two witnesses before nodes 2 and 3 joined, so that the island had its quorums. Each ran once, and lost nothing:
+
+| variant | the newcomers | inserts acknowledged on the island |
+| --- | --- | --- |
+| pair, with the witnesses on the island | waited | 22 |
+| pair, with witnesses that both sides reach | exited, since they saw the beats | 27 |
+| same address, with the witnesses on the island | waited | 26 |
+
+### The floor through a rolling restart
+
+Five machines with pids of their own, TCP and an etcd of three. The floor offered 20,000 updates a second for 70 s. Every node was restarted twice by SIGTERM, the second time with no wait for the mirrors.
+No run had a wrong answer. A first try did not start, since its workload lacked a key.
+
+| beside it on the six cores | `unavailable` | median and longest wait |
+| --- | --- | --- |
+| seven other scenes | 124,100, also long after the last restart | 17 ms and 2 s |
+| three, with floods among them | 13,359, of which all but 762 came after the last restart | 5.8 ms and 2 s |
+| none | **0** | 0.54 ms and 109 ms |
+
+### By reading, and then on the real programs
+
+- [A paused node served on after its twin's end had been recorded](bugs/paused-original.md). That is mended. The runs above are from before the fix.
+  After it 72 system tests of the witnesses passed, as did their 48 stories and 5,000 schedules.
+- An unneeded node that `retire` gave up without a fence was woken beside its old gateways, without etcd. All 120 calls were `unavailable`.
+- Clones of all three machines deposed the originals when those were cut off from etcd for six seconds, since they then miss the roll call. That is the third stated limit.
