@@ -177,6 +177,17 @@ in place of keys. A second reader found the order within each key demanded as be
 `ClientTest.CallsForOneKey*` failed in its first whole CI run, under the thread sanitizer on a crowded host. No call was out of order. About a thousand had begun at once, and outlasted their eras, so that some
 replaces ended `unknown`. It now lets 16 begin at once. All 4,000 are still made together.
 
+A tester who did not write that change found it **as strict about order.** Five faults were planted in `key_order.h`, and each form of the test ran once against each:
+
+| planted fault | wrong answers before | now |
+| --- | --- | --- |
+| No call is held. | 3,000 | 3,000 |
+| All followers are released together. | 1,999 | 1,934 |
+| A find waits for nothing. | 1,000 | 968 |
+| An update does not wait for a find ahead of it, in two ways. | 0, and 0 | 5, and 8 |
+
+Its workload is narrower: it no longer shows that a thousand calls which begin at once all get definite answers. That is not promised, and [open.md](open.md) has the `unknown` that it met.
+
 ## Homes that are made only when needed
 
 A machine that joins no longer brings homes at once ([why](placement.md#when-homes-are-made)). Tests that waited for those homes now run `grow` first, and so do those that demand that *no* homes are made beside a machine that is away.

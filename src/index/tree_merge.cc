@@ -24,7 +24,7 @@ void Tree::absorb_left_if_sparse(List list, uint8_t level, Pointer page, uint32_
 Task<> Tree::merge(List list, uint8_t level, Pointer sparse, bool leftmost) {
   const auto body = [=, this](Attempt attempt) {
     if (leftmost) return give_up_first_leaf(attempt, list, sparse);
-    return absorb_left(attempt, list, level, sparse, tuning::most_after_merge(level));
+    return absorb_left(attempt, list, level, sparse, tuning::most_after_merge(level), Fans::kStay);
   };
   const Urgency urgency = leftmost ? Urgency::kNow : Urgency::kSoon;
   std::ignore = co_await memory_.try_once(urgency, memory_.homes().era(), body);
@@ -36,13 +36,14 @@ Task<> Tree::give_up_first_leaf(Attempt attempt, List list, Pointer leaf) {
   page.self = leaf;
   co_await read(attempt, page);
   if (!page.serves(list, 0) || page.high == Key::max() || page.count() > 1) co_return;
+  if (page.fan_cells() != 0) co_return;
   co_await merge_with_neighbour(attempt, page, page.capacity());
 }
 
 // Marks the left neighbour and then unlinks it, as for an entry, unless the two pages have more
 // than `most_cells` in use. Cells for which `right` has no room are lost.
 Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer right,
-                         uint32_t most_cells) {
+                         uint32_t most_cells, Fans fans) {
   Page page;
   Page left;
   page.self = right;
@@ -55,6 +56,8 @@ Task<> Tree::absorb_left(Attempt attempt, List list, uint8_t level, Pointer righ
   attempt.operation().urgency = Urgency::kNow;
   if (!left.left.marked()) {
     if (page.count() != 0 && page.count() + left.count() > most_cells) co_return;
+    // Every client that trades at a paved price remembers its last leaf.
+    if (left.fan_cells() != 0 && fans == Fans::kStay) co_return;
     const VersionedCas mark{Page::word(left.self, Slot::kLinkWord), left.left.word(),
                             left.left.pointing_to(left.left.target(), Link::kAnonymous).word()};
     Round round(attempt);

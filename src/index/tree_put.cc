@@ -66,6 +66,11 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
     const uint64_t occupied = page.occupied();
     const auto count = static_cast<uint8_t>(std::popcount(occupied));
     std::optional<uint32_t> index = page.vacancy(occupied, memory_.random().next());
+    // The hint of a fan may stand for thousands of inserts, so it takes an entry's cell.
+    const auto cell_of_an_entry = [&] {
+      return page.vacancy(page.fan_cells(), memory_.random().next());
+    };
+    if (!index && level == 0 && Pointer(cell.words[0]).is_stone()) index = cell_of_an_entry();
     // A full page's last cells are for urgent hints. The others wait for its split, for a while.
     const bool must_wait =
         page.being_split() && count >= tuning::split_at(level) && (!urgent || !index);
@@ -80,6 +85,7 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
     }
     // The page is full and could not be split, so a random cell is overwritten. Hints to only some
     // of the entries still shorten every search.
+    if (!index) index = cell_of_an_entry();
     if (!index) index = memory_.random().below(page.capacity());
     const Leaf place{.page = page.self,
                      .left = page.left,

@@ -155,6 +155,7 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
   std::vector<Page> lower;
   Page upper = page;
   Era era = attempt.era();
+  pages_.expect(parts.size());
   for (const Part& part : parts) {
     std::optional<Page> made =
         co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
@@ -183,15 +184,17 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
     if (cas.outcome != CasResult::kWon) continue;
     ++memory_.stats().page_splits;
     set_linked_bit(memory_, era, Urgency::kNow, Page::word(made.self, 0), made.owner);
-    add_to_parent(made);
   }
   if (cas.outcome != CasResult::kWon) co_return true;
+  add_to_parent(lower);
   while (entries != nullptr && !entries->empty() && entries->front().key <= upper.low) {
     *entries = entries->subspan(1);
   }
   change_cells(round, page, upper);
   read_page(round, upper);
   co_await round.run();
+  // The lowest page may have the end of the price before, where the hints of new fans arrive.
+  if (lower.size() > 1) co_await forward_strays(as_claimed, page, upper, lower.front());
   co_await forward_strays(as_claimed, page, upper, lower.back());
   co_return true;
 }
@@ -232,6 +235,18 @@ std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const S
   std::vector<Part> parts;
   const Page::Indexes cells = page.sorted();
   auto next = cells.begin();
+  // The fans of better prices get a leaf of their own, which the splits of this price leave alone.
+  if (const int64_t price = entries.front().key.price; price != INT64_MIN) {
+    const Key edge = key_at(price - 1, ~Offset{0});
+    const auto end = std::ranges::upper_bound(cells, prefix_of(edge), {},
+                                              [&](uint32_t i) { return page.hint(i).prefix(); });
+    const auto is_of_a_fan = [&](uint32_t i) { return FanHint::is_one(page.hint(i)); };
+    if (page.covers(edge) && std::any_of(next, end, is_of_a_fan)) {
+      parts.push_back({edge, cells_of(page, {next, end})});
+      next = end;
+    }
+  }
+  const size_t closed = parts.size();
   for (const Slot& entry : entries) {
     if (entry.key >= page.high) break;
     const auto beyond = std::find_if(next, cells.end(), [&](uint32_t i) {
@@ -239,7 +254,7 @@ std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const S
     });
     const size_t more = beyond - next + 1;
     if (more > page.capacity()) break;
-    if (parts.empty() || parts.back().cells.size() + more > tuning::kHintsOfANewLeaf) {
+    if (parts.size() == closed || parts.back().cells.size() + more > tuning::kHintsOfANewLeaf) {
       if (parts.size() == tuning::kMostNewLeaves) break;
       parts.emplace_back();
     }
@@ -288,6 +303,43 @@ Task<std::optional<Tree::Part>> Tree::cut_leaf(Attempt attempt, const Page& page
     if (greatest < prefix_of(high)) moved.push_back(cell);
   }
   co_return Part{high, cells_of(page, moved)};
+}
+
+// One by one, many would wait for each other's splits of the parent.
+void Tree::add_to_parent(std::span<const Page> pages) {
+  if (pages.size() <= 2) {
+    for (const Page& page : pages) add_to_parent(page);
+    return;
+  }
+  std::vector<Child> children;
+  for (const Page& page : pages) children.push_back({page.high, page.self});
+  const auto put = [this, list = pages.front().list(), children](Attempt attempt) {
+    return put_leaves(attempt, list, children);
+  };
+  memory_.scheduler().spawn_background(memory_.retry(memory_.begin(), put));
+}
+
+// Stores leaves, given by rising key, in their branches.
+Task<Result<void>> Tree::put_leaves(Attempt attempt, List list, std::vector<Child> leaves) {
+  Page page;
+  for (int tries = 0; !leaves.empty() && tries < tuning::kPutTries; ++tries) {
+    const Key key = leaves.front().high;
+    const bool found = co_await fetch(attempt, list, 1, key, page);
+    if (!found) break;
+    std::erase_if(leaves, [&](const Child& leaf) { return page.holds(Cell::of(leaf)); });
+    Page after = page;
+    uint64_t occupied = page.occupied();
+    for (const Child& leaf : leaves) {
+      if (page.covers(leaf.high)) after.add(Cell::of(leaf), occupied, memory_.random());
+    }
+    Round round(attempt);
+    if (after.cells != page.cells) change_cells(round, page, after);
+    co_await round.run();
+    if (after.count() < tuning::split_at(1)) continue;
+    co_await split_if_full(attempt, list, 1, leaves.empty() ? key : leaves.back().high);
+  }
+  for (const Child& leaf : leaves) put({list, 1, true, leaf.high, Cell::of(leaf)});
+  co_return Result<void>();
 }
 
 void Tree::add_to_parent(const Page& page) {

@@ -15,25 +15,32 @@ std::optional<Contest> Contest::around(const Key& key, const Gap& gap, std::opti
     low = std::max(low, own - std::min(own, reach->back));
     high = std::min(high, own + std::min(kEndOfLevel - own, reach->ahead));
   }
-  if (high == kEndOfLevel || end - low < 2 * Slices::kCount) return std::nullopt;
+  if (high == kEndOfLevel || end - low <= Slices::kCount) return std::nullopt;
   high = std::max(high, low + Slices::kCount);
   return Contest{key.price, low, own, high, end, high - low < (end - low) / 2};
 }
 
-// The last slice ends where the contest does, or the gap if that is not much later. Stones that
-// then lie before the gap are not linked. An open fan must reach that far, or the inserts would run
-// off it before its paver has laid the next. It need not reach back beyond the insert that carries
-// it.
-std::optional<Slices> Contest::cut() const {
-  const Offset end = open ? high : end_of_gap;
-  const Offset span = end - (open ? own : low);
+std::optional<Slices> Contest::cut(Grain grain) const {
+  return Slices::between(key_at(price, low), end_of_gap, grain);
+}
+
+// A fan of unknown grain must reach to the contest's end, or the inserts would run off it before
+// its paver has laid the next. It need not reach back beyond the insert that carries it. A spine
+// with more stones than the contest needs has the others before it, where they are seldom linked.
+std::optional<Slices> Contest::cut_open(Offset rib_width) const {
+  const Offset least_width = rib_width != 0 ? rib_width : (high - own) / Slices::kCount + 1;
   uint64_t shift = 0;
-  while (span >> shift >= Slices::kCount) ++shift;
+  while (shift <= Slices::kGreatestShift && Offset{1} << shift < least_width) ++shift;
   if (shift > Slices::kGreatestShift) return std::nullopt;
-  Offset base = end - std::min(end, Offset{Slices::kCount} << shift);
-  if (open) base = std::max(base, low) >> shift << shift;
-  const Slices slices{key_at(price, base), shift};
-  return slices.leave_room_for(1) ? std::optional(slices) : std::nullopt;
+  const Offset span = Offset{Slices::kCount} << shift;
+  const Offset to_reach_the_end = high - std::min(high, span);
+  const Offset around_own = std::max(low, own - std::min(own, span / 4));
+  const Offset base =
+      rib_width != 0 ? std::min(to_reach_the_end, around_own) : std::max(to_reach_the_end, low);
+  const Slices slices{.base = key_at(price, base >> shift << shift),
+                      .shift = static_cast<uint8_t>(shift),
+                      .grain = rib_width != 0 ? Grain::kSpine : Grain::kUntried};
+  return slices.leave_room() ? std::optional(slices) : std::nullopt;
 }
 
 }  // namespace farlist

@@ -33,8 +33,12 @@ struct Contest {
   // be worth a fan.
   static std::optional<Contest> around(const Key& key, const Gap& gap, std::optional<Reach> reach);
 
-  // Slices that cover it, unless they would overflow its price level.
-  std::optional<Slices> cut() const;
+  Offset width() const { return high - low; }
+  // Slices that cover it and end with its gap, for one that is not open.
+  std::optional<Slices> cut(Grain grain) const;
+  // The first fan of one that is open, unless that would overflow its price level. It is a spine if
+  // it is known how wide a rib should be.
+  std::optional<Slices> cut_open(Offset rib_width) const;
 
   int64_t price = 0;
   Offset low = 0;

@@ -6,16 +6,22 @@
 
 namespace farlist {
 
-// A speed is believed only if two intervals in a row agree on it. Times that jump, as when a book
-// is loaded, would otherwise give fans that are far too coarse, and last far too long.
-void Paces::Speedometer::note(Offset now, Nanos when, Nanos interval) {
-  if (when - at < interval) return;
+// Times that jump, as when a book is loaded, would give fans that are far too coarse, and last far
+// too long. So a speed is believed only if two intervals in a row agree on it, or if it is the
+// first after a rest, since a crowd does not wait.
+void Paces::Speedometer::note(Offset now, Nanos when, Nanos round_trip) {
+  if (when < next_at) return;
+  const Nanos interval = tuning::pace_interval(round_trip);
   const double reading =
       now > offset ? static_cast<double>(now - offset) / static_cast<double>(when - at) : 0;
+  const bool has_rested = next_at == 0 || when - at > tuning::kIntervalsOfARest * interval;
   const double last = std::exchange(last_reading, reading);
-  speed = reading < 2 * last && last < 2 * reading ? (reading + last) / 2 : 0;
+  speed = had_rested && !has_rested ? reading : 0;
+  if (reading < 2 * last && last < 2 * reading) speed = (reading + last) / 2;
+  had_rested = has_rested;
   offset = now;
   at = when;
+  next_at = when + interval;
 }
 
 // A client that was paused with many messages open measures seconds for a while. Sleeps and plans
@@ -24,57 +30,31 @@ Nanos Paces::round_trip() const {
   return std::min(memory_.rtt().round_trip(), tuning::kLongestRoundTrip);
 }
 
-double Paces::speed(List list) const {
+Tempo Paces::tempo(List list) const {
   const auto pace = paces_.find(list.id);
-  const bool known = pace != paces_.end() && pace->second.keys.speed != 0;
-  return known ? pace->second.keys.speed : all_keys_.speed;
+  const bool known = pace != paces_.end() && pace->second.speed != 0;
+  return {known ? pace->second.speed : all_keys_.speed, round_trip(), is_slow()};
 }
 
-std::optional<uint64_t> Paces::finest_shift(List list, int64_t price) const {
-  const auto pace = paces_.find(list.id);
-  if (pace == paces_.end() || price > pace->second.worst_busy_price) return std::nullopt;
-  return pace->second.finest_shift;
-}
-
-Paces::Pace& Paces::measure(Attempt attempt, const Position& at) {
+void Paces::measure(Attempt attempt, const Position& at) {
   if (paces_.size() >= tuning::kMostPaces) paces_.clear();
-  const Nanos began = memory_.began(attempt.operation());
-  Pace& pace = paces_[at.list.id];
-  if (began - pace.finest_at > tuning::heat_remembered(round_trip())) pace.finest_shift.reset();
-  const Nanos interval = tuning::pace_interval(round_trip());
-  pace.keys.note(offset_of(at.key), began, interval);
-  all_keys_.note(offset_of(at.key), began, interval);
-  return pace;
+  paces_[at.list.id].note(offset_of(at.key), memory_.began(attempt.operation()), round_trip());
 }
 
-// Only a fan that the index led to counts. One without a hint was cut for a crowd that has passed.
-//
-// But many of those in a row show a crowd that moves on. If the gateways' clocks are far apart, few
-// inserts meet at the level's end, so it could be long before one carried a fan there. Until then
-// the others have to cut a fan for every gap that those few leave behind.
+// A fan without a hint was cut for a crowd that has passed. But many of those in a row show a crowd
+// that moves on. If the gateways' clocks are far apart, few inserts meet at the level's end, so it
+// could be long before one carried a fan there. Until then the others have to cut a fan for every
+// gap that those few leave behind.
 void Paces::note_slice(Attempt attempt, const Position& at) {
   constexpr uint32_t kSlicesOfAMovingCrowd = 4;
-  Pace& pace = measure(attempt, at);
-  if (at.fans_entered != 0) {
-    const Level level(at.list.id, at.key.price);
-    Streak& streak = streaks_[(mix(at.list.id ^ at.key.price) + 1) % streaks_.size()];
-    const Nanos now = memory_.scheduler().now();
-    if (streak.level != level || now - streak.began > tuning::kRoundTripsWhileBusy * round_trip()) {
-      streak = {level, 0, now};
-    }
-    if (++streak.appends % kSlicesOfAMovingCrowd == 0) long_streak_ = level;
-    return;
+  measure(attempt, at);
+  const Level level(at.list.id, at.key.price);
+  Streak& streak = streaks_[(mix(at.list.id ^ at.key.price) + 1) % streaks_.size()];
+  const Nanos now = memory_.scheduler().now();
+  if (streak.level != level || now - streak.began > tuning::kRoundTripsWhileBusy * round_trip()) {
+    streak = {level, 0, now};
   }
-  const Nanos now = memory_.scheduler().active_time();
-  if (at.fan_shift <= pace.finest_shift.value_or(at.fan_shift)) {
-    pace.finest_shift = at.fan_shift;
-    pace.finest_at = now;
-  }
-  if (at.fan_shift > *pace.finest_shift + tuning::kShiftsWhileBusy) return;
-  const bool outdated = now - pace.busy_at > tuning::kRoundTripsWhileBusy * round_trip();
-  if (at.key.price < pace.worst_busy_price && !outdated) return;
-  pace.worst_busy_price = at.key.price;
-  pace.busy_at = now;
+  if (++streak.appends % kSlicesOfAMovingCrowd == 0) long_streak_ = level;
 }
 
 // One client that appends fast has no rival. But it starves slower clients, which need the level's

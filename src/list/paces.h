@@ -1,5 +1,5 @@
-// What a client's own inserts have shown of its lists: how fast their keys advance, and how crowded
-// they are. Fans are planned by it (carrier.h, paver.h). Nothing here bears on safety.
+// What a client's own inserts have shown of its lists: how fast their keys advance, and where it
+// appends fast. Fans are planned by it (carrier.h, paver.h). Nothing here bears on safety.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,30 +8,44 @@
 #include <optional>
 
 #include "list/position.h"
-#include "slots/fan.h"
+#include "list/traffic.h"
 
 namespace farlist {
 
 class Paces {
  public:
-  explicit Paces(Memory& memory) : memory_(memory) {}
+  Paces(Memory& memory, bool between_machines)
+      : memory_(memory), between_machines_(between_machines) {}
 
+  // An insert begins.
+  void note_insert(List list, const Key& key) {
+    uint8_t& pressure = pressure_of(list);
+    pressure -= static_cast<uint8_t>(pressure != 0);
+    const Nanos now = memory_.scheduler().active_time();
+    if (now >= all_keys_.next_at) all_keys_.note(offset_of(key), now, round_trip());
+  }
+  // It has lost a race outside any fan.
+  void note_loss(List list) {
+    if (!is_slow()) return;
+    uint8_t& pressure = pressure_of(list);
+    pressure = std::min<int>(pressure + tuning::kPressureOfALoss, 2 * tuning::kHighPressure);
+  }
+  // Whether so many of this client's inserts into the list lose that it must be short of fans.
+  bool is_pressed(List list) { return pressure_of(list) > tuning::kHighPressure; }
   // An insert has come to its position, and may need a fan there.
   void note_key(Attempt attempt, const Position& at) { measure(attempt, at); }
   // An insert has linked its entry at its position.
   void note_win(Attempt attempt, Position& at) {
     if (at.in_fan) {
-      note_slice(attempt, at);
+      if (at.fans_entered != 0 && at.rib_width == 0) note_slice(attempt, at);
     } else if (at.pred().key.price == at.key.price && at.pred().claim.era() >= attempt.era()) {
       note_append(attempt, at);
     }
   }
 
-  // In offsets a nanosecond, or zero if it is not known.
-  double speed(List list) const;
-  // Of the finest slices that this client has lately used in the list, if the price is a busy one:
-  // at least as good as one that has needed such slices. A new best price is busy from the start.
-  std::optional<uint64_t> finest_shift(List list, int64_t price) const;
+  Tempo tempo(List list) const;
+  // On one host a long round trip is a sign of too few cycles.
+  bool is_slow() const { return between_machines_ && round_trip() >= tuning::kDearRoundTrip; }
   // Whether this client appends so fast to that level that its next insert should bring a fan.
   bool take_streak(List list, int64_t price) {
     return long_streak_ == Level(list.id, price) && std::exchange(long_streak_, {}).first != 0;
@@ -45,18 +59,12 @@ class Paces {
   struct Speedometer {
     Offset offset = 0;
     Nanos at = 0;
+    Nanos next_at = 0;
     double speed = 0;
     double last_reading = 0;
+    bool had_rested = false;  // During that reading.
 
-    void note(Offset now, Nanos when, Nanos interval);
-  };
-  struct Pace {
-    Speedometer keys;
-    std::optional<uint64_t> finest_shift;
-    Nanos finest_at = 0;
-    // The greatest price at which it has just used slices that were nearly as fine, and when.
-    int64_t worst_busy_price = INT64_MIN;
-    Nanos busy_at = 0;
+    void note(Offset now, Nanos when, Nanos round_trip);
   };
   // This client's last appends to one level.
   struct Streak {
@@ -65,13 +73,16 @@ class Paces {
     Nanos began = 0;
   };
 
-  Pace& measure(Attempt attempt, const Position& at);
+  uint8_t& pressure_of(List list) { return pressures_[mix(list.id) % pressures_.size()]; }
+  void measure(Attempt attempt, const Position& at);
   void note_slice(Attempt attempt, const Position& at);
   void note_append(Attempt attempt, const Position& at);
 
   Memory& memory_;
-  absl::flat_hash_map<uint32_t, Pace> paces_;  // By list.
+  bool between_machines_;
+  absl::flat_hash_map<uint32_t, Speedometer> paces_;  // By list.
   Speedometer all_keys_;  // For a list whose own speed is not known. Lists usually share a clock.
+  std::array<uint8_t, 256> pressures_{};
   std::array<Streak, 16> streaks_;
   Level long_streak_;
 };

@@ -1,5 +1,7 @@
 #include "slots/fan.h"
 
+#include <bit>
+
 namespace farlist {
 namespace {
 
@@ -9,14 +11,29 @@ Link first_link(const Held& block, Pointer next, uint32_t stone) {
 
 }  // namespace
 
-void Fan::write(Round& round, const Held& block, List list, const Slices& slices, Pointer next) {
+std::optional<Slices> Slices::between(const Key& low, Offset end, Grain grain) {
+  const Offset width = (end - offset_of(low)) / kCount;
+  if (width == 0 || width >> kGreatestShift > kGreatestScale) return std::nullopt;
+  Slices slices{.grain = grain};
+  const auto high = static_cast<uint64_t>(width >> 64);
+  const int bits =
+      high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(width));
+  slices.shift = std::clamp<int>(bits - 8, 0, kGreatestShift);
+  slices.scale = static_cast<uint16_t>(width >> slices.shift);
+  slices.base = key_at(low.price, end - kCount * slices.width());
+  return slices;
+}
+
+void Fan::write(Round& round, const Held& block, List list, const Slices& slices, Pointer next,
+                Part part) {
   FARLIST_CHECK(round.era() <= block.claim.era());  // E3
   std::array<uint64_t, Slices::kCount> links;
-  for (uint32_t i = 0; i < Slices::kCount; ++i) links[i] = first_link(block, next, i).word();
+  const uint32_t from = part == Part::kAll ? 0 : Slices::kLast;
+  for (uint32_t i = from; i < Slices::kCount; ++i) links[i] = first_link(block, next, i).word();
   const Slot header{
-      .owner = Owner(list, Owner::kFan, block.claim), .key = slices.base, .value = slices.shift};
+      .owner = Owner(list, Owner::kFan, block.claim), .key = slices.base, .value = slices.shape()};
   const Address address{block.pointer.home(), block.pointer.index() * Geometry::kPageBytes};
-  round.write(address.word(kHeaderWords), links);
+  round.write(address.word(kHeaderWords + from), std::span(links).subspan(from));
   round.write_block(address, {reinterpret_cast<const uint64_t*>(&header), Slot::kClaimWord});
 }
 

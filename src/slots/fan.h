@@ -5,7 +5,7 @@
 // the next. They cut one gap of the list into *slices*, so that inserts which would all have raced
 // for one link each get their own. list/paver.h lays fans, and list/lifter.h takes them away.
 //
-//   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shift | 6 zero | 7 claim | 8 and on: stones |
+//   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shape | 6 zero | 7 claim | 8 and on: stones |
 //
 // I1: A fan is linked by one CAS, from some stone on to its last. So if one stone was linked, every
 //     later one is in the list for as long as it is unmarked.
@@ -16,6 +16,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "mirror/memory.h"
 #include "slots/slot.h"
@@ -34,31 +35,62 @@ constexpr Key key_at(int64_t price, Offset offset) {
   return {price, static_cast<uint64_t>(offset >> 64), static_cast<uint64_t>(offset)};
 }
 
-// The keys of a fan's stones. Each slice is 2^shift offsets wide.
+// How many inserts the slices of a fan are meant for. It is advice, and bears on speed alone.
+enum class Grain : uint8_t {
+  kFine,     // Less than one.
+  kUntried,  // It is not known.
+  kSpine,    // Dozens. Each slice is to get a fine fan of its own, a *rib*, from its first insert.
+};
+
+// The keys of a fan's stones. Each slice is `scale` times 2^shift offsets wide.
 struct Slices {
   static constexpr uint32_t kCount = FARLIST_STONES;
   static constexpr uint32_t kLast = kCount - 1;
   static constexpr uint64_t kGreatestShift = 112;
+  static constexpr uint32_t kGreatestScale = 256;
   static_assert(kCount <= WordArray::kMostWords);
 
-  Key base;
-  uint64_t shift = 0;
+  // Its *shape* is the word that tells the rest.   High to low: | grain 2 | scale - 1, 8 | shift 8
+  // |
+  // The grain may be changed later, and on one copy alone.
+  static constexpr uint64_t kGrainBits = 3 << 16;
+  static constexpr Slices of(const Key& base, uint64_t shape) {
+    return {base, static_cast<uint8_t>(shape), static_cast<uint16_t>((shape >> 8 & 0xff) + 1),
+            static_cast<Grain>((shape & kGrainBits) >> 16)};
+  }
+  constexpr uint64_t shape() const {
+    return uint64_t{static_cast<uint8_t>(grain)} << 16 | (scale - 1U) << 8 | shift;
+  }
+  // Those that end at `end`, and begin as soon after `low` as they can. Nothing if that is too near
+  // or too far.
+  static std::optional<Slices> between(const Key& low, Offset end, Grain grain);
+  // Those of the rib for the slice that has `key`. Requires that one does.
+  std::optional<Slices> rib_for(const Key& key) const {
+    const uint32_t next = count_up_to(key);
+    return between(key_of(next - 1), offset_of(key_of(next)), Grain::kFine);
+  }
 
+  Key base;
+  uint8_t shift = 0;
+  uint16_t scale = 1;  // One, in any fan that has a hint.
+  Grain grain = Grain::kFine;
+
+  constexpr Offset width() const { return Offset{scale} << shift; }
   constexpr Key key_of(uint32_t stone) const {
-    return key_at(base.price, offset_of(base) + (Offset{stone} << shift));
+    return key_at(base.price, offset_of(base) + (Offset{stone * scale} << shift));
   }
   // The least key beyond the last slice.
   constexpr Key end() const { return key_of(kCount); }
-  // Whether the offsets of so many fans from this one on can be counted without overflow.
-  constexpr bool leave_room_for(size_t fans) const {
-    return ~offset_of(base) >> shift > fans * kCount;
-  }
+  // Whether its offsets can be counted without overflow.
+  constexpr bool leave_room() const { return ~offset_of(base) >> shift > kCount * scale; }
   constexpr bool covers(const Key& key) const { return base <= key && key < end(); }
   // How many stones have a key of at most `key`.
   constexpr uint32_t count_up_to(const Key& key) const {
     if (!covers(key)) return key < base ? 0 : kCount;
-    return 1 + static_cast<uint32_t>((offset_of(key) - offset_of(base)) >> shift);
+    return 1 + static_cast<uint32_t>((offset_of(key) - offset_of(base)) >> shift) / scale;
   }
+
+  constexpr bool operator==(const Slices&) const = default;
 };
 
 // A copy of a fan, or of some adjacent stones of it.
@@ -71,8 +103,11 @@ class Fan : public WordArray {
     this->end = end;
   }
 
+  // What is to be written: kEnds is the header and the last stone, for a block that has the others.
+  enum class Part : uint8_t { kAll, kEnds };
   // Adds the writing of a new fan to a round. Its last stone leads to `next`.
-  static void write(Round& round, const Held& block, List list, const Slices& slices, Pointer next);
+  static void write(Round& round, const Held& block, List list, const Slices& slices, Pointer next,
+                    Part part = Part::kAll);
   // One stone of such a fan, without reading it.
   static Slot stone_as_written(const Held& block, List list, const Slices& slices, Pointer next,
                                uint32_t index);
@@ -80,7 +115,10 @@ class Fan : public WordArray {
   Owner owner() const { return Owner(header[Slot::kOwnerWord]); }
   Claim claim() const { return Claim(header[Slot::kClaimWord]); }
   Slices slices() const {
-    return {{static_cast<int64_t>(header[2]), header[3], header[4]}, header[5]};
+    return Slices::of({static_cast<int64_t>(header[2]), header[3], header[4]}, header[5]);
+  }
+  Held held() const {
+    return {Pointer::to_block(self_.fan().block(), claim().generation()), claim()};
   }
   Pointer pointer(uint32_t stone) const { return Pointer::to_stone(self_, stone); }
   bool has(Pointer stone) const {

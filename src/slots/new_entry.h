@@ -72,7 +72,8 @@ class NewEntry {
   Locality& locality_;
   Stage stage_ = Stage::kNoSlot;
   bool written_ = false;
-  uint8_t sampled_ = 0;  // How many claims are being read.
+  bool has_sampled_ = false;  // In its last step, and in place of a claim.
+  uint8_t sampled_ = 0;       // How many claims are being read.
   uint8_t failures_ = 0;
   HomeId sample_home_ = 0;
   uint16_t sample_first_ = 0;

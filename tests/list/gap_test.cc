@@ -15,19 +15,34 @@ TEST(Contest, AtTheEndOfALevelNeedsToKnowHowFastKeysAdvance) {
   EXPECT_FALSE(Contest::around(at_time(200), gap, std::nullopt));
   const Contest contest = Contest::around(at_time(200), gap, {{ticks(50), ticks(1150)}}).value();
   EXPECT_TRUE(contest.open);
-  const Slices slices = contest.cut().value();
+  const Slices slices = contest.cut_open(0).value();
+  EXPECT_EQ(slices.grain, Grain::kUntried);
   EXPECT_LE(slices.base, at_time(200));
   EXPECT_GT(slices.key_of(Slices::kLast), at_time(200 + 1150 * 9 / 10));
   EXPECT_LT(slices.end(), at_time(200 + 1150 * 2));
+}
+
+TEST(Contest, AtAHotPriceGetsASpineThatHasItsKey) {
+  const Gap gap{at_time(100), Key{8, 0, 0}};
+  const Contest contest =
+      Contest::around(at_time(900'000), gap, {{ticks(300), ticks(1200)}}).value();
+  for (const uint64_t rib : {1, 8, 512}) {
+    const Slices spine = contest.cut_open(ticks(rib)).value();
+    EXPECT_EQ(spine.grain, Grain::kSpine);
+    EXPECT_TRUE(spine.width() == ticks(rib));
+    EXPECT_TRUE(spine.covers(at_time(900'000)));
+    EXPECT_LE(spine.end(), at_time(900'000 + 1200));
+  }
 }
 
 TEST(Contest, WithinALevelIsCutToEndWithItsGap) {
   const Gap gap{at_time(5000), at_time(6000)};
   const Contest contest = Contest::around(at_time(5500), gap, std::nullopt).value();
   EXPECT_FALSE(contest.open);
-  const Slices slices = contest.cut().value();
+  const Slices slices = contest.cut(Grain::kFine).value();
   EXPECT_EQ(slices.end(), at_time(6000));
-  EXPECT_LE(gap.first_stone(slices), Slices::kCount / 2 + 1);
+  EXPECT_LE(gap.first_stone(slices), 1U);
+  EXPECT_LT(offset_of(slices.base) - offset_of(gap.after), slices.width());
   EXPECT_TRUE(gap.admits(slices));
 }
 
@@ -54,7 +69,10 @@ TEST(Contest, OfAnyKeysIsCutIntoStonesThatRise) {
     std::optional<Contest::Reach> reach;
     if (random.one_in(2)) reach = {any_offset() >> 8, any_offset() >> 8};
     const std::optional<Contest> contest = Contest::around(key_at(7, offsets[1]), gap, reach);
-    const std::optional<Slices> slices = contest ? contest->cut() : std::nullopt;
+    if (!contest) continue;
+    const std::optional<Slices> slices =
+        contest->open ? contest->cut_open(random.one_in(2) ? 0 : any_offset())
+                      : contest->cut(Grain::kFine);
     if (!slices) continue;
     ASSERT_LT(slices->base, slices->key_of(Slices::kLast));
     ASSERT_LT(slices->key_of(Slices::kLast), slices->end());

@@ -107,7 +107,8 @@ TEST_P(HotSpot, InsertsTakeFewRoundTrips) {
   story_.new_client({.latency = kSlowLatency}).process().engine().become_janitor();
   std::vector<Process*> gateways;
   for (size_t i = 0; i < case_.gateways; ++i) {
-    gateways.push_back(&story_.new_client({.latency = kSlowLatency}).process());
+    gateways.push_back(
+        &story_.new_client({.latency = kSlowLatency, .between_machines = true}).process());
     gateways.back()->spawn(keep_trading(*gateways.back(), i));
   }
   const Nanos lasts = kWarmUp + case_.round_trips * kRoundTrip;

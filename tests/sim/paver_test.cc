@@ -12,7 +12,9 @@ class Rush : public Story {
  public:
   static constexpr size_t kTraders = 8;
 
-  Rush() : Story({10, 30}, {.slots_per_home = 1024, .pages_per_home = 24, .fans_per_home = 4}) {
+  explicit Rush(uint32_t fans_per_home = 4)
+      : Story({10, 30},
+              {.slots_per_home = 1024, .pages_per_home = 24, .fans_per_home = fans_per_home}) {
     for (size_t i = 0; i < kTraders; ++i) traders.push_back(&new_puppet());
     opened_ = world().timeline().now();
   }
@@ -154,6 +156,39 @@ TEST(Paver, OneStockOfFansPartsTheRivalsOfMostRushes) {
   EXPECT_LT(lost, appended * 5 / 8);
 }
 
+Slices slices_of(Rush& rush, Pointer stone) {
+  const Slot first = rush.world().slot(rush.placement(stone).mirror, Pointer::to_stone(stone, 0));
+  return Slices::of(first.key, first.value);
+}
+
+// A rib's own client would lift it far later, so none is left for those or for the sweep.
+TEST(Paver, HotPriceGetsASpineWhoseRibsAreLiftedWithIt) {
+  Rush rush(/*fans_per_home=*/100);
+  while (rush.traders.size() < 96) rush.traders.push_back(&rush.new_puppet());
+  size_t ribs = 0;
+  Pointer spine;
+  const Cue links_a_rib = [&, linking = rush.linking()](const Access& access) {
+    if (!linking(access) || !access.on_mirror() || !access.at_stone(rush.world().geometry()))
+      return false;
+    const Slices outer = slices_of(rush, access.stone());
+    const Slices inner = slices_of(rush, Link(access.desired).target());
+    if (outer.grain != Grain::kSpine || inner.end() != outer.key_of(access.stone().stone() + 1))
+      return false;
+    spine = access.stone();
+    return true;
+  };
+  rush.on_each(links_a_rib, [&](Process&) { return ++ribs, Fate::kDelivered; });
+  rush.trade_until([&] { return ribs >= 8; });
+  rush.run_until([&] { return !rush.on_primary(spine).claim.held(); });
+  const auto lifted = [](const Caller* trader) { return stats(*trader).fans_lifted; };
+  EXPECT_GE(lifted(*std::ranges::max_element(rush.traders, {}, lifted)), 3U);
+  rush.settle();
+  rush.world().timeline().run_for(100 * kMillisecond);
+  EXPECT_EQ(audit(rush.world()).fans, 0U);
+  EXPECT_EQ(rush.failed, 0U);
+  rush.expect_all_orders();
+}
+
 TEST(Paver, LoneFastAppenderLaysFansAndLeavesNone) {
   Rush rush;
   rush.traders.resize(1);
@@ -251,6 +286,15 @@ void settle_in_a_rush(uint64_t fans) {
   Rush rush;
   Story::Outcome<bool> settled;
   uint64_t laid = 0;
+  std::vector<std::pair<const Process*, Slot>> offered;
+  Pointer fan;
+  const Cue linking = [&, is_linking = rush.linking()](const Access& access) {
+    return is_linking(access) && (fan = Link(access.desired).target());
+  };
+  rush.on_each(linking, [&](Process& process) {
+    offered.emplace_back(&process, rush.on_primary(fan));
+    return Fate::kDelivered;
+  });
   Nanos grace_until = 0;  // It may have been about to link some fans.
   rush.trade_until([&] {
     const Nanos now = rush.world().timeline().now();
@@ -263,9 +307,11 @@ void settle_in_a_rush(uint64_t fans) {
     if (now < grace_until) laid = stats(*rush.leaving).fans_laid;
     return settled && settled->has_value();
   });
-  const Stats& end = stats(*rush.leaving);
-  EXPECT_EQ(end.fans_laid, laid);
-  EXPECT_EQ(end.fans_lifted, end.fans_laid);
+  EXPECT_EQ(stats(*rush.leaving).fans_laid, laid);
+  for (const auto& [process, stone] : offered) {
+    if (process != &rush.leaving->process()) continue;
+    EXPECT_NE(rush.on_primary(stone.self).claim, stone.claim) << "its fan is still there";
+  }
 }
 
 // The first fans may all be closed ones, which make nobody a paver.

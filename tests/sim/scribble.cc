@@ -79,7 +79,7 @@ Hint Scribbler::any_fan(Hint was) {
   const Hint wild{was.prefix() | Pointer::to_stone(fan, dice_.below(128)).bits()};
   if (!world_.sound(fan.home()) || dice_.one_in(2)) return wild;
   const Slot stone = world_.slot(world_.route(fan.home()).at.primary, Pointer::to_stone(fan, 0));
-  return FanHint(fan, {stone.key, stone.value}, dice_.below(Slices::kCount)).hint();
+  return FanHint(fan, Slices::of(stone.key, stone.value), dice_.below(Slices::kCount)).hint();
 }
 
 Slot Scribbler::any_slot() {

@@ -33,6 +33,26 @@ TEST(Slices, OfIdsCarryIntoTheTime) {
   EXPECT_EQ(kById.count_up_to({-1, 6, 1}), 4U);
 }
 
+TEST(Slices, SurviveBeingAShape) {
+  constexpr Slices kWidest{
+      {7, 1, 0}, Slices::kGreatestShift, Slices::kGreatestScale, Grain::kSpine};
+  for (const Slices& slices : {kByTime, kWidest}) {
+    EXPECT_EQ(Slices::of(slices.base, slices.shape()), slices);
+  }
+}
+
+TEST(Slices, OfARibFillTheSliceOfItsSpine) {
+  const Slices rib = kByTime.rib_for({7, 109, 5}).value();
+  EXPECT_EQ(rib, kByTime.rib_for({7, 111, 0}));
+  EXPECT_EQ(rib.end(), kByTime.key_of(3));
+  EXPECT_GE(rib.base, kByTime.key_of(2));
+  EXPECT_LT(offset_of(rib.base) - offset_of(kByTime.key_of(2)), rib.width());
+  for (uint32_t i = 0; i < Slices::kCount; ++i) {
+    EXPECT_EQ(rib.count_up_to(rib.key_of(i)), i + 1);
+    EXPECT_EQ(rib.count_up_to(key_at(7, offset_of(rib.key_of(i)) - 1)), i);
+  }
+}
+
 TEST(Pointer, ToAStoneNamesItsFanWithoutAGeneration) {
   const Pointer stone = Pointer::to_stone(Pointer(5, 9, 3), Slices::kLast);
   EXPECT_TRUE(stone.is_stone());
