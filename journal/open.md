@@ -33,6 +33,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   and inserts say `unavailable` meanwhile.
 - If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.
 - Storing the blank word in a home that is filling waits, and may end in an error.
+- A walk of the busiest list can spend dozens of round trips on a few gaps, and in one of six long runs in the wind tunnel 17 walks failed ([more](walks-in-patches.md#measured)). No test reproduces it.
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.

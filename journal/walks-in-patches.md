@@ -54,6 +54,18 @@ walk every three seconds, so four seconds are a coarse sample. *Spines* is a dra
 | slow, and spines | 1,047 | 1,099 | 469k | 9.8 |
 | the same, reading most holes in fans from one copy too, and shrinking windows less often | 1,468 | 548 | 660k | 9.3 |
 
+Longer runs on fresh seeds are worse, and **miss the aim of 2,500 entries a round trip without spines.** The draft with spines was not deterministic, since `first` chose its fans in the order of a hash table.
+
+| | entries a round trip | bytes an entry | entries a second | walks failed |
+| --- | --- | --- | --- | --- |
+| 16 s | **891** | 460 | 528k | 0 |
+| 16 s, spines, three runs | 2,122; 2,908; 2,916 | 366; 374; 325 | 537k to 589k | **17**; 0; 0 |
+| slow, 12 s | 629 | 527 | 322k | 0 |
+| slow, 12 s, spines | 1,772 | 358 | 542k | 0 |
+
+In the runs that were traced, most walks took 10 to 14 steps, and some 40 to 74. Those spent the rest on a few gaps, which gained some entries in each step. The run with failures was not traced.
+Probably such a gap lay at the front, where a batch then has nothing to give within its deadline.
+
 A quiet list of 20,000 in the simulator, under callgrind, as old→new. The instructions include the simulated nodes, which are about half.
 
 | walk | instructions | round trips | bytes |
