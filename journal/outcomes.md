@@ -64,4 +64,4 @@ The main job took 0.5% more instructions for all this, and the same round trips.
 ## The simulator's check
 
 A take whose client has died has no key. Letting it stand for a change of every key made the check of one schedule in about a thousand run for more than a minute.
-It now stands only for the keys that its process has marked since.
+Limiting it to the keys that its process had marked left one in some tens of thousands. It now stands only for those very entries.

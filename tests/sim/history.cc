@@ -1,6 +1,7 @@
 #include "sim/history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "list/search.h"
 
@@ -154,12 +155,14 @@ void History::check() {
   for (const Call& call : calls_) {
     if (!call.counts || call.has_key) continue;
     for (auto& [subject, of_key] : steps) {
-      const auto could_be_its = [&call, key = subject.second](const Mark& mark) {
-        return mark.process == call.process && mark.sent >= call.step.began &&
-               mark.key.value_or(key) == key;
-      };
-      if (subject.first == call.subject.first && std::ranges::any_of(marks_, could_be_its))
-        of_key.push_back(call.step);
+      if (subject.first != call.subject.first) continue;
+      std::set<uint64_t> values;
+      for (const Mark& mark : marks_) {
+        if (mark.process != call.process || mark.sent < call.step.began) continue;
+        if (!mark.entry) values.insert(kAnyValue);
+        if (mark.entry && mark.entry->key == subject.second) values.insert(mark.entry->value);
+      }
+      for (const uint64_t value : values) of_key.emplace_back(call.step).before = value;
     }
   }
   for (const Walk& walk : walks_) add_walk(walk, steps);

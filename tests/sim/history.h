@@ -54,9 +54,10 @@ class History {
   void abandon(ProcessId process);
   // A change of a link that was sent at `sent` has now won on a mirror.
   void landed(ProcessId process, Moment sent);
-  // The same for an entry's mark, on either copy. The key is not known if its home is out of sight.
-  void marked(ProcessId process, Moment sent, std::optional<Key> key) {
-    marks_.push_back({process, sent, key});
+  // The same for an entry's mark, on either copy. The entry is not known if its home is out of
+  // sight.
+  void marked(ProcessId process, Moment sent, std::optional<Entry> entry) {
+    marks_.push_back({process, sent, entry});
   }
 
   // Fails the timeline if some answer was wrong.
@@ -66,7 +67,7 @@ class History {
   struct Mark {
     ProcessId process;
     Moment sent;
-    std::optional<Key> key;
+    std::optional<Entry> entry;
   };
 
   void leave_convoy(Call& call);
