@@ -29,7 +29,7 @@ There it is nearly free, since a search without a sighting just begins at the he
 Pages are found by reading the owners of all pages, once for each batch of dropped lists that had an index. That is 6 KiB for each MiB of memory. Going down the index is cheaper, but a client that died halfway would leave the rest
 to the sweep's random checks.
 
-The simulator found one bug, in its 101st schedule: an insert that lost its CAS to the mark went on from the marked head. One schedule in eight now has lists that come and go. Their ids pass on to a list that is
+The simulator found two bugs. An insert that lost its CAS to the mark went on from the marked head. And the sweep never settled a mark that had reached only the primary, which took 200,000 schedules to show. One schedule in eight now has lists that come and go. Their ids pass on to a list that is
 then called through the old one in only one schedule of 500, so X2 and X5 rest on stories.
 
 ## Clear
@@ -44,3 +44,8 @@ Seconds for a million entries, from Python, with three nodes, a janitor and the 
 | its round trips, in millions | 1.26 | 1.29 | 1.13 |
 
 The first column is what following links gains: by key, an entry without a hint costs five hops. The last is what the direct unlink gains. A million of the round trips are the marks, of which 512 share a message.
+
+## A million lists
+
+One shell with 64 commands open created and dropped a million lists, a tenth of them with an entry, on three nodes of 4 MiB. That took 30 s on two cores, no command failed, and the shell stayed below 32 MB.
+Four seconds later all 38,262 slots were free. Five pages stayed, which the catalogue's eight lists may keep.

@@ -47,7 +47,8 @@ Steps = Generator[bytes, list[Reply], T]
 
 # As in farlist/c.h.
 _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
-_SCAN_FROM, _SETTLE, _REMOVE, _REMOVE_IF, _TAKE, _TAKE_FOR, _RESOLVE = range(10, 17)
+_SETTLE, _REMOVE, _REMOVE_IF, _TAKE, _TAKE_FOR, _RESOLVE = range(11, 17)
+_ADVANCE = 19
 _LOCATE, _COUNT, _RANGE, _DEPTH, _CLEAR, _CLEAR_ACCOUNT, _DROP = range(20, 27)
 EVERY_LIST = UNSIGNED[-1]
 _OK, _EXISTS, _ABSENT, _INVALID, _UNKNOWN, _DIFFERS, _SELF = 0, 1, 2, 3, 7, 64, 65
@@ -276,16 +277,17 @@ class Walk:
         self._next = checked_key(start)
         self._left = UNSIGNED[-1] if limit is None else checked("limit", limit)
         self._batch = _FIRST_BATCH
+        self._number = 0  # By which the library finds what it has read ahead.
         self.error: Error | None = None
 
     def goes_on(self) -> bool:
         return self._left > 0
 
     def request(self, most: int = UNSIGNED[-1]) -> bytes:
-        return _request(_SCAN_FROM, self._of, self._next, limit=min(most, self._left))
+        return _request(_ADVANCE, self._of, self._next, self._number, limit=min(most, self._left))
 
     def take(self, reply: Reply) -> bytes:
-        _, _, price, time, order, _, more, rows, *_ = reply
+        _, _, price, time, order, self._number, more, rows, *_ = reply
         self._next = price, time, order
         self._left = self._left - len(rows) // _ENTRY.size if more else 0
         if reply[_STATUS] != _OK:
