@@ -200,3 +200,10 @@ No second reader has checked these yet.
 
 `Upkeep.JanitorWithShortRoundTripsWaitsOutTheErasOfOneWithLongOnes` failed with 3 seeds of 200 before the sweep had notes, and with 7 after. In the one that was traced the janitor died just as its next advance was due.
 Its successor then completes that advance, and waits three more eras of a second. The janitor now dies just after an advance, which is the longest single wait, and the limit is the same. No second reader has checked this yet.
+
+## What a dropped list may leave behind
+
+The audit demanded two things that are not promised. It excused the blocks of a list that has lost a part only if a name led to that list. But a list may be dropped, and its head then lost with both copies of its home.
+Nobody can tell its blocks from those of a living list without a head, so they stay held. The audit now excuses a written block whose list's head is in a lost home.
+And it called a page leaked whose owner names no list, even if the scribbler had changed that owner. A drop finds its pages by their owners, and the sweep finds such a page by chance or when pages run short.
+That one check now passes over a use of a page whose owner word was scribbled on. No second reader has checked these yet.

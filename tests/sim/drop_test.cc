@@ -91,6 +91,16 @@ TEST_F(Drop, EveryCallOfEveryClientIsThenToldNoSuchList) {
   EXPECT_EQ(count(make(holder, "asks", 0)), 0);
 }
 
+// As after leaps, or when the next home's word goes on (E7).
+TEST_F(Drop, HeirHasAnotherBirthHoweverFarTheEraHasJumped) {
+  const Slot head = story_.on_primary(head_of(make(story_.new_puppet(), "asks", 0)));
+  for (const Era jump : {Era{UINT16_MAX}, Era{UINT32_MAX}, (Era{1} << 40) - 256}) {
+    Slot heir = head;
+    heir.claim = head.claim.taken_in(head.claim.era() + jump);
+    EXPECT_NE(heir.headed_list(), head.headed_list());
+  }
+}
+
 TEST_F(Drop, AllMemoryComesBackWithoutTheSweep) {
   Caller& client = story_.new_puppet();
   Caller& filler = story_.new_client();

@@ -18,7 +18,11 @@ void Scribbler::scribble() {
   Page page = dice_.among(pages);
   world_.timeline().trace("page {}:{} is scribbled on", page.self.home(), page.self.index());
   ++world_.tally()[Rare::kScribble];
+  const uint64_t owner = page.owner.word();
   spoil(page);
+  if (page.owner.word() != owner) {
+    world_.disowned_pages.emplace(page.self.bits(), page.claim.word());
+  }
 
   const Placement at = world_.route(page.self.home()).at;
   // The sweep owes no visit to a home in which, as far as it can know, nothing has changed.
