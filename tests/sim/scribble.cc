@@ -18,10 +18,10 @@ void Scribbler::scribble() {
   Page page = dice_.among(pages);
   world_.timeline().trace("page {}:{} is scribbled on", page.self.home(), page.self.index());
   ++world_.tally()[Rare::kScribble];
-  const uint64_t owner = page.owner.word();
+  const Page before = page;
   spoil(page);
-  if (page.owner.word() != owner) {
-    world_.disowned_pages.emplace(page.self.bits(), page.claim.word());
+  if (page.owner != before.owner) {
+    world_.disowned_pages.emplace(before.self.bits(), before.claim.word());
   }
 
   const Placement at = world_.route(page.self.home()).at;
