@@ -8,6 +8,7 @@ namespace {
 constexpr Nanos kTimeBetweenCohorts = 50 * kMillisecond;
 constexpr size_t kHeadsReadAtOnce = 512;
 constexpr size_t kHomesSearchedAtOnce = 16;
+constexpr int kMostScansOfAHome = 4;
 
 Task<Result<BlockScan>> scan_pages(Attempt attempt, HomeId home) {
   const BlockRange& pages = attempt.memory().geometry().pages();
@@ -91,7 +92,8 @@ Task<Result<void>> Quarantine::find_indexed(Attempt attempt, std::span<Slot> hea
   co_await round.run();
   for (const Slot& head : heads) {
     const bool is_ours = head.heads({head.self.block()}) && has(head);
-    if (is_ours && head.extra != 0) indexed.insert(head.self.block());
+    const bool is_unread = !could_be_slot(memory_, head.self);
+    if (is_ours && (head.extra != 0 || is_unread)) indexed.insert(head.self.block());
   }
   co_return Result<void>();
 }
@@ -103,12 +105,12 @@ Task<Result<void>> Quarantine::retire_pages(const Ids& lists, Era until) {
   const auto read_era = [this](Attempt attempt) { return eras_.read(attempt); };
   const Step<EraWord> now = co_await memory_.try_once(Urgency::kNow, kTimeless, read_era);
   if (now && now->homes() > memory_.homes().count()) co_await memory_.homes().reload();
+  if (!now || now->homes() > memory_.homes().count()) co_return tl::unexpected(Error::kUnavailable);
   for (size_t home = 0; outcome && home < memory_.homes().count(); ++home) {
     group.spawn(retire_pages_in(static_cast<HomeId>(home), lists, until, outcome));
     if (group.size() >= kHomesSearchedAtOnce) co_await group.join();
   }
   co_await group.join();
-  co_await pages_.flush_retired();
   co_return outcome;
 }
 
@@ -117,14 +119,24 @@ Task<Result<void>> Quarantine::retire_pages(const Ids& lists, Era until) {
 Task<> Quarantine::retire_pages_in(HomeId home, const Ids& lists, Era until,
                                    Result<void>& outcome) {
   const auto body = [home](Attempt attempt) { return scan_pages(attempt, home); };
-  const Result<BlockScan> scan = co_await memory_.retry(memory_.begin(), body);
-  if (!scan && scan.error() != Error::kLost) outcome = tl::unexpected(scan.error());
-  for (size_t i = 0; scan && i < scan->size(); ++i) {
-    const Held page = scan->block(i);
-    const Owner owner = scan->owner(i);
-    const bool is_theirs = owner.written_under(page.claim) && lists.contains(owner.list().id);
-    if (page.claim.held() && page.claim.era() <= until && is_theirs) pages_.retire(page);
+  // A retirement that cannot be written is given up, so only a scan that finds no page counts.
+  for (int scans = 0; scans < kMostScansOfAHome; ++scans) {
+    const Result<BlockScan> scan = co_await memory_.retry(memory_.begin(), body);
+    if (!scan && scan.error() == Error::kLost) co_return;
+    if (!scan) break;
+    bool found_any = false;
+    for (size_t i = 0; i < scan->size(); ++i) {
+      const Held page = scan->block(i);
+      const Owner owner = scan->owner(i);
+      const bool is_theirs = owner.written_under(page.claim) && lists.contains(owner.list().id);
+      if (!page.claim.held() || page.claim.era() > until || !is_theirs) continue;
+      pages_.retire(page);
+      found_any = true;
+    }
+    if (!found_any) co_return;
+    co_await pages_.flush_retired();
   }
+  outcome = tl::unexpected(Error::kUnavailable);
 }
 
 }  // namespace farlist

@@ -116,6 +116,36 @@ TEST_F(Drop, AllMemoryComesBackWithoutTheSweep) {
   EXPECT_EQ(held_blocks(), held_at_first_);
 }
 
+// X5. Nothing else would tell the sweep of those pages.
+TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) {
+  Caller& filler = story_.new_client();
+  const List list = make(filler, "asks", 150);
+  filler.process().crash();
+  story_.await_tidiness();
+  for (Process& process : story_.world().processes()) {
+    if (&process != &story_.janitor().process()) process.crash();
+  }
+  Caller& dropper = story_.new_puppet();
+  ASSERT_EQ(ask(dropper, of(dropper).drop("asks")), "ok");
+  const Cue retires_page = [geometry = story_.world().geometry()](const Access& access) {
+    return access.is_cas() && geometry.pages().has(access.offset() / Geometry::kPageBytes) &&
+           access.offset() % Geometry::kPageBytes == Slot::kClaimWord * kWordBytes;
+  };
+  story_.world().meddler = [&dropper, retires_page](Process& process, NodeId, auto message) {
+    const bool is_lost = &process == &dropper.process() && any_access(message, retires_page);
+    return is_lost ? Fate::kLost : Fate::kDelivered;
+  };
+  for (Era era = 0; era < 2 * Sightings::kEras; ++era) {
+    story_.pass_eras(1);
+    story_.world().timeline().run_for(50 * kMillisecond);
+  }
+  story_.world().timeline().run_for(30 * kSecond);
+  EXPECT_TRUE(story_.on_primary(head_of(list)).claim.held());
+  dropper.process().crash();
+  story_.await_tidiness();
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
 // It dies before its nth CAS of a link, from the doom to the cancel of the name and beyond.
 class DyingDropper : public Drop, public testing::WithParamInterface<int> {};
 
