@@ -72,7 +72,7 @@ struct Slices {
 
   Key base;
   uint8_t shift = 0;
-  uint16_t scale = 1;  // One, in any fan that has a hint.
+  uint16_t scale = 1;  // A hint tells a key's stone only if this is one.
   Grain grain = Grain::kFine;
 
   constexpr Offset width() const { return Offset{scale} << shift; }
