@@ -238,7 +238,8 @@ TEST_F(Drop, BusyClientReadsNoHeadUntilAListIsDropped) {
 
 Task<Error> append_until_refused(AsyncClient& client, List list, uint64_t& time) {
   for (;;) {
-    const Result<Handle> inserted = co_await client.insert(list, {1000, ++time, 0}, 1);
+    const Key key{1000, ++time, 0};
+    const Result<Handle> inserted = co_await client.insert(list, key, 1);
     if (!inserted && inserted.error() != Error::kUnavailable) co_return inserted.error();
   }
 }
