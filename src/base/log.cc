@@ -71,9 +71,7 @@ class LogQueue {
  private:
   // The thread takes no signals, so writing to a closed pipe fails instead of ending the process.
   static bool start_delivering() {
-    Answer<std::thread> thread = start_thread([] { instance().deliver_for_ever(); });
-    if (thread) thread->detach();
-    return thread.has_value();
+    return start_detached([] { instance().deliver_for_ever(); }).has_value();
   }
 
   [[noreturn]] void deliver_for_ever() {

@@ -36,6 +36,22 @@ Answer<Thread> start_thread(Body body) {
   return thread;
 }
 
+// Starts a thread that nobody joins. It does not end before it has been detached, since glibc's
+// pthread_detach may otherwise read its freed stack (journal/bugs/detached-while-ending.md).
+template <typename Body>
+Answer<void> start_detached(Body body) {
+  std::promise<void> detached;
+  Answer<std::thread> thread =
+      start_thread([body = std::move(body), is_detached = detached.get_future()] {
+        body();
+        is_detached.wait();
+      });
+  if (!thread) return tl::unexpected(thread.error());
+  thread->detach();
+  detached.set_value();
+  return {};
+}
+
 // Gives whether the thread is to go on.
 inline bool sleep_unless_stopped(Nanos span, const std::stop_token& stop) {
   std::mutex mutex;
@@ -51,9 +67,9 @@ template <typename Job>
 auto answer_soon(Job job) {
   const auto promise = std::make_shared<std::promise<decltype(job())>>();
   auto future = promise->get_future();
-  Answer<std::thread> thread =
-      start_thread([promise, job = std::move(job)] { promise->set_value(job()); });
-  thread ? thread->detach() : promise->set_value(tl::unexpected(thread.error()));
+  const Answer<void> started =
+      start_detached([promise, job = std::move(job)] { promise->set_value(job()); });
+  if (!started) promise->set_value(tl::unexpected(started.error()));
   return future;
 }
 

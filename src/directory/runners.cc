@@ -56,12 +56,15 @@ class JobQueue {
     while (const Job job = next_job()) run(job);
   }
 
-  // Drops the jobs that have not begun. Gives whether the one that has, if any, ended in time.
-  bool close(std::chrono::milliseconds patience) {
+  // Drops the jobs that have not begun. Joins the worker, or detaches it if its job takes too long.
+  // It needs the mutex to end, so it cannot end while it is being detached (see `start_detached`).
+  void close(std::thread& worker, std::chrono::milliseconds patience) {
     std::unique_lock lock(mutex_);
     closed_ = true;
     changed_.notify_all();
-    return changed_.wait_for(lock, patience, [this] { return !busy_; });
+    if (!changed_.wait_for(lock, patience, [this] { return !busy_; })) return worker.detach();
+    lock.unlock();
+    worker.join();
   }
 
  private:
@@ -95,8 +98,7 @@ class ThreadedRunner final : public DirectoryRunner {
   // (D3). The thread is then left to end by itself.
   ~ThreadedRunner() override {
     constexpr std::chrono::milliseconds kPatience{100};
-    if (!worker_.joinable()) return;
-    queue_->close(kPatience) ? worker_.join() : worker_.detach();
+    if (worker_.joinable()) queue_->close(worker_, kPatience);
   }
 
   void submit(Job job, Done done) override {
