@@ -57,6 +57,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
 | [wind-tunnel](wind-tunnel.md) | What replaced it: a floor in virtual time, in strides and on threads; why one seed gave two results; a quicker `merge` |
 | [heat](heat.md) | Why the floor collapsed on separate machines, and the first cures, with spines |
+| [spines](spines.md) | Why a slump feeds itself, what each cure gained, and the runs on 64 and 200 machines |
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [simulator](simulator.md) | How it works, and every bug that it found |
@@ -216,6 +217,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
+- [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)

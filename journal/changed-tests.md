@@ -207,3 +207,14 @@ The audit demanded two things that are not promised. It excused the blocks of a 
 Nobody can tell its blocks from those of a living list without a head, so they stay held. The audit now excuses a written block whose list's head is in a lost home.
 And it called a page leaked whose owner names no list, even if the scribbler had changed that owner. A drop finds its pages by their owners, and the sweep finds such a page by chance or when pages run short.
 That one check now passes over a use of a page whose owner word was scribbled on. No second reader has checked these yet.
+
+## Spines
+
+The paver now lays one fan at a time, and hot prices get [spines](spines.md). No second reader has checked these changes yet.
+
+- `Paver.LaysNoMore*` demanded that as many fans are lifted as were laid. It now demands that no offered block is left.
+- The audit and the monitor of fans let the bits of a fan's grain change.
+- The `HotSpot` stories say that their clients are on separate machines.
+- The safeguard that `QuietListIsSoonRid*` noticed is gone with its mechanism.
+- `Fans.M2*` meets the older stones by a search, since a walk no longer does. It notices its safeguard again.
+- The unit tests of the paver's estimates were written anew with them.

@@ -53,10 +53,11 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Speed
 
-- **Harlow's size is not shown.** Nothing has run on 200 machines since 3f60caa, which had 1.4% errors and a p99 of 2 s there. On 32 the p99 is 240 to 350 ms, where the
-  prototypes had 126 on other machines of that kind.
-- **On 32 machines the walks stalled in 4 of 13 runs.** Two faults that could explain it are mended, and 13 lighter runs with 32 nodes on one machine did not stall
-  ([more](bugs/stalled-walks.md)). It has not been tried on separate machines again. In three of those lighter runs some thousand inserts were refused before they began, which is not explained.
+- **Harlow's full load is not held.** On 200 machines 0.6% to 2.1% of the updates fail, and walks get a quarter of their rate. [The runs and three suspects](spines.md#on-separate-machines).
+  On 64, one run of three had 47 errors and 2.9M entries a second.
+- **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
+- **Nothing on one machine has been timed since the spines, the new walker and `take`.** The README's figures and those below are older. `storm` is probably slower.
+- A thousand clients that connect at once overload etcd, and fail. On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
   [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
@@ -106,6 +107,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Leads that testers had no time for
 
+- One run beside the spines ended with a leaked fan, which is not explained.
 - If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
 - The log says that a home went to its new nodes even if its opening was refused.
 - Three batches of 8,000 inserts in ascending order ended with 2,791 `unavailable`, at their tails, with a round trip of 2 ms on a crowded host. That is probably the admission, and was not repeated on a quiet one.
