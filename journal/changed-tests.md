@@ -218,3 +218,7 @@ The paver now lays one fan at a time, and hot prices get [spines](spines.md). No
 - The safeguard that `QuietListIsSoonRid*` noticed is gone with its mechanism.
 - `Fans.M2*` meets the older stones by a search, since a walk no longer does. It notices its safeguard again.
 - The unit tests of the paver's estimates were written anew with them.
+
+## A release that a superseded node decided
+
+`forgotten` is allowed after a release (K6). The monitor missed a release whose CAS won on a superseded mirror and was then finished on the primary. It now counts those too. No second reader has checked this yet.
