@@ -154,8 +154,8 @@ TEST(Deadline, D1_InsertThatLosesEveryRaceEndsAndChangesNothing) {
 
 // The client's connections to a home hold several deadlines' worth of messages. The nodes answer
 // one after another, so neither is ever silent.
-void clog(Story& story, Caller& client, HomeId home) {
-  story.world().network().time_of_a_byte = 20 * kMicrosecond;
+void clog(Story& story, Caller& client, HomeId home, Nanos time_of_a_byte = 20 * kMicrosecond) {
+  story.world().network().time_of_a_byte = time_of_a_byte;
   Memory& memory = client.process().engine().memory();
   const Route route = memory.homes().route(home);
   for (int i = 0; i < 8000; ++i) {
@@ -167,6 +167,32 @@ void clog(Story& story, Caller& client, HomeId home) {
 void await_the_queues(Story& story) {
   story.world().timeline().run_for(20 * kSecond);
   story.world().network().time_of_a_byte = 0;
+}
+
+// A search of all memory ends by reading whether the cluster has grown. Here a queue forms behind
+// each scan, so that this read too takes several deadlines.
+TEST(Deadline, D1_LastReadOfASearchMayWaitInALongQueue) {
+  Story story({}, {.machines = 2, .slots_per_home = 60, .pages_per_home = 0});
+  Caller& filler = story.new_puppet();
+  for (int64_t price = 0; story.insert(filler, price) != "full"; ++price) ASSERT_LT(price, 1000);
+  Caller& client = story.new_client({.deadline = 20 * kMillisecond});
+  const uint32_t first_slot =
+      slot_word(Pointer(0, story.world().geometry().slots().first, 0), 0).offset;
+  const Cue scan = [&](const Access& access) {
+    return access.reads() && access.offset() >= first_slot;
+  };
+  story.world().meddler = [&](Process& process, NodeId, auto message) {
+    if (&process == &client.process() && any_access(message, scan)) {
+      story.world().timeline().after(1, [&] { clog(story, client, 0, kMicrosecond); });
+    }
+    return Fate::kDelivered;
+  };
+  Engine& engine = client.process().engine();
+  Operation patient = engine.memory().begin();
+  patient.deadline += 30 * kSecond;
+  EXPECT_EQ(answer(story.run(client, engine.slots().take(patient))), "full");
+  story.world().meddler = nullptr;
+  await_the_queues(story);
 }
 
 // The cancel of an entry that the client has just inserted begins with its CAS.

@@ -252,6 +252,13 @@ TEST_F(ListWithAnUnprovenIndex, B12_IsWalked) {
   EXPECT_EQ(entries.size(), kLength);
 }
 
+TEST_F(ListWithAnUnprovenIndex, B12_IsSearched) {
+  Caller& reader = story_.new_puppet();
+  const auto found =
+      story_.run(reader, reader.process().client().find(story_.list(), at(kLength / 2)));
+  EXPECT_EQ(answer(found), "ok");
+}
+
 TEST_F(ListWithAnUnprovenIndex, H9_IsNotBlocked) {
   const Link link = story_.on_primary(slot_of(handles_[kLength / 2])).link;
   story_.forge(link_of(slot_of(handles_[kLength / 2])),
