@@ -68,32 +68,30 @@ Task<Result<void>> Quarantine::raise_count(Attempt attempt) {
 
 // What is out of reach is left to the sweep, which admits those heads again.
 Task<> Quarantine::release(Cohort cohort) {
-  // An index may have been made after the head was last read, but no longer can be.
   Heads now = cohort.heads;
   std::ranges::sort(now, {}, [](const Slot& head) { return head.self.bits(); });
-  Ids indexed;
+  Ids unfreed;
   Result<void> done;
   for (std::span<Slot> rest = now; done && !rest.empty();) {
     const std::span<Slot> some = rest.first(std::min(rest.size(), kHeadsReadAtOnce));
     rest = rest.subspan(some.size());
-    const auto body = [&](Attempt attempt) { return find_indexed(attempt, some, indexed); };
+    const auto body = [&](Attempt attempt) { return find_unfreed(attempt, some, unfreed); };
     done = co_await memory_.retry(memory_.begin(), body);
   }
-  if (done && !indexed.empty()) done = co_await retire_pages(indexed, cohort.until);
+  // Even a head without a root may have had an index, whose root reached only one copy.
+  if (done && !unfreed.empty()) done = co_await retire_pages(unfreed, cohort.until);
   for (const Slot& head : cohort.heads) {
     if (done) slots_.retire(head.held());
     lists_.erase(head.headed_list().number());
   }
 }
 
-Task<Result<void>> Quarantine::find_indexed(Attempt attempt, std::span<Slot> heads, Ids& indexed) {
+Task<Result<void>> Quarantine::find_unfreed(Attempt attempt, std::span<Slot> heads, Ids& unfreed) {
   Round round(attempt);
   read_hinted(round, heads);
   co_await round.run();
   for (const Slot& head : heads) {
-    const bool is_ours = head.heads({head.self.block()}) && has(head);
-    const bool is_unread = !could_be_slot(memory_, head.self);
-    if (is_ours && (head.extra != 0 || is_unread)) indexed.insert(head.self.block());
+    if (head.heads({head.self.block()}) && has(head)) unfreed.insert(head.self.block());
   }
   co_return Result<void>();
 }

@@ -41,7 +41,7 @@ class Quarantine {
   Task<> run();
   Task<Result<void>> raise_count(Attempt attempt);
   Task<> release(Cohort cohort);
-  Task<Result<void>> find_indexed(Attempt attempt, std::span<Slot> heads, Ids& indexed);
+  Task<Result<void>> find_unfreed(Attempt attempt, std::span<Slot> heads, Ids& unfreed);
   Task<Result<void>> retire_pages(const Ids& lists, Era until);
   Task<> retire_pages_in(HomeId home, const Ids& lists, Era until, Result<void>& outcome);
 
