@@ -222,3 +222,12 @@ The paver now lays one fan at a time, and hot prices get [spines](spines.md). No
 ## A release that a superseded node decided
 
 `forgotten` is allowed after a release (K6). The monitor missed a release whose CAS won on a superseded mirror and was then finished on the primary. It now counts those too. No second reader has checked this yet.
+
+## Safeguards that their stories no longer noticed
+
+The code had changed around four stories, so that they passed without their safeguards. No second reader has checked these changes yet.
+
+- `Deadline.D1_LastReadOfASearch*` is new, and puts a queue before the read that another story met by chance.
+- `ListWithAnUnprovenIndex.B12_IsSearched` is new, since a walk no longer searches.
+- `Bulk.R10_TwoProposalsForOneHome*` first gives its home a later epoch.
+- `PriceLevel.IsCancelledNewestFirst*` lacks four hints in 200, and no longer one.

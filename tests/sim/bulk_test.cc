@@ -287,6 +287,12 @@ TEST_F(Bulk, R10_BundlesThatAreRefusedDoNotUseUpTheRoom) {
 }
 
 TEST_F(Bulk, R10_TwoProposalsForOneHomeGoInDifferentVisits) {
+  // The proposal of a first placement always has a visit of its own.
+  const Site site = world_.record(0).at.mirror;
+  story_.kill(site);
+  world_.set_state(story_.machine(site), Node::kUp);
+  expect_recovery();
+  ASSERT_GT(world_.record(0).at.epoch, 1U);
   Caller& client = story_.new_puppet();
   std::vector<Story::Outcome<Commit>> outcomes;
   for (int i = 0; i < 3; ++i) {

@@ -146,7 +146,7 @@ class PriceLevel : public testing::Test {
 };
 
 TEST_F(PriceLevel, IsCancelledNewestFirstWithThousandsOfCallsOpen) {
-  fill(60'000);
+  fill(60'000, 4);
   expect_all_cancelled(newest_first(), 4000);
 }
 
