@@ -71,7 +71,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [event-loops](event-loops.md) | A descriptor for epoll, and one form of a call for C, Python and the shell |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | What g++ 12 miscompiles, and what debug information costs |
-| [ci-time](ci-time.md) | From 43 minutes to about 20: units, lanes and reserved cores |
+| [ci-time](ci-time.md) | From 43 minutes to 24: units, lanes and reserved cores |
 
 ## Bugs
 

@@ -43,7 +43,7 @@ The system tests use about one core for each of their eight clusters, and a chec
 | `clang` | 15 min |
 | `cost`, `fuzz`, `test_simulated` | 5 or 6 min each |
 
-That is 420 minutes. The reserved cores add 12 times 16, so a run should take about 20 minutes.
+That is 420 minutes. The reserved cores add 12 times 16, so a run should take about 20 minutes. With the stages that came later, a whole run on 32 quiet cores took 24.
 
 ## Tried, and not taken
 

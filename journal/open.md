@@ -18,7 +18,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 - [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
 - Random schedules still find a stall or a leak now and then, lately about one in 1.5 million, and each of another kind. All that were found are mended.
-  Since the last, at 71059aa, at least 1.7 million plain and 600,000 narrow ones have passed. CI runs 550,000 from fresh seeds, so it may find another.
+  The last two were pages that a `drop` leaked, and have no stories. CI runs 550,000 from fresh seeds, so it may find another.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
