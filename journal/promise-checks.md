@@ -245,3 +245,8 @@ No run had a wrong answer. A first try did not start, since its workload lacked 
   After it 72 system tests of the witnesses passed, as did their 48 stories and 5,000 schedules.
 - An unneeded node that `retire` gave up without a fence was woken beside its old gateways, without etcd. All 120 calls were `unavailable`.
 - Clones of all three machines deposed the originals when those were cut off from etcd for six seconds, since they then miss the roll call. That is the third stated limit.
+
+## After the spines, the walker in patches and `drop`
+
+The check ran on the code of 56ed774, with seed 686172 on a quiet machine. 23 of its 24 scenarios passed, with 3.4M calls. 59 promises held and 26 were not exercised.
+P33 and P47 broke in `superseded-of-2` alone, which wants one of two machines to go on by itself and [has been replaced](changed-tests.md). The check does not know the new calls.
