@@ -51,7 +51,7 @@ Task<bool> Tree::store(Attempt attempt, const Put& put, const Leaf& page, Cell b
 }
 
 Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
-  const auto& [list, level, urgent, key, cell, earns_page] = put;
+  const auto& [list, level, urgent, key, cell, earns_page, may_queue] = put;
   Page page;
   for (int tries = 0, waits = 0; tries < tuning::kPutTries; ++tries) {
     const bool found = co_await fetch(attempt, list, level, key, page);
@@ -74,6 +74,10 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
     // A full page's last cells are for urgent hints. The others wait for its split, for a while.
     const bool must_wait =
         page.being_split() && count >= tuning::split_at(level) && (!urgent || !index);
+    if (may_queue && (must_wait ? waits != 0 : !index) && !pages_.has_run_out()) {
+      queue_(put);
+      break;
+    }
     if (must_wait && waits < tuning::kWaitsForSplit) {
       const Nanos pause = (tuning::kSplitRoundTrips << waits++) * memory_.rtt().round_trip();
       co_await memory_.pause(attempt.operation(), pause);

@@ -68,11 +68,13 @@ Task<std::vector<Extent>> read_extents(Attempt attempt, const Page& leaf,
 // Claims a page and lays it out, as the only one of its level. Nothing is written yet.
 //
 // New entries go to the home of their leaf, so this also decides where a list lives. A small list
-// stays in the home of its head, and the pages of a large one go anywhere.
-Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need) {
+// stays in the home of its head, and the pages of a large one go anywhere. So do those of a split
+// that has `wanted` many, which could not wait three round trips for each.
+Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need, size_t wanted) {
   const HomeId own = head_of(list).home();
   std::optional<Held> block;
-  if (cache_.root(list).level() <= tuning::kHighestRootInOneHome && !locality_.is_crowded(own)) {
+  const bool is_small = cache_.root(list).level() <= tuning::kHighestRootInOneHome && wanted <= tuning::kMostNewLeavesInOneHome;
+  if (is_small && !locality_.is_crowded(own)) {
     block = co_await pages_.take_in(attempt, own, need);
   }
   if (!block && need == Need::kOptional) {
@@ -158,7 +160,7 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
   pages_.expect(parts.size());
   for (const Part& part : parts) {
     std::optional<Page> made =
-        co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
+        co_await new_page(attempt, page.list(), page.level(), Need::kRequired, parts.size());
     if (!made) break;
     made->high = part.high;
     made->set_left(Link(upper.left.target()), upper.low);

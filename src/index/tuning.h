@@ -20,10 +20,18 @@ constexpr uint32_t kEntriesThatEarnAPage = most_after_merge(0);
 constexpr uint32_t kHintsOfANewLeaf = split_at(0) - 1;
 constexpr size_t kMostNewLeaves = 16;
 
+// The queue of hints. journal/trains.md
+constexpr size_t kMostHintsOfASplit = (kMostNewLeaves - 2) * kHintsOfANewLeaf;
+constexpr size_t kQueuedHintsOfARush = 16;  // With so many, the list's other hints join them.
+constexpr size_t kMostQueuedHints = 1 << 17;  // Of one list.
+constexpr int kPassesInVain = 8;
+constexpr size_t kEntriesOfAHintInAShortage = 16;
+
 // A page costs as much as 16 slots, so a list gets its first after about this many inserts.
 constexpr uint64_t kInsertsBeforeIndex = 4;
 // A list whose root is no higher than this keeps its pages in the home of its head.
 constexpr uint8_t kHighestRootInOneHome = 1;
+constexpr size_t kMostNewLeavesInOneHome = 3;  // Of one split.
 
 constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
 constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
