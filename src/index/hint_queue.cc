@@ -28,6 +28,13 @@ void HintQueue::add(List list, const Key& key, Pointer entry) {
   if (is_new) memory_.scheduler().spawn_background(drain(list));
 }
 
+void HintQueue::forget(List list, const Key& key, Pointer entry) {
+  const auto found = lists_.find(list.id);
+  if (found == lists_.end()) return;
+  const auto hint = found->second.find(key);
+  if (hint != found->second.end() && hint->second == entry) found->second.erase(hint);
+}
+
 Pointer HintQueue::last_within(List list, const Key& low, const Key& high) const {
   const auto found = lists_.find(list.id);
   if (found == lists_.end()) return {};
@@ -47,7 +54,7 @@ Task<> HintQueue::drain(List list) {
     for (const auto& [key, entry] : hints) {
       entries.emplace_back(Slot::of(list, {.key = key})).self = entry;
     }
-    Pass pass{Group(scheduler), hints};
+    Pass pass{Group(scheduler)};
     co_await store(pass, entries);
     co_await pass.group.join();
     in_vain = pass.has_stored ? 0 : in_vain + 1;
@@ -84,8 +91,7 @@ Task<> HintQueue::store_in_middle_leaf(Attempt attempt, Pass& pass, std::span<co
   std::span<const Slot> left = sample;
   std::ignore = co_await attempt.run(tree_.put_all(attempt, left));
   for (const Slot& entry : std::span(sample).first(sample.size() - left.size())) {
-    const auto hint = pass.hints.find(entry.key);
-    if (hint->second == entry.self) pass.hints.erase(hint);
+    forget(entry.owner.list(), entry.key, entry.self);
     pass.has_stored = true;
   }
 }

@@ -20,6 +20,7 @@ class HintQueue {
   bool empty() const { return lists_.empty(); }
   size_t size(List list) const;
   void add(List list, const Key& key, Pointer entry);
+  void forget(List list, const Key& key, Pointer entry);
   // The entry of the last hint from `low` to `high`, or null. It may be anything by now (H1).
   Pointer last_within(List list, const Key& low, const Key& high) const;
 
@@ -28,7 +29,6 @@ class HintQueue {
 
   struct Pass {
     Group group;
-    Hints& hints;
     bool has_stored = false;
   };
 

@@ -4,6 +4,7 @@
 
 #include "list/amender.h"
 #include "list/clearer.h"
+#include "list/intake.h"
 #include "list/paver.h"
 #include "list/unlinker.h"
 
@@ -20,6 +21,7 @@ class Calls {
         search_(search),
         list_(list),
         paver_(paver),
+        intake_(memory, index),
         closer_(memory, search, list),
         unlinker_(memory, slots, index, search, list, closer_),
         clearer_(memory, index, unlinker_),
@@ -77,6 +79,7 @@ class Calls {
   Paver& paver_;
   RecentInserts recent_;
   uint32_t inserts_from_stock_ = 0;  // Still to come, since one found no slot near its leaf.
+  Intake intake_;
   Closer closer_;
   Unlinker unlinker_;
   Clearer clearer_;

@@ -11,6 +11,7 @@ Task<Trains::Ride> Trains::ride(Attempt attempt, Position& at) {
   FARLIST_CHECK(at.entry->written() && at.found() == nullptr);
   Scheduler& scheduler = memory_.scheduler();
   Operation& operation = attempt.operation();
+  if (memory_.late(operation)) co_return Ride::kAlone;  // It would stop the train.
   const Place place{at.pred().self.bits(), at.pred().link.word(), at.next().bits()};
   const auto [found, is_first] = trains_.try_emplace(place);
   if (is_first) found->second = std::make_shared<Train>();
