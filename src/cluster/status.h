@@ -12,15 +12,17 @@
 
 namespace farlist {
 
-// Slots that can hold an entry: total = live + awaiting_reuse + free. Exact on an idle cluster.
+// Slots that can hold an entry: total = live + awaiting_reuse + free. Exact on an idle cluster,
+// unless they are `estimated`.
 struct SlotCounts {
   uint64_t total = 0;
   uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
   uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
+  bool estimated = false;  // Some homes were only sampled. That holds for entries and pages too.
 };
 
-// Pages of the lists' indexes. All are counted, even if the slots are only sampled.
+// Pages of the lists' indexes.
 struct PageCounts {
   uint64_t total = 0;
   uint64_t in_use = 0;  // Claimed for an index. The others are free, or will be within moments.
@@ -64,6 +66,7 @@ struct ClusterStatus {
 
 enum class StatusDepth : uint8_t {
   kFull,     // Reads every slot.
+  kBounded,  // Counts exactly as far as 64 MB go, and samples the rest.
   kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
 };
 

@@ -1,5 +1,6 @@
 """Starting, watching and stopping a cluster on one machine."""
 
+import json
 import os
 import re
 import signal
@@ -76,6 +77,18 @@ def test_status_counts_entries_and_spreads_one_list_over_the_nodes(up, transport
     assert all(node["verbs"] > 0 for node in nodes)
     assert slots["total"] == slots["live"] + slots["awaiting_reuse"] + slots["free"]
     assert "20000" in cluster.run("status")
+
+
+def test_status_of_a_large_cluster_counts_exactly_without_reading_every_claim(up):
+    cluster = up(nodes=4, memory_mib=128)
+    cluster.perform(["create a", *inserts("a", range(1000))])
+    cluster.await_tidy(live=1000)
+    before, after = cluster.status(), cluster.status()
+    exact = json.loads(cluster.run("status", "--json", "--exact"))
+    assert not after["counts_estimated"]
+    assert (after["slots"], after["index_pages"]["total"]) == (exact["slots"], exact["index_pages"]["total"])
+    verbs = [sum(node["verbs"] for node in status["nodes"]) for status in (before, after, exact)]
+    assert verbs[1] - verbs[0] < (verbs[2] - verbs[1]) / 2
 
 
 @pytest.mark.parametrize("directory", ["embedded", "etcd"])
