@@ -36,6 +36,7 @@ constexpr size_t kMostNewLeavesInOneHome = 3;  // Of one split.
 constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
 constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
 constexpr int kLeavesPassedOneByOne = 4;  // Then by branches.
+constexpr uint32_t kMostMarkedLinks = 128;  // That are followed as if they were hints.
 constexpr size_t kMostPassed = 16;
 constexpr size_t kMostEmptied = 64;
 constexpr size_t kRunThatEmptiesLeaves = 32;  // Entries.

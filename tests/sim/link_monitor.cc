@@ -87,7 +87,7 @@ void LinkMonitor::on_effect(const Effect& effect) {
   }
   if (way(before.target(), after.target()) != Way::kDoesNot) return;  // It may be an unlink.
   check_newcomer(effect, *pred, *next);
-  check_rest_is_kept(after.target(), before.target());
+  check_rest_is_kept(check_train(effect, *next, before.target()), before.target());
 }
 
 void LinkMonitor::check_newcomer(const Effect& effect, const Slot& pred, const Slot& newcomer) {
@@ -103,6 +103,21 @@ void LinkMonitor::check_newcomer(const Effect& effect, const Slot& pred, const S
   } else if (effect.access.era > newcomer.claim.era()) {
     world_.timeline().fail("p{} linked {} in an era after its claim", effect.process, self);  // E3
   }
+}
+
+// One CAS may link several entries, each of which is new and ready (T1). Gives the last. If that is
+// not followed by `rest`, it is `check_rest_is_kept` that fails.
+Pointer LinkMonitor::check_train(const Effect& effect, Slot last, Pointer rest) {
+  while (!last.self.is_stone() && way(rest, last.link.target()) == Way::kDoesNot) {
+    const Pointer to = last.link.target();
+    const std::optional<Slot> next = to && !to.is_stone() ? world_.on_mirror(to) : std::nullopt;
+    if (to && !to.is_stone() && !next) return to;  // Its home is not sound, so nothing can be said.
+    if (!next || next->key <= last.key || next->owner.linked()) break;
+    if (next->link != Link(next->link.target())) break;  // It has changed, so it was linked before.
+    check_newcomer(effect, last, *next);
+    last = *next;
+  }
+  return last.self;
 }
 
 // One CAS may link several fans, each of whose last stones leads to the next (S2).

@@ -18,6 +18,7 @@ class LinkMonitor {
 
   void on_effect(const Effect& effect);
   void check_newcomer(const Effect& effect, const Slot& pred, const Slot& newcomer);
+  Pointer check_train(const Effect& effect, Slot last, Pointer rest);
   void check_rest_is_kept(Pointer newcomer, Pointer rest);
   // Whether `from` is `to`, or leads there through marked nodes alone.
   Way way(Pointer from, Pointer to);
