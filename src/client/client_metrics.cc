@@ -85,9 +85,15 @@ class ExportingMeter : public Meter {
     }
     for (size_t i = 0; i < stats_.size(); ++i) {
       const std::string_view name = kStatFields[i].name;
-      Family(metrics, MetricType::Counter, fmt::format("client_{}_total", name),
-             fmt::format("Stats::{} in farlist/types.h", name))
-          .add(stats_[i].get());
+      const std::string help = fmt::format("Stats::{} in farlist/types.h", name);
+      if (name.ends_with("_ns")) {  // Prometheus wants base units.
+        const std::string_view stem = name.substr(0, name.rfind('_'));
+        Family(metrics, MetricType::Counter, fmt::format("client_{}_seconds_total", stem), help)
+            .add_seconds(static_cast<Nanos>(stats_[i].get()));
+      } else {
+        Family(metrics, MetricType::Counter, fmt::format("client_{}_total", name), help)
+            .add(stats_[i].get());
+      }
     }
     return metrics;
   }

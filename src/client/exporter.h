@@ -9,6 +9,7 @@
 #include <prometheus/metric_family.h>
 
 #include "base/answer.h"
+#include "base/time.h"
 
 namespace farlist {
 
@@ -50,6 +51,10 @@ class Family {
   void add(uint64_t count, Labels labels = {}) {
     const auto value = static_cast<double>(count);
     family_.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+  }
+  void add_seconds(Nanos time) {
+    const double value = static_cast<double>(time) / kSecond;
+    family_.metric.push_back({.counter = {value}, .gauge = {value}});
   }
   void add(prometheus::ClientMetric::Histogram histogram, Labels labels) {
     family_.metric.push_back({.label = std::move(labels), .histogram = std::move(histogram)});

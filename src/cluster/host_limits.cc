@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/cgroup.h"
 #include "base/files.h"
 #include "fabric/shm/layout.h"
 
@@ -48,13 +49,12 @@ Answer<void> check_limit(int resource, char flag, uint64_t needed, std::string_v
 
 Answer<void> check_threads(uint64_t needed) {
   FARLIST_TRY(check_limit(RLIMIT_NPROC, 'u', needed, "threads"));
-  const uint64_t most = std::min(number_in("/sys/fs/cgroup/pids.max", "", kNoLimit),
+  const uint64_t left = std::min(cgroup::tasks_left().value_or(kNoLimit),
                                  number_in("/proc/sys/kernel/pid_max", "", kNoLimit));
-  const uint64_t left = most - std::min(most, number_in("/sys/fs/cgroup/pids.current", "", 0));
   if (needed <= left) return {};
   return failure(
-      "this needs {} threads and {} are left; raise kernel.pid_max or the container's limit on "
-      "processes",
+      "this needs {} threads and {} are left; raise kernel.pid_max, systemd's TasksMax or "
+      "the container's limit on processes",
       needed, left);
 }
 
@@ -66,7 +66,7 @@ Answer<void> check_open_files(TransportKind transport, uint64_t peers) {
 
 Answer<void> check_memory(uint64_t needed) {
   const uint64_t available = std::min(number_in("/proc/meminfo", "MemAvailable:", kNoLimit) << 10,
-                                      number_in("/sys/fs/cgroup/memory.max", "", kNoLimit));
+                                      cgroup::memory_bytes().value_or(kNoLimit));
   if (needed <= available) return {};
   return failure(
       "this needs {} MiB of memory and {} are available; use fewer nodes, or less memory "

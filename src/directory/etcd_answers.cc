@@ -70,6 +70,10 @@ Answer<json> parse(const HttpAnswer& answer) {
   if (answer.status != 200) {
     std::string complaint = text_of(reply, "error").value_or("");
     if (complaint.empty()) complaint = text_of(reply, "message").value_or("");
+    if (answer.status == 404) {
+      return failure(
+          "HTTP status 404; farlist needs etcd's JSON gateway, so set enable-grpc-gateway");
+    }
     if (complaint.empty())
       return failure("HTTP status {}, and not in etcd's format", answer.status);
     complaint.resize(std::min(complaint.size(), kLongestComplaint));
@@ -106,6 +110,7 @@ Answer<std::vector<Stored>> records_of(const json& range, const Keys& asked) {
 
 Answer<std::string> decode_login(const HttpAnswer& answer) {
   const Answer<json> reply = parse(answer);
+  if (!reply && reply.error() == "etcdserver: authentication is not enabled") return "";
   FARLIST_TRY(reply);
   std::string token = text_of(*reply, "token").value_or("");
   if (token.empty() || !std::ranges::all_of(token, absl::ascii_isgraph)) return garbled();

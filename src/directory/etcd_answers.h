@@ -30,6 +30,7 @@ struct Reply {
 };
 
 // The token, which is fit for a header of HTTP.
+// The token is empty if etcd has its passwords turned off.
 Answer<std::string> decode_login(const HttpAnswer& answer);
 // For a transaction whose steps are `asked` if its comparisons hold, and `otherwise` if not. Each
 // step reads its keys, or is itself a transaction that ends so.

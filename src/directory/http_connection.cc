@@ -146,6 +146,7 @@ Answer<HttpAnswer> HttpConnection::post(std::string_view path, std::string_view 
     if (!*complete) continue;
     HttpAnswer answer = reader.take();
     keep_alive_ = answer.keep_alive;
+    has_answered_ = true;
     return answer;
   }
 }
@@ -154,6 +155,10 @@ Answer<HttpAnswer> HttpConnection::post(std::string_view path, std::string_view 
 bool HttpConnection::reusable() const {
   pollfd watched{.fd = socket_.get(), .events = POLLIN};
   return keep_alive_ && poll(&watched, 1, 0) == 0;
+}
+
+bool HttpConnection::was_turned_away() const {
+  return !has_answered_ && monotonic_now() < deadline_;
 }
 
 // OpenSSL works on bytes in memory. Given the socket, it would read for as long as the server sent

@@ -57,6 +57,8 @@ class HttpConnection {
                           std::function<bool()> is_worth_waiting = nullptr);
   // False if the server has closed the connection, or has said that it will.
   bool reusable() const;
+  // Whether the last call failed before its time was up, and the server has never answered one.
+  bool was_turned_away() const;
 
  private:
   struct FreeSsl {
@@ -82,6 +84,7 @@ class HttpConnection {
   Nanos timeout_ = 0;
   std::function<bool()> is_worth_waiting_;
   bool keep_alive_ = true;
+  bool has_answered_ = false;
 };
 
 }  // namespace farlist

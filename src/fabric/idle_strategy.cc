@@ -1,12 +1,17 @@
 #include "fabric/idle_strategy.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <utility>
+
+#include "base/cgroup.h"
+#include "base/log.h"
 
 namespace farlist::fabric {
 namespace {
@@ -39,6 +44,8 @@ constexpr Nanos kShareOfAbsence = 64;  // Fewer threads than this cannot keep ea
 constexpr Nanos kOversleep = 80 * kMicrosecond;
 constexpr Nanos kWorstOversleep = 250 * kMicrosecond;
 
+std::atomic<bool> has_cpu_quota = false;
+
 void pause_core() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();
@@ -59,10 +66,26 @@ void shorten_time_slice() {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   if (attributes.policy != SCHED_OTHER) return;
   attributes.runtime = kTimeSlice;
+  // This flag keeps the slice from what the thread starts later. But it would keep a negative nice
+  // value from that too, and an ordinary user's plain call for a real-time policy would fail.
+  constexpr uint64_t kResetOnFork = 1;  // SCHED_FLAG_RESET_ON_FORK
+  rlimit real_time{};
+  getrlimit(RLIMIT_RTPRIO, &real_time);
+  if (attributes.nice >= 0 && real_time.rlim_cur == 0) attributes.flags |= kResetOnFork;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace
+
+void heed_cpu_quota() {
+  const std::optional<double> cores = cgroup::cpu_quota();
+  if (has_cpu_quota.exchange(cores.has_value()) || !cores) return;
+  log::warn(
+      "This process has a CPU quota of {:.3g} cores, so it sleeps where it would poll. If the "
+      "quota "
+      "still runs out, its calls stall. A cpuset is the better limit.",
+      *cores);
+}
 
 void IdleStrategy::note_work(Nanos now) {
   const Nanos passed = now / kMillisecond - last_work_ / kMillisecond;
@@ -74,6 +97,8 @@ void IdleStrategy::note_work(Nanos now) {
 bool IdleStrategy::busy() const { return std::popcount(worked_) >= kBusyMilliseconds; }
 
 bool IdleStrategy::should_sleep(Nanos now, Nanos poll_time) const {
+  // A longer time is asked for where nothing would wake the thread.
+  if (poll_time <= kShortPollTime && has_cpu_quota.load(std::memory_order_relaxed)) return true;
   if (yields_since_work_ < kYieldsBeforeSleep) return false;
   const Nanos idle = now - last_work_;
   return idle > poll_time && (idle > kBusyPollTime || !busy());

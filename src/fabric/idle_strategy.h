@@ -10,10 +10,17 @@
 
 namespace farlist::fabric {
 
+// Looks whether the process has a CPU quota. Polling would use that up, and the kernel would then
+// stop the whole group for the rest of its period. So under a quota all threads sleep early
+// (journal/surroundings.md). Not for the data path, since it reads files.
+void heed_cpu_quota();
+
 class IdleStrategy {
  public:
   // Long enough for the next round trip of the same operation to arrive.
   static constexpr Nanos kShortPollTime = 50 * kMicrosecond;
+
+  IdleStrategy() { heed_cpu_quota(); }
 
   void note_work(Nanos now);
 

@@ -4,7 +4,9 @@ import json
 import os
 import secrets
 import signal
+import socketserver
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -163,6 +165,51 @@ def test_a_cluster_is_founded_by_hand_and_a_node_comes_back_under_its_id(guarded
     own_pid = 1 if through else successor.pid
     assert [(n["id"], n["pid"]) for n in cluster.nodes_of("b")] == [(before["id"], own_pid)]
     assert cluster.script(["walk a"]) == walk_lines(range(1000))
+
+
+def test_passwords_are_turned_on_and_off_under_a_running_cluster(guarded_etcd, tmp_path):
+    cluster, certificate = guarded_etcd, tmp_path / "certificate"
+    etcdctl = ["etcdctl", "--endpoints", cluster.address.split("/")[2], "--user=root:unused"]
+    etcdctl += [f"--cacert={certificate}", f"--cert={certificate}", f"--key={tmp_path}/key"]
+    assert succeeds(*etcdctl, "auth", "disable")
+    for machine, port in zip("abcd", free_ports(4)):
+        start_node(cluster, machine, port, [])
+    cluster.run("init", "--nodes", 4, "--memory-mib", 4)
+    cluster.start("janitor")
+    cluster.await_status(lambda status: status["janitors"])
+    assert succeeds(*etcdctl, "auth", "enable")
+    cluster.run("drain", "--node", 0)  # The janitor must read and write etcd for this.
+    assert succeeds(*etcdctl, "auth", "disable")
+    cluster.run("drain", "--node", 0, "--undo")
+    cluster.await_share(0)
+
+
+def test_an_etcd_without_its_gateway_is_named_as_the_cause(tmp_path):
+    clients, peers = (f"http://127.0.0.1:{port}" for port in free_ports(2))
+    cluster = Cluster(clients.replace("http", "etcd") + "/floor")
+    line = f"""etcd --data-dir={tmp_path}/etcd --listen-peer-urls={peers} --enable-grpc-gateway=false
+        --listen-client-urls={clients} --advertise-client-urls={clients}"""
+    cluster.children.append(subprocess.Popen(line.split(), stderr=subprocess.DEVNULL))
+    try:
+        eventually(lambda: "enable-grpc-gateway" in cluster.run("status", exits=2))
+    finally:
+        cluster.end_children()
+
+
+def test_a_port_that_hangs_up_as_one_for_grpc_alone_does_is_named_as_the_cause():
+    with socketserver.TCPServer(("127.0.0.1", 0), socketserver.BaseRequestHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        complaint = Cluster(f"etcd://127.0.0.1:{server.server_address[1]}/floor").run("status", exits=2)
+        server.shutdown()
+    assert "--listen-client-http-urls" in complaint
+
+
+def test_a_policy_of_openssl_that_rules_out_every_handshake_is_named_as_the_cause(up, tmp_path, monkeypatch):
+    cluster = up(transport="tcp")
+    sections = "openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = policy\n[policy]\n"
+    with monkeypatch.context() as strict:
+        strict.setenv("OPENSSL_CONF", private_file(tmp_path / "policy", sections + "Protocol = -TLSv1.3\n"))
+        assert "openssl.cnf" in cluster.run("shell", exits=2)
 
 
 @pytest.mark.long

@@ -99,7 +99,7 @@ Answer<void> run_spot_checker(const SharedState& shared, SpotCheckerState& state
   const Workload& workload = shared.workload();
   if (workload.gateways.rate == 0 || workload.gateways.rate / 2 > workload.checkers.spot_checks) {
     const sched_param no_priority{};
-    sched_setscheduler(0, SCHED_IDLE, &no_priority);
+    sched_setscheduler(0, SCHED_IDLE | SCHED_RESET_ON_FORK, &no_priority);
   }
   client.run(spot_checker.run(schedule));
   return {};
