@@ -10,7 +10,8 @@ set_target_properties(farlist_python PROPERTIES
   OUTPUT_NAME _native
   LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/farlist)
 
-configure_file(pyproject.toml.in pyproject.toml @ONLY)
+configure_file(../pyproject.toml pyproject.toml COPYONLY)
+configure_file(setup.py.in setup.py @ONLY)
 foreach(file __init__.py _calls.py _lists.py _log.py _native.pyi _values.py aio.py client.py
     errors.py py.typed)
   configure_file(farlist/${file} farlist/${file} COPYONLY)
