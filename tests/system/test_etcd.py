@@ -175,8 +175,9 @@ def test_passwords_are_turned_on_and_off_under_a_running_cluster(guarded_etcd, t
     for machine, port in zip("abcd", free_ports(4)):
         start_node(cluster, machine, port, [])
     cluster.run("init", "--nodes", 4, "--memory-mib", 4)
-    cluster.start("janitor")
-    cluster.await_status(lambda status: status["janitors"])
+    with open(tmp_path / "janitor.log", "w") as log:
+        cluster.start("janitor", stderr=log)
+    eventually(lambda: " serves " in (tmp_path / "janitor.log").read_text())
     assert succeeds(*etcdctl, "auth", "enable")
     cluster.run("drain", "--node", 0)  # The janitor must read and write etcd for this.
     assert succeeds(*etcdctl, "auth", "disable")
