@@ -37,6 +37,7 @@ constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon 
 constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
 constexpr int kLeavesPassedOneByOne = 4;  // Then by branches.
 constexpr uint32_t kMostMarkedLinks = 128;  // That are followed as if they were hints.
+constexpr size_t kCopiesOfALongRun = 512;
 constexpr size_t kMostPassed = 16;
 constexpr size_t kMostEmptied = 64;
 constexpr size_t kRunThatEmptiesLeaves = 32;  // Entries.
