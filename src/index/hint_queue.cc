@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "index/tuning.h"
+#include "index/tree.h"
 
 namespace farlist {
 namespace {
@@ -54,6 +54,7 @@ Task<> HintQueue::drain(List list) {
     for (const auto& [key, entry] : hints) {
       entries.emplace_back(Slot::of(list, {.key = key})).self = entry;
     }
+    tree_.expect_hints(entries.size());
     Pass pass{Group(scheduler)};
     co_await store(pass, entries);
     co_await pass.group.join();

@@ -9,9 +9,13 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
-#include "index/tree.h"
+#include "index/tuning.h"
+#include "mirror/memory.h"
+#include "slots/slot.h"
 
 namespace farlist {
+
+class Tree;
 
 class HintQueue {
  public:
@@ -19,6 +23,7 @@ class HintQueue {
 
   bool empty() const { return lists_.empty(); }
   size_t size(List list) const;
+  bool has_a_rush(List list) const { return !empty() && size(list) >= tuning::kQueuedHintsOfARush; }
   void add(List list, const Key& key, Pointer entry);
   void forget(List list, const Key& key, Pointer entry);
   // The entry of the last hint from `low` to `high`, or null. It may be anything by now (H1).

@@ -75,7 +75,7 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
     const bool must_wait =
         page.being_split() && count >= tuning::split_at(level) && (!urgent || !index);
     if (may_queue && (must_wait ? waits != 0 : !index) && !pages_.has_run_out()) {
-      queue_(put);
+      queue_.add(list, key, Pointer(cell.words[0]));
       break;
     }
     if (must_wait && waits < tuning::kWaitsForSplit) {
@@ -100,6 +100,12 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
     if (stored) break;
   }
   co_return Result<void>();
+}
+
+void Tree::expect_hints(size_t hints) {
+  if (hints < Page::capacity(0)) return;
+  pages_.expect(2 * hints / tuning::kHintsOfANewLeaf);
+  pages_.keep_stock();
 }
 
 Task<> Tree::put_all(Attempt attempt, std::span<const Slot>& entries) {

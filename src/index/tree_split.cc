@@ -68,12 +68,12 @@ Task<std::vector<Extent>> read_extents(Attempt attempt, const Page& leaf,
 // Claims a page and lays it out, as the only one of its level. Nothing is written yet.
 //
 // New entries go to the home of their leaf, so this also decides where a list lives. A small list
-// stays in the home of its head, and the pages of a large one go anywhere. So do those of a split
-// that has `wanted` many, which could not wait three round trips for each.
-Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need, size_t wanted) {
+// stays in the home of its head, and the pages of a large one go anywhere. So do those of a rush,
+// which could not wait three round trips for each.
+Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need) {
   const HomeId own = head_of(list).home();
   std::optional<Held> block;
-  const bool is_small = cache_.root(list).level() <= tuning::kHighestRootInOneHome && wanted <= tuning::kMostNewLeavesInOneHome;
+  const bool is_small = cache_.root(list).level() <= tuning::kHighestRootInOneHome && !queue_.has_a_rush(list);
   if (is_small && !locality_.is_crowded(own)) {
     block = co_await pages_.take_in(attempt, own, need);
   }
@@ -136,14 +136,19 @@ Task<> Tree::split_if_full(Attempt attempt, List list, uint8_t level, Key key) {
 // new leaves, which get their hints too, and leaves in `entries` those that got none. True if the
 // page has changed, by this split or by a rival's.
 Task<bool> Tree::split(Attempt attempt, const Page& page, Key key, std::span<const Slot>* entries) {
+  return reshape(attempt, page, cut_and_move(attempt, page, key, entries));
+}
+
+// Awaits `change`, unless this client is splitting or merging the page already.
+Task<bool> Tree::reshape(Attempt attempt, const Page& page, Task<bool> change) {
   if (page.left.marked() || !reshaping_.insert(page.self.bits()).second) co_return false;
-  const Step<bool> changed = co_await attempt.run(move_lower_parts(attempt, page, key, entries));
+  const Step<bool> changed = co_await attempt.run(std::move(change));
   reshaping_.erase(page.self.bits());
   if (!changed) co_await attempt.interrupt(changed.error());
   co_return *changed;
 }
 
-Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
+Task<bool> Tree::cut_and_move(Attempt attempt, const Page& page, Key key,
                                   std::span<const Slot>* entries) {
   std::vector<Part> parts;
   if (entries != nullptr) parts = cut_at_entries(page, *entries);
@@ -152,15 +157,18 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, Key key,
   if (parts.empty() && page.level() == 0) only = co_await cut_leaf(attempt, page, key);
   if (parts.empty() && page.level() != 0) only = cut_branch(page, key);
   if (only && page.covers(only->high) && only->high != page.high) parts.push_back(*only);
+  co_return co_await move_lower_parts(attempt, page, std::move(parts), entries);
+}
 
-  // Each new page leads to the one before it, so one CAS links them all.
+// Each new page leads to the one before it, so one CAS links them all.
+Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector<Part> parts, std::span<const Slot>* entries) {
   std::vector<Page> lower;
   Page upper = page;
   Era era = attempt.era();
   pages_.expect(parts.size());
   for (const Part& part : parts) {
     std::optional<Page> made =
-        co_await new_page(attempt, page.list(), page.level(), Need::kRequired, parts.size());
+        co_await new_page(attempt, page.list(), page.level(), Need::kRequired);
     if (!made) break;
     made->high = part.high;
     made->set_left(Link(upper.left.target()), upper.low);
@@ -305,48 +313,6 @@ Task<std::optional<Tree::Part>> Tree::cut_leaf(Attempt attempt, const Page& page
     if (greatest < prefix_of(high)) moved.push_back(cell);
   }
   co_return Part{high, cells_of(page, moved)};
-}
-
-// One by one, many would wait for each other's splits of the parent.
-void Tree::add_to_parent(std::span<const Page> pages) {
-  if (pages.size() <= 2) {
-    for (const Page& page : pages) add_to_parent(page);
-    return;
-  }
-  std::vector<Child> children;
-  for (const Page& page : pages) children.push_back({page.high, page.self});
-  const auto put = [this, list = pages.front().list(), children](Attempt attempt) {
-    return put_leaves(attempt, list, children);
-  };
-  memory_.scheduler().spawn_background(memory_.retry(memory_.begin(), put));
-}
-
-// Stores leaves, given by rising key, in their branches.
-Task<Result<void>> Tree::put_leaves(Attempt attempt, List list, std::vector<Child> leaves) {
-  Page page;
-  for (int tries = 0; !leaves.empty() && tries < tuning::kPutTries; ++tries) {
-    const Key key = leaves.front().high;
-    const bool found = co_await fetch(attempt, list, 1, key, page);
-    if (!found) break;
-    std::erase_if(leaves, [&](const Child& leaf) { return page.holds(Cell::of(leaf)); });
-    Page after = page;
-    uint64_t occupied = page.occupied();
-    for (const Child& leaf : leaves) {
-      if (page.covers(leaf.high)) after.add(Cell::of(leaf), occupied, memory_.random());
-    }
-    Round round(attempt);
-    if (after.cells != page.cells) change_cells(round, page, after);
-    co_await round.run();
-    if (after.count() < tuning::split_at(1)) continue;
-    co_await split_if_full(attempt, list, 1, leaves.empty() ? key : leaves.back().high);
-  }
-  for (const Child& leaf : leaves) put({list, 1, true, leaf.high, Cell::of(leaf)});
-  co_return Result<void>();
-}
-
-void Tree::add_to_parent(const Page& page) {
-  put({page.list(), static_cast<uint8_t>(page.level() + 1), true, page.high,
-       Cell::of(Child{page.high, page.self})});
 }
 
 }  // namespace farlist

@@ -31,7 +31,6 @@ constexpr size_t kEntriesOfAHintInAShortage = 16;
 constexpr uint64_t kInsertsBeforeIndex = 4;
 // A list whose root is no higher than this keeps its pages in the home of its head.
 constexpr uint8_t kHighestRootInOneHome = 1;
-constexpr size_t kMostNewLeavesInOneHome = 3;  // Of one split.
 
 constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
 constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
