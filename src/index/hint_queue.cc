@@ -54,11 +54,12 @@ Task<> HintQueue::drain(List list) {
     for (const auto& [key, entry] : hints) {
       entries.emplace_back(Slot::of(list, {.key = key})).self = entry;
     }
-    tree_.expect_hints(entries.size());
     Pass pass{Group(scheduler)};
     co_await store(pass, entries);
     co_await pass.group.join();
-    in_vain = pass.has_stored ? 0 : in_vain + 1;
+    // Only now, since the branches are still learning of a pass's new leaves while it lasts.
+    for (const Slot& entry : pass.stored) forget(list, entry.key, entry.self);
+    in_vain = pass.stored.empty() ? in_vain + 1 : 0;
   }
   const size_t left = hints.size();
   lists_.erase(list.id);
@@ -73,8 +74,8 @@ Task<> HintQueue::store(Pass& pass, std::span<const Slot> entries) {
   std::ignore = co_await memory_.try_once(Urgency::kNow, memory_.homes().era(), body);
 }
 
-// Leaves the entries on either side of that leaf to other tasks. If the leaf has more than one split
-// can take, a sample goes first, and the next pass finds many leaves to split at once.
+// Leaves the entries on either side of that leaf to other tasks. If the leaf has more than one
+// split can take, a sample goes first, and the next pass finds many leaves to split at once.
 Task<> HintQueue::store_in_middle_leaf(Attempt attempt, Pass& pass, std::span<const Slot> entries) {
   const Slot& middle = entries[entries.size() / 2];
   Page leaf;
@@ -91,10 +92,8 @@ Task<> HintQueue::store_in_middle_leaf(Attempt attempt, Pass& pass, std::span<co
   const std::vector<Slot> sample = spread_sample(entries, tuning::kMostHintsOfASplit);
   std::span<const Slot> left = sample;
   std::ignore = co_await attempt.run(tree_.put_all(attempt, left));
-  for (const Slot& entry : std::span(sample).first(sample.size() - left.size())) {
-    forget(entry.owner.list(), entry.key, entry.self);
-    pass.has_stored = true;
-  }
+  std::ranges::copy(std::span(sample).first(sample.size() - left.size()),
+                    std::back_inserter(pass.stored));
 }
 
 }  // namespace farlist

@@ -34,7 +34,7 @@ class HintQueue {
 
   struct Pass {
     Group group;
-    bool has_stored = false;
+    std::vector<Slot> stored{};
   };
 
   Task<> drain(List list);

@@ -1,5 +1,5 @@
-// Telling the level above of new pages. Until it knows of an *orphan*, lookups reach that only by the
-// links of its neighbours, one in a round trip.
+// Telling the level above of new pages. Until it knows of an *orphan*, lookups reach that only by
+// the links of its neighbours, one in a round trip.
 #include <algorithm>
 
 #include "index/page_access.h"

@@ -102,12 +102,6 @@ Task<Result<void>> Tree::try_put(Attempt attempt, const Put& put) {
   co_return Result<void>();
 }
 
-void Tree::expect_hints(size_t hints) {
-  if (hints < Page::capacity(0)) return;
-  pages_.expect(2 * hints / tuning::kHintsOfANewLeaf);
-  pages_.keep_stock();
-}
-
 Task<> Tree::put_all(Attempt attempt, std::span<const Slot>& entries) {
   constexpr int kTriesWithoutProgress = 3;
   Page page;

@@ -73,7 +73,8 @@ Task<std::vector<Extent>> read_extents(Attempt attempt, const Page& leaf,
 Task<std::optional<Page>> Tree::new_page(Attempt attempt, List list, uint8_t level, Need need) {
   const HomeId own = head_of(list).home();
   std::optional<Held> block;
-  const bool is_small = cache_.root(list).level() <= tuning::kHighestRootInOneHome && !queue_.has_a_rush(list);
+  const bool is_small =
+      cache_.root(list).level() <= tuning::kHighestRootInOneHome && !queue_.has_a_rush(list);
   if (is_small && !locality_.is_crowded(own)) {
     block = co_await pages_.take_in(attempt, own, need);
   }
@@ -149,7 +150,7 @@ Task<bool> Tree::reshape(Attempt attempt, const Page& page, Task<bool> change) {
 }
 
 Task<bool> Tree::cut_and_move(Attempt attempt, const Page& page, Key key,
-                                  std::span<const Slot>* entries) {
+                              std::span<const Slot>* entries) {
   std::vector<Part> parts;
   if (entries != nullptr) parts = cut_at_entries(page, *entries);
   if (parts.empty()) entries = nullptr;
@@ -161,7 +162,8 @@ Task<bool> Tree::cut_and_move(Attempt attempt, const Page& page, Key key,
 }
 
 // Each new page leads to the one before it, so one CAS links them all.
-Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector<Part> parts, std::span<const Slot>* entries) {
+Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector<Part> parts,
+                                  std::span<const Slot>* entries) {
   std::vector<Page> lower;
   Page upper = page;
   Era era = attempt.era();

@@ -22,7 +22,7 @@ constexpr size_t kMostNewLeaves = 16;
 
 // The queue of hints. journal/trains.md
 constexpr size_t kMostHintsOfASplit = (kMostNewLeaves - 2) * kHintsOfANewLeaf;
-constexpr size_t kQueuedHintsOfARush = 16;  // With so many, the list's other hints join them.
+constexpr size_t kQueuedHintsOfARush = 16;    // With so many, the list's other hints join them.
 constexpr size_t kMostQueuedHints = 1 << 17;  // Of one list.
 constexpr int kPassesInVain = 8;
 constexpr size_t kEntriesOfAHintInAShortage = 16;
@@ -32,9 +32,9 @@ constexpr uint64_t kInsertsBeforeIndex = 4;
 // A list whose root is no higher than this keeps its pages in the home of its head.
 constexpr uint8_t kHighestRootInOneHome = 1;
 
-constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
-constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
-constexpr int kLeavesPassedOneByOne = 4;  // Then by branches.
+constexpr uint32_t kHintsNearFront = 6;     // So few entries are reached as soon from the head.
+constexpr uint32_t kHintsInWiderTry = 6;    // After the nearest two were dead.
+constexpr int kLeavesPassedOneByOne = 4;    // Then by branches.
 constexpr uint32_t kMostMarkedLinks = 128;  // That are followed as if they were hints.
 constexpr size_t kCopiesOfALongRun = 512;
 constexpr size_t kMostPassed = 16;

@@ -2,9 +2,9 @@
 //
 // Inserts that outrun the index follow ever more links. Their messages then lengthen every round
 // trip, those of the splits that they need too. So a client has a *window* for each list into which
-// it is rushing. Its searching inserts fill that, and so do its queued hints. The window begins small
-// in a short list, widens with each insert that the index has served, and narrows with each other.
-// The inserts beyond it wait, and cost nothing. Other lists and other calls are not held up.
+// it is rushing. Its searching inserts fill that, and so do its queued hints. The window begins
+// small in a short list, widens with each insert that the index has served, and narrows with each
+// other. The inserts beyond it wait, and cost nothing. Other lists and other calls are not held up.
 //
 // I1: An insert that is still waiting with a quarter of its deadline left fails.
 #pragma once

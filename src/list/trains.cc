@@ -11,7 +11,8 @@ Task<Trains::Ride> Trains::ride(Attempt attempt, Position& at) {
   FARLIST_CHECK(at.entry->written() && at.found() == nullptr);
   Scheduler& scheduler = memory_.scheduler();
   Operation& operation = attempt.operation();
-  const bool would_stop_it = memory_.late(operation) || attempt.era() + kLag - tuning::kErasOfATrain < memory_.homes().era();
+  const bool would_stop_it = memory_.late(operation) ||
+                             attempt.era() + kLag - tuning::kErasOfATrain < memory_.homes().era();
   if (would_stop_it) co_return Ride::kAlone;
   const Place place{at.pred().self.bits(), at.pred().link.word(), at.next().bits()};
   const auto [found, is_first] = trains_.try_emplace(place);

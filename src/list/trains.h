@@ -2,8 +2,9 @@
 //
 // Inserts that race for a link win one at a time, and each loser reads the winner and writes its
 // entry again. So a thousand in one gap, as at the opening of a book, would take a million steps.
-// A client's own inserts need not race. Those that have found the same position form a *train*: each
-// entry is written with a link to the next, and one of the inserts, the *driver*, links the first.
+// A client's own inserts need not race. Those that have found the same position form a *train*:
+// each entry is written with a link to the next, and one of the inserts, the *driver*, links the
+// first.
 //
 // A train takes only so many, evenly spread over the keys. The other inserts wait for it, as do
 // those that come while it is under way. They learn their new positions from it without a read, and
@@ -58,7 +59,7 @@ class Trains {
     Signal boarded;
     Signal arrived;
     std::optional<Step<CasResult>> cas;  // Once it has arrived.
-    std::vector<Slot> linked;  // By rising key, if the CAS has won.
+    std::vector<Slot> linked;            // By rising key, if the CAS has won.
   };
 
   static void choose_passengers(Train& train);

@@ -195,22 +195,6 @@ TEST(NewerEntries, DISABLED_WalkGetsPastThemHoweverLongItTakes) {
   EXPECT_EQ(end, "ok") << "the walk ended " << end;
 }
 
-// The cluster has no pages, so a search can leave no waymark for the next.
-TEST(WithoutAnIndex, DISABLED_SearchThatIsMadeAgainGetsPastALongStretch) {
-  Prices prices(300);
-  std::iota(prices.rbegin(), prices.rend(), 1);
-  Story story(prices, {.slots_per_home = 200, .pages_per_home = 0});
-  story.pass_eras(kLag + 1);
-  const auto find_last = [&](Caller& client) {
-    return std::string(answer(story.run(client, client.find(story.list(), at(300)))));
-  };
-  ASSERT_EQ(find_last(story.new_puppet()), "ok");
-  Caller& far = story.new_client({.latency = 5 * kMillisecond});
-  std::string end;
-  for (int tries = 0; tries < 8 && end != "ok"; ++tries) end = find_last(far);
-  EXPECT_EQ(end, "ok") << "the search ended " << end;
-}
-
 // The list is long enough to have entries in every home.
 TEST(CutOffClient, DISABLED_IsServedByTheMachinesThatItReaches) {
   Prices prices(48);

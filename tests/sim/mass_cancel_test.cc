@@ -1,5 +1,5 @@
-// A price level of tens of thousands of orders is cancelled, with many calls open and a round trip
-// of about 2 ms.
+// A price level of tens of thousands of orders is entered or cancelled, with many calls open and a
+// round trip of about 2 ms.
 #include <numeric>
 
 #include "sim/story.h"
@@ -54,6 +54,30 @@ class PriceLevel : public testing::Test {
     const Job& job = start(gateway, shuffled(), callers, /*inserts=*/true);
     story_.run_until([&] { return job.callers == 0; });
     EXPECT_THAT(job.errors, IsEmpty()) << "inserts have failed";
+  }
+  void expect_opening(size_t orders, size_t gateways) {
+    start_janitor();
+    for (size_t first = 0; first < gateways; ++first) {
+      std::vector<uint64_t> own;
+      for (size_t order = first; order < orders; order += gateways) own.push_back(order);
+      start(story_.new_client({}).process(), own, own.size(), /*inserts=*/true);
+    }
+    for (const Job& job : jobs_) {
+      story_.run_until([&] { return job.callers == 0; });
+      EXPECT_THAT(job.errors, IsEmpty()) << "inserts have failed";
+    }
+  }
+  void expect_next_order_after_a_death(size_t orders) {
+    start_janitor();
+    std::vector<uint64_t> all(orders);
+    std::iota(all.begin(), all.end(), 0);
+    Process& gateway = story_.new_client({}).process();
+    const Job& rush = start(gateway, all, orders, /*inserts=*/true);
+    story_.run_until([&] { return rush.done >= orders / 2; });
+    gateway.crash();
+    const Job& next = start(story_.new_client({}).process(), {orders}, 1, /*inserts=*/true);
+    story_.run_until([&] { return next.callers == 0; });
+    EXPECT_EQ(next.done, 1U);
   }
   // It takes the place of any other. The first pass of its sweep visits every home.
   void start_janitor() {
@@ -167,21 +191,27 @@ TEST_F(PriceLevel, SlotsComeBackSoonAfterAGatewayHasDiedHalfway) {
   EXPECT_EQ(marked_slots(), 0U);
 }
 
-// Known issues. Marked entries without hints are passed one in a round trip.
-TEST_F(PriceLevel, DISABLED_IsCancelledNewestFirstThoughManyHintsAreMissing) {
+TEST_F(PriceLevel, IsCancelledNewestFirstThoughManyHintsAreMissing) {
   fill(8000, 100);
   expect_all_cancelled(newest_first(), 4000);
 }
 
-TEST_F(PriceLevel, DISABLED_IsCancelledAtRandomThoughManyHintsAreMissing) {
+TEST_F(PriceLevel, IsCancelledAtRandomThoughManyHintsAreMissing) {
   fill(20'000, 50);
   kill_a_gateway_halfway();
   expect_all_cancelled(shuffled(), 512);
 }
 
-// So are live ones, and a rush into an empty list loses many hints. On the link of the other
-// stories that fails only with rare seeds.
-TEST_F(PriceLevel, DISABLED_IsEnteredInARush) { expect_all_entered(4000, 1024, 4 * kMillisecond); }
+TEST_F(PriceLevel, IsEnteredInARush) { expect_all_entered(4000, 1024, 4 * kMillisecond); }
+
+TEST_F(PriceLevel, IsEnteredAllAtOnceInTheOrderOfTime) { expect_opening(10'000, 1); }
+
+TEST_F(PriceLevel, IsEnteredAllAtOnceBySeveralGateways) { expect_opening(10'000, 4); }
+
+// The hints that it has queued are lost with it.
+TEST_F(PriceLevel, TakesTheNextOrderAfterAGatewayHasDiedInARush) {
+  expect_next_order_after_a_death(10'000);
+}
 
 }  // namespace
 }  // namespace farlist::sim

@@ -170,6 +170,22 @@ TEST_P(WaymarksOnTheLastMachine, DISABLED_WalkGetsPastTheStretch) {
 INSTANTIATE_TEST_SUITE_P(, WaymarksOnTheLastMachine, testing::Values(Stretch::kMarkedFans),
                          testing::PrintToStringParamName());
 
+// The cluster has no pages, so only the client can remember how far its search came.
+TEST(WithoutAnIndex, SearchThatIsMadeAgainGetsPastALongStretch) {
+  Prices prices(300);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  Story story(prices, {.slots_per_home = 200, .pages_per_home = 0});
+  story.pass_eras(kLag + 1);
+  const auto find_last = [&](Caller& client) {
+    return std::string(answer(story.run(client, client.find(story.list(), at(300)))));
+  };
+  ASSERT_EQ(find_last(story.new_puppet()), "ok");
+  Caller& far = story.new_client({.latency = 5 * kMillisecond});
+  std::string end;
+  for (int tries = 0; tries < 8 && end != "ok"; ++tries) end = find_last(far);
+  EXPECT_EQ(end, "ok") << "the search ended " << end;
+}
+
 // A list without an index, whose entries 1 to 40 are old enough for waymarks.
 class Waymark : public testing::Test {
  protected:

@@ -1,0 +1,82 @@
+// Several inserts of one client want the same gap, and are linked by one CAS (T1).
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+using testing::SizeIs;
+
+class TrainOfInserts : public testing::Test {
+ protected:
+  static constexpr size_t kInserts = 12;
+
+  void start() {
+    story_.walk(gateway_);
+    for (size_t i = 1; i <= kInserts; ++i) {
+      calls_.push_back(story_.start(gateway_, gateway_.insert(story_.list(), at(10 + i), 0)));
+    }
+  }
+  // The half of a link's change that leads to a new entry, which leads to another.
+  Cue of_a_train(const Cue& half) {
+    return [this, half](const Access& access) {
+      if (!half(access)) return false;
+      size_t length = 0;
+      for (Pointer at = Link(access.desired).target(); at != Link(access.expected).target();) {
+        if (!at || at.is_stone()) return false;
+        at = story_.on_primary(at).link.target();
+        ++length;
+      }
+      if (length > 1) length_ = length;
+      return length > 1;
+    };
+  }
+  void expect_all_entered() {
+    for (const auto& call : calls_) EXPECT_EQ(answer(story_.finish(call)), "ok");
+    EXPECT_THAT(story_.walk(), SizeIs(kInserts + 2));
+  }
+
+  Story story_{{10, 100}, {.slots_per_home = 200, .pages_per_home = 0}};
+  Caller& gateway_ = story_.new_client();
+  std::vector<Story::Outcome<Result<Handle>>> calls_;
+  size_t length_ = 0;  // Of the train that a cue has met.
+};
+
+TEST_F(TrainOfInserts, T1_IsWhollyPresentIfItsClientDiesWithTheMirrorChanged) {
+  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  start();
+  story_.await_cues();
+  gateway_.process().crash();
+  story_.world().timeline().run_for(kMillisecond);
+  EXPECT_GT(story_.walk().size(), length_ + 2);
+  story_.await_tidiness();
+}
+
+TEST_F(TrainOfInserts, T1_LeavesNothingIfItsClientDiesBeforeTheCas) {
+  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  story_.befall(gateway_, of_a_train(story_.link_on_mirror()), Fate::kLost);
+  start();
+  story_.await_cues();
+  gateway_.process().crash();
+  story_.await_tidiness();
+  EXPECT_LE(story_.walk().size(), kInserts + 2 - length_);
+}
+
+TEST_F(TrainOfInserts, T1_AllAreAnsweredThoughItsCasIsLostOnOneCopy) {
+  story_.befall(gateway_, of_a_train(story_.link_on_mirror()), Fate::kLost);
+  start();
+  story_.await_cues();
+  expect_all_entered();
+}
+
+TEST_F(TrainOfInserts, T1_AllBeginAgainIfTheirSlotsAreTakenBackDuringAPause) {
+  story_.pause_before(gateway_, of_a_train(story_.link_on_mirror()));
+  start();
+  story_.await_cues();
+  story_.pass_eras(kLag + 1);
+  story_.reclaim();
+  gateway_.process().resume();
+  expect_all_entered();
+}
+
+}  // namespace
+}  // namespace farlist::sim
