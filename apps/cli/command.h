@@ -14,6 +14,7 @@ enum class Exit : uint8_t {
   kOk = 0,
   kFoundFault = 1,  // The command did its work, and what it examined is wrong.
   kRefused = 2,     // Bad input, or the work could not be done.
+  kFoundRisk = 3,   // What it examined works, but has less in reserve than it should.
 };
 
 struct Help {

@@ -1,17 +1,132 @@
 #include <memory>
 
+#include "base/files.h"
 #include "cli/commands.h"
+#include "cluster/closure.h"
 #include "cluster/local_cluster.h"
+#include "cluster/removal.h"
+#include "cluster/status.h"
+#include "dump/dump.h"
 
 namespace farlist::cli {
+namespace {
+
+struct Arguments {
+  std::string cluster;
+  std::string secret_file;
+  // Each of these three says what is to become of the lists. None is a default, since a cluster in
+  // a folder is for trials, and any other must not go by accident (journal/shutdown.md).
+  std::optional<std::string> file;
+  bool give_up_data = false;
+  bool undo = false;
+
+  bool has_url() const { return cluster.find("://") != std::string::npos; }
+};
+
+// Trading is not stopped for a dump that is bound to fail.
+Answer<void> check_can_save(const Arguments& arguments, const std::string& file) {
+  std::error_code ignored;
+  const auto there = std::filesystem::symlink_status(file, ignored);
+  if (file.empty() || (exists(there) && !is_regular_file(there))) {
+    return failure("\"{}\" is not a regular file", file);
+  }
+  const std::string trial = fmt::format("{}.{:x}", file, fabric::draw_id());
+  FARLIST_TRY(write_private_file(trial, ""));
+  std::filesystem::remove(trial, ignored);
+  if (const Answer<Folder> folder = Folder::open(arguments.cluster); folder && folder->owns(file)) {
+    return failure("{} would be removed with the cluster", file);
+  }
+  const Answer<ClusterStatus> status =
+      StatusReader::connect(arguments.cluster, arguments.secret_file).and_then([](auto reader) {
+        return reader.read(StatusDepth::kSampled);
+      });
+  FARLIST_TRY(status);
+  if (status->homes_lost + status->homes_out_of_reach + status->homes_unproven == 0) return {};
+  return failure(
+      "some homes are lost, unproven or out of reach; see `farlist status`. `farlist dump "
+      "--partial` saves the lists that are whole");
+}
+
+Answer<void> close_and_dump(const Arguments& arguments, const std::string& file, Closure& closure) {
+  FARLIST_TRY(closure.close_homes());
+  const Options options{.secret_file = arguments.secret_file, .passes_closure = true};
+  Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, options);
+  FARLIST_TRY(client);
+  const Answer<Dump> dump = take_dump(std::move(*client), arguments.cluster, options);
+  FARLIST_TRY(dump);
+  FARLIST_TRY(closure.check_still_closed());  // Or this could replace a later run's file.
+  FARLIST_TRY(write_private_file(file, encode_dump(*dump), Durability::kSynced));
+  FARLIST_TRY(closure.mark_saved());
+  fmt::print("Saved {} entries of {} lists to {}.\n", dump->entries(), dump->lists.size(), file);
+  return {};
+}
+
+// Gives the phase in which that leaves the cluster.
+Answer<Phase> save_lists(const Arguments& arguments, const std::string& file) {
+  if (const Answer<void> possible = check_can_save(arguments, file); !possible) {
+    return failure("{}. Nothing changed", possible.error());
+  }
+  Answer<Closure> closure = Closure::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(closure);
+  FARLIST_TRY(closure->announce());
+  fmt::print(stderr, "Trading stops. If this is cut short, run it again, or `down --undo`.\n");
+  const Answer<void> saved = close_and_dump(arguments, file, *closure);
+  if (saved) return closure->saved();
+  const Answer<void> reopened = closure->reopen(Closure::Whose::kOwn);
+  if (reopened) return failure("{}. The cluster serves again", saved.error());
+  return failure("{}. The nodes keep the lists, but this run could not reopen the cluster: {}",
+                 saved.error(), reopened.error());
+}
+
+Answer<void> undo(const Arguments& arguments) {
+  Answer<Closure> closure = Closure::connect(arguments.cluster, arguments.secret_file);
+  FARLIST_TRY(closure);
+  FARLIST_TRY(closure->reopen(Closure::Whose::kAnybodys));
+  fmt::print("The cluster serves again.\n");
+  return {};
+}
+
+Answer<void> down(const Arguments& arguments) {
+  if (arguments.cluster.empty()) return failure("--cluster needs a folder or a URL");
+  if (arguments.undo) return undo(arguments);
+  std::optional<Phase> phase;
+  if (arguments.file) {
+    FARLIST_TRY(save_lists(arguments, *arguments.file).map([&](Phase saved) { phase = saved; }));
+  }
+  if (!arguments.has_url()) return LocalCluster::stop(arguments.cluster);
+  if (!phase && !arguments.give_up_data) {
+    return failure("without --save FILE or --give-up-data, this command needs a folder");
+  }
+  FARLIST_TRY(remove_cluster(arguments.cluster, phase));
+  fmt::print(
+      "The cluster is shut down. Its nodes free their memory, and they and the janitors wait for "
+      "`farlist init`. They may be stopped.\n");
+  return {};
+}
+
+}  // namespace
 
 void add_down(CLI::App& program) {
-  const auto folder = std::make_shared<std::string>();
+  const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_command(
       program,
-      {"down", "Stop a cluster on this machine; its lists are gone", "--cluster /tmp/book"},
-      [folder] { return to_exit(LocalCluster::stop(*folder)); });
-  add_folder_option(command, *folder);
+      {"down", "Shut a cluster down; its lists are gone unless --save is given",
+       "--cluster /tmp/book --save orders.dump\n\n"
+       "The file has every update that was acknowledged, even if gateways are still running.\n"
+       "`up --restore` brings a cluster in a folder back, and `init --restore` any other."},
+      [arguments] { return to_exit(down(*arguments)); });
+  add_cluster_option(command, arguments->cluster);
+  CLI::Option* save =
+      command.add_option("--save", arguments->file, "Stop all trading, and dump the lists here");
+  CLI::Option* give_up =
+      command
+          .add_flag("--give-up-data", arguments->give_up_data,
+                    "Free the name of a cluster on etcd without saving, as after a total loss")
+          ->excludes(save);
+  command.add_flag("--undo", arguments->undo, "Trade on, after a --save that was cut short")
+      ->excludes(save)
+      ->excludes(give_up);
+  add_secret_option(command, arguments->secret_file);
 }
 
 }  // namespace farlist::cli

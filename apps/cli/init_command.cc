@@ -4,8 +4,10 @@
 
 #include "base/wait_until.h"
 #include "cli/commands.h"
+#include "cli/first_lists.h"
 #include "cluster/bootstrap.h"
 #include "cluster/observer.h"
+#include "cluster/removal.h"
 #include "directory/location.h"
 
 namespace farlist::cli {
@@ -18,6 +20,7 @@ struct Arguments {
   std::optional<uint32_t> relay_columns;
   uint32_t wait_s = 300;
   std::string secret_file;
+  FirstLists lists;
 };
 
 // Waits for etcd, which may have been started a moment ago. If it never answers, the next request
@@ -93,18 +96,40 @@ Answer<void> report_silent_nodes(const Arguments& arguments) {
   return {};
 }
 
+// An earlier attempt may have had another dump, or none.
+Answer<void> set_first_phase(ClusterDirectory& directory, const Phase& phase) {
+  return directory.change_phase([&](const ClusterSettings& held) -> Answer<Phase> {
+    if (!held.bootstrapped || held.phase == phase) return phase;
+    return failure("another `init` has founded the cluster");
+  });
+}
+
+// No client has been let into a cluster that lacks some of its lists, so nothing is lost with it.
+Answer<void> restore_or_remove(const Arguments& arguments) {
+  const Answer<void> restored =
+      arguments.lists.restore_into(arguments.cluster, arguments.secret_file);
+  if (restored) return {};
+  const Answer<void> removed = remove_cluster(arguments.cluster, arguments.spec.phase);
+  if (!removed) return failure("{}. See `farlist status`", restored.error());
+  return failure("the cluster is shut down again, since it did not take the lists: {}",
+                 restored.error());
+}
+
 Answer<void> init(Arguments arguments) {
   arguments.spec.memory_mib = arguments.memory_mib.value_or(kDefaultMemoryMib);
   arguments.spec.relay_columns =
       arguments.relay_columns.value_or(default_relay_columns(arguments.spec.nodes));
   FARLIST_TRY(validate(arguments.spec));
+  FARLIST_TRY(arguments.lists.load().map([&](Phase phase) { arguments.spec.phase = phase; }));
   const auto directory = open_directory(arguments.cluster);
   FARLIST_TRY(directory);
   await_directory(**directory, arguments);
   FARLIST_TRY(agree_on_settings(**directory, arguments));
   fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
+  FARLIST_TRY(set_first_phase(**directory, arguments.spec.phase));
   FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file));
+  FARLIST_TRY(restore_or_remove(arguments));
   FARLIST_TRY(report_silent_nodes(arguments));
   fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");
   return {};
@@ -135,6 +160,7 @@ void add_init(CLI::App& program) {
                    "Relay even while a machine has packets to spare");
   add_number(command, "--wait-s", arguments->wait_s, "How long to wait for them", 0, UINT32_MAX)
       ->capture_default_str();
+  arguments->lists.add_option(command);
   add_secret_option(command, arguments->secret_file);
 }
 

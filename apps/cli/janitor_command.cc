@@ -1,6 +1,8 @@
 #include <memory>
 
+#include "base/log.h"
 #include "cli/commands.h"
+#include "cluster/attendance.h"
 #include "cluster/bootstrap.h"
 #include "cluster/control_block.h"
 #include "cluster/janitor.h"
@@ -12,11 +14,18 @@ struct Arguments {
   std::string cluster;
   Options options;
   std::optional<size_t> index;
+  std::optional<uint32_t> to_forget;
 };
 
 Answer<void> serve(const Arguments& arguments) {
-  FARLIST_TRY(await_bootstrap(arguments.cluster, BootstrapStage::kDone));
-  return serve_as_janitor(arguments.cluster, arguments.options, arguments.index);
+  const auto& [cluster, options, index, to_forget] = arguments;
+  if (to_forget) return forget_janitor(cluster, options.secret_file, *to_forget);
+  for (;;) {
+    const Answer<ClusterSettings> settings = await_bootstrap(cluster, BootstrapStage::kDone);
+    FARLIST_TRY(settings);
+    FARLIST_TRY(serve_as_janitor(cluster, *settings, options, index));
+    log::info("The cluster has been shut down.");
+  }
 }
 
 }  // namespace
@@ -34,6 +43,9 @@ void add_janitor(CLI::App& program) {
   command.add_option("--metrics-listen", arguments->options.metrics_listen,
                      "HOST:PORT on which to tell Prometheus of its own repairs and sweeps");
   add_secret_option(command, arguments->options.secret_file);
+  add_number(command, "--forget", arguments->to_forget,
+             "Only tell `status` that the janitor with this id is not coming back", 0,
+             ledger::kJanitors - 1);
   // For `up` alone, so --help leaves it out.
   command.add_option("--index", arguments->index)
       ->check(CLI::Range(ControlBlock::kMaxJanitors - 1))

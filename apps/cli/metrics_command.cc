@@ -1,8 +1,9 @@
+#include <map>
 #include <memory>
 
 #include "cli/commands.h"
 #include "client/exporter.h"
-#include "cluster/status.h"
+#include "cluster/health.h"
 #include "cluster/stop_signals.h"
 
 namespace farlist::cli {
@@ -16,14 +17,15 @@ struct Arguments {
   std::string listen = "127.0.0.1:9464";
 };
 
+Family::Labels labels_of(const NodeStatus& status) {
+  const NodeInfo& node = status.registration.node;
+  return {{"node", std::to_string(node.id)}, {"machine", node.machine}};
+}
+
 void add_nodes(Metrics& metrics, const ClusterStatus& status) {
   const auto add = [&](std::string_view name, std::string_view help, auto member) {
     Family family(metrics, MetricType::Gauge, name, help);
-    for (const NodeStatus& node_status : status.nodes) {
-      const NodeInfo& node = node_status.registration.node;
-      family.add(node_status.*member,
-                 {{"node", std::to_string(node.id)}, {"machine", node.machine}});
-    }
+    for (const NodeStatus& node : status.nodes) family.add(node.*member, labels_of(node));
   };
   add("node_up", "Whether the node answers", &NodeStatus::up);
   add("node_homes", "Homes of which it holds either copy", &NodeStatus::homes);
@@ -58,30 +60,77 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
       .add(status.index_pages.in_use);
 }
 
+void add_outages(Metrics& metrics, const ClusterStatus& status) {
+  Family family(metrics, MetricType::Gauge, "node_down_since_timestamp_seconds",
+                "For each node or witness that is down and not retired for good; 0 if not known");
+  for (const auto* group : {&status.nodes, &status.witnesses}) {
+    for (const NodeStatus& one : *group) {
+      if (one.is_missing()) family.add(one.down_since().value_or(0), labels_of(one));
+    }
+  }
+}
+
+void add_janitors(Metrics& metrics, const std::vector<JanitorStatus>& janitors) {
+  Family up(metrics, MetricType::Gauge, "janitor_up", "Whether the janitor is alive");
+  for (const JanitorStatus& one : janitors) {
+    up.add(one.up ? 1 : 0, {{"janitor", std::to_string(one.id)}, {"host", one.host}});
+  }
+}
+
+void add_etcd(Metrics& metrics, const EtcdStatus& etcd) {
+  Family up(metrics, MetricType::Gauge, "etcd_member_up", "Whether the member answers a read");
+  for (const auto& [address, serves] : etcd.members) up.add(serves ? 1 : 0, {{"member", address}});
+  if (!etcd.alarms) return;
+  std::set<std::string> kinds = {"CORRUPT", "NOSPACE"};
+  kinds.insert(etcd.alarms->begin(), etcd.alarms->end());
+  Family alarms(metrics, MetricType::Gauge, "etcd_alarm", "Whether a member has raised the alarm");
+  for (const std::string& kind : kinds) alarms.add(etcd.alarms->count(kind), {{"alarm", kind}});
+}
+
+void add_health(Metrics& metrics, const std::vector<Problem>& problems) {
+  Family(metrics, MetricType::Gauge, "health", "0 is healthy, 1 at risk, and 2 failing")
+      .add(static_cast<uint64_t>(health_of(problems)));
+  std::map<std::pair<std::string, std::string>, uint64_t> counts;
+  for (const Problem& one : problems)
+    ++counts[{std::string(one.code), std::string(name_of(one.level))}];
+  Family family(metrics, MetricType::Gauge, "problems",
+                "What `status --health` finds, if anything");
+  for (const auto& [kind, count] : counts) {
+    family.add(count, {{"code", kind.first}, {"level", kind.second}});
+  }
+}
+
 // Each scrape connects anew, so the endpoint follows a cluster that is stopped and started again.
-Answer<ClusterStatus> read_status(const Arguments& arguments) {
-  Answer<StatusReader> status_reader =
-      StatusReader::connect(arguments.cluster, arguments.secret_file);
-  FARLIST_TRY(status_reader);
-  return status_reader->read(StatusDepth::kSampled);
+Answer<Vitals> take_vitals(const Arguments& arguments) {
+  constexpr Nanos kLimit = 8 * kSecond;  // By default Prometheus gives up after ten.
+  return Vitals::take(arguments.cluster, arguments.secret_file, StatusDepth::kSampled, kLimit);
 }
 
 Metrics collect(const Arguments& arguments) {
-  const Answer<ClusterStatus> status = read_status(arguments);
+  const Answer<Vitals> taken = take_vitals(arguments);
+  const Vitals vitals = taken ? *taken : Vitals{tl::unexpected(taken.error())};
+  const Answer<ClusterStatus>& status = vitals.cluster;
   Metrics metrics;
   Family(metrics, MetricType::Gauge, "up", "Whether the cluster could be surveyed")
       .add(status ? 1 : 0);
+  add_health(metrics, find_problems(vitals));
+  if (vitals.etcd) add_etcd(metrics, *vitals.etcd);
   if (status) {
     add_memory(metrics, *status);
     add_nodes(metrics, *status);
+    add_outages(metrics, *status);
+    add_janitors(metrics, status->janitors);
   } else {
     fmt::print(stderr, "farlist metrics: {}\n", status.error());
   }
   return metrics;
 }
 
+// It starts while etcd is down too, which is when it is needed most.
 Answer<void> serve(const Arguments& arguments) {
-  FARLIST_TRY(read_status(arguments));
+  const Answer<Vitals> first = take_vitals(arguments);
+  FARLIST_TRY(first);
+  if (!first->lacks_etcd()) FARLIST_TRY(first->cluster);
   const StopSignals signals;
   const Answer<Exporter> exporter =
       Exporter::listen(arguments.listen, [&] { return collect(arguments); });

@@ -1,7 +1,3 @@
-#include <unistd.h>
-
-#include <array>
-#include <climits>
 #include <memory>
 
 #include "base/log.h"
@@ -14,12 +10,6 @@
 
 namespace farlist::cli {
 namespace {
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
 
 std::optional<bool> is_loopback(const std::string& endpoint) {
   const Answer<fabric::tcp::SocketAddress> address = fabric::tcp::SocketAddress::resolve(endpoint);
@@ -60,15 +50,20 @@ void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machi
   }
 }
 
-Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
-  FARLIST_TRY(check_reachable(options));
+enum class Afterwards : uint8_t { kExit, kAwaitNextCluster };
+
+Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is_given) {
   Readiness readiness;
   FARLIST_TRY(readiness.start(options.cluster, options.secret_file));
-  FARLIST_TRY(await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed));
+  const auto settings = await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed);
+  FARLIST_TRY(settings);
+  Tombstone tombstone(options.cluster, settings->cluster_id);
   const StopSignals stop;
   const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
-  const Answer<std::unique_ptr<Node>> node = Node::join(options);
+  const Answer<std::unique_ptr<Node>> node = Node::join(options, tombstone);
+  if (!node && !StopSignals::pending() && tombstone.is_there())
+    return Afterwards::kAwaitNextCluster;
   FARLIST_TRY(node);
   if (!machine_is_given) warn_of_shared_kernel(**directory, (*node)->info().machine);
   readiness.has_joined((*node)->info().id);
@@ -76,7 +71,19 @@ Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
       {options.cluster, options.secret_file, (*node)->cluster_id(), (*node)->info()}, stop,
       readiness);
   FARLIST_TRY(departure.start());
-  return (*node)->run(**directory, departure);
+  FARLIST_TRY((*node)->run(**directory, departure, tombstone));
+  return departure.close() == Departure::Signalled::kYes ? Afterwards::kExit
+                                                         : Afterwards::kAwaitNextCluster;
+}
+
+Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
+  FARLIST_TRY(check_reachable(options));
+  for (;;) {
+    const Answer<Afterwards> next = serve_one_cluster(options, machine_is_given);
+    FARLIST_TRY(next);
+    if (*next == Afterwards::kExit) return {};
+    log::info("The cluster has been shut down, and this node has freed its memory.");
+  }
 }
 
 }  // namespace

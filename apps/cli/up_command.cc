@@ -2,7 +2,9 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/first_lists.h"
 #include "cluster/local_cluster.h"
+#include "directory/location.h"
 
 namespace farlist::cli {
 namespace {
@@ -13,15 +15,25 @@ struct Arguments {
   std::string transport = "shm";
   std::string directory = "embedded";
   double latency_us = 2;
+  FirstLists lists;
 };
 
-Answer<Exit> up(const Arguments& arguments) {
+Answer<Exit> up(Arguments& arguments) {
   ClusterSpec spec = arguments.spec;
   spec.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
   spec.directory = arguments.directory == "etcd" ? DirectoryKind::kEtcd : DirectoryKind::kEmbedded;
   spec.latency = std::llround(arguments.latency_us * kMicrosecond);
   spec.relay_always = spec.relay_columns != 0;  // Packets never run short on one machine.
-  FARLIST_TRY(LocalCluster::start(arguments.folder, spec));
+  FARLIST_TRY(arguments.lists.load().map([&](Phase phase) { spec.phase = phase; }));
+  const Answer<LocalCluster> cluster = LocalCluster::start(arguments.folder, spec);
+  FARLIST_TRY(cluster);
+  const std::string secret_file = std::filesystem::path(cluster->address()) / Location::kSecretFile;
+  if (const auto restored = arguments.lists.restore_into(cluster->address(), secret_file);
+      !restored) {
+    FARLIST_TRY(cluster->stop());
+    return failure("the cluster is stopped again, since it did not take the lists: {}",
+                   restored.error());
+  }
   fmt::print("{} nodes of {} MiB on {} machines are serving {} over {}.\n", spec.nodes,
              spec.node_memory_mib(), spec.machine_count(), arguments.folder, arguments.transport);
   return Exit::kOk;
@@ -64,6 +76,7 @@ void add_up(CLI::App& program) {
              fabric::kMaxNodes);
   add_number(command, "--janitors", spec.janitors, "How many upkeep processes", 0, 64)
       ->capture_default_str();
+  arguments->lists.add_option(command);
 }
 
 }  // namespace farlist::cli

@@ -206,6 +206,9 @@ struct Options {
   // takes a port and a thread, and adds atomic counts to each call, whose cost was not measured.
   // Set it for a client that is monitored (journal/library.md).
   std::string metrics_listen;
+  // For farlist's own commands, which save or restore the lists while all other clients are kept
+  // out. Leave it off: what such a client changes may be lost (journal/shutdown.md).
+  bool passes_closure = false;
 };
 
 }  // namespace farlist

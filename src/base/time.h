@@ -5,7 +5,7 @@
 
 namespace farlist {
 
-// A span of time, or an instant on the monotonic clock. The wall clock is never consulted.
+// A span of time, or an instant on the monotonic clock. No answer rests on the wall clock.
 using Nanos = int64_t;
 
 constexpr Nanos kMicrosecond = 1'000;
@@ -17,5 +17,10 @@ inline Nanos monotonic_now() {
   clock_gettime(CLOCK_MONOTONIC, &now);
   return now.tv_sec * kSecond + now.tv_nsec;
 }
+
+// Seconds since 1970, for telling people when something happened.
+using UnixTime = uint32_t;
+
+inline UnixTime unix_now() { return static_cast<UnixTime>(std::time(nullptr)); }
 
 }  // namespace farlist

@@ -85,9 +85,12 @@ class ExportingMeter : public Meter {
     }
     for (size_t i = 0; i < stats_.size(); ++i) {
       const std::string_view name = kStatFields[i].name;
-      Family(metrics, MetricType::Counter, fmt::format("client_{}_total", name),
+      const bool is_time = name.ends_with("_ns");  // Prometheus wants seconds.
+      const std::string_view stem = is_time ? name.substr(0, name.rfind('_')) : name;
+      Family(metrics, MetricType::Counter,
+             fmt::format("client_{}{}_total", stem, is_time ? "_seconds" : ""),
              fmt::format("Stats::{} in farlist/types.h", name))
-          .add(stats_[i].get());
+          .add_fraction(static_cast<double>(stats_[i].get()) / (is_time ? double{kSecond} : 1.0));
     }
     return metrics;
   }

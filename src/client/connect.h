@@ -14,6 +14,7 @@ namespace farlist {
 
 enum class Purpose : uint8_t {
   kUse,
+  kUpkeep,     // The same, but it makes no calls, and so is let in whatever the cluster's Phase.
   kObserve,    // Never stands in for a janitor.
   kBootstrap,  // Nor does this, or its upkeep would race it to make homes. There need be none yet.
 };

@@ -48,7 +48,9 @@ class Family {
             prometheus::MetricFamily{fmt::format("farlist_{}", name), std::string(help), type})) {}
 
   void add(uint64_t count, Labels labels = {}) {
-    const auto value = static_cast<double>(count);
+    add_fraction(static_cast<double>(count), std::move(labels));
+  }
+  void add_fraction(double value, Labels labels = {}) {
     family_.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
   }
   void add(prometheus::ClientMetric::Histogram histogram, Labels labels) {

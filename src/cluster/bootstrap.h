@@ -26,6 +26,6 @@ enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };
 // Waits until etcd answers and `farlist init` has reached `stage`, however long they take: a
 // machine's services start in any order. Logs what it is waiting for. Fails for a cluster of
 // another version.
-Answer<void> await_bootstrap(const std::string& cluster, BootstrapStage stage);
+Answer<ClusterSettings> await_bootstrap(const std::string& cluster, BootstrapStage stage);
 
 }  // namespace farlist

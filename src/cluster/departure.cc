@@ -1,6 +1,7 @@
 #include "cluster/departure.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -27,8 +28,8 @@ Answer<void> Departure::start() {
 
 // The listener goes last, so that a second signal also cuts short the wait for the handover's
 // thread.
-Departure::~Departure() {
-  if (!listener_.joinable()) return;
+Departure::Signalled Departure::close() {
+  FARLIST_CHECK(listener_.joinable());
   raise(is_closing_);
   handover_ = {};
   {
@@ -38,6 +39,7 @@ Departure::~Departure() {
   }
   changed_.notify_all();
   listener_.join();
+  return is_signalled_ ? Signalled::kYes : Signalled::kNo;
 }
 
 void Departure::raise(bool& flag) {
@@ -53,10 +55,10 @@ bool Departure::is_due_within(Nanos limit) {
 
 void Departure::listen() {
   const NodeId id = leaver_.node.id;
-  signals_.take();
+  const pid_t sender = signals_.take();
   std::unique_lock lock(mutex_);
+  is_signalled_ = !is_closed_ || sender != getpid();
   if (is_closed_) return;
-  is_signalled_ = true;
   readiness_.give_up();
   if (!is_closing_) {
     log::info("Node {} has a signal, and hands on what it holds. A second one ends it at once.",

@@ -21,12 +21,17 @@ class Departure {
       : leaver_(std::move(leaver)), signals_(signals), readiness_(readiness) {}
   Departure(const Departure&) = delete;
   Departure& operator=(const Departure&) = delete;
-  ~Departure();
+  ~Departure() {
+    if (listener_.joinable()) close();
+  }
 
   // Begins to take the signals.
   Answer<void> start();
   // Waits until the node is to stop serving, but no longer than `limit`. Gives whether it is.
   bool is_due_within(Nanos limit);
+  // Takes no more signals. Any that comes later stays pending, so none is missed.
+  enum class Signalled : uint8_t { kNo, kYes };
+  Signalled close();
   // To be called when the node's record says that it is leaving. If this process has had no signal,
   // then a twin wrote that, and would leave the node drained for good. So it is taken back.
   void disown_stray_notice(ClusterDirectory& directory);

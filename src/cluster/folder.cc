@@ -158,6 +158,12 @@ void Folder::clear() const {
   for (const std::string_view name : kClusterFiles) remove_all(path_ / name, ignored);
 }
 
+bool Folder::owns(const std::filesystem::path& file) const {
+  std::error_code ignored;
+  const std::filesystem::path inside = relative(absolute(file, ignored), path_, ignored);
+  return !inside.empty() && std::ranges::count(kClusterFiles, inside.begin()->string()) != 0;
+}
+
 Answer<Process> Folder::launch(Role role, size_t index, const std::vector<std::string>& command,
                                ChildLifetime lifetime) const {
   // A log stays from cluster to cluster, so it may be older than the folder's privacy.

@@ -32,6 +32,11 @@ struct Member {
   };
 
   bool ended() const { return state == State::kEnded; }
+  // A stopped process counts as down. For a hidden one that cannot be seen.
+  bool is_up() const {
+    return state == State::kHidden ||
+           process.identity().state() == ProcessIdentity::State::kRunning;
+  }
 
   State state = State::kEnded;
   Process process;        // Unless kRunning, this only has a pid to show, and signals nobody.
@@ -62,6 +67,8 @@ class Folder {
   Answer<void> initialize(const std::string& shm_name) const;
   // Removes the cluster's files, except for the logs.
   void clear() const;
+  // Whether `clear` would remove that file.
+  bool owns(const std::filesystem::path& file) const;
 
   // Runs a command as the member in this role, with its output in that member's log.
   Answer<Process> launch(Role role, size_t index, const std::vector<std::string>& command,

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "client/connect.h"
+#include "cluster/attendance.h"
 #include "cluster/control_block.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
@@ -38,27 +39,35 @@ Task<> supervise(Memory& memory, std::shared_ptr<Coroner> coroner) {
 
 }  // namespace
 
-Answer<void> serve_as_janitor(const std::string& cluster, const Options& options,
-                              std::optional<size_t> index) {
+Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings& settings,
+                              const Options& options, std::optional<size_t> index) {
   const Answer<ControlBlock> control =
       index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open)
             : ControlBlock::unshared();
   FARLIST_TRY(control);
   const std::atomic<bool>& cut_off = control->of_janitor(index.value_or(0)).cut_off;
   const Answer<std::unique_ptr<Engine>> engine =
-      connect_engine(cluster, options, Purpose::kUse, &cut_off);
+      connect_engine(cluster, options, Purpose::kUpkeep, &cut_off);
   FARLIST_TRY(engine);
   (*engine)->become_janitor();
   log::info("This janitor serves the cluster {}.", cluster);
+  std::atomic<bool> is_removed = false;
+  Answer<std::jthread> attendant;
   if (index) {
     Answer<Coroner> coroner = Coroner::open(cluster, options.secret_file);
     FARLIST_TRY(coroner);
     (*engine)->scheduler().spawn(
         supervise((*engine)->memory(), std::make_shared<Coroner>(std::move(*coroner))));
+  } else {
+    attendant = start_thread<std::jthread>([&](const std::stop_token& stop) {
+      is_removed = attend(cluster, options.secret_file, settings, stop) == Attended::kUntilRemoval;
+    });
+    FARLIST_TRY(attendant);
   }
-  for (;;) {
+  while (!is_removed) {
     if (!(*engine)->poll()) (*engine)->wait(kSecond);
   }
+  return {};
 }
 
 }  // namespace farlist

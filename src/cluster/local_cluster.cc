@@ -87,7 +87,7 @@ Answer<void> clear_dead_cluster(const Folder& folder) {
   if (!std::ranges::all_of(*members, &Member::ended)) {
     return failure(
         "a cluster is running in {0}; `farlist down --cluster {0}` stops it, and discards its "
-        "lists unless `farlist dump` has saved them",
+        "lists unless it is given --save FILE or `farlist dump` has saved them",
         folder.path().string());
   }
   return tear_down(folder);

@@ -11,7 +11,8 @@ constexpr Nanos kLongestWait = 50 * kMillisecond;
 
 void run_client(const std::string& cluster, const Options& options, const std::stop_token& stop) {
   do {
-    const Answer<std::unique_ptr<Engine>> engine = connect_engine(cluster, options, Purpose::kUse);
+    const Answer<std::unique_ptr<Engine>> engine =
+        connect_engine(cluster, options, Purpose::kUpkeep);
     while (engine && !stop.stop_requested()) {
       if (!(*engine)->poll()) (*engine)->wait(kLongestWait);
     }

@@ -61,4 +61,6 @@ Answer<void> kill_all(const std::vector<Process>& processes);
 // The program that this process runs.
 std::filesystem::path this_program();
 
+std::string host_name();
+
 }  // namespace farlist

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/answer.h"
+#include "cluster/attendance.h"
 #include "directory/cluster_directory.h"
 #include "fabric/refusal.h"
 #include "membership/quorums.h"
@@ -32,6 +33,13 @@ struct NodeStatus {
   uint32_t homes = 0;                      // Homes of which it holds either copy.
   uint64_t live_entries = 0;               // Entries whose primary copy it holds.
   std::optional<fabric::Refusal> refusal;  // Why the process at its address refused us.
+
+  bool is_missing() const { return !up && !registration.node.given_up; }
+  // Known once a janitor or a client has missed it too.
+  std::optional<UnixTime> down_since() const {
+    const UnixTime since = registration.node.missed_since;
+    return up || since == 0 ? std::nullopt : std::optional(since);
+  }
 };
 
 struct ClusterStatus {
@@ -60,6 +68,9 @@ struct ClusterStatus {
   PageCounts index_pages;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
+  // `StatusReader::read` leaves these two to `Vitals::take`.
+  std::vector<JanitorStatus> janitors;
+  Phase phase;
 };
 
 enum class StatusDepth : uint8_t {
@@ -79,6 +90,8 @@ class StatusReader {
   ~StatusReader();
 
   Answer<ClusterStatus> read(StatusDepth depth);
+  Answer<std::vector<JanitorStatus>> read_janitors();
+  Answer<Phase> read_phase();
 
  private:
   explicit StatusReader(std::unique_ptr<Observer> observer);

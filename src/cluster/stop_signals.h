@@ -28,10 +28,11 @@ class StopSignals {
                                [&](int number) { return sigismember(&pending, number) == 1; });
   }
 
-  // Waits for a signal, and consumes it.
-  void take() const {
-    int number = 0;
-    sigwait(&held_, &number);
+  // Waits for a signal, and consumes it. Gives its sender.
+  pid_t take() const {
+    siginfo_t signal{};
+    while (sigwaitinfo(&held_, &signal) < 0) continue;  // Interrupted, as by SIGCONT.
+    return signal.si_pid;
   }
   // The same, but gives up after `limit`. Returns whether one came.
   bool take_within(Nanos limit) const {

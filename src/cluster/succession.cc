@@ -69,6 +69,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       }
     }
     if (!last) {
+      if (parts_.tombstone.explains(parts_.directory.store())) return failure("{}", last.error());
       log::warn(limit, "Waiting: {}.", last.error());
       continue;
     }

@@ -26,6 +26,7 @@ class Succession {
     const std::string& secret;
     LifeLock& lock;
     Coroner& coroner;
+    Tombstone& tombstone;
     // Nobody reaches these two before the id has passed.
     fabric::NodeMemory& memory;
     fabric::NodeMemory* ledger;  // Null in a cluster without leases.
@@ -36,7 +37,8 @@ class Succession {
   // Fails if an earlier process still answers as node `id`.
   Answer<void> check_not_running(NodeId id);
   // Registers `self`, whose server runs, and waits for as long as that takes. Fails on a stop
-  // signal, or if the last process turns out to be running. Gives the id of its ledger.
+  // signal, if the cluster is removed, or if the last process turns out to be running. Gives the id
+  // of its ledger.
   Answer<LedgerId> take_id(Registration self);
 
  private:

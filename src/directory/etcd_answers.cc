@@ -104,6 +104,22 @@ Answer<std::vector<Stored>> records_of(const json& range, const Keys& asked) {
 
 }  // namespace
 
+Answer<void> check_served(const HttpAnswer& answer) {
+  return parse(answer).map([](const json&) {});
+}
+
+Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer) {
+  const Answer<json> reply = parse(answer);
+  FARLIST_TRY(reply);
+  std::set<std::string> kinds;
+  for (const json& alarm : member(*reply, "alarms")) {
+    const std::string kind = text_of(alarm, "alarm").value_or("");
+    if (kind.empty() || !std::ranges::all_of(kind, absl::ascii_isupper)) return garbled();
+    kinds.insert(kind);
+  }
+  return kinds;
+}
+
 Answer<std::string> decode_login(const HttpAnswer& answer) {
   const Answer<json> reply = parse(answer);
   FARLIST_TRY(reply);

@@ -2,6 +2,7 @@
 // so nothing about an answer is assumed: any bytes give a value or an error.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,6 +30,10 @@ struct Reply {
   std::vector<std::vector<Stored>> reads;  // For each step. Only what it asked for, and none twice.
 };
 
+// Fails unless it is etcd that has answered, and without an error.
+Answer<void> check_served(const HttpAnswer& answer);
+// The kinds of alarm that any member has raised, each a word in capitals.
+Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer);
 // The token, which is fit for a header of HTTP.
 Answer<std::string> decode_login(const HttpAnswer& answer);
 // For a transaction whose steps are `asked` if its comparisons hold, and `otherwise` if not. Each

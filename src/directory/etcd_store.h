@@ -12,6 +12,9 @@ namespace farlist {
 
 constexpr std::string_view kEtcdScheme = "etcd://";
 
+// What goes before each key of the cluster at `url`.
+std::string etcd_root_of(std::string_view url);
+
 // `url` is etcd://HOST:PORT[,HOST:PORT...]/NAME. Sends nothing yet.
 Answer<std::unique_ptr<Store>> open_etcd_store(std::string_view url, const EtcdAccess& access,
                                                const Heed& heed = {});

@@ -18,6 +18,9 @@ namespace farlist {
 namespace ledger {
 constexpr uint32_t kMark = 16;
 constexpr uint32_t beat_of(NodeId node) { return 64 + node * sizeof(uint64_t); }
+// See cluster/attendance.h.
+constexpr uint32_t kJanitors = 4000;
+constexpr uint32_t sign_of_janitor(uint32_t id) { return beat_of(fabric::kMaxNodes + id); }
 }  // namespace ledger
 
 // It is also the clock of those who use it, so that the simulator need replace only the transport.

@@ -51,13 +51,17 @@ std::vector<std::string> Location::etcd_members() const {
   return absl::StrSplit(rest.substr(0, rest.find('/')), ',');
 }
 
+std::string Location::etcd_root() const { return etcd_root_of(store_address_); }
+
+// The etcd that `up` starts needs no credentials, so those in the environment are not used for it.
+EtcdAccess Location::etcd_access() const {
+  return folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{};
+}
+
 Answer<std::unique_ptr<Store>> Location::open_store(const std::string& secret_file,
                                                     Heed::Kind heed) const {
   if (!on_etcd()) return open_embedded_store(store_address_);
-  // The etcd that `up` starts needs no credentials, so those in the environment are not used for
-  // it.
-  return open_etcd_store(store_address_,
-                         folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{},
+  return open_etcd_store(store_address_, etcd_access(),
                          {heed, read_secret(secret_file).value_or("")});
 }
 

@@ -9,6 +9,8 @@
 
 namespace farlist {
 
+struct EtcdAccess;
+
 // Where a cluster's directory and secret are, given what a user passed as --cluster: an etcd://
 // URL, or the folder of a cluster on this machine.
 class Location {
@@ -25,6 +27,9 @@ class Location {
   bool on_etcd() const;
   // Each member as HOST:PORT, or none if the store is not etcd.
   std::vector<std::string> etcd_members() const;
+  // These two require `on_etcd`.
+  std::string etcd_root() const;
+  EtcdAccess etcd_access() const;
   // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
   // Where nodes of this host keep their life locks (membership/life_lock.h).

@@ -1,0 +1,39 @@
+#include "cli/first_lists.h"
+
+#include "directory/location.h"
+
+namespace farlist::cli {
+
+void FirstLists::add_option(CLI::App& command) {
+  command.add_option("--restore", file_,
+                     "What `down --save` or `dump` wrote. Clients are let in once it is loaded");
+}
+
+Answer<Phase> FirstLists::load() {
+  if (!file_) return phase_;
+  Answer<Dump> dump = load_dump(*file_);
+  FARLIST_TRY(dump);
+  dump_ = std::move(*dump);
+  return phase_ = {Phase::kRestoring, fabric::draw_id()};
+}
+
+Answer<void> FirstLists::restore_into(const std::string& cluster,
+                                      const std::string& secret_file) const {
+  if (!file_) return {};
+  const auto directory = open_directory(cluster, secret_file);
+  FARLIST_TRY(directory);
+  Answer<AsyncClient> client =
+      AsyncClient::connect(cluster, {.secret_file = secret_file, .passes_closure = true});
+  FARLIST_TRY(client);
+  const Answer<ClusterSettings> settings = (*directory)->required_settings();
+  FARLIST_TRY(settings);
+  if (settings->phase != phase_) return failure("another `init` has founded the cluster");
+  const Answer<Restored> restored = restore(*client, dump_, RestoreMode::kIntoEmptyLists);
+  FARLIST_TRY(restored);
+  if (!restored->lost.empty()) return failure("homes were lost while the lists were restored");
+  FARLIST_TRY((*directory)->end_phase(phase_));
+  fmt::print("Restored {} entries to {} lists.\n", dump_.entries(), dump_.lists.size());
+  return {};
+}
+
+}  // namespace farlist::cli

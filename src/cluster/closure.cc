@@ -1,0 +1,119 @@
+#include "cluster/closure.h"
+
+#include <array>
+
+#include "client/connect.h"
+#include "directory/location.h"
+
+namespace farlist {
+namespace {
+
+constexpr std::chrono::seconds kTimeForADoor{10};
+constexpr size_t kDoorsAtOnce = 128;
+// Janitors raise a minimum era all the time, so a distant client would lose every race for the word
+// unless it also tried the next values.
+constexpr Era kGuessesOfAMinEra = 8;
+
+Answer<void> check_closed_by(const Phase& phase, uint64_t run) {
+  if (phase == Phase{Phase::kClosing, run}) return {};
+  return failure("another `down` has taken over");
+}
+
+// For the two phases that `down` must not end.
+Answer<void> check_may_leave(const Phase& phase) {
+  if (phase.kind != Phase::kRestoring && phase.kind != Phase::kSaved) return {};
+  return failure("{}", phase.explain());
+}
+
+}  // namespace
+
+Answer<Closure> Closure::connect(const std::string& cluster, const std::string& secret_file) {
+  auto directory = open_directory(cluster, secret_file);
+  FARLIST_TRY(directory);
+  FARLIST_TRY(compatible_settings(**directory));  // R13
+  auto engine = connect_engine(cluster, {.deadline = kTimeForADoor, .secret_file = secret_file},
+                               Purpose::kUpkeep);
+  FARLIST_TRY(engine);
+  Closure closure;
+  closure.directory_ = std::move(*directory);
+  closure.engine_ = std::move(*engine);
+  return closure;
+}
+
+Answer<void> Closure::announce() {
+  return directory_->change_phase([this](const ClusterSettings& held) -> Answer<Phase> {
+    FARLIST_TRY(check_may_leave(held.phase));
+    if (held.phase.kind == Phase::kReopening) return failure("{}", held.phase.explain());  // Q3
+    return Phase{Phase::kClosing, run_};
+  });
+}
+
+// A fallback that has been recalled meanwhile is open (R14), and so is a new home.
+Answer<void> Closure::check_still_closed() {
+  const Answer<ClusterSettings> settings = directory_->required_settings();
+  FARLIST_TRY(settings);
+  FARLIST_TRY(check_closed_by(settings->phase, run_));
+  changes_ = 0;
+  FARLIST_TRY(close_homes());
+  if (changes_ != 0) return failure("a home was open while the lists were read");
+  return {};
+}
+
+Answer<void> Closure::mark_saved() {
+  FARLIST_TRY(check_still_closed());
+  return directory_->change_phase([this](const ClusterSettings& held) -> Answer<Phase> {
+    if (held.phase != saved()) FARLIST_TRY(check_closed_by(held.phase, run_));
+    return saved();
+  });
+}
+
+Answer<void> Closure::reopen(Whose closure) {
+  const Phase reopening{Phase::kReopening, run_};
+  FARLIST_TRY(directory_->change_phase([&](const ClusterSettings& held) -> Answer<Phase> {
+    FARLIST_TRY(check_may_leave(held.phase));
+    if (closure == Whose::kOwn && held.phase != reopening) {
+      FARLIST_TRY(check_closed_by(held.phase, run_));
+    }
+    return reopening;
+  }));
+  FARLIST_TRY(set_homes(Door::kOpen));
+  return directory_->end_phase(reopening);
+}
+
+// Janitors may make homes meanwhile. One that is made after the last look stays empty, since only a
+// link in an earlier home could lead to it.
+Answer<void> Closure::set_homes(Door door) {
+  Homes& homes = engine_->memory().homes();
+  for (size_t done = 0;;) {
+    if (!engine_->run(homes.reload())) return failure("{}", homes.last_error());
+    if (done == homes.count()) return {};
+    std::vector<HomeId> due;
+    for (; done < homes.count(); ++done) {
+      if (!homes.lost(done)) due.push_back(done);
+    }
+    const size_t failed = engine_->run(set_all(door, std::move(due)));
+    if (failed != 0) return failure("{} homes do not answer; see `farlist status`", failed);
+  }
+}
+
+Task<size_t> Closure::set_all(Door door, std::vector<HomeId> due) {
+  size_t failed = 0;
+  Group group(engine_->scheduler());
+  for (size_t i = 0; i < kDoorsAtOnce; ++i) group.spawn(set_some(door, due, failed));
+  co_await group.join();
+  co_return failed;
+}
+
+Task<> Closure::set_some(Door door, std::vector<HomeId>& due, size_t& failed) {
+  Memory& memory = engine_->memory();
+  while (!due.empty()) {
+    const HomeId home = due.back();
+    due.pop_back();
+    const auto body = [&](Attempt attempt) { return memory.set_door(attempt, home, door); };
+    const Result<size_t> changes = co_await memory.retry(memory.begin(), body);
+    failed += changes ? 0 : 1;
+    changes_ += changes.value_or(0);
+  }
+}
+
+}  // namespace farlist

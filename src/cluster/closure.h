@@ -1,0 +1,45 @@
+// Stops all updates of a cluster whose gateways may still be running, so that a dump has every one
+// that was ever acknowledged. The rules are Q1 to Q3 of docs/rules.md.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/engine.h"
+#include "directory/cluster_directory.h"
+
+namespace farlist {
+
+// One run of `down`. Of two runs, the later takes over, and the earlier then fails.
+class Closure {
+ public:
+  static Answer<Closure> connect(const std::string& cluster, const std::string& secret_file);
+
+  // Keeps new clients out. After a failure, no home has been closed by this run.
+  Answer<void> announce();
+  // Once this has succeeded, only clients with Options::passes_closure are served.
+  Answer<void> close_homes() { return set_homes(Door::kClosed); }
+  // Fails unless the cluster has been closed ever since.
+  Answer<void> check_still_closed();
+  // Likewise, and then begins the phase `saved`, in which the cluster cannot be reopened.
+  Answer<void> mark_saved();
+  Phase saved() const { return {Phase::kSaved, run_}; }
+
+  enum class Whose : uint8_t { kOwn, kAnybodys };
+  // Lets all clients trade again. It may be repeated after a failure.
+  Answer<void> reopen(Whose closure);
+
+ private:
+  Closure() = default;
+
+  Answer<void> set_homes(Door door);
+  Task<size_t> set_all(Door door, std::vector<HomeId> due);  // Gives how many have failed.
+  Task<> set_some(Door door, std::vector<HomeId>& due, size_t& failed);
+
+  std::unique_ptr<ClusterDirectory> directory_;
+  std::unique_ptr<Engine> engine_;
+  uint64_t run_ = fabric::draw_id();
+  size_t changes_ = 0;  // How often a copy was not found as it was wanted.
+};
+
+}  // namespace farlist

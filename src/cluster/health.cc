@@ -1,0 +1,114 @@
+#include "cluster/health.h"
+
+#include <algorithm>
+
+#include <fmt/chrono.h>
+
+namespace farlist {
+namespace {
+
+std::string since(std::optional<UnixTime> time) {
+  return time ? " since " + format_time(*time) : "";
+}
+
+class Diagnosis {
+ public:
+  explicit Diagnosis(const Vitals& vitals) {
+    if (vitals.etcd) judge_etcd(*vitals.etcd);
+    if (!vitals.cluster) {
+      add(kFailing, "unreachable", "The cluster cannot be surveyed: {}", vitals.cluster.error());
+      return;
+    }
+    const ClusterStatus& status = *vitals.cluster;
+    if (status.phase != Phase()) add(kFailing, "closed", "Calls fail: {}", status.phase.explain());
+    judge_homes(status);
+    if (status.quorums) judge_quorums(*status.quorums);
+    for (const NodeStatus& node : status.nodes) judge_node(node);
+    for (const NodeStatus& witness : status.witnesses) judge_node(witness);
+    judge_janitors(status.janitors);
+  }
+
+  std::vector<Problem> worst_first() && {
+    std::ranges::stable_sort(problems_, std::greater(), &Problem::level);
+    return std::move(problems_);
+  }
+
+ private:
+  using enum Health;
+
+  template <typename... Args>
+  void add(Health level, std::string_view code, fmt::format_string<Args...> text, Args&&... args) {
+    problems_.push_back({level, code, fmt::format(text, std::forward<Args>(args)...) + '.'});
+  }
+
+  void judge_homes(const ClusterStatus& status) {
+    const auto count = [&](uint32_t homes, Health level, const char* code, const char* what) {
+      if (homes != 0) add(level, code, "{} of {} homes {}", homes, status.homes, what);
+    };
+    count(status.homes_lost, kFailing, "homes_lost", "are lost");
+    count(status.homes_out_of_reach, kFailing, "homes_out_of_reach", "have no copy that answers");
+    count(status.homes_unproven, kFailing, "homes_unproven", "may be out of date");
+    count(status.homes_without_mirror, kFailing, "homes_without_mirror",
+          "may not outlast the next failure");
+    count(status.homes_without_standby, kAtRisk, "homes_without_standby", "have no standby");
+    constexpr uint64_t kFullPercent = 90;
+    if (const SlotCounts& slots = status.slots; 100 * slots.live > kFullPercent * slots.total) {
+      add(kAtRisk, "memory_low", "Entries take {}% of all slots", 100 * slots.live / slots.total);
+    }
+  }
+
+  void judge_quorums(const Quorums& quorums) {
+    if (!quorums.are_whole()) {
+      add(kFailing, "quorum_lost", "Too few machines answer to vouch for etcd or for each other");
+    } else if (!quorums.survive_a_failure) {
+      add(kAtRisk, "no_vote_to_spare", "The next failure would leave too few votes");
+    }
+  }
+
+  void judge_node(const NodeStatus& status) {
+    const NodeInfo& node = status.registration.node;
+    if (!status.is_missing()) return;
+    add(kAtRisk, "node_down", "Node {} of machine {} is down{}", node.id, node.machine,
+        since(status.down_since()));
+  }
+
+  void judge_janitors(const std::vector<JanitorStatus>& janitors) {
+    if (std::ranges::none_of(janitors, &JanitorStatus::up)) {
+      add(kAtRisk, "no_janitor", "No janitor is up, so nothing is repaired unless clients trade");
+    }
+    for (const JanitorStatus& janitor : janitors) {
+      if (janitor.up) continue;
+      add(kAtRisk, "janitor_down", "Janitor {} on {} is down{}", janitor.id, janitor.host,
+          since(janitor.down_since));
+    }
+  }
+
+  void judge_etcd(const EtcdStatus& etcd) {
+    for (const auto& [address, serves] : etcd.members) {
+      if (serves) continue;
+      std::string_view why = serves.error();
+      if (why.starts_with(address + ": ")) why.remove_prefix(address.size() + 2);
+      add(kAtRisk, "etcd_member_down", "The etcd member {} does not serve: {}", address, why);
+    }
+    if (etcd.is_down()) {
+      add(kFailing, "etcd_down",
+          "No member of etcd serves. Connected clients may trade on, but none can connect");
+    }
+    for (const std::string& alarm : etcd.alarms.value_or(std::set<std::string>())) {
+      add(kFailing, "etcd_alarm",
+          "etcd has raised the alarm {}, and may refuse the writes that repairs need", alarm);
+    }
+  }
+
+  std::vector<Problem> problems_;
+};
+
+}  // namespace
+
+std::vector<Problem> find_problems(const Vitals& vitals) { return Diagnosis(vitals).worst_first(); }
+
+std::string format_time(UnixTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(time)));
+}
+
+}  // namespace farlist

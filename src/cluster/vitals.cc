@@ -1,0 +1,62 @@
+#include "base/thread.h"
+#include "cluster/health.h"
+#include "cluster/local_cluster.h"
+
+namespace farlist {
+namespace {
+
+Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::string& secret_file,
+                                         StatusDepth depth) {
+  Answer<StatusReader> reader = StatusReader::connect(cluster, secret_file);
+  FARLIST_TRY(reader);
+  // The homes come last, since operators act on what is said of them.
+  Answer<std::vector<JanitorStatus>> enrolled = reader->read_janitors();
+  FARLIST_TRY(enrolled);
+  const Answer<Phase> phase = reader->read_phase();
+  FARLIST_TRY(phase);
+  Answer<ClusterStatus> status = reader->read(depth);
+  FARLIST_TRY(status);
+  status->phase = *phase;
+  if (const Answer<LocalCluster> local = LocalCluster::open(cluster)) {
+    const Answer<std::vector<Member>> members = local->janitors();
+    FARLIST_TRY(members);
+    for (uint32_t id = 0; const Member& member : *members) {
+      status->janitors.push_back({id++, "localhost", member.process.identity(), member.is_up()});
+    }
+  }
+  status->janitors.insert(status->janitors.end(), enrolled->begin(), enrolled->end());
+  return status;
+}
+
+}  // namespace
+
+Answer<Vitals> Vitals::take(const std::string& cluster, const std::string& secret_file,
+                            StatusDepth depth, std::optional<Nanos> limit) {
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  FARLIST_TRY(location->read_secret(secret_file));
+  if (location->on_etcd()) FARLIST_TRY(location->open_store(secret_file));
+
+  const auto until = std::chrono::steady_clock::now() + std::chrono::nanoseconds(limit.value_or(0));
+  const auto await = [&](auto& answer) -> decltype(answer.get()) {
+    if (!limit || answer.wait_until(until) == std::future_status::ready) return answer.get();
+    return failure("no answer has come in {} s", *limit / kSecond);
+  };
+  std::future<Answer<EtcdStatus>> etcd;
+  if (location->on_etcd()) {
+    etcd = answer_soon([at = *location] { return Answer<EtcdStatus>(survey_etcd(at)); });
+  }
+  const auto read = [=] { return read_with_janitors(cluster, secret_file, depth); };
+  auto status = limit ? answer_soon(read) : std::async(std::launch::deferred, read);
+  Vitals vitals{await(status)};
+  if (!etcd.valid()) return vitals;
+  const Answer<EtcdStatus> surveyed = await(etcd);
+  EtcdStatus& members = vitals.etcd.emplace(surveyed.value_or(EtcdStatus()));
+  if (surveyed) return vitals;
+  for (const std::string& member : location->etcd_members()) {
+    members.members.push_back({member, tl::unexpected(surveyed.error())});
+  }
+  return vitals;
+}
+
+}  // namespace farlist
