@@ -61,7 +61,7 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
   const StopSignals stop;
   const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
-  const Answer<std::unique_ptr<Node>> node = Node::join(options, tombstone);
+  const Answer<std::unique_ptr<Node>> node = Node::join(options);
   if (!node && !StopSignals::pending() && tombstone.is_there())
     return Afterwards::kAwaitNextCluster;
   FARLIST_TRY(node);
@@ -71,7 +71,7 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
       {options.cluster, options.secret_file, (*node)->cluster_id(), (*node)->info()}, stop,
       readiness);
   FARLIST_TRY(departure.start());
-  FARLIST_TRY((*node)->run(**directory, departure, tombstone));
+  FARLIST_TRY((*node)->run(**directory, departure));
   return departure.close() == Departure::Signalled::kYes ? Afterwards::kExit
                                                          : Afterwards::kAwaitNextCluster;
 }

@@ -125,7 +125,7 @@ struct Attendant {
     auto ledgers = open_ledgers(*location, secret_file, *settings);
     FARLIST_TRY(ledgers);
     return Attendant{std::move(*directory), std::move(*ledgers), settings->cluster_id,
-                  location->folder().empty() ? 0 : uint32_t{ControlBlock::kMaxJanitors}};
+                     location->folder().empty() ? 0 : uint32_t{ControlBlock::kMaxJanitors}};
   }
 
   // Enrols this process unless it still has its record, and learns where its signs are to go. The
@@ -234,7 +234,8 @@ Attended attend(const std::string& cluster, const std::string& secret_file,
   do {
     if (!attendant->own || signs == 0) {
       const Answer<void> looked = attendant->look();
-      if (!looked && tombstone.explains(attendant->directory->store())) return Attended::kUntilRemoval;
+      if (!looked && tombstone.explains(attendant->directory->store()))
+        return Attended::kUntilRemoval;
       if (!looked && !attendant->own) {
         log::warn(limit, "`status` does not know this janitor yet: {}.", looked.error());
       }

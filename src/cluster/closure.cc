@@ -1,7 +1,5 @@
 #include "cluster/closure.h"
 
-#include <array>
-
 #include "client/connect.h"
 #include "directory/location.h"
 
@@ -10,9 +8,6 @@ namespace {
 
 constexpr std::chrono::seconds kTimeForADoor{10};
 constexpr size_t kDoorsAtOnce = 128;
-// Janitors raise a minimum era all the time, so a distant client would lose every race for the word
-// unless it also tried the next values.
-constexpr Era kGuessesOfAMinEra = 8;
 
 Answer<void> check_closed_by(const Phase& phase, uint64_t run) {
   if (phase == Phase{Phase::kClosing, run}) return {};

@@ -64,7 +64,7 @@ bool decode_bytes(const json& object, const char* name, std::string& bytes) {
   return text && absl::Base64Unescape(*text, &bytes);
 }
 
-Answer<json> parse(const HttpAnswer& answer) {
+Answer<json> parse_body(const HttpAnswer& answer) {
   if (!is_modest(answer.body)) return garbled();
   json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
   if (answer.status != 200) {
@@ -76,8 +76,15 @@ Answer<json> parse(const HttpAnswer& answer) {
     std::ranges::replace_if(complaint, std::not_fn(absl::ascii_isprint), '?');  // It is logged.
     return tl::unexpected(complaint);
   }
+  if (!reply.is_object()) return garbled();
+  return reply;
+}
+
+Answer<json> parse(const HttpAnswer& answer) {
+  Answer<json> reply = parse_body(answer);
+  FARLIST_TRY(reply);
   // Otherwise some other service's `{}` would say that every key is absent.
-  if (text_of(member(reply, "header"), "cluster_id").value_or("").empty()) return garbled();
+  if (text_of(member(*reply, "header"), "cluster_id").value_or("").empty()) return garbled();
   return reply;
 }
 
@@ -109,7 +116,7 @@ Answer<void> check_served(const HttpAnswer& answer) {
 }
 
 Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer) {
-  const Answer<json> reply = parse(answer);
+  const Answer<json> reply = parse_body(answer);  // That of etcd 3.4 has no header.
   FARLIST_TRY(reply);
   std::set<std::string> kinds;
   for (const json& alarm : member(*reply, "alarms")) {

@@ -152,8 +152,7 @@ def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_u
 
 def test_a_cluster_that_cannot_take_the_lists_does_not_stay_up(up, tmp_path):
     cluster = up(memory_mib=16)
-    text = "".join(line + "\n" for line in ["create a", *inserts("a", range(20_000))])
-    cluster.run("shell", "--deadline-ms", 60_000, stdin=text.encode())
+    cluster.perform(["create a", *inserts("a", range(50_000))])
     cluster.run("down", "--save", tmp_path / "dump")
     assert "stopped again" in cluster.run("up", "--nodes", 3, *BACK, tmp_path / "dump", exits=2)
     assert "missing" in cluster.run("up", "--nodes", 3, *BACK, tmp_path / "missing", exits=2)
