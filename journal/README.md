@@ -45,6 +45,8 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [csv](csv.md) | Traces as spreadsheets save them |
 | [directory](directory.md) | The embedded directory, and etcd |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
+| [shutdown](shutdown.md) | Stopping all updates for a last dump, and using a cluster's name again |
+| [health](health.md) | Healthy, at risk or failing: how janitors, etcd and dead machines are seen |
 | [shm-transport](shm-transport.md), [tcp-transport](tcp-transport.md) | The two ways to a node |
 | [tls](tls.md) | Who is at the other end: identities, encryption, floods and versions |
 | [waiting](waiting.md) | Spinning, yielding and sleeping |

@@ -131,7 +131,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   Beside an overloaded storm it reported leaks in two runs of twelve, and passed at rest in all. In one they were two slots that were written and had no linked bit. The 230 of the other were not examined.
 - If the first 63 homes are all lost, no word is left for the era ([rules](../docs/rules.md#counters)). The slots of new homes then never come free, and `status` shows them as awaiting reuse.
   We saw that with 75 lost homes, and not with 14. The whole catalogue is lost by then, so no list could use them.
-- With etcd paused, a scrape of the cluster's metrics answers `farlist_up 0` after 15 s, which are the four tries of any request to etcd. A shorter limit would call a cluster down whose etcd is only slow.
 - `dump --partial` saves nothing of a list that needs a lost home.
 - If somebody gives a cluster's `.owner` file in /dev/shm a second name, `down` takes its folder for a copy, and leaves the files there.
 - Once every home is lost, machines that are added get none. Such a cluster must be founded anew.

@@ -15,6 +15,7 @@ struct Arguments {
   std::string cluster;
   std::string secret_file;
   std::string listen = "127.0.0.1:9464";
+  uint32_t timeout_s = 8;  // By default Prometheus gives up after ten.
 };
 
 Family::Labels labels_of(const NodeStatus& status) {
@@ -102,8 +103,8 @@ void add_health(Metrics& metrics, const std::vector<Problem>& problems) {
 
 // Each scrape connects anew, so the endpoint follows a cluster that is stopped and started again.
 Answer<Vitals> take_vitals(const Arguments& arguments) {
-  constexpr Nanos kLimit = 8 * kSecond;  // By default Prometheus gives up after ten.
-  return Vitals::take(arguments.cluster, arguments.secret_file, StatusDepth::kSampled, kLimit);
+  return Vitals::take(arguments.cluster, arguments.secret_file, StatusDepth::kSampled,
+                      arguments.timeout_s * kSecond);
 }
 
 Metrics collect(const Arguments& arguments) {
@@ -155,6 +156,9 @@ void add_metrics(CLI::App& program) {
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   command.add_option("--listen", arguments->listen, "HOST:PORT; port 0 takes any that is free")
+      ->capture_default_str();
+  add_number(command, "--timeout-s", arguments->timeout_s,
+             "After which a scrape is told farlist_up 0; keep it below scrape_timeout", 1, 3600)
       ->capture_default_str();
   add_secret_option(command, arguments->secret_file);
 }

@@ -1,0 +1,46 @@
+# Shutting down with the lists saved, and coming back under the same name
+
+## The problem
+
+The documented way was to stop all gateways, `dump`, signal every node twice, delete etcd's keys by hand, `init` and `restore`. One forgotten gateway
+lost acknowledged updates without a sign, since a dump under load is no snapshot. After a power cut `init` said "founded already", the nodes waited for ever
+for witnesses, and `restore` restored nothing.
+
+## How to stop all updates
+
+Only the last was built. The others were rejected by reading.
+
+| option | why not, or why |
+| --- | --- |
+| Dump twice, and compare. | It never ends under load, and an update can follow the second dump. |
+| Nodes refuse all writes. | A walk writes too: it finishes half-done changes. |
+| Nodes admit only the dumper, on the directory's word. | They would read that up to half a second apart, so every client would fail homes over to the slowest. A silent node never confirms. |
+| Seal every home. | Any client takes that for a repair that stands still, and finishes it (R4). |
+| **A bit in each home's minimum era.** | Chosen. It is a CAS like any other. Failovers copy it, nobody is suspected, and janitors and `status` work on. |
+
+No client takes a refusal for its age as proof that a CAS cannot land later, so a home can be opened again.
+
+Two things were wrong in the first design, and found by reading.
+
+- A janitor took a closed minimum era for a huge one. The safe era would have passed attempts that a reopened home then admits. Janitors now raise the era and keep the bit.
+- The dumper's eras have the bit, so in an open home they would never expire. A `down` that was suspended, and woken after `--undo`, could have written to reused slots.
+  So the access check refuses those eras in an open home. That and setting the bit are all that the data path pays.
+
+## How to free the name
+
+| option | why not, or why |
+| --- | --- |
+| New settings over the old records | Epochs are versions of keys, and the old council would have to agree. After a total loss it is gone. |
+| A prefix for each cluster under one name | Every process would read one more key first, and the old records would stay. |
+| **Delete all, and leave a tombstone.** | Chosen. R13 and J2 already keep old processes from writing. The tombstone tells this from an etcd that lost its data. |
+
+Nodes and janitors then wait for the next `init`, and do not exit. So one command brings the cluster back with or without a service manager.
+
+## What is left
+
+- The closure does not run in the simulator. It is tested with real processes: under load, with a frozen machine, across a failover, with a failing disk, and with `down` killed.
+- A fallback that is recalled is open. `down` looks at all homes again after the file is on disk, and fails if one was. A fallback that is recalled and given a mirror after that look,
+  and before the removal a few milliseconds later, could take an update. So could a home that a suspended `--undo` opens in those milliseconds, after a second `--undo` and a new `down`.
+- A refused gateway tries again at once until its deadline, and so loads the nodes during the dump.
+- If etcd is lost too, there is no tombstone. A node that slept through the loss then waits for `recover`, and must be stopped by hand.
+- A gateway of the old cluster gets errors until it connects again.
