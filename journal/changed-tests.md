@@ -231,3 +231,8 @@ The code had changed around four stories, so that they passed without their safe
 - `ListWithAnUnprovenIndex.B12_IsSearched` is new, since a walk no longer searches.
 - `Bulk.R10_TwoProposalsForOneHome*` first gives its home a later epoch.
 - `PriceLevel.IsCancelledNewestFirst*` lacks four hints in 200, and no longer one.
+
+## Stopped janitors are a risk
+
+`test_while_two_machines_are_paused_nothing_is_given_up` expected `status --health` to pass while it held both janitors stopped. That is now [a risk](health.md).
+The test expects exit code 3, and that the janitors are the only problem.

@@ -33,7 +33,7 @@ Prometheus 2.42 ran the shipped rules, and scraped five clusters on loopback eve
 | etcd filled to its quota | `FarlistEtcdAlarm` | 20 s |
 | all of etcd frozen | `FarlistFailing`, then `FarlistEtcdMemberDown` | 80 and 140 s |
 | a node, a janitor and a member frozen | `FarlistNodeDown` with the time, `FarlistJanitorDown`, `FarlistEtcdMemberDown`, `FarlistAtRisk` | 140 s |
-| `farlist metrics` killed | `FarlistNotScraped` | NOTSCRAPED s |
+| `farlist metrics` killed | `FarlistNotScraped` | 84 s |
 
 The alerts of all that was frozen ended within 24 s of its waking.
 

@@ -84,7 +84,8 @@ def test_while_two_machines_are_paused_nothing_is_given_up(up, tmp_path):
     fill(cluster, range(3))
     cluster.run("dump", "--partial", tmp_path / "dump")
     with cluster.two_nodes_that_homes_need() as paused:
-        cluster.run("status", "--health")
+        cluster.run("status", "--health", exits=3)  # For the stopped janitors, and nothing else.
+        assert {problem["code"] for problem in cluster.status()["problems"]} == {"no_janitor", "janitor_down"}
         send(signal.SIGSTOP, paused)
     status = cluster.status()
     assert 0 < status["homes_out_of_reach"] <= status["homes_without_mirror"]
