@@ -36,6 +36,12 @@ Two things were wrong in the first design, and found by reading.
 
 Nodes and janitors then wait for the next `init`, and do not exit. So one command brings the cluster back with or without a service manager.
 
+## Tried
+
+One cluster of four nodes on TCP and etcd was shut down and brought back ten times in a row, by the same processes. Two gateways kept 32 inserts open each.
+A node was killed or frozen as the homes were closed, two runs raced, a run was suspended across an `--undo`, and etcd was rebuilt by `recover` beforehand.
+None of 80,000 acknowledged inserts was missing. `down` took 0.1 to 0.5 s. It also works for a user of etcd who has only the cluster's prefix.
+
 ## What is left
 
 - The closure does not run in the simulator. It is tested with real processes: under load, with a frozen machine, across a failover, with a failing disk, and with `down` killed.

@@ -74,7 +74,7 @@ Answer<Phase> save_lists(const Arguments& arguments, const std::string& file) {
   if (saved) return closure->saved();
   const Answer<void> reopened = closure->reopen(Closure::Whose::kOwn);
   if (reopened) return failure("{}. The cluster serves again", saved.error());
-  return failure("{}. The nodes keep the lists, but this run could not reopen the cluster: {}",
+  return failure("{}. This run has stopped no node, and could not reopen the cluster: {}",
                  saved.error(), reopened.error());
 }
 
