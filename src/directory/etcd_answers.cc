@@ -64,7 +64,7 @@ bool decode_bytes(const json& object, const char* name, std::string& bytes) {
   return text && absl::Base64Unescape(*text, &bytes);
 }
 
-Answer<json> parse(const HttpAnswer& answer) {
+Answer<json> parse_body(const HttpAnswer& answer) {
   if (!is_modest(answer.body)) return garbled();
   json reply = json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
   if (answer.status != 200) {
@@ -80,8 +80,15 @@ Answer<json> parse(const HttpAnswer& answer) {
     std::ranges::replace_if(complaint, std::not_fn(absl::ascii_isprint), '?');  // It is logged.
     return tl::unexpected(complaint);
   }
+  if (!reply.is_object()) return garbled();
+  return reply;
+}
+
+Answer<json> parse(const HttpAnswer& answer) {
+  Answer<json> reply = parse_body(answer);
+  FARLIST_TRY(reply);
   // Otherwise some other service's `{}` would say that every key is absent.
-  if (text_of(member(reply, "header"), "cluster_id").value_or("").empty()) return garbled();
+  if (text_of(member(*reply, "header"), "cluster_id").value_or("").empty()) return garbled();
   return reply;
 }
 
@@ -107,6 +114,22 @@ Answer<std::vector<Stored>> records_of(const json& range, const Keys& asked) {
 }
 
 }  // namespace
+
+Answer<void> check_served(const HttpAnswer& answer) {
+  return parse(answer).map([](const json&) {});
+}
+
+Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer) {
+  const Answer<json> reply = parse_body(answer);  // That of etcd 3.4 has no header.
+  FARLIST_TRY(reply);
+  std::set<std::string> kinds;
+  for (const json& alarm : member(*reply, "alarms")) {
+    const std::string kind = text_of(alarm, "alarm").value_or("");
+    if (kind.empty() || !std::ranges::all_of(kind, absl::ascii_isupper)) return garbled();
+    kinds.insert(kind);
+  }
+  return kinds;
+}
 
 Answer<std::string> decode_login(const HttpAnswer& answer) {
   const Answer<json> reply = parse(answer);
