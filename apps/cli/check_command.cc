@@ -15,7 +15,8 @@ struct Arguments {
 Answer<Exit> check(const Arguments& arguments) {
   constexpr size_t kFlawsShown = 50;
   const Answer<CheckReport> report =
-      audit(arguments.cluster, arguments.secret_file, arguments.patience_s * kSecond);
+      audit(arguments.cluster, arguments.secret_file, arguments.patience_s * kSecond,
+            {.progress = Progress(stderr)});
   FARLIST_TRY(report);
   if (report->flaws.empty()) {
     fmt::print(

@@ -54,6 +54,9 @@ class AuditTest : public testing::Test {
   // Leaves out the slots that the client had claimed in advance, which look leaked.
   std::set<std::string> new_flaws() const {
     std::set<std::string> flaws = audit(folder_, "", 0).value().flaws;
+    if (nodes_.size() == 3) {
+      EXPECT_EQ(audit_as_if_large().flaws, flaws);
+    }
     std::erase_if(flaws, [this](const std::string& flaw) { return flaws_before_.contains(flaw); });
     return flaws;
   }
@@ -84,7 +87,14 @@ class AuditTest : public testing::Test {
     EXPECT_TRUE(engine_->run(engine_->memory().try_once(Urgency::kNow, block.claim.era(), body)));
     damage(pred, Slot::kLinkWord, Link(first).word());
   }
-  uint64_t entries() const { return audit(folder_, "", 0).value().entries; }
+  CheckReport audit_as_if_large() const {
+    return audit(folder_, "", 0, {Progress(), /*slots_kept_whole=*/0}).value();
+  }
+  uint64_t entries() const {
+    const uint64_t entries = audit(folder_, "", 0).value().entries;
+    EXPECT_EQ(audit_as_if_large().entries, entries);
+    return entries;
+  }
   const std::string& folder() const { return folder_; }
 
   std::vector<Pointer> entries_;
@@ -138,6 +148,7 @@ class AuditTest : public testing::Test {
 TEST_F(AuditTest, FindsNothingNewInAnUntouchedCluster) {
   EXPECT_THAT(flaws_before_, testing::Each(HasSubstr("is leaked")));
   EXPECT_THAT(new_flaws(), IsEmpty());
+  EXPECT_EQ(entries(), 5U);
 }
 
 TEST_F(AuditTest, FindsAKeyOutOfOrder) {
