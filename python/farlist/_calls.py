@@ -254,7 +254,7 @@ def count(of: int) -> Steps[int]:
 
 def between(of: int, low: int, high: int) -> Steps[list[Entry]]:
     request = _request(_RANGE, of, (checked("low", low, SIGNED), 0, 0), high=checked("high", high, SIGNED))
-    return list(itertools.starmap(Entry.of, _ENTRY.iter_unpack((yield from _one(request))[_ROWS])))
+    return _native.entries(Entry, (yield from _one(request))[_ROWS])
 
 
 def depth(of: int, levels: int) -> Steps[list[Level]]:
@@ -267,6 +267,13 @@ def clear(of: int, account: int | None) -> Steps[int]:
     if account is None:
         return (yield from _one(_request(_CLEAR, of)))[_VALUE]
     return (yield from _one(_request(_CLEAR_ACCOUNT, of, account=checked("account", account, ACCOUNTS))))[_VALUE]
+
+
+def _entries(rows: bytes) -> Iterator[Entry]:
+    """Makes a few at a time, so that they are still in the processor's cache when they are used."""
+    step = 256 * _ENTRY.size
+    pieces = (_native.entries(Entry, rows[at : at + step]) for at in range(0, len(rows), step))
+    return itertools.chain.from_iterable(pieces)
 
 
 class Walk:
@@ -297,7 +304,7 @@ class Walk:
     def next_entries(self) -> Steps[Iterator[Entry]]:
         (reply,) = yield self.request(self._batch)
         self._batch = min(_BATCH_GROWTH * self._batch, self._left)
-        return itertools.starmap(Entry.of, _ENTRY.iter_unpack(self.take(reply)))
+        return _entries(self.take(reply))
 
     def raise_error(self) -> None:
         if self.error is not None:
