@@ -20,9 +20,22 @@ struct Arguments {
 };
 
 Answer<void> save(const Dump& dump, const std::string& file) {
-  FARLIST_TRY(write_private_file(file, encode_dump(dump), Durability::kSynced));
+  FARLIST_TRY(save_dump(dump, file, Progress(stderr)));
   fmt::print("Dumped {} entries of {} lists to {}.\n", dump.entries(), dump.lists.size(), file);
   return {};
+}
+
+Answer<void> copy_to(const std::string& name, const EntryFile& original) {
+  constexpr uint64_t kStep = 1 << 20;
+  const auto fill = [&](int draft) -> Answer<void> {
+    for (uint64_t at = 0; at < original.size(); at += kStep) {
+      const Answer<std::string> bytes = original.read(at, std::min(kStep, original.size() - at));
+      FARLIST_TRY(bytes);
+      FARLIST_TRY(write_all(draft, *bytes, name));
+    }
+    return {};
+  };
+  return fill_private_file(name, fill, Durability::kSynced);
 }
 
 // The file that is about to be replaced may be the last record of the lists that are left out now.
@@ -30,15 +43,15 @@ Answer<void> save(const Dump& dump, const std::string& file) {
 Answer<void> keep_earlier_dump(const std::string& file, const PartialDump& partial) {
   std::error_code ignored;
   if (!std::filesystem::exists(file, ignored)) return {};
-  const Answer<std::string> bytes = read_file(file);
-  FARLIST_TRY(bytes);
-  const Answer<Dump> earlier = decode_dump(*bytes);
-  if (earlier ? partial.only_in(*earlier).empty() : bytes->empty()) return {};
+  const auto opened = EntryFile::open(file);
+  FARLIST_TRY(opened);
+  const Answer<Dump> earlier = decode_dump(*opened, Progress(stderr));
+  if (earlier ? partial.only_in(*earlier).empty() : (*opened)->size() == 0) return {};
   std::string kept = file + ".earlier";
   for (int n = 2; exists(std::filesystem::symlink_status(kept, ignored)); ++n) {
     kept = fmt::format("{}.earlier{}", file, n);
   }
-  FARLIST_TRY(write_private_file(kept, *bytes, Durability::kSynced));
+  FARLIST_TRY(copy_to(kept, **opened));
   fmt::print("What {} held is kept as {}, since this dump lacks some lists.\n", file, kept);
   return {};
 }
@@ -61,12 +74,12 @@ void report_gaps(const PartialDump& partial) {
   }
 }
 
-Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client) {
+Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client,
+                                const DumpJob& job) {
   const Answer<Dump> earlier =
-      arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from);
+      arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from, job.progress);
   FARLIST_TRY(earlier);
-  Answer<PartialDump> partial =
-      take_partial_dump(std::move(client), arguments.cluster, arguments.options);
+  Answer<PartialDump> partial = take_partial_dump(std::move(client), job);
   FARLIST_TRY(partial);
   if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
 
@@ -94,12 +107,12 @@ Answer<Exit> write_dump(const Arguments& arguments) {
   }
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
-  if (arguments.partial) return write_partial_dump(arguments, std::move(*client));
-  const Answer<Dump> dump = take_dump(std::move(*client), arguments.cluster, arguments.options);
-  if (!dump) {
-    return failure("{}. Nothing was written; --partial saves the lists that are whole",
-                   dump.error());
-  }
+  const auto spool = EntryFile::spool_beside(arguments.file);
+  FARLIST_TRY(spool);
+  const DumpJob job{arguments.cluster, arguments.options, *spool, Progress(stderr)};
+  if (arguments.partial) return write_partial_dump(arguments, std::move(*client), job);
+  const Answer<Dump> dump = take_dump(std::move(*client), job);
+  FARLIST_TRY(dump);
   return to_exit(save(*dump, arguments.file));
 }
 

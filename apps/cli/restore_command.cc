@@ -24,10 +24,15 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
   Answer<StatusReader> status_reader =
       StatusReader::connect(arguments.cluster, arguments.options.secret_file);
   FARLIST_TRY(status_reader);
-  const Answer<ClusterStatus> status = status_reader->read(StatusDepth::kFull);
+  const uint64_t needed = dump.entries() + kSlotsPerList * dump.lists.size();
+  Answer<ClusterStatus> status = status_reader->read(StatusDepth::kBounded);
+  // An estimate will do only if it leaves a tenth of all slots to spare.
+  if (status && status->slots.estimated &&
+      status->slots.live + needed > status->slots.total / 10 * 9) {
+    status = status_reader->read(StatusDepth::kFull);
+  }
   FARLIST_TRY(status);
   const uint64_t room = status->slots.total - status->slots.live;
-  const uint64_t needed = dump.entries() + kSlotsPerList * dump.lists.size();
   if (needed <= room) return {};
   if (const uint32_t uncounted = status->homes_lost + status->homes_out_of_reach; uncounted != 0) {
     return failure(
@@ -40,14 +45,15 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
 }
 
 Answer<Exit> restore_dump(const Arguments& arguments) {
-  const Answer<Dump> dump = load_dump(arguments.file);
+  const Answer<Dump> dump = load_dump(arguments.file, Progress(stderr));
   FARLIST_TRY(dump);
   // Merging into existing lists needs an amount of memory that is not known in advance.
   if (!arguments.merge) FARLIST_TRY(require_room(arguments, *dump));
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
   const Answer<Restored> restored =
-      restore(*client, *dump, arguments.merge ? RestoreMode::kMerge : RestoreMode::kIntoEmptyLists);
+      restore(*client, *dump, arguments.merge ? RestoreMode::kMerge : RestoreMode::kIntoEmptyLists,
+              Progress(stderr));
   FARLIST_TRY(restored);
 
   fmt::print("Restored {} entries to {} lists.\n", restored->inserted,
@@ -74,7 +80,7 @@ void add_restore(CLI::App& program) {
       {"restore", "Load the lists that `dump` saved",
        "orders.dump --cluster /tmp/book\n\n"
        "Nothing changes if the file is damaged, the cluster is too small, or one of the file's\n"
-       "lists already has entries. Other lists are left alone. Entries arrive one by one, in no\n"
+       "lists already has entries. Other lists are left alone. Entries arrive bit by bit, in no\n"
        "order, so start the gateways afterwards. --merge finishes a restore that was cut short."},
       [arguments] { return restore_dump(*arguments); });
   command.add_option("FILE", arguments->file, "What `dump` wrote")->required();

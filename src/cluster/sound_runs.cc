@@ -35,9 +35,8 @@ Task<> SoundRuns::absorb(HomeId home, std::vector<Slot>& held) {
   const std::vector<Slot> others = co_await read(std::move(elsewhere));
 
   if (home >= homes_.size()) homes_.resize(home + 1);
-  OfHome& kept = homes_[home];
-  FARLIST_CHECK(kept.entries.empty());
-  kept.entries.reserve(held.size());
+  std::vector<Marks>& marks = homes_[home];
+  FARLIST_CHECK(marks.empty());
   std::vector<Slot> left;
   for (const Slot& slot : held) {
     const Pointer next = slot.link.target();
@@ -47,9 +46,9 @@ Task<> SoundRuns::absorb(HomeId home, std::vector<Slot>& held) {
       continue;
     }
     const uint32_t index = slot.self.index();
-    kept.marks.resize(index / 64 + 1, {.before = static_cast<uint32_t>(kept.entries.size())});
-    kept.marks.back().bits |= uint64_t{1} << index % 64;
-    kept.entries.push_back({next.bits(), slot.self.generation(), 0, 0});
+    marks.resize(index / 64 + 1, {.before = static_cast<uint32_t>(entries_.size())});
+    marks.back().bits |= uint64_t{1} << index % 64;
+    entries_.push_back({next.bits(), slot.self.generation(), 0, 0});
   }
   held = std::move(left);
 }
@@ -57,11 +56,11 @@ Task<> SoundRuns::absorb(HomeId home, std::vector<Slot>& held) {
 template <typename Visit>
 void SoundRuns::for_each(const Visit& visit) {
   for (size_t home = 0; home < homes_.size(); ++home) {
-    Kept* entry = homes_[home].entries.data();
-    for (size_t i = 0; i < homes_[home].marks.size(); ++i) {
-      for_each_bit(homes_[home].marks[i].bits, [&](uint32_t bit) {
-        visit(Pointer(home, 64 * i + bit, entry->generation), *entry);
-        ++entry;
+    for (size_t i = 0; i < homes_[home].size(); ++i) {
+      size_t place = homes_[home][i].before;
+      for_each_bit(homes_[home][i].bits, [&](uint32_t bit) {
+        Kept& entry = entries_[place++];
+        visit(Pointer(home, 64 * i + bit, entry.generation), entry);
       });
     }
   }
@@ -110,12 +109,12 @@ Pointer SoundRuns::skip(Pointer from, uint64_t& passed) {
 
 SoundRuns::Kept* SoundRuns::find(Pointer slot) {
   if (slot.home() >= homes_.size()) return nullptr;
-  OfHome& kept = homes_[slot.home()];
-  if (slot.index() / 64 >= kept.marks.size()) return nullptr;
-  const auto [bits, before] = kept.marks[slot.index() / 64];
+  const std::vector<Marks>& marks = homes_[slot.home()];
+  if (slot.index() / 64 >= marks.size()) return nullptr;
+  const auto [bits, before] = marks[slot.index() / 64];
   const uint64_t bit = uint64_t{1} << slot.index() % 64;
   if ((bits & bit) == 0) return nullptr;
-  Kept& entry = kept.entries[before + std::popcount(bits & (bit - 1))];
+  Kept& entry = entries_[before + std::popcount(bits & (bit - 1))];
   return entry.generation == slot.generation() && entry.is_spent == 0 ? &entry : nullptr;
 }
 

@@ -6,6 +6,7 @@
 // every flaw still shows at a whole slot. Of a run that is leaked, only the ends are reported.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "cluster/observer.h"
@@ -33,14 +34,10 @@ class SoundRuns {
     uint64_t has_predecessor : 1;
     uint64_t is_spent : 1;  // Extracted or passed.
   };
-  // Which of 64 adjacent slots are kept, and how many are before them in their home.
+  // Which of 64 adjacent slots are kept, and how many of `entries_` are before them.
   struct Marks {
     uint64_t bits = 0;
     uint32_t before = 0;
-  };
-  struct OfHome {
-    std::vector<Marks> marks;
-    std::vector<Kept> entries;
   };
 
   // Null unless that use of the slot is kept, and is not spent.
@@ -51,7 +48,8 @@ class SoundRuns {
   Task<std::vector<Slot>> read(std::vector<Pointer> pointers);
 
   Observer& observer_;
-  std::vector<OfHome> homes_;
+  std::vector<std::vector<Marks>> homes_;
+  std::deque<Kept> entries_;  // Home after home, in the order in which those were read.
 };
 
 }  // namespace farlist

@@ -9,13 +9,15 @@
 #include <vector>
 
 #include "base/answer.h"
+#include "base/progress.h"
+#include "dump/entry_file.h"
 #include "farlist/async_client.h"
 
 namespace farlist {
 
 struct DumpedList {
   std::string name;
-  std::vector<Entry> entries;  // Strictly ascending.
+  StoredEntries entries;  // Strictly ascending.
 };
 
 struct Dump {
@@ -31,11 +33,18 @@ struct Dump {
   std::vector<DumpedList> lists;  // Strictly ascending by name.
 };
 
+struct DumpJob {
+  // The client was made with these two, from which more may have to be made.
+  std::string cluster;
+  Options options;
+  std::shared_ptr<EntryFile> spool;  // Where the entries go.
+  Progress progress;
+};
+
 // Walks every list once. Under load the result is not a snapshot: it has every entry that was
 // present from its start to its end, and may have any that came or went meanwhile. Fails unless it
-// can read all. `client` was made with `cluster` and `options`, from which more may have to be
-// made.
-Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Options& options);
+// can read all.
+Answer<Dump> take_dump(AsyncClient client, DumpJob job);
 
 // What can be saved of a cluster in which some homes are lost or out of reach.
 struct PartialDump {
@@ -51,14 +60,14 @@ struct PartialDump {
 };
 
 // Like `take_dump`, but goes on past what it cannot read.
-Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& cluster,
-                                      const Options& options);
+Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job);
 
-std::string encode_dump(const Dump& dump);
-// Refuses anything but a whole, undamaged file.
-Answer<Dump> decode_dump(std::string_view bytes);
-// Reads and decodes a file. The error names it.
-Answer<Dump> load_dump(const std::string& file);
+// Replaces the file wholly or not at all, and syncs it.
+Answer<void> save_dump(const Dump& dump, const std::string& file, Progress progress);
+// Reads the whole file, and refuses it unless it is whole and undamaged. Its entries stay there.
+Answer<Dump> decode_dump(const std::shared_ptr<EntryFile>& file, Progress progress);
+// Opens and decodes a file. The error names it.
+Answer<Dump> load_dump(const std::string& file, Progress progress);
 
 enum class RestoreMode : uint8_t {
   // Refuses, before any change, if one of the dump's lists has entries. Otherwise an old dump given
@@ -76,6 +85,7 @@ struct Restored {
 };
 
 // Not atomic: clients see the entries arrive, and after a failure kMerge inserts the rest.
-Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode);
+Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode,
+                         Progress progress = Progress());
 
 }  // namespace farlist

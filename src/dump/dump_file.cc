@@ -11,10 +11,7 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cstring>
-#include <span>
 
 #include "base/check.h"
 #include "base/decimal.h"
@@ -29,53 +26,87 @@ constexpr std::string_view kMagic = "farlist dump ";
 constexpr uint32_t kVersion = 2;
 constexpr size_t kChecksumBytes = crypto_generichash_BYTES;
 
-static_assert(std::endian::native == std::endian::little, "words are copied as they lie in memory");
+constexpr size_t kBytesAtOnce = size_t{1} << 20;
 
-using EntryWords = std::array<uint64_t, 5>;
-
-std::string checksum_of(std::string_view bytes) {
-  FARLIST_CHECK(sodium_init() >= 0);
-  std::string sum(kChecksumBytes, '\0');
-  crypto_generichash(reinterpret_cast<unsigned char*>(sum.data()), sum.size(),
-                     reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), nullptr,
-                     0);
-  return sum;
-}
-
-void put(std::string& bytes, std::span<const uint64_t> words) {
-  bytes.append(reinterpret_cast<const char*>(words.data()), words.size_bytes());
-}
-
-void put_count(std::string& bytes, uint64_t count) { put(bytes, std::span(&count, 1)); }
-
-// Takes a count, and gives the bytes of so many items.
-std::optional<std::string_view> take_counted(std::string_view& bytes, size_t item_bytes) {
-  uint64_t count = 0;
-  if (bytes.size() < sizeof(count)) return std::nullopt;
-  std::memcpy(&count, bytes.data(), sizeof(count));
-  bytes.remove_prefix(sizeof(count));
-  if (count > bytes.size() / item_bytes) return std::nullopt;
-  const std::string_view items = bytes.substr(0, count * item_bytes);
-  bytes.remove_prefix(items.size());
-  return items;
-}
-
-std::optional<DumpedList> take_list(std::string_view& bytes, uint32_t version) {
-  const size_t entry_bytes = sizeof(EntryWords) - (version == 1 ? sizeof(uint64_t) : 0);
-  const std::optional<std::string_view> name = take_counted(bytes, 1);
-  const std::optional<std::string_view> entries = take_counted(bytes, entry_bytes);
-  if (!name || !entries) return std::nullopt;
-  DumpedList list{.name = std::string(*name)};
-  list.entries.reserve(entries->size() / entry_bytes);
-  for (size_t at = 0; at < entries->size(); at += entry_bytes) {
-    EntryWords words{};
-    std::memcpy(words.data(), entries->data() + at, entry_bytes);
-    const auto [price, time, id, value, account] = words;
-    if (account > UINT32_MAX) return std::nullopt;
-    list.entries.push_back(
-        {{static_cast<int64_t>(price), time, id}, value, static_cast<uint32_t>(account)});
+class Checksum {
+ public:
+  Checksum() {
+    FARLIST_CHECK(sodium_init() >= 0);
+    crypto_generichash_init(&state_, nullptr, 0, kChecksumBytes);
   }
-  return list;
+
+  void add(std::string_view bytes) {
+    crypto_generichash_update(&state_, reinterpret_cast<const unsigned char*>(bytes.data()),
+                              bytes.size());
+  }
+  std::string finish() {
+    std::string sum(kChecksumBytes, '\0');
+    crypto_generichash_final(&state_, reinterpret_cast<unsigned char*>(sum.data()), sum.size());
+    return sum;
+  }
+
+ private:
+  crypto_generichash_state state_{};
+};
+
+void put_count(std::string& bytes, uint64_t count) {
+  bytes.append(reinterpret_cast<const char*>(&count), sizeof count);
+}
+
+Answer<void> write_lists(const Dump& dump, int file, const std::string& name, Progress& progress) {
+  Checksum checksum;
+  std::string bytes = fmt::format("{}{}\n", kMagic, kVersion);
+  const size_t total = dump.entries();
+  size_t written = 0;
+  for (const DumpedList& list : dump.lists) {
+    put_count(bytes, list.name.size());
+    bytes += list.name;
+    put_count(bytes, list.entries.size());
+    for (size_t first = 0; first < list.entries.size(); first += StoredEntries::kReadAtOnce) {
+      const auto entries = list.entries.read(first, StoredEntries::kReadAtOnce);
+      FARLIST_TRY(entries);
+      bytes += encode_entries(*entries);
+      written += entries->size();
+      if (bytes.size() < kBytesAtOnce) continue;
+      checksum.add(bytes);
+      FARLIST_TRY(write_all(file, bytes, name));
+      bytes.clear();
+      progress.tell("Wrote {} of {} entries.", written, total);
+    }
+  }
+  checksum.add(bytes);
+  return write_all(file, bytes + checksum.finish(), name);
+}
+
+// Of the first `length` bytes.
+Answer<std::string> checksum_of(const EntryFile& file, uint64_t length, Progress& progress) {
+  Checksum checksum;
+  for (uint64_t at = 0; at < length; at += kBytesAtOnce) {
+    const Answer<std::string> bytes = file.read(at, std::min(kBytesAtOnce, length - at));
+    FARLIST_TRY(bytes);
+    checksum.add(*bytes);
+    progress.tell("Verified {} of {} MiB.", at >> 20, length >> 20);
+  }
+  return checksum.finish();
+}
+
+// The part of a file that is yet to be decoded.
+struct Undecoded {
+  std::shared_ptr<EntryFile> file;
+  uint64_t at;
+  uint64_t end;
+};
+
+// Takes a count, and sees that so many items can follow.
+Answer<uint64_t> take_count(Undecoded& rest, size_t item_bytes) {
+  uint64_t count = 0;
+  if (rest.end - rest.at < sizeof count) return failure("it is cut short");
+  const Answer<std::string> bytes = rest.file->read(rest.at, sizeof count);
+  FARLIST_TRY(bytes);
+  std::memcpy(&count, bytes->data(), sizeof count);
+  rest.at += sizeof count;
+  if (count > (rest.end - rest.at) / item_bytes) return failure("it is cut short");
+  return count;
 }
 
 template <typename Items, typename Member>
@@ -83,13 +114,34 @@ bool is_strictly_ascending(const Items& items, Member member) {
   return std::ranges::adjacent_find(items, std::greater_equal(), member) == items.end();
 }
 
+Answer<DumpedList> take_list(Undecoded& rest, size_t entry_bytes) {
+  const Answer<uint64_t> name_bytes = take_count(rest, 1);
+  FARLIST_TRY(name_bytes);
+  const Answer<std::string> name = rest.file->read(rest.at, std::min(*name_bytes, kBytesAtOnce));
+  FARLIST_TRY(name);
+  if (!Name::parse(*name)) return failure("its name is not allowed");
+  rest.at += *name_bytes;
+  const Answer<uint64_t> count = take_count(rest, entry_bytes);
+  FARLIST_TRY(count);
+  DumpedList list{*name, StoredEntries(rest.file, rest.at, *count, entry_bytes)};
+  rest.at += *count * entry_bytes;
+  for (size_t first = 0; first < *count; first += StoredEntries::kReadAtOnce) {
+    const auto entries = list.entries.read(first, StoredEntries::kReadAtOnce + 1);  // They overlap.
+    FARLIST_TRY(entries);
+    if (!is_strictly_ascending(*entries, &Entry::key)) return failure("its keys are out of order");
+  }
+  return list;
+}
+
 // The checksum shows that the file is undamaged, but anybody could have written it.
-Answer<Dump> decode_lists(std::string_view bytes, uint32_t version) {
+Answer<Dump> decode_lists(Undecoded rest, uint32_t version) {
+  const size_t entry_bytes =
+      version == 1 ? EntryFile::kEntryBytesWithoutAccount : EntryFile::kEntryBytes;
   Dump dump;
-  while (!bytes.empty()) {
-    std::optional<DumpedList> list = take_list(bytes, version);
-    if (!list || !Name::parse(list->name) || !is_strictly_ascending(list->entries, &Entry::key)) {
-      return failure("its list number {} is malformed", dump.lists.size() + 1);
+  while (rest.at != rest.end) {
+    Answer<DumpedList> list = take_list(rest, entry_bytes);
+    if (!list) {
+      return failure("its list number {} is malformed: {}", dump.lists.size() + 1, list.error());
     }
     dump.lists.push_back(std::move(*list));
   }
@@ -101,23 +153,15 @@ Answer<Dump> decode_lists(std::string_view bytes, uint32_t version) {
 
 }  // namespace
 
-std::string encode_dump(const Dump& dump) {
-  std::string bytes = fmt::format("{}{}\n", kMagic, kVersion);
-  for (const DumpedList& list : dump.lists) {
-    put_count(bytes, list.name.size());
-    bytes += list.name;
-    put_count(bytes, list.entries.size());
-    for (const Entry& entry : list.entries) {
-      const auto price = static_cast<uint64_t>(entry.key.price);
-      put(bytes, EntryWords{price, entry.key.time, entry.key.id, entry.value, entry.account});
-    }
-  }
-  bytes += checksum_of(bytes);
-  return bytes;
+Answer<void> save_dump(const Dump& dump, const std::string& file, Progress progress) {
+  const auto fill = [&](int draft) { return write_lists(dump, draft, file, progress); };
+  return fill_private_file(file, fill, Durability::kSynced);
 }
 
-Answer<Dump> decode_dump(std::string_view bytes) {
-  const std::string_view first_line = bytes.substr(0, bytes.find('\n'));
+Answer<Dump> decode_dump(const std::shared_ptr<EntryFile>& file, Progress progress) {
+  const Answer<std::string> beginning = file->read(0, std::min<uint64_t>(file->size(), 64));
+  FARLIST_TRY(beginning);
+  const std::string first_line = beginning->substr(0, beginning->find('\n'));
   uint32_t version = 0;
   if (!first_line.starts_with(kMagic) ||
       !parse_decimal(first_line.substr(kMagic.size()), version)) {
@@ -128,18 +172,22 @@ Answer<Dump> decode_dump(std::string_view bytes) {
                    version, kVersion);
   }
   const size_t header_bytes = first_line.size() + 1;
-  if (bytes.size() < header_bytes + kChecksumBytes) return failure("it is cut short");
-  const std::string_view body = bytes.substr(0, bytes.size() - kChecksumBytes);
-  if (!bytes.ends_with(checksum_of(body))) {
+  if (file->size() < header_bytes + kChecksumBytes) return failure("it is cut short");
+  const uint64_t end = file->size() - kChecksumBytes;
+  const Answer<std::string> stated = file->read(end, kChecksumBytes);
+  FARLIST_TRY(stated);
+  const Answer<std::string> computed = checksum_of(*file, end, progress);
+  FARLIST_TRY(computed);
+  if (*stated != *computed) {
     return failure("it is damaged or cut short, for its checksum does not match");
   }
-  return decode_lists(body.substr(header_bytes), version);
+  return decode_lists({file, header_bytes, end}, version);
 }
 
-Answer<Dump> load_dump(const std::string& file) {
-  const Answer<std::string> bytes = read_file(file);
-  FARLIST_TRY(bytes);
-  Answer<Dump> dump = decode_dump(*bytes);
+Answer<Dump> load_dump(const std::string& file, Progress progress) {
+  const auto opened = EntryFile::open(file);
+  FARLIST_TRY(opened);
+  Answer<Dump> dump = decode_dump(*opened, progress);
   if (!dump) return failure("cannot use {}: {}; nothing changed", file, dump.error());
   return dump;
 }

@@ -4,18 +4,31 @@
 #include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
 #include "dump/dump.h"
+#include "dump/run_loader.h"
 
 namespace farlist {
 namespace {
 
 constexpr size_t kInFlight = 128;
-// How often to try one insert. Each attempt may last as long as the client's deadline.
+// How often an insert is tried while no other succeeds. Each attempt may last for a deadline.
 constexpr int kAttempts = 3;
+constexpr size_t kListsLoadedAtOnce = 64;
+constexpr size_t kShortestRun = 16;
+constexpr int kMissesInARow = 4;
+// So many first entries of a list stay in the home of its head, as they would if they were
+// inserted.
+constexpr size_t kEntriesBesideHead = 720;
+constexpr size_t kShuffledAtOnce = 262'144;
 
+// Loads what it can in runs, and inserts the rest one by one.
 class Restorer {
  public:
-  Restorer(AsyncClient& client, const Dump& dump)
-      : client_(client), dump_(dump), lists_(dump.lists.size()) {}
+  Restorer(AsyncClient& client, const Dump& dump, Progress progress)
+      : client_(client),
+        dump_(dump),
+        progress_(progress),
+        loader_(client.engine()),
+        lists_(dump.lists.size()) {}
 
   Answer<void> require_empty_lists() {
     const Result<void> empty = for_each_concurrently(client_, lists_.size(), kInFlight,
@@ -32,21 +45,38 @@ class Restorer {
     Result<void> written = for_each_concurrently(client_, lists_.size(), kInFlight,
                                                  [&](size_t i) { return open_list(i); });
     if (written) {
-      const std::vector<Item> items = shuffled_items();
-      written = for_each_concurrently(client_, items.size(), kInFlight,
-                                      [&](size_t i) { return write_item(items[i]); });
+      written = for_each_concurrently(client_, lists_.size(), kListsLoadedAtOnce,
+                                      [&](size_t i) { return load_list(i); });
     }
+    while (written && !left_over_.empty()) written = insert_some_left_over();
     client_.run(client_.settle());
     if (written) return restored_;
     return failure("stopped at `{}`, with {} of {} entries inserted; --merge takes up the rest",
-                   code(written.error()), restored_.inserted, dump_.entries());
+                   file_error_.value_or(std::string(code(written.error()))), restored_.inserted,
+                   total_);
   }
 
  private:
   struct Item {
     size_t list;  // Its place in the dump.
-    const Entry* entry;
+    Entry entry;
   };
+  // Adjacent entries of one list.
+  struct Stretch {
+    size_t list;
+    size_t first;
+    size_t count;
+  };
+
+  size_t done() const { return restored_.inserted + restored_.present + restored_.conflicting; }
+  void tell_progress() { progress_.tell("{} of {} entries are in their lists.", done(), total_); }
+
+  Result<std::vector<Entry>> read(const Stretch& stretch) {
+    auto entries = dump_.lists[stretch.list].entries.read(stretch.first, stretch.count);
+    if (entries) return std::move(*entries);
+    file_error_ = entries.error();
+    return tl::unexpected(Error::kInvalid);
+  }
 
   // Trying again never helps a list that needs a lost home, so it must not hold up the others.
   Result<void> pass_over_lost(size_t index, Error error) {
@@ -57,6 +87,7 @@ class Restorer {
   bool is_lost(size_t index) const { return restored_.lost.contains(dump_.lists[index].name); }
 
   Task<Result<void>> check_empty(size_t index) {
+    progress_.tell("Looked for {} of {} lists.", index, lists_.size());
     const Result<List> list = co_await client_.open(dump_.lists[index].name);
     if (!list && list.error() == Error::kNoSuchList) co_return Result<void>();
     if (!list) co_return pass_over_lost(index, list.error());
@@ -71,33 +102,78 @@ class Restorer {
     const Result<List> list = co_await open_or_create(client_, dump_.lists[index].name);
     if (!list) co_return pass_over_lost(index, list.error());
     lists_[index] = *list;
+    progress_.tell("Created {} of {} lists.", index, lists_.size());
+    co_return Result<void>();
+  }
+
+  Task<Result<void>> load_list(size_t index) {
+    const size_t size = dump_.lists[index].entries.size();
+    size_t first = 0;
+    ++loading_;
+    for (int misses = 0;
+         size - first >= kShortestRun && misses < kMissesInARow && !is_lost(index);) {
+      // In a cluster that has stopped, each list would take a deadline.
+      if (failures_in_a_row_ >= kListsLoadedAtOnce) break;
+      const Result<std::vector<Entry>> run = read({index, first, loader_.good_length(loading_)});
+      if (!run) co_return tl::unexpected(run.error());
+      const Result<size_t> loaded =
+          co_await loader_.load(lists_[index], *run, first < kEntriesBesideHead);
+      if (loaded.value_or(0) == 0) {
+        // The inserts find out what is wrong, if anything is.
+        left_over_.push_back({index, first, run->size()});
+        first += run->size();
+        misses = loaded ? misses + 1 : kMissesInARow;
+        failures_in_a_row_ += loaded ? 0 : 1;
+        continue;
+      }
+      misses = 0;
+      failures_in_a_row_ = 0;
+      first += *loaded;
+      restored_.inserted += *loaded;
+      tell_progress();
+    }
+    --loading_;
+    if (first != size) left_over_.push_back({index, first, size - first});
     co_return Result<void>();
   }
 
   // In the dump's order, all the inserts in flight would fight over one link.
-  std::vector<Item> shuffled_items() const {
+  Result<void> insert_some_left_over() {
     std::vector<Item> items;
-    items.reserve(dump_.entries());
-    for (size_t i = 0; i < lists_.size(); ++i) {
-      for (const Entry& entry : dump_.lists[i].entries) items.push_back({i, &entry});
+    while (!left_over_.empty() && items.size() < kShuffledAtOnce) {
+      Stretch& last = left_over_.back();
+      const size_t count = std::min(last.count, kShuffledAtOnce - items.size());
+      const Result<std::vector<Entry>> entries = read({last.list, last.first, count});
+      FARLIST_TRY(entries);
+      for (const Entry& entry : *entries) items.push_back({last.list, entry});
+      last = {last.list, last.first + count, last.count - count};
+      if (last.count == 0) left_over_.pop_back();
     }
     std::shuffle(items.begin(), items.end(), std::mt19937_64());
-    return items;
+    return for_each_concurrently(client_, items.size(), kInFlight,
+                                 [&](size_t i) { return write_item(items[i]); });
   }
 
   Task<Result<void>> write_item(Item item) {
     if (is_lost(item.list)) co_return Result<void>();
-    const Result<void> inserted = co_await insert(lists_[item.list], *item.entry);
+    const Result<void> inserted = co_await insert(lists_[item.list], item.entry);
     if (!inserted) co_return pass_over_lost(item.list, inserted.error());
+    tell_progress();
     co_return inserted;
   }
 
   Task<Result<void>> insert(List list, Entry entry) {
     for (int attempt = 1;; ++attempt) {
+      const size_t done_before = done();
       const Result<Handle> inserted = co_await client_.insert_entry(list, entry);
       if (inserted) break;
-      const Error error = inserted.error();
-      if (error == Error::kExists) co_return co_await compare(list, entry);
+      Error error = inserted.error();
+      if (error == Error::kExists) {
+        const Result<void> compared = co_await compare(list, entry);
+        if (compared) co_return compared;
+        error = compared.error();
+      }
+      if (done() != done_before) attempt = 0;
       if (!is_retryable(error) || attempt == kAttempts) co_return tl::unexpected(error);
     }
     ++restored_.inserted;
@@ -115,6 +191,13 @@ class Restorer {
 
   AsyncClient& client_;
   const Dump& dump_;
+  const size_t total_ = dump_.entries();
+  Progress progress_;
+  RunLoader loader_;
+  size_t loading_ = 0;            // Lists.
+  size_t failures_in_a_row_ = 0;  // Of runs.
+  std::vector<Stretch> left_over_;
+  std::optional<std::string> file_error_;
   std::vector<List> lists_;  // In the order of the dump's.
   std::string nonempty_list_;
   Restored restored_;
@@ -122,8 +205,9 @@ class Restorer {
 
 }  // namespace
 
-Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode) {
-  Restorer restorer(client, dump);
+Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode,
+                         Progress progress) {
+  Restorer restorer(client, dump, progress);
   if (mode == RestoreMode::kIntoEmptyLists) FARLIST_TRY(restorer.require_empty_lists());
   return restorer.write();
 }

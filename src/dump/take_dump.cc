@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "base/for_each_concurrently.h"
+#include "cluster/observer.h"
 #include "cluster/status.h"
 #include "dump/dump.h"
 #include "dump/survivors.h"
@@ -17,6 +18,7 @@ constexpr size_t kListsAtOnceIfPartial = 128;
 // Many walks at once can clog a narrow link until some of them get nothing within a deadline. Those
 // go on in another pass, which reads so many times fewer lists at once.
 constexpr size_t kFewerInEachPass = 8;
+constexpr size_t kEntriesInAllBatches = 262'144;  // Of the lists that are read at once.
 constexpr size_t kEntriesOfAProbe = 64;
 // Nobody can unlink there, so a walk has to pass a whole run of marked entries in one batch.
 constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
@@ -33,38 +35,91 @@ struct Reading {
   bool is_dropped = false;               // Since its name was read.
 };
 
+// By rising number. None if that cannot be found out.
+std::vector<HomeId> homes_out_of_reach(const DumpJob& job) {
+  std::vector<HomeId> homes;
+  Answer<Observer> observer = Observer::connect(job.cluster, job.options.secret_file);
+  if (!observer || !observer->refresh()) return homes;
+  for (size_t home = 0; home < observer->homes().count(); ++home) {
+    if (observer->homes().lost(home)) continue;
+    const Copies copies = observer->copies(home);
+    if ((!copies.primary && !copies.mirror) ||
+        observer->protection(home) == Protection::kUnproven) {
+      homes.push_back(home);
+    }
+  }
+  return homes;
+}
+
+// What all the passes of one dump share.
+struct Haul {
+  // Gives kInvalid once the spool has failed.
+  Result<void> store(Reading& reading, std::span<const Entry> batch) {
+    if (spooled) spooled = reading.dumped.entries.append(job.spool, batch);
+    if (!spooled) return tl::unexpected(Error::kInvalid);
+    entries += batch.size();
+    tell_progress();
+    return {};
+  }
+  void tell_progress() {
+    job.progress.tell("Read {} entries. {} of {} lists are whole.", entries, whole, lists);
+  }
+
+  DumpJob job;
+  size_t lists = 0;
+  size_t whole = 0;
+  size_t entries = 0;
+  Answer<void> spooled{};
+};
+
 // Takes some readings further, side by side.
 struct Pass {
   Task<Result<void>> read(Reading& reading) {
     bool had_company = ++open > 1;  // When the latest call began.
+    Nanos called_at = monotonic_now();
     Result<List> list = reading.head.value_or(List());
     if (!reading.head) list = co_await client.open(reading.dumped.name);
     Result<void> outcome = list.map([](List) {});
     Cursor cursor{list.value_or(List()), reading.from};
+    std::vector<Entry> batch;
+    bool got_on = false;
     for (bool goes_on = outcome.has_value(); goes_on;) {
       had_company = open > 1;
-      outcome =
-          co_await client.advance(cursor, only_entries.value_or(SIZE_MAX), reading.dumped.entries);
+      called_at = monotonic_now();
+      batch.clear();
+      outcome = co_await client.advance(cursor, only_entries.value_or(longest_batch), batch);
+      if (const Result<void> stored = haul.store(reading, batch); !stored) co_return stored;
       reading.from = cursor.from;
+      // A walk that fails while it delivers has been outrun (H7), and would never end.
+      got_on = outcome || (got_on && batch.empty());
       goes_on = outcome && reading.from && !only_entries;
     }
+    has_got_on |= got_on;
     --open;
     reading.is_dropped = !outcome && outcome.error() == Error::kNoSuchList;
     if (reading.is_dropped) reading.from.reset();
     if (outcome || reading.is_dropped) {
       ++succeeded;
+      haul.whole += reading.is_whole() ? 1 : 0;
       co_return Result<void>();
     }
     reading.error = outcome.error();
     failed.push_back(&reading);
     may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
-    unavailable += reading.may_go_on() ? 1 : 0;
+    const bool has_waited =
+        reading.may_go_on() &&
+        std::chrono::nanoseconds(monotonic_now() - called_at) > haul.job.options.deadline / 2;
+    if (has_waited && unavailable++ == 0) {
+      client.engine().memory().write_off(out_of_reach);
+    }
+    haul.tell_progress();
     const bool gives_up = !spare_failures || unavailable > succeeded + *spare_failures;
     co_return gives_up ? tl::unexpected(reading.error) : Result<void>();
   }
 
   // Leaves in `left` those that may go on, and the ones that have just failed at its end.
   void run(std::vector<Reading*>& left, size_t at_once) {
+    longest_batch = kEntriesInAllBatches / std::clamp<size_t>(left.size(), 1, at_once);
     std::ignore = for_each_concurrently(client, left.size(), at_once,
                                         [&](size_t i) { return read(*left[i]); });
     const std::set<Reading*> last(failed.begin(), failed.end());
@@ -73,16 +128,21 @@ struct Pass {
   }
 
   AsyncClient& client;
-  // No other list is begun once so many more were unavailable than succeeded. A list that is lost
-  // takes no deadline, and does not count. If none are spare, the first failure of any kind ends
-  // it.
+  Haul& haul;
+  // No other list is begun once so many more were unavailable than succeeded. A list that needs a
+  // home which is lost or written off takes no deadline, and does not count. If none are spare, the
+  // first failure of any kind ends it.
   std::optional<size_t> spare_failures;
   std::optional<size_t> only_entries{};  // To read no more of each list.
+  // When the pass began. They are written off once one list has waited for them in vain.
+  std::vector<HomeId> out_of_reach{};
+  size_t longest_batch = 0;
   size_t open = 0;
   size_t succeeded = 0;
   size_t unavailable = 0;
   std::vector<Reading*> failed{};
   bool may_be_clogged = false;
+  bool has_got_on = false;
 };
 
 // Whether every home is in reach, and none takes writes.
@@ -98,8 +158,10 @@ bool only_last_copies_serve(const std::string& cluster, const Options& options) 
 enum class Aim : uint8_t { kAllOrNothing, kPartial };
 
 // Reads all that it can, and gives a reading that failed in the last pass, or null.
-const Reading* read_lists(AsyncClient client, const std::string& cluster, Options options,
-                          std::vector<Reading>& readings, Aim aim) {
+const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& readings, Aim aim) {
+  const std::string& cluster = haul.job.cluster;
+  Options& options = haul.job.options;
+  haul.lists = readings.size();
   const bool partial = aim == Aim::kPartial;
   std::vector<Reading*> left;
   left.reserve(readings.size());
@@ -107,9 +169,11 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, Option
   size_t at_once = partial ? kListsAtOnceIfPartial : kListsAtOnce;
   for (bool is_first = true;; is_first = false) {
     // Each list that really is out of reach takes a deadline, so a narrow pass cannot try them all.
-    Pass pass{.client = client, .spare_failures = std::nullopt};
+    Pass pass{.client = client, .haul = haul, .spare_failures = std::nullopt};
     if (partial) pass.spare_failures = is_first ? left.size() : at_once;
+    if (partial) pass.out_of_reach = homes_out_of_reach(haul.job);
     pass.run(left, at_once);
+    if (!haul.spooled) return nullptr;
     const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
     if (!partial && lost != pass.failed.end()) return *lost;
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
@@ -117,7 +181,7 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, Option
     const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
     if (!left.empty() && !has_been_patient && only_last_copies_serve(cluster, options)) {
       options.deadline = kDeadlineOnTheLastMachine;
-    } else if (!narrows) {
+    } else if (!narrows && (left.empty() || !pass.has_got_on)) {
       return failed;
     }
 
@@ -129,8 +193,11 @@ const Reading* read_lists(AsyncClient client, const std::string& cluster, Option
 
     // This hardly loads the link, and puts most of those that really are out of reach at the end.
     if (partial && is_first) {
-      Pass{.client = client, .spare_failures = left.size(), .only_entries = kEntriesOfAProbe}.run(
-          left, at_once);
+      Pass{.client = client,
+           .haul = haul,
+           .spare_failures = left.size(),
+           .only_entries = kEntriesOfAProbe}
+          .run(left, at_once);
     }
     at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
   }
@@ -143,15 +210,21 @@ const DumpedList* Dump::find(const std::string& name) const {
   return found != lists.end() && found->name == name ? &*found : nullptr;
 }
 
-Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Options& options) {
+Answer<Dump> take_dump(AsyncClient client, DumpJob job) {
+  constexpr std::string_view kAdvice =
+      "Nothing was written; --partial saves the lists that are whole";
   const Result<std::vector<std::string>> names = client.run(client.names());
-  if (!names) return failure("cannot read the names of the lists: {}", explain(names.error()));
+  if (!names)
+    return failure("cannot read the names of the lists: {}. {}", explain(names.error()), kAdvice);
   std::vector<Reading> readings;
   for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
 
-  if (const Reading* failed =
-          read_lists(std::move(client), cluster, options, readings, Aim::kAllOrNothing)) {
-    return failure("cannot read the list {}: {}", failed->dumped.name, explain(failed->error));
+  Haul haul{std::move(job)};
+  const Reading* failed = read_lists(std::move(client), haul, readings, Aim::kAllOrNothing);
+  FARLIST_TRY(haul.spooled);
+  if (failed != nullptr) {
+    return failure("cannot read the list {}: {}. {}", failed->dumped.name, explain(failed->error),
+                   kAdvice);
   }
   Dump dump;
   for (Reading& reading : readings) {
@@ -161,22 +234,23 @@ Answer<Dump> take_dump(AsyncClient client, const std::string& cluster, const Opt
   return dump;
 }
 
-Answer<PartialDump> take_partial_dump(AsyncClient client, const std::string& cluster,
-                                      const Options& options) {
+Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job) {
   PartialDump partial;
   std::vector<Reading> readings;
   if (const Result<std::vector<std::string>> names = client.run(client.names())) {
     for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
   } else {
     partial.names_unreadable = names.error();
-    const auto survivors = find_surviving_lists(cluster, options.secret_file);
+    const auto survivors = find_surviving_lists(job.cluster, job.options.secret_file);
     FARLIST_TRY(survivors);
     if (!survivors->all_read) partial.names_unreadable = Error::kUnavailable;
     for (const auto& [name, head] : survivors->lists) {
       readings.push_back({.dumped = {.name = name}, .head = head});
     }
   }
-  read_lists(std::move(client), cluster, options, readings, Aim::kPartial);
+  Haul haul{std::move(job)};
+  read_lists(std::move(client), haul, readings, Aim::kPartial);
+  FARLIST_TRY(haul.spooled);
   for (Reading& reading : readings) {
     if (reading.is_dropped) continue;
     if (reading.is_whole()) {

@@ -41,11 +41,14 @@ Task<> cancel(AsyncClient& client, List list, Key key, int64_t& cancelled) {
 
 TEST_F(DumpOnTheLastMachine, GetsPastWhatAMassCancelLeftBehind) {
   const LocalCluster cluster = LocalCluster::open(folder_).value();
+  const auto spool = EntryFile::spool_beside(folder_ + "/dump").value();
   int64_t cancelled = 0;
   {
     AsyncClient gateway = AsyncClient::connect(folder_, kPatient).value();
     Dump queue{{{.name = "queue"}}};
-    for (int64_t price = 0; price < kEntries; ++price) queue.lists[0].entries.push_back({{price}});
+    std::vector<Entry> entries;
+    for (int64_t price = 0; price < kEntries; ++price) entries.push_back({{price}});
+    ASSERT_TRUE(queue.lists[0].entries.append(spool, entries));
     ASSERT_TRUE(restore(gateway, queue, RestoreMode::kIntoEmptyLists));
     const List list = gateway.run(gateway.open("queue")).value();
     for (int64_t price = kEntries - 2; price > 0; --price) {
@@ -58,10 +61,11 @@ TEST_F(DumpOnTheLastMachine, GetsPastWhatAMassCancelLeftBehind) {
   }
   Client::connect(folder_, kPatient).value().names().value();  // Until the homes serve alone.
 
-  const Answer<Dump> dump = take_dump(AsyncClient::connect(folder_).value(), folder_, {});
+  const Answer<Dump> dump =
+      take_dump(AsyncClient::connect(folder_).value(), {folder_, {}, spool, Progress()});
   ASSERT_TRUE(dump) << dump.error();
   EXPECT_LE(dump->entries(), kEntries - cancelled);
-  EXPECT_EQ(dump->lists.at(0).entries.back().key.price, kEntries - 1);
+  EXPECT_EQ(dump->lists.at(0).entries.read(0, SIZE_MAX).value().back().key.price, kEntries - 1);
 }
 
 }  // namespace

@@ -120,6 +120,44 @@ def test_a_list_with_entries_is_added_to_only_by_a_merge(dumped):
     assert cluster.script(["find a 7 0 0"]) == ["ok 8"]
 
 
+def test_a_dump_is_restored_from_a_pipe(up, dumped):
+    cluster = up()
+    with subprocess.Popen(["cat", dumped[1]], stdout=subprocess.PIPE) as cat:
+        assert cluster.start("restore", "/dev/stdin", stdin=cat.stdout).wait() == 0
+    assert cluster.script(["walk a"]) == walk_lines(range(300))
+
+
+@pytest.mark.sanitized
+def test_a_merge_cuts_its_runs_at_the_entries_that_are_there(up, tmp_path):
+    cluster, there = up(), [1, 501, 502, 3001, 7998, 9000]
+    cluster.perform(["create a", *inserts("a", there)])
+    (tmp_path / "dump").write_bytes(forged((b"a", 4000, range(0, 8000, 2))))
+    assert "2 were there already" in cluster.run("restore", tmp_path / "dump", "--merge")
+    assert cluster.script(["walk a"]) == walk_lines(sorted({*there, *range(0, 8000, 2)}))
+    cluster.run("check")
+
+
+@pytest.mark.parametrize("victim", ["restore", "node"])
+def test_a_restore_ends_whole_and_leaks_nothing_after_a_kill(up, tmp_path, victim):
+    """There are enough entries for `check` to keep most of them as runs."""
+    cluster, file = up(nodes=4, memory_mib=32, latency_us=1000), tmp_path / "dump"
+    whole = forged(*((b"list%d" % n, 50_000, range(50_000)) for n in range(4)), account=2**31 + 5)
+    file.write_bytes(whole)
+    restore = cluster.start("restore", file)
+    cluster.await_status(lambda status: status["slots"]["live"])
+    if victim == "node":
+        send(signal.SIGKILL, cluster.status()["nodes"][1:2])
+        assert restore.wait() == 0
+        cluster.await_mirrors()
+    else:
+        restore.kill()
+        restore.wait()
+        cluster.run("restore", file, "--merge")
+    cluster.run("dump", file)
+    assert file.read_bytes() == whole
+    assert "200000 entries" in cluster.run("check")
+
+
 def test_a_cluster_that_is_too_small_is_left_alone(up, tmp_path):
     cluster = up()
     count = cluster.status()["slots"]["total"] + 1
