@@ -7,8 +7,12 @@
 namespace farlist {
 namespace {
 
+// Without that room, the first insert into each leaf would split it. With more, the pages would run
+// out before the slots.
+constexpr uint32_t kRoomInALoadedLeaf = 6;
+constexpr size_t kHintsOfALoadedLeaf = tuning::kHintsOfANewLeaf - kRoomInALoadedLeaf;
 // As many as one split of a leaf has hints for.
-constexpr size_t kLongestRun = tuning::kHintsOfANewLeaf * tuning::kMostNewLeaves;
+constexpr size_t kLongestRun = kHintsOfALoadedLeaf * tuning::kMostNewLeaves;
 constexpr size_t kEntriesOnTheirWay = 16 * kLongestRun;
 constexpr uint32_t kRunsThatMakeUpForASetback = 64;
 
@@ -18,11 +22,15 @@ constexpr uint32_t kColumns = 8;
 
 }  // namespace
 
+RunLoader::RunLoader(Engine& engine) : engine_(engine), memory_(engine.memory()) {
+  engine.tree().leave_room(kRoomInALoadedLeaf);
+}
+
 size_t RunLoader::good_length(size_t runs_at_once) const {
   const size_t share =
       kEntriesOnTheirWay / runs_at_once >> (setbacks_ / kRunsThatMakeUpForASetback);
-  return std::clamp<size_t>(share / tuning::kHintsOfANewLeaf, 1, tuning::kMostNewLeaves) *
-         tuning::kHintsOfANewLeaf;
+  return std::clamp<size_t>(share / kHintsOfALoadedLeaf, 1, tuning::kMostNewLeaves) *
+         kHintsOfALoadedLeaf;
 }
 
 Task<Result<size_t>> RunLoader::load(List list, std::span<const Entry> entries, bool beside_head) {

@@ -17,7 +17,7 @@ namespace farlist {
 
 class RunLoader {
  public:
-  explicit RunLoader(Engine& engine) : engine_(engine), memory_(engine.memory()) {}
+  explicit RunLoader(Engine& engine);
 
   // How long a run should be, if so many are loaded at once. It shrinks while attempts fail, as
   // they do on a narrow link.

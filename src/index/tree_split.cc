@@ -231,7 +231,8 @@ Tree::Part Tree::cut_branch(const Page& page, Key key) {
 
 // Deals a leaf's hints, and those of `entries`, out to new leaves. Each ends with one of the
 // entries, as only those have whole keys.
-std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const Slot> entries) {
+std::vector<Tree::Part> Tree::cut_at_entries(const Page& page,
+                                             std::span<const Slot> entries) const {
   std::vector<Part> parts;
   const Page::Indexes cells = page.sorted();
   auto next = cells.begin();
@@ -254,7 +255,8 @@ std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const S
     });
     const size_t more = beyond - next + 1;
     if (more > page.capacity()) break;
-    if (parts.size() == closed || parts.back().cells.size() + more > tuning::kHintsOfANewLeaf) {
+    if (parts.size() == closed ||
+        parts.back().cells.size() + more + room_in_new_leaves_ > tuning::kHintsOfANewLeaf) {
       if (parts.size() == tuning::kMostNewLeaves) break;
       parts.emplace_back();
     }
