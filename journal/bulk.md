@@ -1,71 +1,66 @@
-# Upkeep in bulk
+# Commands that go through a whole cluster
 
-**The problem.** With a round trip of 10 ms, a janitor gave 26 homes a second their standbys. A new cluster of 299 homes was
-unprotected for 29 s, and a machine's death left homes with one copy for 3 s and more. We wanted 4 s and 2 s for 597 homes.
+`status`, `check`, `dump` and `restore` were written for small clusters. With 12 million entries `check` took 2.4 GB and `dump` 1.1 GB,
+`restore` took ten times as long as `dump`, and on 64 machines `status` took 10 to 22 s.
 
-All times are from one machine, on which 16 network namespaces were joined by a switch that delays packets: 10 ms for a relayed
-round trip, 175 MB/s for each machine, and etcd's log in memory. **Nothing here has run on real machines.**
+The figures are single runs on four cores of a busy machine, over shared memory, by `/usr/bin/time`. Trust the memory more than the times.
+The cluster has three nodes of 1.5 GiB, with one list of 5 million entries and 5,000 of 1,400.
 
-## Four causes, and what we did
+| | before | after |
+| --- | --- | --- |
+| `restore` | 93 s, 833 MiB | @R |
+| `dump` | 9.0 s, 1,083 MiB | @D |
+| `check` | 18 s, 2,360 MiB | @C |
 
-1. **A standby took 13 round trips, 1.5 MB and a write to etcd, four at a time.** Writes and CASes now come in runs, as reads did, so
-   blanking a home sends 6 KB. Homes are renewed 64 at a time, and `init` makes up to as many. Proposals, look-ups and reads of a node's
-   record share their visits to the directory (rule R10). We bundled the two kinds of read too, and dropped none: they guard against
-   wrapped epochs and superseded nodes. A request waits only for a visit that is already under way, so there is no timer.
-2. **Filling a home took 33 round trips and 4.7 MB.** It now takes 5, and 2.2 MB.
-3. **Janitors took the duty from each other.** An era lasts 16 round trips of the one on duty, which queues behind its own work. The
-   other waited for 48 of its own, which are shorter. The era's word now carries the period. With 4,779 homes, 10 MB/s and 20 idle
-   seconds, a prototype changed hands 5 and 6 times without that, and once in each of two runs with it. Faster links showed no contest.
-4. **A frozen node was suspected late.** A relay gave up after 115 ms, and the direct try then took up to 600 ms. The relay now names the
-   silent node, and the try gets eight round trips. The prototype's gateways suspected after 250 to 330 ms instead of 720 to 870.
+Both `dump` and `check` ran on what the old `restore` had left, whose entries lie all over. After the new one they take about 2 s each.
 
-## Figures
+## status
 
-597 homes, on six cores of a machine that was crowded with other work (a load of 70 to 220 on 32 cores, but 24 in the first row).
+It read every claim and all eight words of every held slot, four homes at a time. So it paid for bytes, and on a slow link far more for round trips.
 
-| | `init` to standbys, s | freeze to two copies, s | to standbys, s | longest wait, ms |
-| --- | --- | --- | --- | --- |
-| before, in an earlier run | 563 left at 33 | 3.6 | 16.8 | 1,469 |
-| runs and bundles (2ad08df) | 3.1 | 4.3 | 4.5 | 848 |
-| all four, but with small pieces of filling | 3.1 3.5 2.9 | 3.5 3.5 4.0 | 3.7 3.5 4.2 | 390 602 595 |
-| all four (2207d7b), alternating with the row above | 3.2 2.4 2.5 | 1.5 1.4 1.6 | 1.9 1.8 2.0 | 610 406 457 |
-| pieces in proportion to the round trip (1fad776) | 3.9 2.3 2.9 | 1.3 1.7 1.5 | 1.7 2.2 1.9 | 532 587 614 |
-| a home's regions prepared side by side (a059e51) | 3.5 3.9 1.8 | 1.5 1.5 1.4 | 1.9 1.8 1.8 | 501 653 631 |
+| option | verdict |
+| --- | --- |
+| Clients keep counts | A CAS for each update, and a crash makes them wrong. Not built. |
+| The sweep publishes a count for each quiet home | Exact at rest at any size. It needs a word in the layout and a running janitor. Not built, and the next step if estimates will not do. |
+| Always sample | Scripts that compare counts on a small cluster would break. |
+| Skip the stripes that were never noted, count exactly as far as 64 MB go, and sample the rest | Chosen. |
 
-So large pieces of filling halve the time with one copy, and did not lengthen the waits. The last step saves two round trips a bundle,
-which the noise hides. Over shared memory, with a machine killed and later frozen, old and new both had waits of 7 to 270 ms in those
-conditions, so that comparison says nothing.
+Notes prove that a stripe is unused only while a home has its first mirror, so a home that has moved counts as used throughout.
+With 200 nodes of 32 MiB and 20,000 entries it went from 0.14 to 0.04 s, and stayed exact. `--exact`, which does not skip, takes 0.11 s.
+@S
+The 12 million entries were estimated as 12,002,414, in 0.10 s against 0.61.
 
-The node's inner loop, in instructions for a chain, with its check:
+## check
 
-| | a read | a run of 8 reads | a CAS | 7 writes |
-| --- | --- | --- | --- | --- |
-| before | 147 | 146 | 135 | 452 |
-| with runs of every kind | 134 | 148 | 143 | 495 |
+Keys are needed only to compare neighbours. So that is done while a home is read, with one more read for a successor in another home, and then only the link is kept (`sound_runs.h`).
+Passes over some lists at a time would not help with one long list. Joining runs within a home gains nothing if neighbours lie apart. A file would only move the gigabytes.
+Heads, names and the first entry of each list stay whole, which is about 500 bytes a list. A flat hash map of those took 229 MiB for 200,000 lists, and one of nodes 123.
 
-## Wrong guesses
+Its patience now begins anew whenever the flaws have become fewer.
 
-- *Pieces can be eight times as large once a round trip takes 1 ms.* By our estimate, 64 such pieces for one node take it several
-  milliseconds, so the janitor would stay above that threshold by its own work. Pieces are now a small, fixed part of the round trip.
-- *Whoever advances the era may announce its period.* In one schedule of 190,000, a client with a clock of 357% was on duty and cut off
-  from two machines, and an insert made no progress for a minute. As we read the trace, it made way as it should, but had asked the others
-  to wait for longer than it stood back. Only a fit janitor that holds up no reuse announces a period now.
+## dump
 
-## What else failed, in prototypes
+The format wants lists in order, each behind its length, and the walks run side by side. So entries go to a spool without a name, and are copied from there. The format is unchanged.
 
-- **One CAS for a stretch of equal words** saves bytes only in memory that was never used. Two copies took 1.1 s without it, in one run, and
-  0.9 to 1.3 s with it. We left it out.
-- **Gateways that help to fill** gained little (1.0 and 0.8 s), and traded less meanwhile.
-- **Suspecting on the relay's word alone** saved about 45 ms, and would let one bad link fail over a healthy node's homes.
-- **Filling 32 homes at once, and a higher priority for janitors,** gained nothing. Memory that starts blank was not needed.
+`--partial` waited a deadline for each list that needed a home out of reach. Now it looks which homes those are, and writes them off once one list of a pass has waited in vain.
+More lists at once would have hidden it at 10,000 lists, and not at a million. With two of six machines dead, 10,000 lists took 111 s, and now take @P.
 
-## What remains
+## restore
 
-- On two crowded cores the janitors lack processor time. Two copies took 3.4 to 8.1 s before and 1.9 to 3.7 s with the prototype.
-  The first design took 0.9 to 1.9 s, probably because trading stopped while everybody copied.
-- Up to 64 homes now stay at once (B8). If a machine dies just then, those that it held need the slow path. If the directory
-  falls silent just then, they cannot fail over until it is back. The janitor begins no further renewal after a failed visit; at first it
-  went on, and a whole run of up to 256 homes stayed.
-- A janitor that dies on a very slow network is replaced after up to 3 s, where it was 1.5 s.
-- A dead machine's copies all pass through the janitors, so 600 MB should take two of them about 2 s.
-- `Standbys::choose` and `plan_home` count every region of the cluster for each home.
+It made shuffled inserts. Now it writes up to 624 entries with links to each other, and links them by one CAS (`run_loader.h`). What does not go so, such as short lists and the last eighth of the memory, is still inserted.
+A million entries in one list took 2.3 s and now take 0.45, where `dump` takes 0.25. In 5,000 lists it is 2.8 and 0.51 s. Lists of two entries gain nothing: 200,000 take 3.3 s, and their dump 1.7.
+
+The first version filled each leaf to one hint short of its split. That looked fine until the inserts after it were counted, with their background work:
+
+| after | round trips for an insert | bytes | pages of the index |
+| --- | --- | --- | --- |
+| the old restore | 4.3 | 3,230 | 38,100 |
+| runs, with 45 hints to a leaf | 12.3 | 13,700 | 23,800 |
+| runs, with 39 | 3.6 | 2,510 | 27,200 |
+
+The runs are tested by killing real processes, and are not in the simulator.
+
+## Python's walk
+
+Each `Entry` was made by a Python function, and was then tracked by the garbage collector. Now C++ makes them, untracked, 256 at a time.
+@Y

@@ -119,6 +119,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - A process that has seen one etcd cannot connect to a rebuilt one at the same address.
 - `restore` counts homes that take no writes as room, so it may stop midway rather than refuse.
 - `drain` may say that a node can be stopped although an `--undo` has landed meanwhile.
+- `check`, `dump` and `restore` keep about 600 bytes for each list, so a million lists take 600 MB. While a home is lost, `status` reads every entry.
+- The runs of `restore` are not in the simulator.
 - A dump that is killed by SIGKILL leaves its draft behind.
 - `fabric/tcp/tls.cc` also checks that OpenSSL is running before it uses it, which is not enough if a thread of the application is in a call during the exit.
 - A janitor that has just started counts every node as old, and so skips B16's wait.
