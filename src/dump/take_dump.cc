@@ -167,11 +167,13 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
   left.reserve(readings.size());
   for (Reading& reading : readings) left.push_back(&reading);
   size_t at_once = partial ? kListsAtOnceIfPartial : kListsAtOnce;
+  std::vector<HomeId> out_of_reach;
+  if (partial) out_of_reach = homes_out_of_reach(haul.job);
   for (bool is_first = true;; is_first = false) {
     // Each list that really is out of reach takes a deadline, so a narrow pass cannot try them all.
     Pass pass{.client = client, .haul = haul, .spare_failures = std::nullopt};
     if (partial) pass.spare_failures = is_first ? left.size() : at_once;
-    if (partial) pass.out_of_reach = homes_out_of_reach(haul.job);
+    pass.out_of_reach = out_of_reach;
     pass.run(left, at_once);
     if (!haul.spooled) return nullptr;
     const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
@@ -179,7 +181,8 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
     const bool narrows = pass.may_be_clogged && at_once > 1;
     const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
-    if (!left.empty() && !has_been_patient && only_last_copies_serve(cluster, options)) {
+    if (!left.empty() && !has_been_patient && out_of_reach.empty() &&
+        only_last_copies_serve(cluster, options)) {
       options.deadline = kDeadlineOnTheLastMachine;
     } else if (!narrows && (left.empty() || !pass.has_got_on)) {
       return failed;
@@ -190,14 +193,16 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
     Answer<AsyncClient> fresh = AsyncClient::connect(cluster, options);
     if (!fresh) return failed;
     client = std::move(*fresh);
+    if (partial) {
+      const std::vector<HomeId> waited_for =
+          std::exchange(out_of_reach, homes_out_of_reach(haul.job));
+      if (out_of_reach == waited_for) client.engine().memory().write_off(out_of_reach);
+    }
 
     // This hardly loads the link, and puts most of those that really are out of reach at the end.
     if (partial && is_first) {
-      Pass{.client = client,
-           .haul = haul,
-           .spare_failures = left.size(),
-           .only_entries = kEntriesOfAProbe}
-          .run(left, at_once);
+      Pass probe{client, haul, left.size(), kEntriesOfAProbe, out_of_reach};
+      probe.run(left, at_once);
     }
     at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
   }
