@@ -8,11 +8,12 @@ The cluster has three nodes of 1.5 GiB, with one list of 5 million entries and 5
 
 | | before | after |
 | --- | --- | --- |
-| `restore` | 93 s, 833 MiB | @R |
-| `dump` | 9.0 s, 1,083 MiB | @D |
-| `check` | 18 s, 2,360 MiB | @C |
+| `restore` | 93 s, 833 MiB | 6.0 s, 47 MiB |
+| `dump` | 9.0 s, 1,083 MiB | 2.3 s, 33 MiB |
+| `check` | 18 s, 2,360 MiB | 2.5 s, 142 MiB |
 
-Both `dump` and `check` ran on what the old `restore` had left, whose entries lie all over. After the new one they take about 2 s each.
+In each column `dump` and `check` ran on what that `restore` had left. The old one leaves the entries all over, which is most of the difference in their times.
+On that, an early form of the new `check` took 8.5 s and 225 MiB.
 
 ## status
 
@@ -27,7 +28,7 @@ It read every claim and all eight words of every held slot, four homes at a time
 
 Notes prove that a stripe is unused only while a home has its first mirror, so a home that has moved counts as used throughout.
 With 200 nodes of 32 MiB and 20,000 entries it went from 0.14 to 0.04 s, and stayed exact. `--exact`, which does not skip, takes 0.11 s.
-@S
+With 200 nodes of 8 MiB and 10 ms of latency it went from 2.9 to 0.25 s, and `--exact` takes 1.4.
 The 12 million entries were estimated as 12,002,414, in 0.10 s against 0.61.
 
 ## check
@@ -43,7 +44,7 @@ Its patience now begins anew whenever the flaws have become fewer.
 The format wants lists in order, each behind its length, and the walks run side by side. So entries go to a spool without a name, and are copied from there. The format is unchanged.
 
 `--partial` waited a deadline for each list that needed a home out of reach. Now it looks which homes those are, and writes them off once one list of a pass has waited in vain.
-More lists at once would have hidden it at 10,000 lists, and not at a million. With two of six machines dead, 10,000 lists took 111 s, and now take @P.
+More lists at once would have hidden it at 10,000 lists, and not at a million. With two of six machines dead, 10,000 lists took 111 s, and now take 14.
 
 ## restore
 
@@ -63,4 +64,4 @@ The runs are tested by killing real processes, and are not in the simulator.
 ## Python's walk
 
 Each `Entry` was made by a Python function, and was then tracked by the garbage collector. Now C++ makes them, untracked, 256 at a time.
-@Y
+For a million entries, as medians of five: a loop over `walk` went from 0.28 to 0.162 s, and `list(walk())` from 1.056 to 0.285. `to_numpy` takes 0.098.
