@@ -52,10 +52,13 @@ Answer<void> close_and_dump(const Arguments& arguments, const std::string& file,
   const Options options{.secret_file = arguments.secret_file, .passes_closure = true};
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, options);
   FARLIST_TRY(client);
-  const Answer<Dump> dump = take_dump(std::move(*client), arguments.cluster, options);
+  const auto spool = EntryFile::spool_beside(file);
+  FARLIST_TRY(spool);
+  const Answer<Dump> dump =
+      take_dump(std::move(*client), {arguments.cluster, options, *spool, Progress(stderr)});
   FARLIST_TRY(dump);
   FARLIST_TRY(closure.check_still_closed());  // Or this could replace a later run's file.
-  FARLIST_TRY(write_private_file(file, encode_dump(*dump), Durability::kSynced));
+  FARLIST_TRY(save_dump(*dump, file, Progress(stderr)));
   FARLIST_TRY(closure.mark_saved());
   fmt::print("Saved {} entries of {} lists to {}.\n", dump->entries(), dump->lists.size(), file);
   return {};

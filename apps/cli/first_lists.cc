@@ -11,7 +11,7 @@ void FirstLists::add_option(CLI::App& command) {
 
 Answer<Phase> FirstLists::load() {
   if (!file_) return phase_;
-  Answer<Dump> dump = load_dump(*file_);
+  Answer<Dump> dump = load_dump(*file_, Progress(stderr));
   FARLIST_TRY(dump);
   dump_ = std::move(*dump);
   return phase_ = {Phase::kRestoring, fabric::draw_id()};

@@ -217,7 +217,7 @@ const DumpedList* Dump::find(const std::string& name) const {
 
 Answer<Dump> take_dump(AsyncClient client, DumpJob job) {
   constexpr std::string_view kAdvice =
-      "Nothing was written; --partial saves the lists that are whole";
+      "Nothing was written; `dump --partial` saves the lists that are whole";
   const Result<std::vector<std::string>> names = client.run(client.names());
   if (!names)
     return failure("cannot read the names of the lists: {}. {}", explain(names.error()), kAdvice);
