@@ -40,7 +40,9 @@ Nodes and janitors then wait for the next `init`, and do not exit. So one comman
 
 One cluster of four nodes on TCP and etcd was shut down and brought back ten times in a row, by the same processes. Two gateways kept 32 inserts open each.
 A node was killed or frozen as the homes were closed, two runs raced, a run was suspended across an `--undo`, and etcd was rebuilt by `recover` beforehand.
-None of 80,000 acknowledged inserts was missing. `down` took 0.1 to 0.5 s. It also works for a user of etcd who has only the cluster's prefix.
+None of 77,000 acknowledged inserts was missing. `down` took 0.1 to 0.5 s. It also works for a user of etcd who has only the cluster's prefix.
+
+A million entries in 5,000 lists were saved in 0.9 s on four cores, and the file was the same as that of `dump`.
 
 ## What is left
 

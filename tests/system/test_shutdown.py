@@ -4,6 +4,7 @@ import concurrent.futures
 import itertools
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -157,3 +158,34 @@ def test_a_cluster_that_cannot_take_the_lists_does_not_stay_up(up, tmp_path):
     assert "stopped again" in cluster.run("up", "--nodes", 3, *BACK, tmp_path / "dump", exits=2)
     assert "missing" in cluster.run("up", "--nodes", 3, *BACK, tmp_path / "missing", exits=2)
     assert "no cluster" in cluster.run("status", exits=2)
+
+
+def test_the_last_machine_is_saved(deploy, tmp_path):  # noqa: F811
+    cluster = deploy(2)
+    cluster.add_witness()
+    cluster.freeze(1)
+    cluster.assert_whole()
+    cluster.run("down", "--save", tmp_path / "dump")
+    cluster.thaw(1)
+    cluster.run("init", "--nodes", 2, *BACK, tmp_path / "dump")
+    cluster.assert_whole()
+
+
+def test_no_client_gets_into_a_cluster_whose_restore_was_cut_short(up, tmp_path):
+    cluster = up()
+    cluster.perform(["create a", *inserts("a", range(20_000))])
+    cluster.run("down", "--save", tmp_path / "dump")
+    starter = cluster.start("up", "--nodes", 3, "--latency-us", 20_000, *BACK, tmp_path / "dump")
+
+    def take_a_step():
+        starter.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
+        send(signal.SIGSTOP, pids([starter]))
+        return cluster.run("shell", exits=2)
+
+    eventually(take_a_step, lambda said: "being restored" in said)
+    starter.kill()
+    assert "being restored" in cluster.run("down", "--save", tmp_path / "dump", exits=2)
+    cluster.run("down", "--give-up-data")
+    cluster.run("up", "--nodes", 3, *BACK, tmp_path / "dump")
+    assert cluster.script(["count a"]) == ["ok 20000"]
