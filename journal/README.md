@@ -59,6 +59,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
 | [wind-tunnel](wind-tunnel.md) | What replaced it: a floor in virtual time, in strides and on threads; why one seed gave two results; a quicker `merge` |
 | [heat](heat.md) | Why the floor collapsed on separate machines, and the first cures, with spines |
+| [trains](trains.md) | Rushes into one list and mass cancels, and what each mend gained |
 | [spines](spines.md) | Why a slump feeds itself, what each cure gained, and the runs on 64 and 200 machines |
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
@@ -191,7 +192,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)
 - [An orderly rolling restart destroyed the lists](bugs/rolling-restart.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
-- [Inserts that rush into an empty list can fail without any fault (open)](bugs/rush-into-an-empty-list.md)
+- [Inserts that rush into an empty list failed without any fault](bugs/rush-into-an-empty-list.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)

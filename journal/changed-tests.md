@@ -236,3 +236,8 @@ The code had changed around four stories, so that they passed without their safe
 
 `test_while_two_machines_are_paused_nothing_is_given_up` expected `status --health` to pass while it held both janitors stopped. That is now [a risk](health.md).
 The test expects exit code 3, and that the janitors are the only problem.
+
+## Trains
+
+The link monitor demanded that a new entry lead straight to what had followed its gap. It now lets it lead there through further entries (T1). Each must have a greater key, an unchanged link and no linked bit, and passes the same checks
+of both copies and of its era as the first. Nobody but its author has checked that change.

@@ -24,7 +24,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
   A silent member is waited for a whole second before the next is asked.
 - A search gets past a long stretch by [waymarks](deadlines.md#searches-that-began-again-for-ever), and most of those are hints. In a cluster without a single page for the list's index,
-  unmarked entries that take more than a deadline to pass still stop every search, the sweep's too.
+  unmarked entries that take more than a deadline to pass still stop each client's first searches.
   On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
 - If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)). Nor can the one home that is in the midst of a move
   ([why](bugs/moves-without-a-standby.md#what-remains)).
@@ -38,10 +38,10 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
 - Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
-- Some calls of a [mass cancel](bugs/mass-cancel-fails-calls.md#what-remains) fail if many of its entries have no hints, or its client lacks a core.
+- A few calls of a [mass cancel](trains.md#mass-cancels) straight after a rush can fail, and more if its client lacks a core. No test reproduces that.
 - A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment.
 - A new home whose machines both die before it has served is [still declared lost](bugs/born-lost.md) if there is no room to make it anew, or the era cannot be read.
-- Some inserts of a [rush into an empty list](bugs/rush-into-an-empty-list.md) fail, mostly on a slow link.
+- A client that stops in a [rush](trains.md#the-rush) leaves a stretch without hints, in which others' searches are slow.
 - `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
 - A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
 - `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.

@@ -33,7 +33,7 @@ A lookup in a stretch that was filled again within a second may follow a few lin
 ## What remains
 
 Marked entries without hints are passed one in a round trip, and each of them parts the runs until it is marked. In the simulator, with the hints that 1,024 racing inserts had left, one seed of 96 still had 72 errors.
-If half of the hints are missing, thousands of calls fail. `PriceLevel.DISABLED_IsCancelledNewestFirst*` shows that. A client that gets too little of a core misses its deadlines sooner.
+If half of the hints are missing, thousands of calls failed, until [a later mend](../trains.md#mass-cancels). A client that gets too little of a core misses its deadlines sooner.
 
 A busy level can come to that by itself. Another tester entered orders at one price, with rising times and 64 calls open, and then cancelled them all at once, by key. A walk before the cancels
 avoided the errors, and so did handles. With 8,000 orders, at a load of about 70, 13 of 103 rounds had `unavailable` before these fixes, and 12 have it now. The rounds with `unknown` fell from 24 to none.

@@ -25,6 +25,6 @@ a clearing too. A retired entry is due for a waymark. A search that is held up b
 ## What remains
 
 The clearing must still end within the deadline, and that of 15,000 entries takes about a second in the simulator. Entries without hints slow it. With the hints that 1,024 racing inserts had left,
-two seeds of 96 still had errors, 14 and 590. `PriceLevel.DISABLED_IsCancelledAtRandom*` lacks a quarter of the hints, and has hundreds.
+two seeds of 96 still had errors, 14 and 590. Without a quarter of the hints hundreds failed, which was [mended later](../trains.md#mass-cancels).
 
 **Test.** `PriceLevel.IsCancelledAtRandom*`. It fails without this fix and the last together. It does not tell the four causes apart.

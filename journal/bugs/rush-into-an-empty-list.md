@@ -1,4 +1,4 @@
-# Inserts that rush into an empty list can fail without any fault (open)
+# Inserts that rush into an empty list failed without any fault
 
 **How it showed.** In the simulator a tester made 30,000 inserts in random order into an empty list, with 1,024 calls open. With one seed of 40, 270 failed. On later code, with one client:
 
@@ -13,8 +13,6 @@
 leaves stretches without hints. In the run with 763 errors, one leaf had 55 hints for 513 entries after 1.2 s, and every insert that failed had its key in that leaf's range. Such an insert follows the links, one in a round trip.
 Those near the stretch's start end first, and their hints fill the leaf. So each of its splits, about 30 a second, cut off only a small part at the low end.
 
-**Why it is open.** A fix would change how leaves are split, or hold inserts back while their hints wait. Either bears on every busy list, and neither was tried.
+**Fix.** [Trains, a queue of hints and an intake](../trains.md).
 
-**What to do.** Repeat the inserts that failed. Or fill a new list with few calls open, as `limit_begun_calls` arranges.
-
-**Test.** `PriceLevel.DISABLED_IsEnteredInARush` is the third row.
+**Test.** `PriceLevel.IsEnteredInARush` is the third row.

@@ -84,6 +84,9 @@ class CallWindow {
   static constexpr Nanos kLooseSlacksInADeadline = 32;
   static constexpr double kLeastCut = 0.8;
   static constexpr double kLeastShareOfPace = 0.125;
+  // There it is nearly always the queue of others, which would grow sixfold if all undid their
+  // cuts.
+  static constexpr double kLeastShareOnOneHost = 1.0 / 1024;
 
   // When the window last began to shrink.
   struct BeforeCuts {
@@ -106,7 +109,7 @@ class CallWindow {
     before.longest_round_trip = std::max(before.longest_round_trip, seen.round_trip);
     const double pace_before = before.size / static_cast<double>(before.longest_round_trip);
     const double pace = size_ / static_cast<double>(seen.round_trip);
-    if (pace > kLeastShareOfPace * pace_before) {
+    if (pace > (between_machines_ ? kLeastShareOfPace : kLeastShareOnOneHost) * pace_before) {
       size_ *= factor;
       return;
     }

@@ -47,7 +47,13 @@ TEST_F(TrainOfInserts, T1_IsWhollyPresentIfItsClientDiesWithTheMirrorChanged) {
   story_.await_cues();
   gateway_.process().crash();
   story_.world().timeline().run_for(kMillisecond);
-  EXPECT_GT(story_.walk().size(), length_ + 2);
+  Caller& reader = story_.new_client();
+  size_t present = 0;
+  for (size_t i = 1; i <= kInserts; ++i) {
+    if (story_.run(reader, reader.find(story_.list(), at(10 + i)))) ++present;
+  }
+  EXPECT_GT(present, length_);  // One more has won the first race.
+  EXPECT_THAT(story_.walk(), SizeIs(present + 2));
   story_.await_tidiness();
 }
 
