@@ -20,14 +20,13 @@ class TrainOfInserts : public testing::Test {
   Cue of_a_train(const Cue& half) {
     return [this, half](const Access& access) {
       if (!half(access)) return false;
-      size_t length = 0;
+      std::vector<Slot> train;
       for (Pointer at = Link(access.desired).target(); at != Link(access.expected).target();) {
         if (!at || at.is_stone()) return false;
-        at = story_.on_primary(at).link.target();
-        ++length;
+        at = train.emplace_back(story_.on_primary(at)).link.target();
       }
-      if (length > 1) length_ = length;
-      return length > 1;
+      if (train.size() > 1) train_ = train;
+      return train.size() > 1;
     };
   }
   void expect_all_entered() {
@@ -38,22 +37,23 @@ class TrainOfInserts : public testing::Test {
   Story story_{{10, 100}, {.slots_per_home = 200, .pages_per_home = 0}};
   Caller& gateway_ = story_.new_client();
   std::vector<Story::Outcome<Result<Handle>>> calls_;
-  size_t length_ = 0;  // Of the train that a cue has met.
+  std::vector<Slot> train_;  // That a cue has met.
 };
 
-TEST_F(TrainOfInserts, T1_IsWhollyPresentIfItsClientDiesWithTheMirrorChanged) {
+TEST_F(TrainOfInserts, T1_IsWhollyPresentOrAbsentIfItsClientDiesInItsCas) {
   story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
   start();
   story_.await_cues();
   gateway_.process().crash();
   story_.world().timeline().run_for(kMillisecond);
+  // An insert that went alone may have beaten it.
+  Pointer node = story_.slot_of(10);
+  while (node && node != train_.front().self) node = story_.world().on_mirror(node)->link.target();
   Caller& reader = story_.new_client();
-  size_t present = 0;
-  for (size_t i = 1; i <= kInserts; ++i) {
-    if (story_.run(reader, reader.find(story_.list(), at(10 + i)))) ++present;
+  for (const Slot& entry : train_) {
+    EXPECT_EQ(answer(story_.run(reader, reader.find(story_.list(), entry.key))),
+              node ? "ok" : "absent");
   }
-  EXPECT_GT(present, length_);  // One more has won the first race.
-  EXPECT_THAT(story_.walk(), SizeIs(present + 2));
   story_.await_tidiness();
 }
 
@@ -64,7 +64,7 @@ TEST_F(TrainOfInserts, T1_LeavesNothingIfItsClientDiesBeforeTheCas) {
   story_.await_cues();
   gateway_.process().crash();
   story_.await_tidiness();
-  EXPECT_LE(story_.walk().size(), kInserts + 2 - length_);
+  EXPECT_LE(story_.walk().size(), kInserts + 2 - train_.size());
 }
 
 TEST_F(TrainOfInserts, T1_AllAreAnsweredThoughItsCasIsLostOnOneCopy) {
