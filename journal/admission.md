@@ -162,3 +162,8 @@ half the life of an era. A real gateway is a thousand times as quick, but nothin
 
 The first version awaited a reference to an awaiter that lay in the call. g++ 12.2 copied it, so the call never learnt that it had been
 refused. An awaiter should be a small value that points to its state.
+
+## A queue that passed for a slower link
+
+`FourHundredGatewaysAndBusyNodes` collapsed with 3 seeds of 9: round trips grew to 150 ms, and the floor had not recovered two seconds after the overload. On one host a client now undoes its cuts only when its pace has fallen
+to a thousandth, and not to an eighth. Seeds 0 to 3 then pass, of which three had collapsed on the code just before. Between machines the rule is as it was.

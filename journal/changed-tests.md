@@ -241,3 +241,5 @@ The test expects exit code 3, and that the janitors are the only problem.
 
 The link monitor demanded that a new entry lead straight to what had followed its gap. It now lets it lead there through further entries (T1). Each must have a greater key, an unchanged link and no linked bit, and passes the same checks
 of both copies and of its era as the first. Nobody but its author has checked that change.
+
+`PriceLevel.IsCancelledNewestFirstWith*` no longer fails without its three safeguards, since following marked links makes up for them. So that is taken out with them.

@@ -48,6 +48,8 @@ Walks delivered as many entries a second. Whether their lower yield for each rou
 | Every run had a search at once. | Of a flood only the lowest runs do. | Of 14 scenes, 1 had errors and not 4. |
 | The read set was searched for each entry of a long run, which took 33% in one scene. | Marked copies are appended. | Not measured apart. |
 
+At first those links were followed through retired entries too. One stale hint then kept a cancel in a run that was long gone, with one seed of 24.
+
 A cancel is now held back for half of its deadline at most. **What remains:** 50,000 cancels at once at 1 ms still had 1 to 5 errors in two scenes of eight, both straight after a rush. Eight clients on two cores can also have thousands refused.
 
 ## Not mended, and not found
