@@ -1,6 +1,7 @@
 """Runs farlist and its rivals in turn on the same order flow, and prints medians, worst runs and
 ratios. Each turn has a fresh seed, which all its systems share. journal/rivals.md explains the
-choices. Redis's settings scale with the cores; the `tune-` parts try others.
+choices. The rival is the valkey-server on PATH, or else redis-server. Its settings scale with the
+cores; the `tune-` parts try others.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from systems import Farlist, Redis, StandingFarlist
+from systems import Farlist, Redis, StandingFarlist, server_name
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 CORES = len(os.sched_getaffinity(0))
@@ -55,17 +56,21 @@ def per_core(share):
     return math.ceil(share * CORES)
 
 
-def redis(shards, gateways=0, checkers=0, in_flight=16384):
+def redis(shards, gateways=0, checkers=0, in_flight=16384, io_threads=1):
     """Each of the first three is a number for each core."""
     shards, gateways, checkers = map(per_core, (shards, gateways, checkers))
-    name = f"Redis, {shards} shards"
+    name = f"{server_name()}, {shards} shards"
+    name += f" of {io_threads} threads" if io_threads > 1 else ""
     name += f", {gateways} x {in_flight} in flight" if gateways else ""
     name += f", {checkers} checkers" if checkers else ""
     clients = {"gateways.count": gateways, "gateways.in_flight": in_flight}
-    return Redis(name, clients | {"checkers.count": checkers}, shards)
+    return Redis(name, clients | {"checkers.count": checkers}, shards, io_threads)
 
 
 def against(*rivals, **settings):
+    # On 32 cores these are packed.toml's own.
+    processes = {"cluster.nodes": max(3, per_core(0.25)), "gateways.count": per_core(0.5)}
+    settings = processes | {"checkers.count": per_core(0.125)} | settings
     settings |= {"gateways.replaces": 0}  # As for Redis, whose gateways make none.
     return [Farlist(f"farlist, {kind}", settings, kind) for kind in ("shm", "tcp")] + list(rivals)
 
@@ -90,7 +95,8 @@ PARTS = {
         "packed.toml",
         FLAT_OUT,
         [UPDATES, P99],
-        against(redis(0.5, 0.12)),
+        # Which is best depends on the machine.
+        against(redis(0.5, 0.12), redis(1, 0.18, in_flight=4096), redis(2, 0.12, in_flight=1024)),
     ),
     "full": Part(
         "2M updates/s and 10M entries/s",
@@ -119,12 +125,14 @@ PARTS = {
 
 
 def tuning(part, *choices):
-    systems = list(itertools.starmap(redis, itertools.product(*choices)))
+    tried = itertools.starmap(redis, itertools.product(*choices))
+    systems = list({system.name: system for system in tried}.values())  # On few cores some coincide.
     return Part(f"Tuning: {part.title}", part.workload, part.settings, part.figures, systems)
 
 
 TUNINGS = {
-    "tune-flat": tuning(PARTS["flat"], [0.5, 1, 1.4, 2], [0.12, 0.25], [0], [4096, 16384]),
+    "tune-flat": tuning(PARTS["flat"], [0.5, 1, 2], [0.12, 0.25, 0.5], [0], [1024, 4096, 16384]),
+    "tune-threads": tuning(PARTS["flat"], [0.25, 0.5], [0.25], [0], [16384], [1, 2, 4]),
     "tune-full": tuning(PARTS["full"], [0.4, 0.6, 1], [0.05, 0.1, 0.2], [0.3]),
     "tune-light": tuning(PARTS["light"], [0.2, 0.4, 0.8], [0.05, 0.1, 0.2], [0.1]),
     "tune-walks": tuning(PARTS["walks"], [0.6, 1, 1.6], [0], [1, 2, 4]),

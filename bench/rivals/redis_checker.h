@@ -16,12 +16,15 @@ class RedisChecker {
 
   void check(const floor::Schedule& schedule);
 
+  // Walks every list, and adds up the fingerprints of the entries.
+  uint64_t sum_up();
+
   uint64_t entries() const { return entries_; }
   // Entries that were out of order, or garbage.
   uint64_t violations() const { return violations_; }
 
  private:
-  size_t walk(floor::BookId book, const floor::Schedule& schedule);
+  size_t walk(floor::BookId book, const floor::Schedule& schedule, const auto& visit);
 
   const Shards& shards_;
   const floor::Workload::Checkers& settings_;

@@ -1,6 +1,6 @@
-// The floor on Redis. --cluster names the sockets of each shard: its primary's, then its replica's.
-// Gateways and checkers are threads. Faults and the checkers' `depth` are not implemented. Nor are
-// replaces: the whole rate goes to inserts and cancels.
+// The floor on Valkey or Redis. --cluster names the sockets of each shard: its primary's, then its
+// replica's. Gateways and checkers are threads. Faults and the checkers' `depth` are not
+// implemented. Nor are replaces: the whole rate goes to inserts and cancels.
 #include <sys/prctl.h>
 
 #include <thread>
@@ -41,14 +41,11 @@ void run_measured(Clients& clients, const floor::Workload& workload) {
 
 // The replicas must hold just what was acknowledged.
 uint64_t count_violations(const Clients& clients, const Shards& shards) {
-  int64_t missing = 0;
-  for (const RedisGateway& gateway : clients.gateways) missing += gateway.balance();
-  std::deque<RedisLink> replicas;
-  for (const Shard& shard : shards.all()) replicas.emplace_back(shard.replica);
-  for (floor::BookId book = 0; book < shards.market().books(); ++book) {
-    missing -= replicas[shards.shard_of(book)].ask({"ZCARD", shards.name_of(book)}).number;
-  }
-  uint64_t violations = std::abs(missing);
+  uint64_t acknowledged = 0;
+  for (const RedisGateway& gateway : clients.gateways) acknowledged += gateway.balance();
+  RedisChecker auditor(shards, 0);
+  uint64_t violations = auditor.sum_up() == acknowledged ? 0 : 1;
+  violations += auditor.violations();
   for (const RedisChecker& checker : clients.checkers) violations += checker.violations();
   return violations;
 }

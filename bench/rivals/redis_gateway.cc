@@ -73,6 +73,7 @@ void RedisGateway::insert(const floor::Order& order, Nanos due) {
       {"ZADD", shards_.name_of(order.book), "NX", replay.c_str(), SetMember(order).bytes()});
   pipe.queued.push_back(
       {floor::Update::kInsert, due, order.key.id, open_orders_.begin_insert(order), order.book});
+  pipe.queued.back().fingerprint = SetMember::fingerprint(order.book, order.key);
   ++open_;
 }
 
@@ -87,8 +88,9 @@ void RedisGateway::cancel(Update update) {
     const bool young =
         update.victim == Victim::kYoung && open_orders_.is_resting(update.record, update.order);
     const floor::RecordId record = young ? update.record : own[flow_.pick(own.size())];
-    pipe.link.queue(
-        {"ZREM", name, SetMember({update.book, open_orders_[record].handle.key}).bytes()});
+    const Key key = open_orders_[record].handle.key;
+    pipe.link.queue({"ZREM", name, SetMember({update.book, key}).bytes()});
+    update.fingerprint = SetMember::fingerprint(update.book, key);
     open_orders_.begin_cancel(record);
     open_orders_.release(record);
   }
@@ -118,7 +120,12 @@ void RedisGateway::exchange(Nanos limit) {
 void RedisGateway::take_replies(Pipe& pipe) {
   while (const Reply* const reply = pipe.link.next()) {
     if (pipe.answered < pipe.sent.size()) {
-      pipe.sent[pipe.answered++].missed = reply->number == 0;
+      Update& update = pipe.sent[pipe.answered++];
+      update.missed = reply->number == 0;
+      if (!reply->strings.empty()) {  // What ZPOPMIN took.
+        update.fingerprint =
+            SetMember::fingerprint(update.book, SetMember::decode(reply->strings).key);
+      }
       continue;
     }
     if (reply->number != 1) throw std::runtime_error("WAIT ended without the replica");
@@ -133,12 +140,12 @@ void RedisGateway::acknowledge(Update update, Nanos now) {
   --open_;
   counters_.count({update.kind, update.due, now, true, {}}, schedule_, floor::FaultWindow());
   if (update.kind == floor::Update::kInsert) {
-    ++balance_;
+    balance_ += update.fingerprint;
     open_orders_.set_resting(update.record, open_orders_[update.record].handle);
     update.due = now + flow_.next_delay();
     if (schedule_.until != 0) scheduled_.push(update);
   } else if (!update.missed) {
-    --balance_;
+    balance_ -= update.fingerprint;
   } else if (update.victim != Victim::kFirst && now < schedule_.until) {
     update.due = now;
     cancel(update);

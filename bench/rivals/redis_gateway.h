@@ -23,8 +23,8 @@ class RedisGateway {
   void trade(const floor::Schedule& schedule);
 
   const floor::UpdateCounters& counters() const { return counters_; }
-  // Entries that it has added, less those that it has removed.
-  int64_t balance() const { return balance_; }
+  // The fingerprints of the entries that it has added, less those of the ones that it has removed.
+  uint64_t balance() const { return balance_; }
 
  private:
   struct Update {
@@ -35,6 +35,7 @@ class RedisGateway {
     floor::BookId book;
     floor::Victim victim;
     bool missed = false;
+    uint64_t fingerprint = 0;  // Of the entry that it adds or removes.
 
     bool operator<(const Update& other) const { return due > other.due; }  // Earliest on top.
   };
@@ -70,7 +71,7 @@ class RedisGateway {
   Nanos next_insert_ = floor::kNever;
   uint64_t serial_ = 0;
   uint32_t open_ = 0;
-  int64_t balance_ = 0;
+  uint64_t balance_ = 0;
 };
 
 }  // namespace farlist::bench

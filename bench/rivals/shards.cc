@@ -26,6 +26,10 @@ SetMember::SetMember(const floor::Order& order)
     : words_{htobe64(order.key.price ^ kSignBit), htobe64(order.key.time), htobe64(order.key.id),
              floor::value_of(order.book, order.key)} {}
 
+uint64_t SetMember::fingerprint(floor::BookId book, const Key& key) {
+  return mix(mix(mix(mix(book) + key.price) + key.time) + key.id);
+}
+
 Entry SetMember::decode(std::string_view bytes) {
   std::array<uint64_t, 4> words{};
   bytes.copy(reinterpret_cast<char*>(words.data()), kBytes);

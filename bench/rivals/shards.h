@@ -40,6 +40,8 @@ class SetMember {
 
   explicit SetMember(const floor::Order& order);
   static Entry decode(std::string_view bytes);
+  // Sums of these tell sets of keys apart, in whatever order they were added up.
+  static uint64_t fingerprint(floor::BookId book, const Key& key);
 
   std::string_view bytes() const { return {reinterpret_cast<const char*>(words_.data()), kBytes}; }
 

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import re
+import shutil
 import socket
 import subprocess
 import sys
@@ -13,6 +15,7 @@ from pathlib import Path
 NODES = 8
 MEMORY_MIB = 128
 PATIENCE_S = 300
+SERVER = "valkey-server" if shutil.which("valkey-server") else "redis-server"
 
 
 def run(*arguments):
@@ -20,6 +23,12 @@ def run(*arguments):
     if done.returncode != 0:
         sys.exit(f"{' '.join(done.args)} failed:\n{done.stdout[-2000:]}{done.stderr[-2000:]}")
     return done.stdout
+
+
+def server_name() -> str:
+    """Such as "Valkey 9.1.0"."""
+    version = re.findall(r"v=(\S+)", run(SERVER, "--version"))[0]
+    return f"{SERVER.removesuffix('-server').title()} {version}"
 
 
 @dataclass
@@ -63,15 +72,16 @@ class StandingFarlist(System):
 
 @dataclass
 class Redis(System):
-    """Nothing goes to disk. Clients use Unix sockets; replication can only use TCP."""
+    """Or Valkey. Nothing goes to disk. Clients use Unix sockets; replication can only use TCP."""
 
     shards: int = 1
+    io_threads: int = 1  # Of each primary, with its main thread.
 
     def start(self, programs, folder, stack):
         sockets = []
         for shard, port in enumerate(free_ports(self.shards)):
             primary, replica = folder / f"primary{shard}", folder / f"replica{shard}"
-            self.start_server(stack, primary, "--port", port)
+            self.start_server(stack, primary, "--port", port, "--io-threads", self.io_threads)
             self.start_server(stack, replica, "--port", 0, "--replicaof", "127.0.0.1", port)
             sockets += [primary, replica]
         for primary in sockets[::2]:
@@ -82,7 +92,7 @@ class Redis(System):
         options += ("--unixsocket", path, "--bind", "127.0.0.1", "--save", "")
         options += ("--dir", path.parent, "--dbfilename", f"{path.name}.rdb")
         options += ("--repl-diskless-sync", "no", "--latency-tracking", "no")
-        server = subprocess.Popen(["redis-server", *map(str, options)], stdout=subprocess.DEVNULL)
+        server = subprocess.Popen([SERVER, *map(str, options)], stdout=subprocess.DEVNULL)
         stack.callback(server.wait)
         stack.callback(server.kill)
         await_line(path, "server", "redis_version")
@@ -104,4 +114,4 @@ def await_line(path, section, text):
             if text.encode() in link.recv(1 << 16):
                 return
         time.sleep(0.005)
-    sys.exit(f"redis-server at {path} never said `{text}`")
+    sys.exit(f"{SERVER} at {path} never said `{text}`")

@@ -1,5 +1,6 @@
 """`./run bench` still runs. Its figures are not judged."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -14,8 +15,8 @@ SMALL += ["gateways.rate=2000", "checkers.rate=10000", "warmup_seconds=0"]
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("part, rival", [("light", "Redis"), ("light-stalls", "a lock")])
+@pytest.mark.parametrize("part, rival", [("light", "shards"), ("light-stalls", "a lock")])
 def test_a_rival_gives_right_answers(part, rival):
     command = [sys.executable, COMPARE, "--programs", BUILD / "bin", part, "--repeats=1"]
     command += ["--only", rival, *(f"--set={setting}" for setting in SMALL)]
-    assert f"| {rival}" in subprocess.check_output(command, text=True)
+    assert re.search(rf"^\| [^|]*{rival}", subprocess.check_output(command, text=True), re.MULTILINE)
