@@ -13,7 +13,7 @@ The cluster has three nodes of 1.5 GiB, with one list of 5 million entries and 5
 | `check` | 18 s, 2,360 MiB | 2.5 s, 142 MiB |
 
 In each column `dump` and `check` ran on what that `restore` had left. The old one leaves the entries all over, which is most of the difference in their times.
-On that, an early form of the new `check` took 8.5 s and 225 MiB.
+On that, the new `check` takes 190 MiB and 8 to 13 s for each image, and the new `dump` 49 MiB and 7.6 s.
 
 ## status
 
@@ -29,6 +29,8 @@ It read every claim and all eight words of every held slot, four homes at a time
 Notes prove that a stripe is unused only while a home has its first mirror, so a home that has moved counts as used throughout.
 With 200 nodes of 32 MiB and 20,000 entries it went from 0.14 to 0.04 s, and stayed exact. `--exact`, which does not skip, takes 0.11 s.
 With 200 nodes of 8 MiB and 10 ms of latency it went from 2.9 to 0.25 s, and `--exact` takes 1.4.
+With 200 nodes on TCP it takes 0.15 s. With etcd too, the idle cluster alone fills the four cores: then it takes 1.0 to 1.4 s if the nodes are called 20 machines, and 8 to 13 s, as before, if 200.
+It was not measured again on many machines.
 The 12 million entries were estimated as 12,002,414, in 0.10 s against 0.61.
 
 ## check
