@@ -69,7 +69,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [one-host](one-host.md) | Other users, containers and floods: what was assumed of folders, pids, clocks and addresses |
 | [strangers](strangers.md) | Bounding what arrives from a dead node's address, from etcd and at the port for metrics |
 | [surroundings](surroundings.md) | CPU quotas, set-ups of etcd and OpenSSL, and the packages |
-| [rivals](rivals.md) | Redis, and a lock for each list |
+| [rivals](rivals.md) | Redis, Valkey, and a lock for each list |
 | [bulk](bulk.md) | `status`, `check`, `dump` and `restore` of a large cluster |
 | [library](library.md) | The public surface |
 | [event-loops](event-loops.md) | A descriptor for epoll, and one form of a call for C, Python and the shell |

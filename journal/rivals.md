@@ -84,3 +84,26 @@ At 200k updates/s with 1M entries/s, the p99 was 63 µs (65) over shm, 1,753 µs
 With gateways pausing and dying at 400k updates/s, the lock raised the p99 from 63 µs (67) to 98 µs
 (118), the p99.9 from 110 µs (116) to 4.9 ms (19.7), and the longest wait from 0.66 ms (0.67) to 53 ms
 (55), which is one whole pause.
+
+## Valkey 9.1
+
+Debian 12's Redis is 7.0, so the rival is now Valkey wherever `./run bench` can have it. The driver is the same. Its last check compared only counts, and now reads every list from the replicas,
+and compares a sum of the keys' hashes with that of the acknowledged updates. Changing two keys behind its back, which keeps the count, was noticed. farlist's processes now scale with the cores, as the rival's do.
+
+All that follows is from three cores of an AMD EPYC, **on which compilers and simulators ran at idle priority**. A quiet machine, and 32 cores, are still to be measured.
+
+In single runs flat out, 2, 3 and 6 shards did up to 305k, 356k and 382k updates/s. A second gateway gained nothing at the best settings, and with 6 shards 1,024 in flight did as well as 16,384.
+`io-threads` of 2 and 4 gained nothing, and cost up to a third, so the cores go to shards. Since settings did not carry over before, `flat` runs three, and the best counts.
+
+| medians | farlist, shm | farlist, tcp | Valkey's best |
+| --- | --- | --- | --- |
+| updates/s flat out, three runs | 317k | 129k | 249k |
+| the same ten minutes later, five runs | 590k | 235k | 203k |
+| and again, three runs | 516k | 203k | 246k |
+| p99 of those, ms | 0.6 to 1.5 | 1.3 to 2.6 | 16 to 27, with 1,024 in flight |
+| entries/s walked flat out | 7.6M | 5.8M | 4.0M |
+| p99 at 20k updates/s and 100k entries/s, ms | 0.8 | 1.3 | 3.7 |
+| p99 at ten times that, ms; errors in the worst run | 120; 186k | 2,000; 162k | 43; none |
+
+The ratio over shared memory went from 1.3 to 2.9 with the host's other work, so **twice Valkey's rate is not shown**. farlist's best median is 1.5 times Valkey's best run.
+Valkey won two of the three rounds against TCP. It also did better near the limit of these cores, though its driver has no deadline, and so cannot count an error.
