@@ -26,7 +26,7 @@ void Tree::add_to_parent(std::span<const Page> pages) {
   if (!has_task) memory_.scheduler().spawn_background(adopt_orphans(list, level));
 }
 
-// What this fails to store is left to the lookups that miss it.
+// What this fails to store is put one by one.
 Task<> Tree::adopt_orphans(List list, uint8_t level) {
   for (int in_vain = 0; !orphans_[{list.id, level}].empty() && in_vain < tuning::kPutTries;) {
     std::vector<Child> orphans = std::exchange(orphans_[{list.id, level}], {});
@@ -45,7 +45,8 @@ Task<> Tree::adopt_orphans(List list, uint8_t level) {
     in_vain = left.size() == orphans.size() ? in_vain + 1 : 0;
     std::ranges::copy(left, std::back_inserter(orphans_[{list.id, level}]));
   }
-  orphans_.erase({list.id, level});
+  const auto rest = orphans_.extract({list.id, level});
+  for (const Child& child : rest.mapped()) put({list, level, true, child.high, Cell::of(child)});
 }
 
 Task<> Tree::adopt(List list, uint8_t level, std::vector<Child> orphans, std::vector<Child>& left) {
@@ -71,7 +72,8 @@ Task<> Tree::try_adopt(Attempt attempt, List list, uint8_t level, std::vector<Ch
   std::ranges::copy_if(orphans, std::back_inserter(own),
                        [&](const Child& child) { return page.covers(child.high); });
   if (own.empty()) co_return;
-  if (page.count() + own.size() > page.capacity()) {
+  // A lifter's leaves come at a steady pace, and walks need those that fit at once.
+  if (page.count() + own.size() > page.capacity() && queue_.has_a_rush(list)) {
     co_await reshape(attempt, page, move_lower_parts(attempt, page, cut_at_children(page, own)));
     co_return;
   }
@@ -86,6 +88,8 @@ Task<> Tree::try_adopt(Attempt attempt, List list, uint8_t level, std::vector<Ch
   if (!page.serves(list, level)) co_return;
   cache_.remember(page);
   std::erase_if(orphans, is_held);
+  if (page.count() < tuning::split_at(level)) co_return;
+  co_await split_if_full(attempt, list, level, own.back().high);
 }
 
 // Deals a branch's children, and new ones, out evenly. The last share is left to the branch itself.
