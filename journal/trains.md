@@ -37,7 +37,8 @@ A search into the midst of that stretch follows links and leaves waymarks, and o
 | before | 0 | 5.68, 6.26 | 14, 17 | 3,397, 3,983 |
 | after | 0 | 5.87, 6.12 | 16, 15 | 2,339, 3,088 |
 
-Walks delivered as many entries a second. Whether their lower yield for each round trip is chance is not known.
+Walks lost because a lifter's new leaves also waited for a split of their branch into many. That is now kept for rushes. From a cold start at 24 ms, with seeds 4 and 5, a round trip yielded 2,630 and 3,920 entries before,
+1,908 and 2,008 with those splits, and 3,299 and 2,409 now. Those runs had 26 and 0 errors before, and have 78 and 3 now. With four seeds on the code in between they had 120, against 28. Single runs vary by as much, so a small loss there is possible.
 
 ## Mass cancels
 

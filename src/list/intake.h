@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <queue>
 
 #include "index/index.h"
@@ -20,7 +21,7 @@ namespace farlist {
 
 class Intake {
  public:
-  // A client with few inserts open does not tell their lists apart.
+  // A list with few inserts open has no window, which would cost each of them a lookup.
   enum class Ticket : uint8_t { kOfNoList, kOfItsList };
 
   Intake(Memory& memory, Index& index) : memory_(memory), index_(index) {}
@@ -31,13 +32,13 @@ class Intake {
 
   // These two go around one attempt's search and CAS.
   Ticket enter(List list) {
-    if (++open_ <= tuning::kInsertsOfNoRush) [[likely]]
+    if (++open_near(list) <= tuning::kInsertsOfNoRush) [[likely]]
       return Ticket::kOfNoList;
     count_in(list);
     return Ticket::kOfItsList;
   }
   void leave(List list, Ticket ticket, uint32_t hops) {
-    --open_;
+    --open_near(list);
     if (ticket == Ticket::kOfItsList) count_out(list, hops);
   }
 
@@ -54,6 +55,7 @@ class Intake {
     std::priority_queue<Waiter> waiters;
   };
 
+  uint32_t& open_near(List list) { return open_[list.id * 0x9e3779b1U >> 24]; }
   bool is_shut(List list) const;
   size_t room(List list, const Window& window) const;
   bool is_too_late(Nanos deadline) const;
@@ -63,7 +65,7 @@ class Intake {
 
   Memory& memory_;
   Index& index_;
-  size_t open_ = 0;
+  std::array<uint32_t, 256> open_{};               // Inserts, by a hash of their list.
   absl::flat_hash_map<uint32_t, Window> windows_;  // By list.
 };
 
