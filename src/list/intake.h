@@ -37,6 +37,8 @@ class Intake {
     count_in(list);
     return Ticket::kOfItsList;
   }
+  // After `enter`: whether the list may have enough inserts open for a train.
+  bool has_company(List list) { return open_near(list) >= tuning::kShortestTrain; }
   void leave(List list, Ticket ticket, uint32_t hops) {
     --open_near(list);
     if (ticket == Ticket::kOfItsList) count_out(list, hops);
