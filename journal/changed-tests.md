@@ -199,14 +199,16 @@ No second reader has checked these yet.
 ## A janitor that dies in the midst of an advance
 
 `Upkeep.JanitorWithShortRoundTripsWaitsOutTheErasOfOneWithLongOnes` failed with 3 seeds of 200 before the sweep had notes, and with 7 after. In the one that was traced the janitor died just as its next advance was due.
-Its successor then completes that advance, and waits three more eras of a second. The janitor now dies just after an advance, which is the longest single wait, and the limit is the same. No second reader has checked this yet.
+Its successor then completes that advance, and waits three more eras of a second. The janitor now dies just after an advance, which is the longest single wait, and the limit is the same.
+A second reader found it **narrower**: the assertions are kept, but the story no longer bounds the wait after a death in the midst of an advance, which can exceed that limit.
 
 ## What a dropped list may leave behind
 
 The audit demanded two things that are not promised. It excused the blocks of a list that has lost a part only if a name led to that list. But a list may be dropped, and its head then lost with both copies of its home.
 Nobody can tell its blocks from those of a living list without a head, so they stay held. The audit now excuses a written block whose list's head is in a lost home.
 And it called a page leaked whose owner names no list, even if the scribbler had changed that owner. A drop finds its pages by their owners, and the sweep finds such a page by chance or when pages run short.
-That one check now passes over a use of a page whose owner word was scribbled on. No second reader has checked these yet.
+That one check now passes over a use of a page whose owner word was scribbled on.
+A second reader found both **looser, about leaks alone.** The second is as narrow as it can be. The first holds for every list whose head is lost, dropped or not, and stands for a real leak after such a loss.
 
 ## Spines
 
@@ -221,7 +223,8 @@ The paver now lays one fan at a time, and hot prices get [spines](spines.md). No
 
 ## A release that a superseded node decided
 
-`forgotten` is allowed after a release (K6). The monitor missed a release whose CAS won on a superseded mirror and was then finished on the primary. It now counts those too. No second reader has checked this yet.
+`forgotten` is allowed after a release (K6). The monitor missed a release whose CAS won on a superseded mirror and was then finished on the primary. It now counts those too.
+A second reader found it **a little looser than it need be**: it also counts such a CAS that lost, or that the primary never took.
 
 ## Safeguards that their stories no longer noticed
 
@@ -236,3 +239,4 @@ The code had changed around four stories, so that they passed without their safe
 
 `test_while_two_machines_are_paused_nothing_is_given_up` expected `status --health` to pass while it held both janitors stopped. That is now [a risk](health.md).
 The test expects exit code 3, and that the janitors are the only problem.
+A second reader found it **as strict.** Whatever failed the old check gives another exit code or a further problem, and the faults and all later assertions are unchanged.

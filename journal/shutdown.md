@@ -44,11 +44,20 @@ None of 77,000 acknowledged inserts was missing. `down` took 0.1 to 0.5 s. It al
 
 A million entries in 5,000 lists were saved in 0.9 s on four cores, and the file was the same as that of `dump`.
 
+## Two ways in which a closed home opened
+
+At first `down` only looked at all homes again once the file was on disk. A home that opened after that look could take an update. A second reader staged both ways, and each time a gateway's cancel was acknowledged in a closed cluster.
+
+| way | mended by | rejected by reading |
+| --- | --- | --- |
+| A fallback sleeps through the closing, and is recalled. | Q7. A recall reads the transcript after it has found the survivor gone, and so after that was closed. | Closing the recalled copy: a paused repairer would do that after an `--undo`. |
+| An `--undo` sleeps through another, and through a new `down`. | Q6. Its CAS expects the earlier run's tag. Clients pay one mask for each minimum era that they read. | A lease: it can pause between the clock and the CAS. A count of closures in the settings: an old etcd would set it back. |
+
 ## What is left
 
 - The closure does not run in the simulator. It is tested with real processes: under load, with a frozen machine, across a failover, with a failing disk, and with `down` killed.
-- A fallback that is recalled is open. `down` looks at all homes again after the file is on disk, and fails if one was. A fallback that is recalled and given a mirror after that look,
-  and before the removal a few milliseconds later, could take an update. So could a home that a suspended `--undo` opens in those milliseconds, after a second `--undo` and a new `down`.
+- A `down --save` that is suspended across an `--undo` can close homes again before it fails. A fallback that was dropped while closed is still closed if it is recalled after an `--undo`.
+  Both were found by reading, and lose nothing: calls are `unavailable` until another `--undo`.
 - A refused gateway tries again at once until its deadline, and so loads the nodes during the dump.
 - If etcd is lost too, there is no tombstone. A node that slept through the loss then waits for `recover`, and must be stopped by hand.
 - A gateway of the old cluster gets errors until it connects again.

@@ -43,11 +43,16 @@ Answer<void> Closure::announce() {
   });
 }
 
-// A fallback that has been recalled meanwhile is open (R14), and so is a new home.
-Answer<void> Closure::check_still_closed() {
+Answer<void> Closure::check_phase(const Phase& own) {
   const Answer<ClusterSettings> settings = directory_->required_settings();
   FARLIST_TRY(settings);
-  FARLIST_TRY(check_closed_by(settings->phase, run_));
+  if (settings->phase != own) return failure("another `down` has taken over");
+  return {};
+}
+
+// A new home is open.
+Answer<void> Closure::check_still_closed() {
+  FARLIST_TRY(check_phase({Phase::kClosing, run_}));
   changes_ = 0;
   FARLIST_TRY(close_homes());
   if (changes_ != 0) return failure("a home was open while the lists were read");
@@ -71,43 +76,54 @@ Answer<void> Closure::reopen(Whose closure) {
     }
     return reopening;
   }));
-  FARLIST_TRY(set_homes(Door::kOpen));
+  FARLIST_TRY(set_homes(Door::kOpen, reopening));
   return directory_->end_phase(reopening);
 }
 
 // Janitors may make homes meanwhile. One that is made after the last look stays empty, since only a
 // link in an earlier home could lead to it.
-Answer<void> Closure::set_homes(Door door) {
+Answer<void> Closure::set_homes(Door door, const Phase& own) {
   Homes& homes = engine_->memory().homes();
+  Pass pass{door, {Door::kOpen, door_closed_by(run_)}, {}, {}};
   for (size_t done = 0;;) {
     if (!engine_->run(homes.reload())) return failure("{}", homes.last_error());
-    if (done == homes.count()) return {};
-    std::vector<HomeId> due;
     for (; done < homes.count(); ++done) {
-      if (!homes.lost(done)) due.push_back(done);
+      if (!homes.lost(done)) pass.due.push_back(done);
     }
-    const size_t failed = engine_->run(set_all(door, std::move(due)));
+    if (pass.due.empty()) return {};
+    const size_t failed = engine_->run(set_all(pass));
     if (failed != 0) return failure("{} homes do not answer; see `farlist status`", failed);
+    // Q6: a door that was seen while the phase was still this run's is that of an earlier run.
+    if (!pass.strangers.empty()) FARLIST_TRY(check_phase(own));
+    for (const auto& [home, stranger] : std::exchange(pass.strangers, {})) {
+      pass.due.push_back(home);
+      if (std::ranges::count(pass.replaced, stranger) == 0) pass.replaced.push_back(stranger);
+    }
   }
 }
 
-Task<size_t> Closure::set_all(Door door, std::vector<HomeId> due) {
-  size_t failed = 0;
+Task<size_t> Closure::set_all(Pass& pass) {
   Group group(engine_->scheduler());
-  for (size_t i = 0; i < kDoorsAtOnce; ++i) group.spawn(set_some(door, due, failed));
+  for (size_t i = 0; i < kDoorsAtOnce; ++i) group.spawn(set_some(pass));
   co_await group.join();
-  co_return failed;
+  co_return pass.failed;
 }
 
-Task<> Closure::set_some(Door door, std::vector<HomeId>& due, size_t& failed) {
+Task<> Closure::set_some(Pass& pass) {
   Memory& memory = engine_->memory();
-  while (!due.empty()) {
-    const HomeId home = due.back();
-    due.pop_back();
-    const auto body = [&](Attempt attempt) { return memory.set_door(attempt, home, door); };
-    const Result<size_t> changes = co_await memory.retry(memory.begin(), body);
-    failed += changes ? 0 : 1;
-    changes_ += changes.value_or(0);
+  while (!pass.due.empty()) {
+    const HomeId home = pass.due.back();
+    pass.due.pop_back();
+    const auto body = [&](Attempt attempt) {
+      return memory.set_door(attempt, home, pass.wanted, pass.replaced);
+    };
+    const Result<DoorChange> change = co_await memory.retry(memory.begin(), body);
+    if (!change) {
+      ++pass.failed;
+      continue;
+    }
+    changes_ += change->changes;
+    if (change->stranger) pass.strangers.emplace_back(home, *change->stranger);
   }
 }
 

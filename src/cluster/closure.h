@@ -1,5 +1,5 @@
 // Stops all updates of a cluster whose gateways may still be running, so that a dump has every one
-// that was ever acknowledged. The rules are Q1 to Q3 of docs/rules.md.
+// that was ever acknowledged. The rules are Q1 to Q3, Q6 and Q7 of docs/rules.md.
 #pragma once
 
 #include <memory>
@@ -18,7 +18,7 @@ class Closure {
   // Keeps new clients out. After a failure, no home has been closed by this run.
   Answer<void> announce();
   // Once this has succeeded, only clients with Options::passes_closure are served.
-  Answer<void> close_homes() { return set_homes(Door::kClosed); }
+  Answer<void> close_homes() { return set_homes(door_closed_by(run_), {Phase::kClosing, run_}); }
   // Fails unless the cluster has been closed ever since.
   Answer<void> check_still_closed();
   // Likewise, and then begins the phase `saved`, in which the cluster cannot be reopened.
@@ -32,9 +32,19 @@ class Closure {
  private:
   Closure() = default;
 
-  Answer<void> set_homes(Door door);
-  Task<size_t> set_all(Door door, std::vector<HomeId> due);  // Gives how many have failed.
-  Task<> set_some(Door door, std::vector<HomeId>& due, size_t& failed);
+  // One try at some homes.
+  struct Pass {
+    Door wanted;
+    std::vector<Door> replaced;
+    std::vector<HomeId> due;
+    std::vector<std::pair<HomeId, Door>> strangers;
+    size_t failed = 0;
+  };
+
+  Answer<void> set_homes(Door door, const Phase& own);
+  Answer<void> check_phase(const Phase& own);
+  Task<size_t> set_all(Pass& pass);  // Gives how many have failed.
+  Task<> set_some(Pass& pass);
 
   std::unique_ptr<ClusterDirectory> directory_;
   std::unique_ptr<Engine> engine_;

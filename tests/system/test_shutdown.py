@@ -10,6 +10,7 @@ import pytest
 
 from deployment import NAMES, deploy, pids  # noqa: F401
 from harness import eventually, inserts, is_running, send, walk_lines
+from test_dump import forged
 from test_twins import lock_of
 
 BACK = ("--memory-mib", 4, "--relay-columns", 0, "--restore")
@@ -189,3 +190,53 @@ def test_no_client_gets_into_a_cluster_whose_restore_was_cut_short(up, tmp_path)
     cluster.run("down", "--give-up-data")
     cluster.run("up", "--nodes", 3, *BACK, tmp_path / "dump")
     assert cluster.script(["count a"]) == ["ok 20000"]
+
+
+def test_an_undo_that_was_suspended_does_not_open_what_a_later_save_has_closed(up, tmp_path):
+    cluster = up(latency_us=20_000)
+    (tmp_path / "first").write_bytes(forged((b"a", 100, range(100))))
+    cluster.run("restore", tmp_path / "first")
+    gateway = cluster.shell(deadline_ms=2000)
+    eventually(lambda: gateway.walk("a")[1] == "end 100")
+
+    def close():
+        assert save_to_a_small_disk(cluster, tmp_path / "dump", "default")[1] == -signal.SIGXFSZ
+
+    def suspend_an_undo():
+        """Gives nothing if it has ended between two looks."""
+        close()
+        undo = cluster.start("down", "--undo")
+        while undo.poll() is None:
+            send(signal.SIGSTOP, pids([undo]))
+            if "being reopened" in cluster.run("status", "--json"):
+                return undo
+            undo.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+        return None
+
+    undo = eventually(suspend_an_undo)
+    cluster.run("down", "--undo")
+    close()
+    undo.send_signal(signal.SIGCONT)
+    assert undo.wait() == 2
+    assert gateway.ask("cancel a 0 0 0").startswith("error unavailable")
+    cluster.run("down", "--save", tmp_path / "dump")
+    assert (tmp_path / "dump").read_bytes() == (tmp_path / "first").read_bytes()
+
+
+@pytest.mark.long
+def test_a_fallback_that_slept_through_the_closing_takes_no_update(up, tmp_path):
+    cluster = up(nodes=2)
+    fill(cluster)
+    gateway = cluster.shell(deadline_ms=1000)
+    eventually(lambda: gateway.walk("a")[1] == "end 2000")
+    survivor, sleeper = cluster.status()["nodes"]
+    send(signal.SIGSTOP, [sleeper])
+    eventually(lambda: save_to_a_small_disk(cluster, tmp_path / "dump", "default")[1] == -signal.SIGXFSZ)
+    send(signal.SIGKILL, [survivor])
+    send(signal.SIGCONT, [sleeper])
+    cluster.restart(survivor["id"])
+    for _ in range(6):
+        assert gateway.ask("cancel a 0 0 0").startswith("error unavailable")
+    cluster.run("down", "--undo")
+    assert cluster.script(["walk a"]) == walk_lines(range(2000))
