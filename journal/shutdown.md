@@ -42,6 +42,9 @@ One cluster of four nodes on TCP and etcd was shut down and brought back ten tim
 A node was killed or frozen as the homes were closed, two runs raced, a run was suspended across an `--undo`, and etcd was rebuilt by `recover` beforehand.
 None of 77,000 acknowledged inserts was missing. `down` took 0.1 to 0.5 s. It also works for a user of etcd who has only the cluster's prefix.
 
+Under the floor's 20,000 updates a second, `down --save` was killed and undone eight times in each of four runs: on shm and on TCP with etcd, with and without a node's death while the homes were closed.
+The history check found no wrong answer.
+
 A million entries in 5,000 lists were saved in 0.9 s on four cores, and the file was the same as that of `dump`.
 
 ## Two ways in which a closed home opened
