@@ -59,3 +59,5 @@ A cancel is now held back for half of its deadline at most. **What remains:** 50
 - A [very long marked run](bugs/marked-run-blocks-inserts.md), and [walks among newer entries](bugs/outrun-walks.md), are as they were.
 - In a list without an index the first long search still fails. Its client remembers how far it came, so a repeated call gets through.
 - `depth` of ten levels took 48 µs on a list of 100 and 37 µs on one of 500,000, with about one order to a level. It reads every order of the levels that it sums.
+
+An update takes about 0.6% more instructions for all this.
