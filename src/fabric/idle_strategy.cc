@@ -40,6 +40,10 @@ constexpr Nanos kWorthKeeping = kMillisecond;
 constexpr Nanos kLongestKeeping = 3 * kMillisecond;
 constexpr Nanos kShareOfAbsence = 64;  // Fewer threads than this cannot keep each other spinning.
 
+constexpr int kMostVainSpins = 2;  // Of the last eight. After more it only tries now and then.
+constexpr int kWaitsForATry = 32;
+constexpr Nanos kLongestSpinningTurn = 50 * kMicrosecond;
+
 // A sleep ends late by the timer's slack and the time to wake a core.
 constexpr Nanos kOversleep = 80 * kMicrosecond;
 constexpr Nanos kWorstOversleep = 250 * kMicrosecond;
@@ -115,6 +119,11 @@ Nanos IdleStrategy::safe_sleep(Nanos now, Nanos idle) const {
 bool IdleStrategy::owes_yield(Nanos now) const {
   const Nanos turn = now - turn_began_;
   return crowded() ? turn < kShortTurn || turn > kLongestKeeping : turn > kLongestTurn;
+}
+
+bool IdleStrategy::expects_prompt_reply(Nanos now) {
+  if (!shares_core() || now - turn_began_ > kLongestSpinningTurn) return false;
+  return std::popcount(vain_spins_) <= kMostVainSpins || ++spins_forgone_ % kWaitsForATry == 0;
 }
 
 // Yielding a crowded core loses the caches. So a thread that has worked long in this turn spins for

@@ -19,6 +19,8 @@ class IdleStrategy {
  public:
   // Long enough for the next round trip of the same operation to arrive.
   static constexpr Nanos kShortPollTime = 50 * kMicrosecond;
+  // A reply that comes so soon costs less to spin for than the core costs to give up and get back.
+  static constexpr Nanos kPromptReply = 6 * kMicrosecond;
 
   IdleStrategy() { heed_cpu_quota(); }
 
@@ -38,6 +40,10 @@ class IdleStrategy {
   // Whether to yield even though there may be work. When many threads share a core, one that never
   // yields keeps it until the kernel's next tick, and then waits a tick for each of the others.
   bool owes_yield(Nanos now) const;
+
+  // Whether to spin for a prompt reply although the core is shared. The outcome must be noted.
+  bool expects_prompt_reply(Nanos now);
+  void note_prompt_reply(bool has_come) { vain_spins_ = 2 * vain_spins_ + (has_come ? 0 : 1); }
 
   // Whether `spin_or_yield` would spin for a reply although the core is crowded.
   bool keeps_core(Nanos now) const;
@@ -59,6 +65,8 @@ class IdleStrategy {
 
   uint32_t quick_yields_ = 0;  // In a row, and so quick that nobody else can have run.
   uint8_t long_yields_ = 0;    // A bit for each of the last eight.
+  uint8_t vain_spins_ = 0;     // Likewise.
+  uint8_t spins_forgone_ = 0;
   Nanos spin_until_ = 0;
   Nanos turn_began_ = 0;
   Nanos spun_ = 0;  // In this turn.
