@@ -130,6 +130,11 @@ def summarize(file):
     seconds = [list(rows) for _, rows in itertools.groupby(report["timeline"], lambda row: int(row["at_s"]))]
     print("errors by second:", *(sum(row["errors"] for row in rows) for rows in seconds))
     print("worst p99 by second, ms:", *(round(max(row["p99_us"] for row in rows) / 1000) for rows in seconds))
+    hosts = sorted(report["hosts"], key=lambda host: -host["loaded_round_trip_us"])
+    print("the slowest machines, and the median one:")
+    for host in [*hosts[:5], hosts[len(hosts) // 2]]:
+        print(f"  part {host['part']}: round trip {host['loaded_round_trip_us'] / 1000:.0f} ms,",
+              f"p99 {host['p99_us'] / 1000:.0f} ms, {host['errors']} errors, {host['stolen_cores']:.1f} cores stolen")
 
 
 if __name__ == "__main__":

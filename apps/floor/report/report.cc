@@ -162,6 +162,10 @@ Report hosts_of(const Results& results) {
     hosts.push_back({{"part", host.part},
                      {"cores", host.cores},
                      {"busy_cores", host.busy_cores},
+                     {"stolen_cores", host.stolen_cores},
+                     {"errors", host.errors},
+                     {"p99_us", micros(host.p99_wait)},
+                     {"loaded_round_trip_us", micros(host.loaded_round_trip)},
                      {"round_trip_us", micros(host.round_trip)},
                      {"clock_offset_us", micros(host.clock_offset)},
                      {"clock_error_us", micros(host.clock_error)}});

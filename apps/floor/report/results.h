@@ -61,6 +61,11 @@ struct HostInfo {
   Nanos round_trip = 0;    // The median on the idle cluster.
   Nanos clock_offset = 0;  // How far its wall clock is from part 0's. This has been corrected for.
   Nanos clock_error = 0;   // The most by which that correction may be wrong.
+  double stolen_cores = 0;  // The part of `busy_cores` that a virtual machine's host has taken.
+  // Of its own gateways.
+  uint64_t errors = 0;
+  Nanos p99_wait = 0;
+  Nanos loaded_round_trip = 0;
 };
 
 struct MemoryUse {

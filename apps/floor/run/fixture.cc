@@ -138,7 +138,7 @@ Answer<void> Fixture::open_lists() {
                                            [&](size_t book) { return open(client, book); })));
     client.run(client.settle());
     state_.round_trip = measure_round_trip(client);
-    if (shared_.part().index != 0) return {};
+    if (!counts_slots()) return {};
     Answer<StatusReader> status_reader =
         StatusReader::connect(address_.cluster, address_.secret_file);
     FARLIST_TRY(status_reader);
@@ -181,7 +181,7 @@ Worker Fixture::memory_watcher(const Schedule& schedule) {
 
 Answer<void> Fixture::audit() {
   read_all_that_can_be_read();
-  if (shared_.part().index == 0 && !was_interrupted()) {
+  if (counts_slots() && !was_interrupted()) {
     inspect("counting the slots", kPatienceForLongSteps,
             [this](AsyncClient& client) { return count_leaks(client); });
   }

@@ -25,6 +25,9 @@ class Fixture {
   Answer<void> open_lists();
   // A worker that samples the number of slots awaiting reuse, until the measured seconds end.
   Worker memory_watcher(const Schedule& schedule);
+  bool counts_slots() const {
+    return shared_.part().index == 0 && shared_.workload().count_slots != 0;
+  }
   // Reads the lists and counts the leaked slots. Whatever goes wrong in that is a violation, so it
   // fails only if it is interrupted. Requires: every part has stopped trading.
   Answer<void> audit();
