@@ -6,21 +6,24 @@
 #include <vector>
 
 #include "base/answer.h"
+#include "cluster/attendance.h"
 #include "directory/cluster_directory.h"
 #include "fabric/refusal.h"
 #include "membership/quorums.h"
 
 namespace farlist {
 
-// Slots that can hold an entry: total = live + awaiting_reuse + free. Exact on an idle cluster.
+// Slots that can hold an entry: total = live + awaiting_reuse + free. Exact on an idle cluster,
+// unless they are `estimated`.
 struct SlotCounts {
   uint64_t total = 0;
   uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
   uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
+  bool estimated = false;  // Some homes were only sampled. That holds for entries and pages too.
 };
 
-// Pages of the lists' indexes. All are counted, even if the slots are only sampled.
+// Pages of the lists' indexes.
 struct PageCounts {
   uint64_t total = 0;
   uint64_t in_use = 0;  // Claimed for an index. The others are free, or will be within moments.
@@ -32,6 +35,13 @@ struct NodeStatus {
   uint32_t homes = 0;                      // Homes of which it holds either copy.
   uint64_t live_entries = 0;               // Entries whose primary copy it holds.
   std::optional<fabric::Refusal> refusal;  // Why the process at its address refused us.
+
+  bool is_missing() const { return !up && !registration.node.given_up; }
+  // Known once a janitor or a client has missed it too.
+  std::optional<UnixTime> down_since() const {
+    const UnixTime since = registration.node.missed_since;
+    return up || since == 0 ? std::nullopt : std::optional(since);
+  }
 };
 
 struct ClusterStatus {
@@ -60,10 +70,14 @@ struct ClusterStatus {
   PageCounts index_pages;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
+  // `StatusReader::read` leaves these two to `Vitals::take`.
+  std::vector<JanitorStatus> janitors;
+  Phase phase;
 };
 
 enum class StatusDepth : uint8_t {
   kFull,     // Reads every slot.
+  kBounded,  // Counts exactly as far as 64 MB go, and samples the rest.
   kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
 };
 
@@ -79,6 +93,8 @@ class StatusReader {
   ~StatusReader();
 
   Answer<ClusterStatus> read(StatusDepth depth);
+  Answer<std::vector<JanitorStatus>> read_janitors();
+  Answer<Phase> read_phase();
 
  private:
   explicit StatusReader(std::unique_ptr<Observer> observer);
