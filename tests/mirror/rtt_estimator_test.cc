@@ -27,6 +27,19 @@ TEST_F(RttEstimatorTest, FollowsTheNetworkUpAndDown) {
   }
 }
 
+TEST_F(RttEstimatorTest, AFewSlowNodesDoNotSetTheRoundTripButASlowNetworkDoes) {
+  constexpr Nanos kUsual = 12 * kMillisecond;
+  constexpr Nanos kSlow = 120 * kMillisecond;
+  for (int i = 0; i < 32; ++i) rtt_.sampled(i % 8 == 0 ? kSlow : kUsual);
+  hear(kSlow);
+  EXPECT_LT(rtt_.round_trip(), 2 * kUsual);
+  EXPECT_GE(rtt_.timeout(), 4 * kSlow);
+
+  for (int i = 0; i < 4; ++i) rtt_.sampled(kSlow);
+  hear(kSlow);
+  EXPECT_NEAR(rtt_.round_trip(), kSlow, kSlow / 100.0);
+}
+
 TEST_F(RttEstimatorTest, OneStallLengthensTheTimeoutForAWhileAndHardlyTheRoundTrip) {
   hear(10 * kMicrosecond);
   const Nanos usual_timeout = rtt_.timeout();
