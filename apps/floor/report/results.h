@@ -57,10 +57,10 @@ struct RunInfo {
 struct HostInfo {
   uint32_t part = 0;
   uint32_t cores = 0;
-  double busy_cores = 0;   // All of the machine's work during the measured seconds.
-  Nanos round_trip = 0;    // The median on the idle cluster.
-  Nanos clock_offset = 0;  // How far its wall clock is from part 0's. This has been corrected for.
-  Nanos clock_error = 0;   // The most by which that correction may be wrong.
+  double busy_cores = 0;    // All of the machine's work during the measured seconds.
+  Nanos round_trip = 0;     // The median on the idle cluster.
+  Nanos clock_offset = 0;   // How far its wall clock is from part 0's. This has been corrected for.
+  Nanos clock_error = 0;    // The most by which that correction may be wrong.
   double stolen_cores = 0;  // The part of `busy_cores` that a virtual machine's host has taken.
   // Of its own gateways.
   uint64_t errors = 0;

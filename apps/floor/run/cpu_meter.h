@@ -24,7 +24,8 @@ class CpuMeter {
   double share(uint64_t CpuTimes::*kind) const {
     const CpuTimes now = read();
     if (now.all == start_.all) return 0;
-    return static_cast<double>(now.*kind - start_.*kind) / static_cast<double>(now.all - start_.all);
+    return static_cast<double>(now.*kind - start_.*kind) /
+           static_cast<double>(now.all - start_.all);
   }
 
   // The first line of /proc/stat: cpu user nice system idle iowait irq softirq steal
