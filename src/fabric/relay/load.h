@@ -44,8 +44,8 @@ class LoadGauge {
   bool should_relay() const { return should_relay_; }
 
   // Counts a message. Returns a number of messages when it is time to report them to the entry.
+  // A client that always relays reports too, since the answer also names the slow relays (Z4).
   std::optional<uint32_t> count(Nanos now) {
-    if (policy_.least_budget == 0) return std::nullopt;
     // A client that passes the budget all by itself does not wait to be told. By then it could have
     // filled the network's queues, and would suspect the nodes behind them.
     const auto passed = static_cast<double>(now - std::exchange(counted_at_, now));
@@ -58,6 +58,7 @@ class LoadGauge {
   }
 
   void hear_load(uint64_t messages_per_second, Nanos now) {
+    if (policy_.least_budget == 0) return;
     const auto load = static_cast<double>(messages_per_second);
     if (load > (relays_until_ > now ? budget() / 2 : budget())) relay_from(now);
     should_relay_ = relays_until_ > now;
