@@ -37,7 +37,8 @@ class Pulse {
   // on it would send every client there directly, just when it can least bear that.
   bool is_silent(uint32_t least_allowed) const {
     const uint32_t unusual = longest_silence_ - std::min(longest_silence_, kUsualSilence);
-    return silent_checks_ > std::max(least_allowed, std::min(least_allowed + 8 * unusual, kMostAllowed));
+    return silent_checks_ >
+           std::max(least_allowed, std::min(least_allowed + 8 * unusual, kMostAllowed));
   }
   // A moving average. Zero until the link has carried something.
   Nanos round_trip() const { return round_trip_; }
