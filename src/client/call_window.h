@@ -81,7 +81,7 @@ class CallWindow {
   static constexpr Nanos kIdleRoundTripsInTarget = 6;
   static constexpr Nanos kLongestDeadline = 2 * kSecond;  // That counts for the slack.
   static constexpr Nanos kSlacksInADeadline = 256;
-  static constexpr Nanos kLooseSlacksInADeadline = 20;
+  static constexpr Nanos kLooseSlacksInADeadline = 32;
   static constexpr double kLeastCut = 0.8;
   static constexpr double kLeastShareOfPace = 0.125;
 
