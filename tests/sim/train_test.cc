@@ -1,0 +1,88 @@
+// Several inserts of one client want the same gap, and are linked by one CAS (T1).
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+using testing::SizeIs;
+
+class TrainOfInserts : public testing::Test {
+ protected:
+  static constexpr size_t kInserts = 12;
+
+  void start() {
+    story_.walk(gateway_);
+    for (size_t i = 1; i <= kInserts; ++i) {
+      calls_.push_back(story_.start(gateway_, gateway_.insert(story_.list(), at(10 + i), 0)));
+    }
+  }
+  // The half of a link's change that leads to a new entry, which leads to another.
+  Cue of_a_train(const Cue& half) {
+    return [this, half](const Access& access) {
+      if (!half(access)) return false;
+      std::vector<Slot> train;
+      for (Pointer at = Link(access.desired).target(); at != Link(access.expected).target();) {
+        if (!at || at.is_stone()) return false;
+        at = train.emplace_back(story_.on_primary(at)).link.target();
+      }
+      if (train.size() > 1) train_ = train;
+      return train.size() > 1;
+    };
+  }
+  void expect_all_entered() {
+    for (const auto& call : calls_) EXPECT_EQ(answer(story_.finish(call)), "ok");
+    EXPECT_THAT(story_.walk(), SizeIs(kInserts + 2));
+  }
+
+  Story story_{{10, 100}, {.slots_per_home = 200, .pages_per_home = 0}};
+  Caller& gateway_ = story_.new_client();
+  std::vector<Story::Outcome<Result<Handle>>> calls_;
+  std::vector<Slot> train_;  // That a cue has met.
+};
+
+TEST_F(TrainOfInserts, T1_IsWhollyPresentOrAbsentIfItsClientDiesInItsCas) {
+  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  start();
+  story_.await_cues();
+  gateway_.process().crash();
+  story_.world().timeline().run_for(kMillisecond);
+  // An insert that went alone may have beaten it.
+  Pointer node = story_.slot_of(10);
+  while (node && node != train_.front().self) node = story_.world().on_mirror(node)->link.target();
+  Caller& reader = story_.new_client();
+  for (const Slot& entry : train_) {
+    EXPECT_EQ(answer(story_.run(reader, reader.find(story_.list(), entry.key))),
+              node ? "ok" : "absent");
+  }
+  story_.await_tidiness();
+}
+
+TEST_F(TrainOfInserts, T1_LeavesNothingIfItsClientDiesBeforeTheCas) {
+  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  story_.befall(gateway_, of_a_train(story_.link_on_mirror()), Fate::kLost);
+  start();
+  story_.await_cues();
+  gateway_.process().crash();
+  story_.await_tidiness();
+  EXPECT_LE(story_.walk().size(), kInserts + 2 - train_.size());
+}
+
+TEST_F(TrainOfInserts, T1_AllAreAnsweredThoughItsCasIsLostOnOneCopy) {
+  story_.befall(gateway_, of_a_train(story_.link_on_mirror()), Fate::kLost);
+  start();
+  story_.await_cues();
+  expect_all_entered();
+}
+
+TEST_F(TrainOfInserts, T1_AllBeginAgainIfTheirSlotsAreTakenBackDuringAPause) {
+  story_.pause_before(gateway_, of_a_train(story_.link_on_mirror()));
+  start();
+  story_.await_cues();
+  story_.pass_eras(kLag + 1);
+  story_.reclaim();
+  gateway_.process().resume();
+  expect_all_entered();
+}
+
+}  // namespace
+}  // namespace farlist::sim
