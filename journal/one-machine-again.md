@@ -23,6 +23,9 @@ One machine's host was busy, and its runs are left out. No run had a wrong answe
 
 The last two columns were built with the patches below, and shifts switched off. A star means that they were on, where too few calls were open on a core for anybody to rest.
 
+Single runs of 79e2920 on a sixth, slower machine were less good. Flat out it did 3.48M against 45e9a01's 3.85M, 20 checkers 72M against 85M, and TCP 1.46M against the same. The storm did 0.86M against 0.80M,
+with a longest wait of 242 ms. `slow.toml` had a p99 of 12.9 round trips. `faults.toml` and `big.toml` had no error, and no wait above 24 ms.
+
 ## Checkers that woke each millisecond
 
 The floor's checker awaited its walkers by `await_each`, which looks every millisecond. With 120 checkers to a core that is 120,000 wakings a second. It now sleeps until the run's end, and that alone took the

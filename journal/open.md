@@ -56,8 +56,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **Harlow's full load is not held.** On 200 machines 0.6% to 2.1% of the updates fail, and walks get a quarter of their rate. [The runs and three suspects](spines.md#on-separate-machines).
   On 64, one run of three had 47 errors and 2.9M entries a second.
 - **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
-- **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`,** and none of TCP, faults or a slow link. The README's figures and those below are older.
-  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to 80. Neither is explained.
+- **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
+  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. Neither is explained. One run of `slow` had a p99 of 12.9 round trips, where it had 11.
 - An update takes 8% more instructions than `bench/cost.json` records, of the 10% that CI allows.
 - A thousand clients that connect at once overload etcd, and fail. On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
