@@ -53,6 +53,13 @@ At first those links were followed through retired entries too. One stale hint t
 
 A cancel is now held back for half of its deadline at most. **What remains:** 50,000 cancels at once at 1 ms still had 1 to 5 errors in two scenes of eight, both straight after a rush. Eight clients on two cores can also have thousands refused.
 
+## Under faults
+
+Five clients made 5 million calls in batches of up to 2,500 inserts, with duplicates, cancels and drops, while nodes were killed and frozen and clients paused. The answers agreed with the final lists, also after `resolve`, and nothing leaked.
+
+A reader found that a train was known only by its link, and a stone has the same one in each use of its block. An insert could so have taken its position from a train of the block's last use, whose reply was very late.
+The claim now counts too. No run has shown that, and no story tells it.
+
 ## Not mended, and not found
 
 - One client's replaces of one key go one after another, at three round trips each. Of 1,000 made at once at 1 ms, half are refused. 32 clients that raced for one key had no error, and took 400 round trips at most.

@@ -14,7 +14,8 @@ Task<Trains::Ride> Trains::ride(Attempt attempt, Position& at) {
   const bool would_stop_it = memory_.late(operation) ||
                              attempt.era() + kLag - tuning::kErasOfATrain < memory_.homes().era();
   if (would_stop_it) co_return Ride::kAlone;
-  const Place place{at.pred().self.bits(), at.pred().link.word(), at.next().bits()};
+  const Place place{at.pred().self.bits(), at.pred().claim.word(), at.pred().link.word(),
+                    at.next().bits()};
   const auto [found, is_first] = trains_.try_emplace(place);
   if (is_first) found->second = std::make_shared<Train>();
   const std::shared_ptr<Train> train = found->second;

@@ -44,7 +44,9 @@ class Trains {
   Task<Ride> ride(Attempt attempt, Position& at);
 
  private:
-  using Place = std::tuple<uint64_t, uint64_t, uint64_t>;  // `pred`, its link, and `next`.
+  // `pred`, its claim, its link, and `next`. A train may await its reply until its era is long
+  // over, and only the claim then tells a stone from that of its block's next use (S3).
+  using Place = std::tuple<uint64_t, uint64_t, uint64_t, uint64_t>;
 
   // It lies in the frame of its `ride`.
   struct Passenger {
