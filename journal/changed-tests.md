@@ -239,12 +239,17 @@ The code had changed around four stories, so that they passed without their safe
 
 `test_while_two_machines_are_paused_nothing_is_given_up` expected `status --health` to pass while it held both janitors stopped. That is now [a risk](health.md).
 The test expects exit code 3, and that the janitors are the only problem.
+A second reader found it **as strict.** Whatever failed the old check gives another exit code or a further problem, and the faults and all later assertions are unchanged.
 
 ## Trains
 
 The link monitor demanded that a new entry lead straight to what had followed its gap. It now lets it lead there through further entries (T1). Each must have a greater key, an unchanged link and no linked bit, and passes the same checks
-of both copies and of its era as the first. Nobody but its author has checked that change.
+of both copies and of its era as the first.
+A second reader found it **looser only as T1 needs, but for one case:** a new entry that wrongly leads into a home which is not sound used to fail, and now passes.
 
 `PriceLevel.IsCancelledNewestFirstWith*` no longer fails without its three safeguards, since following marked links makes up for them. So that is taken out with them.
+A second reader found that **looser.** The story is unchanged, but no longer shows that today's code needs any of the three.
+The four stories that were expected to fail have the same bodies and must now pass, which is **stricter.**
 
-A second reader found it **as strict.** Whatever failed the old check gives another exit code or a further problem, and the faults and all later assertions are unchanged.
+The `TrainOfInserts` stories struck the first train, which an insert that went alone has usually beaten. Two also let their client form another before it died, and so failed with 2 seeds of 200.
+They now have 24 inserts, strike a train that can still win, and let a client that is to die hear nothing more. Their assertions are unchanged. No second reader has checked this yet.

@@ -8,7 +8,7 @@ using testing::SizeIs;
 
 class TrainOfInserts : public testing::Test {
  protected:
-  static constexpr size_t kInserts = 12;
+  static constexpr size_t kInserts = 24;
 
   void start() {
     story_.walk(gateway_);
@@ -16,10 +16,13 @@ class TrainOfInserts : public testing::Test {
       calls_.push_back(story_.start(gateway_, gateway_.insert(story_.list(), at(10 + i), 0)));
     }
   }
-  // The half of a link's change that leads to a new entry, which leads to another.
+  // The half of a link's change that leads to a new entry, which leads to another. The first
+  // train will not do, since an insert that went alone has usually changed that link already.
   Cue of_a_train(const Cue& half) {
     return [this, half](const Access& access) {
-      if (!half(access)) return false;
+      if (!half(access) || access.at_stone(story_.world().geometry())) return false;
+      const Pointer pred(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
+      if (story_.on_primary(pred).link != Link(access.expected)) return false;
       std::vector<Slot> train;
       for (Pointer at = Link(access.desired).target(); at != Link(access.expected).target();) {
         if (!at || at.is_stone()) return false;
@@ -28,6 +31,13 @@ class TrainOfInserts : public testing::Test {
       if (train.size() > 1) train_ = train;
       return train.size() > 1;
     };
+  }
+  // The gateway then hears nothing more, and so forms no other train from the same inserts.
+  void deafen_at(const Cue& half, Fate fate) {
+    story_.before(gateway_, of_a_train(half), [this, fate] {
+      gateway_.process().deaf.set();
+      return fate;
+    });
   }
   void expect_all_entered() {
     for (const auto& call : calls_) EXPECT_EQ(answer(story_.finish(call)), "ok");
@@ -41,7 +51,7 @@ class TrainOfInserts : public testing::Test {
 };
 
 TEST_F(TrainOfInserts, T1_IsWhollyPresentOrAbsentIfItsClientDiesInItsCas) {
-  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  deafen_at(story_.link_on_primary(), Fate::kLost);
   start();
   story_.await_cues();
   gateway_.process().crash();
@@ -58,7 +68,7 @@ TEST_F(TrainOfInserts, T1_IsWhollyPresentOrAbsentIfItsClientDiesInItsCas) {
 }
 
 TEST_F(TrainOfInserts, T1_LeavesNothingIfItsClientDiesBeforeTheCas) {
-  story_.befall(gateway_, of_a_train(story_.link_on_primary()), Fate::kLost);
+  deafen_at(story_.link_on_primary(), Fate::kLost);
   story_.befall(gateway_, of_a_train(story_.link_on_mirror()), Fate::kLost);
   start();
   story_.await_cues();
@@ -72,6 +82,32 @@ TEST_F(TrainOfInserts, T1_AllAreAnsweredThoughItsCasIsLostOnOneCopy) {
   start();
   story_.await_cues();
   expect_all_entered();
+}
+
+TEST_F(TrainOfInserts, T1_AllAreAnsweredThoughAMachineDiesInItsCas) {
+  story_.before(gateway_, of_a_train(story_.link_on_mirror()), [&] {
+    story_.kill(story_.placement(story_.slot_of(10)).mirror);
+    return Fate::kLost;
+  });
+  start();
+  story_.await_cues();
+  expect_all_entered();
+}
+
+TEST_F(TrainOfInserts, T1_EachSettlesItsOwnDoubtThoughOneWasCancelledMeanwhile) {
+  deafen_at(story_.link_on_mirror(), Fate::kDelivered);
+  start();
+  story_.await_cues();
+  story_.world().timeline().run_for(10 * Story::kLatency);
+  gateway_.process().pause();
+  // An insert that went alone may have beaten it.
+  const bool was_linked = story_.cancel(story_.new_client(), train_.back().key.price) == "ok";
+  story_.pass_eras(kLag + 1);
+  story_.reclaim();
+  gateway_.process().deaf.reset();
+  gateway_.process().resume();
+  for (const auto& call : calls_) EXPECT_EQ(answer(story_.finish(call)), "ok");
+  EXPECT_THAT(story_.walk(), SizeIs(kInserts + (was_linked ? 1 : 2)));
 }
 
 TEST_F(TrainOfInserts, T1_AllBeginAgainIfTheirSlotsAreTakenBackDuringAPause) {
