@@ -252,4 +252,5 @@ A second reader found that **looser.** The story is unchanged, but no longer sho
 The four stories that were expected to fail have the same bodies and must now pass, which is **stricter.**
 
 The `TrainOfInserts` stories struck the first train, which an insert that went alone has usually beaten. Two also let their client form another before it died, and so failed with 2 seeds of 200.
-They now have 24 inserts, strike a train that can still win, and let a client that is to die hear nothing more. Their assertions are unchanged. No second reader has checked this yet.
+They now have 24 inserts, strike a train that can still win, and let a client that is to die hear nothing more. Their assertions are unchanged.
+A second reader found that **stricter:** the same assertions now meet a CAS that can take effect.

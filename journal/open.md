@@ -53,13 +53,16 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Speed
 
-- **Harlow's full load is not held.** On 200 machines 0.6% to 2.1% of the updates fail, and walks get a quarter of their rate. [The runs and three suspects](spines.md#on-separate-machines).
-  On 64, one run of three had 47 errors and 2.9M entries a second.
+- **Harlow's full load is not held without errors.** On 200 machines 0.001% to 1.2% of the updates fail, and walks get their rate only with two in flight ([runs, and what to try](slow-machines.md)).
+  On 64 that were very slow, both the share and the ten instruments slumped. The present program, with trains, has not traded on 200.
+- Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
+- At a round trip of 150 ms and the default deadline, about half of the creates and long walks were `unavailable`, on a crowded host.
+- The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
 - **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
   Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. Neither is explained. One run of `slow` had a p99 of 12.9 round trips, where it had 11.
-- An update takes 8% more instructions than `bench/cost.json` records, of the 10% that CI allows.
-- A thousand clients that connect at once overload etcd, and fail. On 200 machines the floor's count of slots takes minutes.
+- An update takes 9.9% more instructions than `bench/cost.json` records, of the 10% that CI allows.
+- Clients that connect to 200 nodes at more than 20 a second overload etcd, and fail. No test shows it. On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
   [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
