@@ -254,3 +254,9 @@ The four stories that were expected to fail have the same bodies and must now pa
 The `TrainOfInserts` stories struck the first train, which an insert that went alone has usually beaten. Two also let their client form another before it died, and so failed with 2 seeds of 200.
 They now have 24 inserts, strike a train that can still win, and let a client that is to die hear nothing more. Their assertions are unchanged.
 A second reader found that **stricter:** the same assertions now meet a CAS that can take effect.
+
+## The story of a spine
+
+`Paver.HotPriceGetsASpine*` failed with seed 14. Its traders never cancel, and filled all 8,000 slots before the eighth rib, so 27 inserts were rightly told `full`.
+It now has four times the slots, and the same assertions and seeds. It had failed with 10 seeds of 200, and with 4 before the trains, so spines may come later than they did.
+With one of those no trader had lifted three fans, which more memory need not cure. The first 64 seeds pass.

@@ -12,9 +12,10 @@ class Rush : public Story {
  public:
   static constexpr size_t kTraders = 8;
 
-  explicit Rush(uint32_t fans_per_home = 4)
-      : Story({10, 30},
-              {.slots_per_home = 1024, .pages_per_home = 24, .fans_per_home = fans_per_home}) {
+  explicit Rush(uint32_t fans_per_home = 4, uint32_t slots_per_home = 1024)
+      : Story({10, 30}, {.slots_per_home = slots_per_home,
+                         .pages_per_home = 24,
+                         .fans_per_home = fans_per_home}) {
     for (size_t i = 0; i < kTraders; ++i) traders.push_back(&new_puppet());
     opened_ = world().timeline().now();
   }
@@ -163,7 +164,8 @@ Slices slices_of(Rush& rush, Pointer stone) {
 
 // A rib's own client would lift it far later, so none is left for those or for the sweep.
 TEST(Paver, HotPriceGetsASpineWhoseRibsAreLiftedWithIt) {
-  Rush rush(/*fans_per_home=*/100);
+  // Nobody cancels, and the eighth rib may take over 8,000 orders.
+  Rush rush(/*fans_per_home=*/100, /*slots_per_home=*/4096);
   while (rush.traders.size() < 96) rush.traders.push_back(&rush.new_puppet());
   size_t ribs = 0;
   Pointer spine;
