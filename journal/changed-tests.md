@@ -258,5 +258,5 @@ A second reader found that **stricter:** the same assertions now meet a CAS that
 ## The story of a spine
 
 `Paver.HotPriceGetsASpine*` failed with seed 14. Its traders never cancel, and filled all 8,000 slots before the eighth rib, so 27 inserts were rightly told `full`.
-It now has four times the slots, and the same assertions and seeds. It had failed with 10 seeds of 200, and with 4 before the trains, so spines may come later than they did.
-With one of those no trader had lifted three fans, which more memory need not cure. The first 64 seeds pass.
+It now has four times the slots. A second reader found that alone **looser,** since the memory had bounded how late the ribs may come, and asked for a bound taken from the program before the trains.
+In 200 seeds the eighth rib came after a mean of 5,808 orders then, and at most 8,950. Now it is 5,795 and 8,893, so spines come no later. The story asserts 9,000, which is still an eighth more than the memory allowed.

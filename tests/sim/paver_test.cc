@@ -181,6 +181,7 @@ TEST(Paver, HotPriceGetsASpineWhoseRibsAreLiftedWithIt) {
   };
   rush.on_each(links_a_rib, [&](Process&) { return ++ribs, Fate::kDelivered; });
   rush.trade_until([&] { return ribs >= 8; });
+  EXPECT_LE(rush.appended, 9000U);
   rush.run_until([&] { return !rush.on_primary(spine).claim.held(); });
   const auto lifted = [](const Caller* trader) { return stats(*trader).fans_lifted; };
   EXPECT_GE(lifted(*std::ranges::max_element(rush.traders, {}, lifted)), 3U);
