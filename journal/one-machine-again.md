@@ -81,3 +81,14 @@ At half the load it did 5.6M against 6.2M. So little does not pay for state that
 ## Instructions
 
 45e9a01 takes 10,380 for an update, by one seed, and f4d39c5 10,800. So only half of the 8% over `bench/cost.json` is new. It is spread over a dozen functions, does not show in the rate flat out, and was left.
+
+## Five alternating runs
+
+8daa797 against 45e9a01, with `packed.toml` for 4 s and fresh seeds, on a quiet machine of 32 cores. None had an error or a wrong answer.
+
+| | 45e9a01 | 8daa797 | ratio of the medians |
+| --- | --- | --- | --- |
+| flat out, M updates/s | 4.18, 4.53, 4.08, 4.41, 4.39 | 4.05, 3.87, 3.72, 4.37, 3.84 | **0.88** |
+| walks, M entries/s | 89, 90, 96, 102, 88 | 86, 76, 87, 85, 78 | 0.95 |
+
+So the loss flat out is real, and about as large as the rise in an update's instructions.
