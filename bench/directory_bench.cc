@@ -9,6 +9,7 @@
 #include "directory/cluster_directory.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
+#include "directory/records.h"
 
 namespace farlist {
 namespace {
@@ -39,6 +40,8 @@ void fill(ClusterDirectory directory) {
   for (HomeId home = 0; home < kHomes; ++home) {
     directory.advance(home, placement_of(home, 1)).value();
   }
+  FARLIST_CHECK(directory.store().tend(records::kNodePrefix, kNodes));
+  FARLIST_CHECK(directory.store().tend(records::kHomePrefix, kHomes));
 }
 
 void load(benchmark::State& state, const std::string& address) {

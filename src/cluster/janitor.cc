@@ -9,6 +9,7 @@
 #include "cluster/control_block.h"
 #include "cluster/folder.h"
 #include "directory/location.h"
+#include "directory/records.h"
 #include "membership/fate.h"
 
 namespace farlist {
@@ -17,6 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kSupervisionPeriod = 50 * kMillisecond;
+constexpr Nanos kTendingPeriod = 2 * kSecond;
+constexpr Nanos kPauseAfterFailedTending = 10 * kSecond;
 
 // `up` leaves no service manager behind, so its janitors play that part for its nodes: they record
 // that a process has ended, as `farlist retire` would. That only saves waiting for a roll call, or
@@ -37,6 +40,26 @@ Task<> supervise(Memory& memory, std::shared_ptr<Coroner> coroner) {
   }
 }
 
+// Keeps connecting cheap for etcd (directory/etcd_digest.h).
+Task<> tend_directory(Memory& memory, std::shared_ptr<Store> store) {
+  static log::RateLimit limit;
+  for (;;) {
+    std::future<Answer<void>> tending =
+        answer_soon([store, homes = memory.homes().count(), nodes = memory.homes().nodes().size()] {
+          return store->tend(records::kNodePrefix, nodes).and_then([&] {
+            return store->tend(records::kHomePrefix, homes);
+          });
+        });
+    do {
+      co_await memory.scheduler().sleep(kTendingPeriod);
+    } while (tending.wait_for(0s) != std::future_status::ready);
+    const Answer<void> tended = tending.get();
+    if (tended) continue;
+    log::warn(limit, "This janitor cannot renew the directory's digests: {}.", tended.error());
+    co_await memory.scheduler().sleep(kPauseAfterFailedTending);
+  }
+}
+
 }  // namespace
 
 Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings& settings,
@@ -51,6 +74,13 @@ Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings&
   FARLIST_TRY(engine);
   (*engine)->become_janitor();
   log::info("This janitor serves the cluster {}.", cluster);
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  if (location->on_etcd()) {
+    Answer<std::unique_ptr<Store>> store = location->open_store(options.secret_file);
+    FARLIST_TRY(store);
+    (*engine)->scheduler().spawn(tend_directory((*engine)->memory(), std::move(*store)));
+  }
   std::atomic<bool> is_removed = false;
   Answer<std::jthread> attendant;
   if (index) {

@@ -41,6 +41,9 @@ class RebasedStore final : public Store {
   Answer<std::vector<Record>> try_list(std::string_view prefix) override {
     return raw_->try_list(prefix).map(without_bases);
   }
+  Answer<void> tend(std::string_view prefix, size_t count) override {
+    return raw_->tend(prefix, count);
+  }
   Answer<std::vector<Record>> get_each(std::span<const std::string> keys) override {
     return raw_->get_each(keys).map(without_bases);
   }

@@ -333,6 +333,8 @@ class GuardedMember {
   std::atomic<bool> knows_token = false;
   std::atomic<int> logins = 0;
   std::atomic<Nanos> time_of_a_login = 0;
+  std::atomic<int> listings = 0;
+  std::atomic<Nanos> time_of_a_listing = 0;
   std::atomic<bool> freezes_in_a_login = false;
   std::atomic<bool> loses_a_login = false;
   std::atomic<bool> explains_a_refusal = false;  // Of a password. Otherwise it hangs up.
@@ -364,6 +366,10 @@ class GuardedMember {
         return;
       }
       knows_token = true;
+    }
+    if (absl::StrContains(request, "range_end")) {
+      ++listings;
+      std::this_thread::sleep_for(std::chrono::nanoseconds(time_of_a_listing));
     }
     const int code = is_login ? 200 : knows_token ? status.load() : 401;
     const std::string answer =
@@ -540,6 +546,14 @@ class RoutineLogin : public EtcdLogin {
   }
   static bool follow(Store& store) { return store.try_list("history/").has_value(); }
 };
+
+using BusyMember = RoutineLogin;
+
+TEST_F(BusyMember, IsAskedForAListingOnlyOnce) {
+  member_.time_of_a_listing = 4 * kSecond;
+  open();
+  EXPECT_EQ(member_.listings, 1);
+}
 
 TEST_F(RoutineLogin, IsNotMadeSoonAfterOneThatFailed) {
   const auto store = open();
