@@ -12,6 +12,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [first-design-figures](first-design-figures.md), [lanes-at-scale](lanes-at-scale.md) | What the first design did on one machine, with its rivals, and on up to 200 |
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
 | [prototype-figures](prototype-figures.md) | The cheaper update, the carried fans and the upkeep in bulk, against 3f60caa |
+| [figures-before-witnesses](figures-before-witnesses.md) | One machine at 2a3a093, also in overload, and what the next fixes cost |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
 | [outcomes](outcomes.md) | Taking shares, signing a mark, and keeping the evidence of an `unknown` |
@@ -244,7 +245,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 A file is left as it was written, with the figures and the names of its day. Those from before the data path was
 rebuilt count one more round trip for each update than there is now, and use these words.
-[The glossary](../docs/glossary.md) defines today's.
+[The architecture](../docs/architecture.md) and [the glossary](../docs/glossary.md) define today's.
 
 | then | now |
 | --- | --- |
@@ -264,3 +265,4 @@ rebuilt count one more round trip for each update than there is now, and use the
 | tend | balance |
 | found, founding | bootstrap |
 | stranger | unauthenticated caller |
+| horizon; sketch; estate; pacer; panel | safe era; key prefix; balancer; idle strategy; control block |

@@ -8,7 +8,7 @@ farlist was tried as a new user would, by building a gateway on it. Two gaps wer
 - Only C++ could overlap calls. With round trips of 0.5 ms it made 11,700 inserts a second, and Python and the shell about 500. There was no C to bind to.
 
 All figures here are from `bench/interfaces.py`, or its C++ half, with three nodes and the client on six cores of a host whose other cores were overloaded. Runs vary up to
-twofold, so trust only large ratios. [docs/performance.md](../docs/performance.md#interfaces) has the result.
+twofold, so trust only large ratios. [The last section](#interfaces) has the result.
 
 ## The descriptor
 
@@ -68,3 +68,26 @@ Wrong guess: that 64 open commands would do as well as 64 open calls. The answer
 
 Where the processor is the limit, Python is. Over shared memory with no added latency, asyncio makes about 100,000 inserts a second and a batch 200,000, against 440,000 from C++. A batch is packed in Python before it begins, which also holds up an asyncio loop for
 that long. A hundred inserts into an empty list take as long as 70 round trips from any language, probably because they race for the same links.
+
+## Interfaces
+
+`PYTHONPATH=build/release/python bench/interfaces.py build/release/bin [OPTIONS OF up]` measures these, after `./run test`. They are medians of three runs, with three nodes and the client on six cores of a
+busy host, where runs vary up to twofold. The orders go to 1,000 prices of a new list. One at a time, at most 2,000 are made.
+
+| inserts a second, of 100; of 50,000 | `--latency-us 500` | `--transport tcp` | shared memory |
+| --- | --- | --- | --- |
+| C++, 64 open, `wait` | 2,400; 27,600 | 28,000; 126,000 | 75,000; 439,000 |
+| C++, 64 open, the descriptor | 2,800; 29,500 | 25,000; 116,000 | 59,000; 210,000 |
+| C, `farlist_call_many` | 2,800; 32,400 | 32,000; 112,000 | 76,000; 410,000 |
+| Python, `insert_many` | 2,900; 29,400 | 33,000; 76,000 | 76,000; 195,000 |
+| Python, 64 asyncio tasks | 2,800; 26,800 | 14,000; 76,000 | 26,000; 98,000 |
+| shell, `--in-flight 64` | 2,800; 30,100 | 27,000; 98,000 | 52,000; 269,000 |
+| C++, one at a time | 500; 590 | 11,000; 11,000 | 66,000; 83,000 |
+| Python, one at a time | 440; 520 | 9,800; 9,400 | 43,000; 63,000 |
+| shell, one at a time | 410; 530 | 8,000; 9,300 | 35,000; 49,000 |
+
+| an order each millisecond: median wait in µs; share of a core | `--latency-us 500` | `--transport tcp` | shared memory |
+| --- | --- | --- | --- |
+| `wait` | 1,519; 0.66 | 109; 0.60 | 17; 0.34 |
+| the descriptor | 1,605; 0.04 | 162; 0.18 | 16; 0.09 |
+| epoll with a timeout of 1 ms | 3,266; 0.02 | 3,457; 0.06 | 3,237; 0.02 |

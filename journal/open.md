@@ -5,7 +5,7 @@ What is wrong, missed or not known, as of the latest commit. [docs/performance.m
 
 ## Where data can be lost
 
-No single failure is known to lose data or to give a wrong answer. The [README](../README.md#known-issues) lists the open bugs with their tests.
+No single failure is known to lose data or to give a wrong answer. [docs/known-issues.md](../docs/known-issues.md) lists the open bugs with their tests.
 
 - **[Four cases](../docs/promises.md#what-no-witness-can-tell) of a restore or a wrong `retire` cannot be told.** The first is wider than it must be: [why](witnesses.md#what-is-left).
   A tester staged it: 22 of 40 answers were wrong after a restore to 50 ms earlier, and about 80 of 120 after one of a node that had been cut off from its witnesses.
@@ -138,7 +138,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - `check` calls a slot or a fan leaked if the sweep has not taken it back within its patience. With no janitor, and shells that were killed, had deadlines of 1 to 10 ms or had their connections reset,
   it reported hundreds or thousands of flaws in each of four runs. In each, it passed once a janitor had run for 8 or 9 s, with no slot awaiting reuse and all standbys back.
   Beside an overloaded storm it reported leaks in two runs of twelve, and passed at rest in all. In one they were two slots that were written and had no linked bit. The 230 of the other were not examined.
-- If the first 63 homes are all lost, no word is left for the era ([rules](../docs/rules.md#counters)). The slots of new homes then never come free, and `status` shows them as awaiting reuse.
+- If the first 63 homes are all lost, no word is left for the era ([counters](counters.md#every-counter)). The slots of new homes then never come free, and `status` shows them as awaiting reuse.
   We saw that with 75 lost homes, and not with 14. The whole catalogue is lost by then, so no list could use them.
 - `dump --partial` saves nothing of a list that needs a lost home.
 - If somebody gives a cluster's `.owner` file in /dev/shm a second name, `down` takes its folder for a copy, and leaves the files there.

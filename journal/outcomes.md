@@ -71,3 +71,12 @@ The main job took 0.5% more instructions for all this, and the same round trips.
 
 A take whose client has died has no key. Letting it stand for a change of every key made the check of one schedule in about a thousand run for more than a minute.
 Limiting it to the keys that its process had marked left one in some tens of thousands. It now stands only for those very entries.
+
+## Matchers on three shared cores
+
+`build/release/bin/matchers CLUSTER BOOK MATCHERS 30000` measures these, with three nodes on shared memory. They and the matchers shared three cores of a busy host. An order makes 0.8 fills.
+
+| matchers on one book | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| orders a second | 31,000 | 38,000 | 37,000 (three runs: 30,000 to 45,000) | 22,000 |
+| round trips for a fill | 3.2 | 4.1 | 6.2 | 9.4 |

@@ -34,6 +34,13 @@ of them the damage also spread, since later inserts link their entries behind th
 also call `open` and `names`. Besides each name's history, the judge demands that names and lists pair
 off.
 
+**Nodes apart.** Each node runs in a pid namespace of its own, so that nobody can look up whether it has ended, just as
+between real machines. `--shared-pids` keeps the nodes that `up` starts instead. Besides crashes, pauses
+and partitions, addresses pass from dead nodes to new ones, a paused node's id is taken, all machines but
+one die, and one of only two machines crashes while a client is cut off from the other. The fault tests in
+`system/` [run their nodes apart](../tests/system/apart.py) in the same way. Without root both use a user
+namespace. Where the host refuses that too they warn and share pids, except in CI, where they fail.
+
 **No timed assertions.** While a fault lasts, every other trader must complete five updates and five
 batches on each list, and gets two minutes for it. Half of the machine faults end without that demand,
 after 10 ms to 3 s, so that the machine comes back in the midst of the repair.

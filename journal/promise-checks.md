@@ -1,6 +1,6 @@
 # Checks against the list of promises
 
-[The list](../docs/promise-list.md) is checked from outside by somebody who did not write the code. Every node is a process of its own.
+[The list](../docs/promises.md) is checked from outside by somebody who did not write the code. Every node is a process of its own.
 About 22 shells trade while machines, janitors, clients and etcd members fail, in 24 scenarios of 90 s. Every call is recorded, each key's
 calls must have an order that respects real time, and every walk is held against every key that it passed. That checker is not part of
 this repository. It uses only the program's commands, and exercises 61 of the first 87 promises. The seed fixes the faults, but not the timing.

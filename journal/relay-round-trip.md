@@ -108,3 +108,25 @@ Five runs of 20 s on another 31 machines, whose hosts took only 0.2 of a core. N
 | 1, 3 | **and one row, with turns** | 1.8, 2.1 | 8.2, 6.9 | 17, 14 | 123, 104 | 14, 15 |
 
 So at this size, where no link was full, packing by itself gains bytes and hardly any time. The row and its turns take 40% off the round trip and nearly half off the p99.
+
+## The roofline
+
+What one machine's share needs, and what the machine has. The first column was measured on 31 of the virtual machines
+([method](#method)). The second comes from imitating the packets of 200 on those, and leaves out the greater contention.
+The third is arithmetic, with an assumed 5 µs of a core for each packet, sent and received. No such network was at hand.
+
+| | 31 machines, one row | 200 machines, a grid | 200 machines, 25 Gbit/s and 50 µs |
+| --- | --- | --- | --- |
+| bytes before packing | 39 MB/s | 39 MB/s, over 1.85 links | 39 MB/s |
+| **bytes sent** | 14.5 MB/s, of 110 to 175 | 27 MB/s, of the same | 15 MB/s directly and 18 of headers, or 27 by the grid; of 3,100 |
+| **packets sent** | 6,400/s, of about 25,000 | 8,000/s, of the same | 240,000/s directly; by the grid, what the node's thread can do |
+| **cores** | 2.0 of 4: clients 0.7, node 0.55, tunnel 0.3; the host takes 0.6 more | about the same | directly, 1.2 for packets and 0.9 for the rest |
+| a link's round trip | 1 ms idle, 3.2 loaded | 3.9 ms | 0.05 ms |
+| least for a message: its links, and half a turn before each but the reply's first | 4.8 ms | 12.5 ms | 0.06 ms directly, 0.35 by the grid |
+| a message | 9.3 ms | 17 ms | |
+| a step, which waits for its slowest message | 13 ms | 23 ms | |
+| orders at the busiest best price in a step | 33 | 380 | 1 directly, 6 by the grid |
+
+So an update with its five walked entries and all upkeep takes 1.45 KB on each link that it crosses. No resource is full. On these machines
+the limit is the delay of a link, which grows with the packets and with the time that the hosts take from the machines. Where they took 0.2 of a core, the floor reported a loaded round trip of 7 to 8 ms.
+On the fast network it is the cores that packets cost. A machine there is just at the 120,000 messages a second from which it relays.

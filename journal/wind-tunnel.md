@@ -5,7 +5,7 @@
 [The rehearsal](rehearsal.md) ran real processes under a slowed clock. It had four nodes, no run could be repeated, and its round trip grew whenever the machine was busy. It never showed [the collapse](heat.md) that 64 machines did.
 We wanted the busiest lists at their true heat, on 64 nodes, with figures that do not depend on what else the machine does.
 
-So the real clients and the real node memories run in one process, over a modelled network, in virtual time. [docs/wind-tunnel.md](../docs/wind-tunnel.md) is the manual. The rehearsal is deleted, and with it the hook that it needed in `connect`.
+So the real clients and the real node memories run in one process, over a modelled network, in virtual time. [docs/floor.md](../docs/floor.md#the-wind-tunnel) is the manual. The rehearsal is deleted, and with it the hook that it needed in `connect`.
 
 ## How closely it matches machines
 

@@ -1,4 +1,4 @@
-"""The README's known issues that take real processes. Only `StillThere` counts as the expected failure."""
+"""The known issues that take real processes. Only `StillThere` counts as the expected failure."""
 
 import os
 import signal
@@ -22,7 +22,7 @@ class StillThere(Exception):
     pass
 
 
-known_issue = pytest.mark.xfail(strict=True, raises=StillThere, reason="a known issue of the README")
+known_issue = pytest.mark.xfail(strict=True, raises=StillThere, reason="a known issue")
 
 
 def within_ten_seconds(holds):
