@@ -40,20 +40,30 @@ void FanDraft::write(Round& round, List list) {
 Task<std::optional<Laid>> FanDraft::offer(Attempt attempt, Position& at) {
   FARLIST_CHECK(stage_ != Stage::kBlank);
   Round round(under(attempt));
+  if (stage_ == Stage::kCut) at.add_glance(round);
   add_step(round, at.list);
   co_await round.run();
+  if (at.is_overtaken()) co_return std::nullopt;
 
   // A crash after this CAS leaves a fan without its linked bit, which the sweep lifts.
   const uint32_t first = at.gap()->first_stone(slices_);
   const Link desired = at.pred().link.pointing_to(Pointer::to_stone(block_->pointer, first));
+  // A carrier's entry is written meanwhile, for the slice that it will have if the fan wins.
+  const uint32_t next = std::max(first, slices_.count_up_to(at.key));
+  const bool writes_entry = at.entry != nullptr && next != Slices::kCount;
+  if (writes_entry) {
+    at.entry->add_step(round, at.home_for_entry(), Pointer::to_stone(block_->pointer, next));
+  }
   const CasResult cas = co_await list_.cas_link(round, at.pred(), desired);
+  const bool entry_is_in_doubt = writes_entry && round.has_failed();  // M4
   if (cas.outcome == CasResult::kLost) {
+    if (entry_is_in_doubt) co_await attempt.interrupt();
     at.note_loss(Link(cas.found));
     co_return std::nullopt;
   }
   stage_ = Stage::kBlank;
   const Laid fan{*std::exchange(block_, std::nullopt), slices_, first};
-  if (cas.outcome != CasResult::kWon) co_await attempt.interrupt();  // I3
+  if (cas.outcome != CasResult::kWon || entry_is_in_doubt) co_await attempt.interrupt();  // I3
   ++attempt.memory().stats().fans_laid;
   set_linked_bit(attempt.memory(), round.era(), Urgency::kNow,
                  fan.block.pointer.address(stock_.blocks().range()),

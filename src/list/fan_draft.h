@@ -71,7 +71,7 @@ class FanDraft {
     if (stage_ == Stage::kCut && round.era() <= block_->claim.era()) write(round, list);
   }
   // One try to link it. Requires that it was cut for the position, whose `pred` then has its new
-  // link. Gives nothing if the CAS lost.
+  // link. Gives nothing if a rival was quicker.
   Task<std::optional<Laid>> offer(Attempt attempt, Position& at);
 
  private:

@@ -24,19 +24,17 @@ std::optional<Slices> Contest::cut(Grain grain) const {
   return Slices::between(key_at(price, low), end_of_gap, grain);
 }
 
-// A fan of unknown grain must reach to the contest's end, or the inserts would run off it before
-// its paver has laid the next. It need not reach back beyond the insert that carries it. A spine
-// with more stones than the contest needs has the others before it, where they are seldom linked.
+// It must reach to the contest's end, or the inserts would run off it before its paver has laid the
+// next. It need not reach back beyond the insert that carries it. A spine with more stones than the
+// contest needs has the others before it, where they are seldom linked.
 std::optional<Slices> Contest::cut_open(Offset rib_width) const {
-  const Offset least_width = rib_width != 0 ? rib_width : (high - own) / Slices::kCount + 1;
+  const Offset least_width = std::max(rib_width, (high - own) / Slices::kCount + 1);
   uint64_t shift = 0;
   while (shift <= Slices::kGreatestShift && Offset{1} << shift < least_width) ++shift;
   if (shift > Slices::kGreatestShift) return std::nullopt;
   const Offset span = Offset{Slices::kCount} << shift;
   const Offset to_reach_the_end = high - std::min(high, span);
-  const Offset around_own = std::max(low, own - std::min(own, span / 4));
-  const Offset base =
-      rib_width != 0 ? std::min(to_reach_the_end, around_own) : std::max(to_reach_the_end, low);
+  const Offset base = rib_width != 0 ? to_reach_the_end : std::max(to_reach_the_end, low);
   const Slices slices{.base = key_at(price, base >> shift << shift),
                       .shift = static_cast<uint8_t>(shift),
                       .grain = rib_width != 0 ? Grain::kSpine : Grain::kUntried};

@@ -34,6 +34,10 @@ struct Contest {
   static std::optional<Contest> around(const Key& key, const Gap& gap, std::optional<Reach> reach);
 
   Offset width() const { return high - low; }
+  // Whether they reach nearly as far ahead as it does.
+  bool is_nearly_spanned_by(const Slices& slices) const {
+    return offset_of(slices.end()) >= high - (high - own) / 4;
+  }
   // Slices that cover it and end with its gap, for one that is not open.
   std::optional<Slices> cut(Grain grain) const;
   // The first fan of one that is open, unless that would overflow its price level. It is a spine if

@@ -36,6 +36,19 @@ Tempo Paces::tempo(List list) const {
   return {known ? pace->second.speed : all_keys_.speed, round_trip(), is_slow()};
 }
 
+void Paces::note_crowd(const Position& at) {
+  pressures_[row_of_pressure(at)] = {
+      {at.list.id, at.key.price},
+      count_crowded(at) + 1,
+      memory_.scheduler().now() + tuning::kRoundTripsOfYouth * round_trip()};
+}
+
+uint32_t Paces::count_crowded(const Position& at) const {
+  const auto& [level, inserts, until] = pressures_[row_of_pressure(at)];
+  return level == Level(at.list.id, at.key.price) && memory_.scheduler().now() < until ? inserts
+                                                                                       : 0;
+}
+
 void Paces::measure(Attempt attempt, const Position& at) {
   if (paces_.size() >= tuning::kMostPaces) paces_.clear();
   paces_[at.list.id].note(offset_of(at.key), memory_.began(attempt.operation()), round_trip());

@@ -1,5 +1,6 @@
 // What a client's own inserts have shown of its lists: how fast their keys advance, and where it
-// appends fast. Fans are planned by it (carrier.h, paver.h). Nothing here bears on safety.
+// meets crowds or appends fast. Fans are planned by it (carrier.h, paver.h). Nothing here bears on
+// safety.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,20 +19,16 @@ class Paces {
       : memory_(memory), between_machines_(between_machines) {}
 
   // An insert begins.
-  void note_insert(List list, const Key& key) {
-    uint8_t& pressure = pressure_of(list);
-    pressure -= static_cast<uint8_t>(pressure != 0);
+  void note_insert(const Key& key) {
     const Nanos now = memory_.scheduler().active_time();
     if (now >= all_keys_.next_at) all_keys_.note(offset_of(key), now, round_trip());
   }
-  // It has lost a race outside any fan.
-  void note_loss(List list) {
-    if (!is_slow()) return;
-    uint8_t& pressure = pressure_of(list);
-    pressure = std::min<int>(pressure + tuning::kPressureOfALoss, 2 * tuning::kHighPressure);
+  // It has met signs of a crowd that no fine fan parts. An insert reports that only once.
+  void note_crowd(const Position& at);
+  // Whether several have lately, at the key's price. If one client has, there are many more.
+  bool is_pressed(const Position& at) const {
+    return count_crowded(at) >= tuning::kInsertsOfAPressedClient;
   }
-  // Whether so many of this client's inserts into the list lose that it must be short of fans.
-  bool is_pressed(List list) { return pressure_of(list) > tuning::kHighPressure; }
   // An insert has come to its position, and may need a fan there.
   void note_key(Attempt attempt, const Position& at) { measure(attempt, at); }
   // An insert has linked its entry at its position.
@@ -73,7 +70,17 @@ class Paces {
     Nanos began = 0;
   };
 
-  uint8_t& pressure_of(List list) { return pressures_[mix(list.id) % pressures_.size()]; }
+  // This client's last inserts that met a crowd at one level.
+  struct Pressure {
+    Level level;
+    uint32_t inserts = 0;
+    Nanos until = 0;
+  };
+
+  size_t row_of_pressure(const Position& at) const {
+    return mix(at.list.id ^ at.key.price) % pressures_.size();
+  }
+  uint32_t count_crowded(const Position& at) const;
   void measure(Attempt attempt, const Position& at);
   void note_slice(Attempt attempt, const Position& at);
   void note_append(Attempt attempt, const Position& at);
@@ -82,9 +89,9 @@ class Paces {
   bool between_machines_;
   absl::flat_hash_map<uint32_t, Speedometer> paces_;  // By list.
   Speedometer all_keys_;  // For a list whose own speed is not known. Lists usually share a clock.
-  std::array<uint8_t, 256> pressures_{};
   std::array<Streak, 16> streaks_;
   Level long_streak_;
+  std::array<Pressure, 256> pressures_;
 };
 
 }  // namespace farlist
