@@ -25,7 +25,7 @@ std::optional<Held> Locality::take_candidate(HomeId home) {
   HomeState& state = this->state(home);
   if (state.count == 0) return std::nullopt;
   --state.count;
-  state.top = (state.top + HomeState::kCandidates - 1) % HomeState::kCandidates;
+  state.top = (state.top == 0 ? HomeState::kCandidates : state.top) - 1;
   const Claim claim = state.claims[state.top];
   return Held{Pointer(home, state.indexes[state.top], claim.generation()), claim};
 }
@@ -35,13 +35,15 @@ void Locality::note_sample(HomeId home, uint32_t first, std::span<const Claim> c
   constexpr float kWeight = 0.25;
   HomeState& state = this->state(home);
   size_t free = 0;
+  size_t top = state.top;
   for (size_t i = 0; i < claims.size(); ++i) {
     if (!claims[i].free(min_era)) continue;
     ++free;
-    state.claims[state.top] = claims[i];
-    state.indexes[state.top] = first + i;
-    state.top = (state.top + 1) % HomeState::kCandidates;
+    state.claims[top] = claims[i];
+    state.indexes[top] = first + i;
+    if (++top == HomeState::kCandidates) top = 0;
   }
+  state.top = top;
   state.count = std::min(HomeState::kCandidates, state.count + free);
   const float share = static_cast<float>(free) / static_cast<float>(claims.size());
   state.free_share += kWeight * (share - state.free_share);
