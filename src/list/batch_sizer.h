@@ -17,6 +17,7 @@ class BatchSizer {
  public:
   static constexpr size_t kLeast = 64;
   static constexpr size_t kOnFastLink = 4096;
+  static constexpr size_t kOnSlowLink = 16384;  // And more: from a round trip of about 3 ms on.
   static constexpr size_t kMost = 131072;
   // The batches that one client has open share this, which bounds their memory and their bursts.
   static constexpr size_t kMostInAll = kMost;

@@ -7,16 +7,17 @@
 namespace farlist {
 namespace {
 
-constexpr uint32_t kMostStepsOfABatch = 64;
-// So many steps after the bulk of a window, most gaps have closed.
-constexpr uint32_t kStepsOfMostGaps = 1;
+constexpr uint32_t kMostLapsOfABatch = 64;
+// So many waves after the bulk of a window, most gaps have closed.
+constexpr uint32_t kWavesOfMostGaps = 1;
 constexpr size_t kSpareGaps = 5;
 constexpr uint32_t kMostDoublingsOfGaps = 6;
 constexpr size_t kFewGaps = 128;
-constexpr uint32_t kStepsBeforeGuessingByFirstLinks = 2;
-constexpr uint32_t kStepsOfAChase = 8;
-constexpr uint32_t kStepsBehindBeforeSearching = 6;
-constexpr uint32_t kStepsPastHorizonBeforeWidening = 2;
+constexpr uint32_t kStonesWorthAChain = 12;
+constexpr uint32_t kWavesBeforeGuessingByFirstLinks = 2;
+constexpr uint32_t kLapsOfAChase = 8;
+constexpr uint32_t kWavesBehindBeforeSearching = 6;
+constexpr uint32_t kLapsPastHorizonBeforeWidening = 2;
 constexpr size_t kGrowthOfAWindow = 8;
 constexpr size_t kMostToCatchUp = 4096;
 constexpr size_t kLeavesWorthSpreading = 16;
@@ -38,12 +39,13 @@ void Walk::begin(List list, const Key& from, const Key& to, const Way& way) {
   extent_ = {};
   ways_back_.assign(way.begin(), way.end());
   need_ = Need::kNewEra;
-  step_ = 0;
+  step_ = lap_ = 0;
 }
 
 Task<> Walk::read(Attempt attempt, size_t limit, size_t most) {
   limit_ = limit;
   most_ = most;
+  is_eager_ = most >= BatchSizer::kOnSlowLink && limit > BatchSizer::kLeast;
   most_size_ = kMostCopiesForEachRead * most + kSpareCopies;
   Operation& operation = attempt.operation();
   const uint8_t expiries = operation.expiries;
@@ -59,17 +61,17 @@ Task<> Walk::read(Attempt attempt, size_t limit, size_t most) {
   }
   if (has_expired()) need_ = Need::kNewEra;
 
-  for (uint32_t steps = 0; !has_whole_batch(limit); ++steps) {
+  for (uint32_t laps = 0; !has_whole_batch(limit); laps += new_laps()) {
     if (need_ == Need::kNothing) {
-      const bool is_spent = is_past_horizon() || is_full() || steps >= kMostStepsOfABatch;
+      const bool is_spent = is_past_horizon() || is_full() || laps >= kMostLapsOfABatch;
       if (is_full()) need_ = Need::kRoom;  // I2
       if (is_spent && patches_.ready() != 0) break;
       if (has_expired()) {
         operation.expiries = expiries + 1;
         co_await attempt.interrupt();
       }
-      steps_past_horizon_ = is_past_horizon() ? steps_past_horizon_ + 1 : 0;
-      if (steps_past_horizon_ > kStepsPastHorizonBeforeWidening && !is_full()) {
+      laps_past_horizon_ = is_past_horizon() ? laps_past_horizon_ + new_laps() : 0;
+      if (laps_past_horizon_ > kLapsPastHorizonBeforeWidening && !is_full()) {
         need_ = Need::kWiderWindow;
       }
     }
@@ -108,7 +110,7 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
     era_ = memory_.homes().era();
     trawl_.reset();
     patches_.set_adrift();
-    steps_behind_ = 0;
+    laps_behind_ = 0;
     for (const Patch& patch : patches_.all()) {
       const size_t last = std::min(patch.found.size(), Patches::kEntriesToGoBackTo);
       for (const auto& found : std::span(patch.found).last(last)) ways_back_.push_back(found.slot);
@@ -119,7 +121,7 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
     }
   }
   need_ = Need::kRoom;  // In case this is interrupted.
-  steps_since_bulk_ = steps_past_horizon_ = 0;
+  laps_since_bulk_ = laps_past_horizon_ = 0;
 
   // If others cancel from the front, it takes more hints each time, until those reach an entry that
   // is still there.
@@ -130,9 +132,8 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
   hints_.clear(list_);
   uses_index_ = search_.may_use_index(attempt, list_);
   if (uses_index_) co_await hints_.open_window(attempt.in_era(era_), to_, extent_);
-  if (most_ > BatchSizer::kOnFastLink && hints_.leaves() >= kLeavesWorthSpreading) {
-    flights_.spread();
-  }
+  const bool is_wide = most_ > BatchSizer::kOnFastLink && hints_.leaves() >= kLeavesWorthSpreading;
+  if (is_wide || is_eager_) flights_.spread();
   need_ = Need::kNothing;
 }
 
@@ -142,16 +143,20 @@ void Walk::drop_copies() {
   has_asked_for_head_ = false;
   front_ = {};
   guesses_.clear();
+  unripe_.clear();
   unconfirmed_.clear();
 }
 
 Task<> Walk::step(Attempt attempt) {
   ++step_;
+  lap_ += new_laps();
   const Patch& first = patches_.first();
   const bool awaits_head = first.state == Patch::kAdrift && first.from == Key::min();
-  steps_behind_ = first.is_behind() && !awaits_head ? steps_behind_ + 1 : 0;
-  if (steps_behind_ > kStepsBehindBeforeSearching) co_return co_await search_for_first_gap(attempt);
-  if (first.state == Patch::kOpen && steps_since_bulk_ > kStepsOfMostGaps &&
+  laps_behind_ = first.is_behind() && !awaits_head ? laps_behind_ + new_laps() : 0;
+  if (in_waves(laps_behind_) > kWavesBehindBeforeSearching)
+    co_return co_await search_for_first_gap(attempt);
+  if (first.state == Patch::kOpen && in_waves(laps_since_bulk_) > kWavesOfMostGaps &&
+      flights_.is_between_laps() &&
       search_.should_trawl(list_, attempt.operation().cost.round_trips, first.at, trawl_)) {
     const std::optional<Slot> entry = co_await trawl_->take(attempt, first.at, first.reached);
     if (entry) {
@@ -159,7 +164,7 @@ Task<> Walk::step(Attempt attempt) {
       co_return sweep();
     }
   }
-  if (steps_since_bulk_ >= kStepsOfAChase && limit_ > 1 && !era_word_) ask_for_era();
+  if (laps_since_bulk_ >= kLapsOfAChase && limit_ > 1 && !era_word_) ask_for_era();
 
   plan();
   most_copies_ = std::max(most_copies_, flights_.copies().size());
@@ -168,7 +173,9 @@ Task<> Walk::step(Attempt attempt) {
     co_await attempt.fail(Error::kLost);
   }
   if (!flights_.is_idle()) {
-    co_await flights_.run(attempt, step_);
+    const bool needs_order = hints_.awaits_first_leaves() && hints_.may_have_spare_leaves();
+    const auto pace = is_eager_ && !needs_order ? Flights::Pace::kEager : Flights::Pace::kPatient;
+    co_await flights_.run(attempt, step_, pace);
     const Step<void> outcome = flights_.unload([&](const Flight& flight) { absorb(flight); });
     sweep();
     if (!outcome) co_await attempt.interrupt(outcome.error());
@@ -189,7 +196,7 @@ Task<> Walk::search_for_first_gap(Attempt attempt) {
   search_.end(attempt, at);
   patches_.lead_first_to(at.next(), step_);
   if (at.next() && !at.next().is_stone()) take_from_outside(*at.copy_of(at.next()));
-  steps_behind_ = 0;
+  laps_behind_ = 0;
   sweep();
 }
 
@@ -215,7 +222,7 @@ void Walk::ask_for_era() {
 void Walk::plan() {
   // Most gaps hold an entry, so a short walk needs few of them, unless it finds them empty.
   const size_t most_awake = (limit_ + kSpareGaps)
-                            << std::min(steps_since_bulk_, kMostDoublingsOfGaps);
+                            << std::min(laps_since_bulk_, kMostDoublingsOfGaps);
   patches_.wake(hints_.horizon(), limit_, most_awake);
   const Patch& first = patches_.first();
   if (first.state == Patch::kAdrift && first.from == Key::min() && !has_asked_for_head_) {
@@ -224,33 +231,41 @@ void Walk::plan() {
   }
   bool has_holes = false;
   for (Patch& patch : patches_.awake()) has_holes |= ask_for_hole(patch);
-  for (FanCopy* const fan : to_read_again_) {
-    fan->state = CopyNotes::kAsked;
-    fan->is_hole = true;
-  }
+  for (FanCopy* const fan : to_read_again_) fan->boarding = nullptr;
   to_read_again_.clear();
   const bool is_past_bulk = !hints_.awaits_first_leaves();
-  hints_.ask(step_);
-  steps_since_bulk_ = is_past_bulk ? steps_since_bulk_ + 1 : 0;
-  memory_.stats().hops += static_cast<uint64_t>(has_holes && is_past_bulk);
+  hints_.ask(lap_, is_eager_ ? kLapsOfAnEagerWave : 1);
+  laps_since_bulk_ = is_past_bulk ? laps_since_bulk_ + new_laps() : 0;
+  memory_.stats().hops += has_holes && is_past_bulk ? new_laps() : 0;
 
+  flights_.take_glimpses(ways_back_);
   for (const Pointer node : ways_back_) hints_.ask_for(node);
   ways_back_.clear();
   for (const auto& [key, node] : guesses_) {
-    if (patches_.has_gap_within(key, key.successor().value_or(key))) hints_.ask_for(node);
+    if (is_in_gap(key)) hints_.ask_for(node);
   }
   guesses_.clear();
+  for (EntryCopy* const entry : unripe_) {
+    const HomeId home = entry->self.home();
+    if (entry->state == CopyNotes::kAsked || !is_in_gap(entry->key) ||
+        !memory_.homes().worth_trying(home))
+      continue;
+    entry->state = CopyNotes::kAsked;
+    flights_.to(home).entries.push_back(entry);
+  }
+  unripe_.clear();
   std::erase_if(unconfirmed_, [&](FanCopy* fan) {
-    const bool is_in_gap = fan->state == CopyNotes::kUnconfirmed &&
+    const bool is_needed = fan->state == CopyNotes::kUnconfirmed &&
                            patches_.has_gap_within(fan->slices().base, fan->slices().end());
-    if (is_in_gap) ask_to_confirm(*fan);
-    return !is_in_gap;
+    if (is_needed) ask_to_confirm(*fan);
+    return !is_needed;
   });
 }
 
 // Whether to save bytes, at the risk of another step. The last few gaps decide how long it takes.
 bool Walk::is_frugal() {
-  const bool is_of_long_bulk = steps_since_bulk_ < kStepsOfMostGaps && limit_ > BatchSizer::kLeast;
+  const bool is_of_long_bulk =
+      in_waves(laps_since_bulk_) < kWavesOfMostGaps && limit_ > BatchSizer::kLeast;
   return is_of_long_bulk || patches_.awake().size() > kFewGaps;
 }
 
@@ -283,25 +298,31 @@ bool Walk::ask_for_hole(Patch& patch) {
     flights_.to(at.home()).fans.push_back(&fan);
   } else if (fan.state == CopyNotes::kUnconfirmed) {
     ask_to_confirm(fan);
-  } else if (fan.state == CopyNotes::kUsable) {
+  } else if (fan.state == CopyNotes::kUsable && !fan.being_read_again[at.stone()]) {
     // The stone's link is not known to be decided. Its target may do instead (H10).
     const Pointer target = fan.link(at.stone()).target();
     hints_.ask_for(target);
     const EntryCopy* const entry = target.is_stone() ? nullptr : flights_.copies().entry(target);
     const bool may_do = entry != nullptr && entry->state == CopyNotes::kAsked;
     if (may_do && is_frugal()) return true;
-    if (!std::exchange(fan.is_to_be_read_again, true)) {
-      fan.first = fan.end = at.stone();
-      flights_.to(at.home()).fans.push_back(&fan);
-      to_read_again_.push_back(&fan);
-    }
-    fan.first = fan.first_witnessed = std::min(fan.first, at.stone());
-    fan.end = std::max(fan.end, at.stone() + 1);
-    if (must_decide) flights_.to(at.home()).fan_to_decide = &fan;
+    ask_again(fan, at.stone(), must_decide);
   } else {
     return false;
   }
   return true;
+}
+
+void Walk::ask_again(FanCopy& fan, uint32_t stone, bool must_decide) {
+  Flight& flight = flights_.to(fan.block.home);
+  if (fan.boarding == nullptr || stone > fan.boarding->end + kStonesWorthAChain) {
+    fan.boarding = flight.stones.emplace_back(std::make_unique<StonesCopy>(fan, stone)).get();
+    to_read_again_.push_back(&fan);
+  }
+  StonesCopy& stones = *fan.boarding;
+  stones.first = std::min(stones.first, stone);
+  stones.end = std::max(stones.end, stone + 1);
+  stones.wanted[stone] = fan.being_read_again[stone] = true;
+  if (must_decide) flight.stones_to_decide = &stones;
 }
 
 void Walk::ask_to_confirm(FanCopy& fan) {
@@ -317,6 +338,7 @@ void Walk::absorb(const Flight& flight) {
   for (LeafCopy* const leaf : flight.leaves) hints_.land(*leaf);
   for (EntryCopy* const entry : flight.entries) absorb(*entry);
   for (FanCopy* const fan : flight.fans) absorb(*fan, flight.sent_in);
+  for (const auto& stones : flight.stones) absorb(*stones);
   for (FanCopy* const fan : flight.claims) {  // H11
     fan->is_being_confirmed = false;
     if (fan->state != CopyNotes::kUnconfirmed) continue;
@@ -326,7 +348,7 @@ void Walk::absorb(const Flight& flight) {
 }
 
 inline void Walk::absorb(EntryCopy& entry) {
-  entry.read_by = step_;
+  const bool is_first_read = std::exchange(entry.read_by, step_) == 0;
   entry.next = nullptr;
   const bool is_ours = entry.is_entry_of(list_);
   const bool validates_itself = is_ours && entry.owner.linked() && entry.claim.held();  // H1
@@ -342,8 +364,11 @@ inline void Walk::absorb(EntryCopy& entry) {
   // Whatever a node in a gap points to is worth a try, since no link may lead there for long.
   if (is_ours && (entry.link.marked() || entry.state != CopyNotes::kUsable || !entry.decided())) {
     guesses_.push_back({entry.key, entry.link.target()});
+    const bool is_unripe =
+        entry.claim.held() && (entry.state != CopyNotes::kUsable || !entry.decided());
+    if (is_unripe && is_first_read && is_eager_) unripe_.push_back(&entry);
   }
-  if (is_ours && steps_since_bulk_ >= kStepsBeforeGuessingByFirstLinks) {
+  if (is_ours && in_waves(laps_since_bulk_) >= kWavesBeforeGuessingByFirstLinks) {
     guesses_.push_back({entry.key, FirstLink(entry.extra).target()});
   }
 }
@@ -356,12 +381,6 @@ void Walk::absorb(FanCopy& fan, StepNumber sent_in) {
     return;
   }
   for (uint32_t i = fan.first_witnessed; i < fan.end; ++i) fan.known_decided[i] = fan.decided(i);
-  fan.first = 0;
-  fan.end = Slices::kCount;
-  if (std::exchange(fan.is_to_be_read_again, false)) {
-    fan.state = CopyNotes::kUsable;
-    return;
-  }
 
   const bool is_usable = fan.is_hole || fan.is_linked_in(list_);
   if (is_usable) {
@@ -382,6 +401,22 @@ void Walk::absorb(FanCopy& fan, StepNumber sent_in) {
     const bool leads_to_next = link.target() == fan.pointer(i + 1);
     if (!is_anchor && !leads_to_next) guesses_.push_back({slices.key_of(i), link.target()});
     is_led_to = leads_to_next && (is_led_to || is_anchor);
+  }
+}
+
+void Walk::absorb(const StonesCopy& stones) const {
+  FanCopy& fan = stones.of;
+  fan.being_read_again &= ~stones.wanted;
+  if (!stones.is_fan_of(list_)) {
+    fan.state = CopyNotes::kDamaged;  // It was usable, and so is safe from reuse (S3).
+    return;
+  }
+  fan.read_by = step_;
+  for (uint32_t i = stones.first; i < stones.end; ++i) {
+    // A newer link of another stone would only lead to more that is newer than the walk.
+    if (!stones.wanted[i] && (fan.known_decided[i] || stones.words[i] != fan.words[i])) continue;
+    fan.words[i] = stones.words[i];
+    fan.known_decided[i] = stones.decided(i);
   }
 }
 

@@ -50,7 +50,7 @@ class Walk {
     return patches_.ready() >= limit || state == Patch::kClosed || state == Patch::kDamaged;
   }
   // Whether it has read what the leaves of its window name, and is left with the holes.
-  bool is_past_bulk() const { return steps_since_bulk_ != 0; }
+  bool is_past_bulk() const { return laps_since_bulk_ != 0; }
   Patches& patches() { return patches_; }
   // The first of the fans in use that it has read and that begin no later than `key`.
   Way fans_up_to(const Key& key);
@@ -67,10 +67,14 @@ class Walk {
     Key key;
     Pointer node;
   };
+  static constexpr uint32_t kLapsOfAnEagerWave = 2;
   enum class Need : uint8_t { kNothing, kWindow, kWiderWindow, kRoom, kNewEra };
 
   bool is_full() { return flights_.copies().size() > most_size_; }
   bool is_past_horizon() const { return patches_.first().from > hints_.horizon(); }
+  bool is_in_gap(const Key& key) const {
+    return patches_.has_gap_within(key, key.successor().value_or(key));
+  }
   Task<> open_window(Attempt attempt, Need need);
   void drop_copies();
   Task<> step(Attempt attempt);
@@ -79,13 +83,19 @@ class Walk {
   void ask_for_era();
 
   void plan();
+  // One if the next step begins a lap, and otherwise zero.
+  uint32_t new_laps() const { return flights_.is_between_laps() ? 1 : 0; }
+  // A *wave* is the time in which nearly all homes answer. An eager lap does not wait for that.
+  uint32_t in_waves(uint32_t laps) const { return is_eager_ ? laps / kLapsOfAnEagerWave : laps; }
   bool is_frugal();
   bool ask_for_hole(Patch& patch);
+  void ask_again(FanCopy& fan, uint32_t stone, bool must_decide);
   void ask_to_confirm(FanCopy& fan);
 
   void absorb(const Flight& flight);
   void absorb(EntryCopy& entry);
   void absorb(FanCopy& fan, StepNumber sent_in);
+  void absorb(const StonesCopy& stones) const;
   void sweep();
 
   Memory& memory_;
@@ -103,6 +113,7 @@ class Walk {
       era_word_;  // Null until it is asked for, and then kTimeless until it is read.
   std::unique_ptr<Trawl> trawl_;
   Need need_ = Need::kNothing;
+  bool is_eager_ = false;  // Time counts for more than cycles and messages.
   bool uses_index_ = false;
   bool has_asked_for_head_ = false;
   Pointer front_;  // To which the head has led.
@@ -113,15 +124,18 @@ class Walk {
   Extent extent_;  // Of the window.
 
   StepNumber step_ = 0;
-  uint32_t steps_since_bulk_ = 0;  // Since the one that read what the window's leaves name.
-  uint32_t steps_behind_ = 0;      // These two are of the first patch.
-  uint32_t steps_past_horizon_ = 0;
+  LapNumber lap_ = 0;
+  uint32_t laps_since_bulk_ = 0;  // Since the one that read what the window's leaves name.
+  uint32_t laps_behind_ = 0;      // These two are of the first patch.
+  uint32_t laps_past_horizon_ = 0;
 
   // What one step leaves for the next.
   std::vector<EntryCopy*> fresh_;
   std::vector<Anchor> anchors_;
-  std::vector<Pointer> ways_back_;  // Hints of new anchors.
+  std::vector<Pointer> ways_back_;  // Hints of new anchors, and glimpses.
   std::vector<Guess> guesses_;
+  std::vector<EntryCopy*>
+      unripe_;  // Read just before their linked bit was set, or their link decided.
   std::vector<FanCopy*> unconfirmed_;
   std::vector<FanCopy*> to_read_again_;  // Within `plan`.
 };

@@ -20,14 +20,15 @@
 
 namespace farlist {
 
-// A walk counts its *steps*, which are about a round trip each, to tell which of two reads was
-// made after the other had been answered.
+// A walk counts its *steps*, to tell which of two reads was made after the other had been answered.
 using StepNumber = uint32_t;
+// It tells the time in *laps*, which are about a round trip each, and have one step or several.
+using LapNumber = uint32_t;
 
 // What a walk knows of a copy besides its words.
 struct CopyNotes {
   enum State : uint8_t {
-    kAsked,        // Its words are on their way, and must not be looked at.
+    kAsked,        // Its words are on their way, and are at best hints.
     kUsable,       // I1
     kUseless,      // The hint led to nothing that validates itself.
     kUnconfirmed,  // It led to a fan whose stones are all marked.
@@ -49,16 +50,28 @@ struct EntryCopy : Slot, CopyNotes {
   EntryCopy* next = nullptr;  // Of its link's target, if that was asked for when this came.
 };
 
+struct StonesCopy;
+
 struct FanCopy : Fan, CopyNotes {
   using Fan::Fan;
 
-  uint32_t first_witnessed = 0;      // In the latest read, which was of the stones up to `end`.
-  bool is_to_be_read_again = false;  // Only some stones, to see whether their links are decided.
+  uint32_t first_witnessed = 0;
   std::bitset<Slices::kCount> known_decided;
+  std::bitset<Slices::kCount> being_read_again;
+  StonesCopy* boarding = nullptr;  // Within one plan.
   // H11: its claim was seen to be the same by a read that left in this step.
   StepNumber confirmed_in = 0;
   bool is_being_confirmed = false;
   Claim later_claim;
+};
+
+// Some stones of a usable fan, read again to see whether their links are decided. They land apart,
+// since other patches pass through that fan meanwhile.
+struct StonesCopy : Fan {
+  StonesCopy(FanCopy& of, uint32_t stone) : Fan(of.pointer(stone), stone, stone + 1), of(of) {}
+
+  FanCopy& of;
+  std::bitset<Slices::kCount> wanted;
 };
 
 struct LeafCopy : Page {

@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMostSlotsInChain = 128;
 constexpr size_t kSentForEachStraggler = 8;
+constexpr Nanos kLooksInALap = 8;
+constexpr int kMostLooks = 2 * kLooksInALap;
+constexpr Nanos kStepsOfABusyLap = 4;
+constexpr Nanos kFlightsOfABusyLap = 128;
 
 // Adjacent ones of one home share a chain.
 void read_entries(Round& round, std::span<EntryCopy*> entries) {
@@ -22,22 +26,42 @@ void read_entries(Round& round, std::span<EntryCopy*> entries) {
   }
 }
 
+// The owner and link on a copy that has answered, or zeros. Requires `prepare_for_glimpse`.
+Witness glimpse_of(const Slot& entry) {
+  return entry.owner != Owner() ? Witness{entry.owner.word(), entry.link.word()} : entry.witness;
+}
+
 }  // namespace
 
 void Flight::clear() {
   entries.clear();
   fans.clear();
+  stones.clear();
   leaves.clear();
   claims.clear();
   head.reset();
   entry_to_decide = nullptr;
-  fan_to_decide = nullptr;
+  stones_to_decide = nullptr;
   outcome.reset();
+}
+
+void Flight::prepare_for_glimpse() {
+  may_be_glimpsed = !entries.empty();
+  for (EntryCopy* const entry : entries) {
+    entry->owner = {};
+    entry->witness = {};
+  }
+}
+
+bool Flight::shows_a_glimpse() const {
+  return may_be_glimpsed && !outcome && glimpse_of(*entries.back()).identity != 0;
 }
 
 void Flights::clear(List list) {
   list_ = list;
   is_spread_ = false;
+  lap_ends_at_.reset();
+  gets_on_until_ = 0;
   common_.clear();
   boarding_.clear();
   gates_.clear();
@@ -53,8 +77,8 @@ void Flights::spread() {
   common_.clear();
 }
 
-Flight& Flights::own_flight_to(HomeId home) {
-  Flight*& flight = gates_[home];
+Flight& Flights::own_flight_to(HomeId home, Copies copies) {
+  Flight*& flight = gates_[{home, copies}];
   if (flight == nullptr) flight = boarding_.emplace_back(std::make_shared<Flight>()).get();
   return *flight;
 }
@@ -70,12 +94,13 @@ void Flights::rebook(const Flight& failed) {
   };
   for (EntryCopy* const entry : failed.entries) book(entry, entry->self.home(), &Flight::entries);
   for (FanCopy* const fan : failed.fans) book(fan, fan->block.home, &Flight::fans);
+  for (const auto& stones : failed.stones) stones->of.being_read_again &= ~stones->wanted;
   for (FanCopy* const fan : failed.claims) fan->is_being_confirmed = false;
-  for (LeafCopy* const leaf : failed.leaves) to(leaf->self.home()).leaves.push_back(leaf);
+  for (LeafCopy* const leaf : failed.leaves) to_hints_of(leaf->self.home()).leaves.push_back(leaf);
   if (failed.head) to(failed.head->self.home()).head = failed.head;
 }
 
-Task<> Flights::run(Attempt attempt, StepNumber step) {
+Task<> Flights::run(Attempt attempt, StepNumber step, Pace pace) {
   if (!is_spread_) {
     common_.sent_in = step;
     common_.outcome = co_await attempt.run(read(attempt, search_, list_, common_));
@@ -85,24 +110,56 @@ Task<> Flights::run(Attempt attempt, StepNumber step) {
   Scheduler& scheduler = memory_.scheduler();
   Shared& shared = *shared_;
   shared.step = step;
-  shared.awaited = boarding_.size();
+  shared.first_awaited = pace == Pace::kEager ? 0 : step;
+  shared.awaited = boarding_.size() + (pace == Pace::kEager ? out_.size() - shared.landed : 0);
   shared.is_patient = true;
-  if (boarding_.size() > 1 || !out_.empty()) scheduler.spawn(lose_patience(memory_, step, shared_));
+  if (pace == Pace::kEager) {
+    scheduler.spawn(keep_looking(memory_, step, shared_));
+  } else if (boarding_.size() > 1 || !out_.empty()) {
+    scheduler.spawn(lose_patience(memory_, step, shared_));
+  }
+  const Nanos round_trip = memory_.rtt().round_trip();
+  if (is_between_laps()) {
+    lap_ends_at_ = scheduler.now() + round_trip;
+    ++operation.cost.round_trips;
+  }
   for (const std::shared_ptr<Flight>& flight : boarding_) {
     flight->sent_in = step;
+    if (pace == Pace::kEager) flight->prepare_for_glimpse();
     out_.push_back(flight);
     scheduler.spawn(fly(Operation(memory_, operation.deadline, operation.urgency), attempt.era(),
                         search_, list_, flight, shared_));
   }
   boarding_.clear();
   gates_.clear();
-  while (!shared.is_over()) co_await shared.landing.wait();
+  const auto has_glimpses = [&] {
+    return !shared.is_patient && std::ranges::any_of(out_, &Flight::shows_a_glimpse);
+  };
+  while (!shared.is_over() && !has_glimpses()) co_await shared.landing.wait();
 
   uint32_t round_trips = 1;
   for (const std::shared_ptr<Flight>& flight : out_) {
     if (flight->sent_in == step) round_trips = std::max(round_trips, flight->round_trips);
+    const bool is_served = flight->outcome && *flight->outcome;
+    if (is_served && pace == Pace::kEager) gets_on_until_ = scheduler.now() + round_trip;
   }
-  operation.cost.round_trips += round_trips;
+  operation.cost.round_trips += round_trips - 1;
+  if (pace == Pace::kPatient || shared.awaited == 0 || scheduler.now() >= lap_ends_at_) {
+    lap_ends_at_.reset();
+  }
+}
+
+void Flights::take_glimpses(std::vector<Pointer>& nodes) {
+  for (const std::shared_ptr<Flight>& flight : out_) {
+    if (!flight->shows_a_glimpse()) continue;
+    flight->may_be_glimpsed = false;
+    for (const EntryCopy* const entry : flight->entries) {
+      const Witness glimpse = glimpse_of(*entry);
+      const Owner owner(glimpse.identity);
+      if (owner.kind() == Owner::kEntry && owner.list() == list_)
+        nodes.push_back(Link(glimpse.word).target());
+    }
+  }
 }
 
 Task<> Flights::fly(Operation operation, Era era, Search& search, List list,
@@ -112,7 +169,7 @@ Task<> Flights::fly(Operation operation, Era era, Search& search, List list,
   flight->outcome = outcome;
   flight->round_trips = operation.cost.round_trips;
   ++shared->landed;
-  shared->awaited -= static_cast<size_t>(flight->sent_in == shared->step);
+  shared->awaited -= static_cast<size_t>(flight->sent_in >= shared->first_awaited);
   if (shared->is_over()) shared->landing.notify_all(operation.memory->scheduler());
 }
 
@@ -131,12 +188,27 @@ Task<> Flights::lose_patience(Memory& memory, StepNumber step, std::shared_ptr<S
   if (shared->is_over()) shared->landing.notify_all(memory.scheduler());
 }
 
+// A step goes through all patches, and sends a message to each node that it needs. So the more
+// flights are out, the more it lets land first. Nothing tells of a glimpse, so it has to look.
+Task<> Flights::keep_looking(Memory& memory, StepNumber step, std::shared_ptr<Shared> shared) {
+  const Nanos round_trip = memory.rtt().round_trip();
+  const Nanos flights = std::min(static_cast<Nanos>(shared->awaited), kFlightsOfABusyLap);
+  co_await memory.scheduler().sleep(round_trip / kStepsOfABusyLap * flights / kFlightsOfABusyLap);
+  for (int looks = 0; looks < kMostLooks && shared->step == step; ++looks) {
+    shared->is_patient = false;
+    shared->landing.notify_all(memory.scheduler());
+    if (shared->awaited == 0 || shared->is_over()) break;
+    co_await memory.scheduler().sleep(round_trip / kLooksInALap);
+  }
+}
+
 Task<> Flights::read(Attempt attempt, Search& search, List list, Flight& flight) {
   Round round(attempt);
   for (LeafCopy* const leaf : flight.leaves) read_page(round, *leaf);
   if (flight.head) read_slot(round, *flight.head);
   read_entries(round, flight.entries);
   for (FanCopy* const fan : flight.fans) round.read_array(*fan, fan->first_witnessed);
+  for (const auto& stones : flight.stones) round.read_array(*stones);
   for (FanCopy* const fan : flight.claims) {
     round.read(fan->block.word(Slot::kClaimWord), 1, &fan->later_claim);
   }
@@ -147,7 +219,7 @@ Task<> Flights::read(Attempt attempt, Search& search, List list, Flight& flight)
   if (entry != nullptr && entry->is_entry_of(list) && !entry->decided()) {
     co_await finish_link(round, *entry);
   }
-  FanCopy* const fan = flight.fan_to_decide;
+  Fan* const fan = flight.stones_to_decide;
   if (fan != nullptr && fan->is_fan_of(list) && !fan->decided()) co_await finish_links(round, *fan);
 }
 

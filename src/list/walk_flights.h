@@ -2,7 +2,8 @@
 //
 // Usually a step is one flight. But on a slow link a long walk reads from every node in every step,
 // and would always wait for the slowest. There, and after a failure, it *spreads* its reads: each
-// home gets a flight of its own, and one that is late or fails holds up no other.
+// home gets a flight of its own, and one that is late or fails holds up no other. Nor need it
+// wait for the usual stragglers: a link takes its own home's round trip, and not the slowest's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,20 +19,25 @@ namespace farlist {
 
 struct Flight {
   bool empty() const {
-    return entries.empty() && fans.empty() && leaves.empty() && claims.empty() && !head;
+    return entries.empty() && fans.empty() && stones.empty() && leaves.empty() && claims.empty() &&
+           !head;
   }
   void clear();
+  // Whether one copy has answered for its entries, and the walk has yet to hear of that.
+  bool shows_a_glimpse() const;
 
   std::vector<EntryCopy*> entries;
   std::vector<FanCopy*> fans;
+  std::vector<std::unique_ptr<StonesCopy>> stones;
   std::vector<LeafCopy*> leaves;
   std::vector<FanCopy*> claims;  // Fans of which only the claim is read (H11).
   std::optional<Slot> head;
   // Holes among the above whose links are finished, in another round trip, if they are not decided.
   EntryCopy* entry_to_decide = nullptr;
-  FanCopy* fan_to_decide = nullptr;
+  StonesCopy* stones_to_decide = nullptr;
 
   StepNumber sent_in = 0;
+  bool may_be_glimpsed = false;
   uint32_t round_trips = 0;
   std::optional<Step<void>> outcome;  // Once it has landed.
 };
@@ -39,6 +45,12 @@ struct Flight {
 // Owns the copies too, since a flight that is left behind must have somewhere to land.
 class Flights {
  public:
+  // How long a step waits for flights that are spread.
+  enum class Pace : uint8_t {
+    kPatient,  // For all that are not late.
+    kEager,    // Only until another step is worth its cost.
+  };
+
   Flights(Memory& memory, Search& search) : memory_(memory), search_(search) {}
 
   // Drops all copies, and forgets the flights that are out.
@@ -47,50 +59,65 @@ class Flights {
   WalkCopies& copies() { return shared_->copies; }
 
   // The next flight to `home`.
-  Flight& to(HomeId home) { return is_spread_ ? own_flight_to(home) : common_; }
+  Flight& to(HomeId home) { return is_spread_ ? own_flight_to(home, Copies::kBoth) : common_; }
+  // The same for leaves, which need not wait for the home's other copy.
+  Flight& to_hints_of(HomeId home) {
+    return is_spread_ ? own_flight_to(home, Copies::kOne) : common_;
+  }
   bool is_idle() const { return common_.empty() && boarding_.empty() && out_.empty(); }
 
   // Sends the next flights, and waits until they have landed. It leaves late ones behind if others
   // have landed. It is not interrupted: each flight has its outcome.
-  Task<> run(Attempt attempt, StepNumber step);
+  Task<> run(Attempt attempt, StepNumber step, Pace pace);
+  // Whether the last step has ended a lap.
+  bool is_between_laps() const { return !lap_ends_at_; }
   // Calls `take` for each flight that was served, and books what the others were to read on the
   // next. Gives an interruption if it is fatal, or if nothing gets on until a home is repaired.
   template <typename Take>
   Step<void> unload(const Take& take);
+  // Appends where the entries seem to lead of which only one copy has answered. Either has the
+  // link, so these *glimpses* let a walk read along a chain at the quicker one's pace. They are
+  // mere hints.
+  void take_glimpses(std::vector<Pointer>& nodes);
 
  private:
+  enum class Copies : uint8_t { kOne, kBoth };
   struct Shared {
     WalkCopies copies;
     Signal landing;
-    size_t landed = 0;        // Flights that have not been unloaded.
-    StepNumber step = 0;      // The latest.
-    size_t awaited = 0;       // Flights of that step that are still out.
+    size_t landed = 0;    // Flights that have not been unloaded.
+    StepNumber step = 0;  // The latest.
+    size_t awaited = 0;   // Flights that are still out, of the steps from `first_awaited`.
+    StepNumber first_awaited = 0;
     bool is_patient = false;  // It waits for all of those.
     bool is_over() const { return landed != 0 && (awaited == 0 || !is_patient); }
   };
 
-  Flight& own_flight_to(HomeId home);
+  Flight& own_flight_to(HomeId home, Copies copies);
   void rebook(const Flight& failed);
   static Task<> read(Attempt attempt, Search& search, List list, Flight& flight);
   static Task<> fly(Operation operation, Era era, Search& search, List list,
                     std::shared_ptr<Flight> flight, std::shared_ptr<Shared> shared);
   static Task<> lose_patience(Memory& memory, StepNumber step, std::shared_ptr<Shared> shared);
+  static Task<> keep_looking(Memory& memory, StepNumber step, std::shared_ptr<Shared> shared);
 
   Memory& memory_;
   Search& search_;
   List list_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   bool is_spread_ = false;
+  std::optional<Nanos> lap_ends_at_;
+  Nanos gets_on_until_ = 0;  // A round trip after a flight was last served in an eager step.
   Flight common_;
   std::vector<std::shared_ptr<Flight>> boarding_;
-  absl::flat_hash_map<HomeId, Flight*> gates_;  // To those.
+  absl::flat_hash_map<std::pair<HomeId, Copies>, Flight*> gates_;  // To those.
   std::vector<std::shared_ptr<Flight>> out_;
 };
 
 template <typename Take>
 Step<void> Flights::unload(const Take& take) {
   std::optional<Interruption> trouble;
-  bool gets_on = false;
+  bool gets_on = memory_.scheduler().now() < gets_on_until_;
   const auto unload_one = [&](Flight& flight) {
     if (!flight.outcome) return false;
     if (*flight.outcome) {

@@ -16,7 +16,7 @@ constexpr size_t kFewEntriesInFan = Slices::kCount / 12;
 constexpr size_t kFewEmptyFans = 32;  // As a level that was busy until now has ahead of it.
 constexpr size_t kSpareFans = 2;
 constexpr size_t kEntriesForEachFanAtMost = 6;
-constexpr uint32_t kStepsBetweenReadsOfALeaf = 3;
+constexpr uint32_t kWavesBetweenReadsOfALeaf = 3;
 constexpr size_t kGrowthOfAllowance = 4;
 constexpr size_t kMostGrowth = 256;
 constexpr size_t kMostReportsInAWindow = 8;
@@ -142,6 +142,10 @@ Task<> WalkHints::check_guess(Attempt attempt, bool knows_root) {
   landed_.push_back(&leaf);
 }
 
+bool WalkHints::may_have_spare_leaves() const {
+  return leaves_.size() * kUsualHintsInLeaf > extent_.wanted;
+}
+
 void WalkHints::land(LeafCopy& leaf) {
   leaf.has_landed = true;
   if (&leaf != guess_) landed_.push_back(&leaf);
@@ -151,17 +155,17 @@ std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key)
   return std::ranges::lower_bound(leaves_, key, {}, &ListedLeaf::high);
 }
 
-void WalkHints::ask(StepNumber step) {
-  if (!landed_.empty()) take_leaves(step);
+void WalkHints::ask(LapNumber lap, uint32_t laps_of_a_wave) {
+  if (!landed_.empty()) take_leaves(lap, laps_of_a_wave);
   auto leaf = leaves_.begin();
   for (const Patch& patch : patches_.awake()) {
     if (patch.state == Patch::kClosed) break;
     while (leaf != leaves_.end() && leaf->high < patch.reached) ++leaf;
     for (; leaf != leaves_.end(); ++leaf) {
-      if (leaf->due_in <= step) {
+      if (leaf->due_in <= lap) {
         leaf->due_in = kNever;
         LeafCopy& copy = flights_.copies().add_leaf(leaf->page, leaf->high);
-        flights_.to(leaf->page.home()).leaves.push_back(&copy);
+        flights_.to_hints_of(leaf->page.home()).leaves.push_back(&copy);
       }
       if (patch.to && leaf->high >= *patch.to) break;
     }
@@ -169,7 +173,7 @@ void WalkHints::ask(StepNumber step) {
 }
 
 // Takes the leaves that have landed, in their order. The window ends where the allowance does.
-void WalkHints::take_leaves(StepNumber step) {
+void WalkHints::take_leaves(LapNumber lap, uint32_t laps_of_a_wave) {
   has_taken_leaves_ = true;
   std::ranges::sort(landed_, {}, &LeafCopy::expected_high);
   // The list's first entry is nearly always in its first fans.
@@ -190,8 +194,9 @@ void WalkHints::take_leaves(StepNumber step) {
     const bool is_new = listed->patience == 0;
     const size_t taken = take_hints(*leaf, *listed, left);
     const bool was_worth_it = is_new || taken != 0;
-    listed->patience = was_worth_it ? kStepsBetweenReadsOfALeaf : 2 * listed->patience;
-    listed->due_in = step - 1 + listed->patience;
+    listed->patience =
+        was_worth_it ? kWavesBetweenReadsOfALeaf * laps_of_a_wave : 2 * listed->patience;
+    listed->due_in = lap - 1 + listed->patience;
 
     if (is_new && (left.entries == 0 || left.fans == 0)) {
       horizon_ = listed->high;

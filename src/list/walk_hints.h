@@ -36,12 +36,14 @@ class WalkHints {
   bool awaits_first_leaves() const {
     return !has_taken_leaves_ && (guess_ != nullptr || !leaves_.empty());
   }
+  // Whether only the first leaves can tell which of the later ones are wanted.
+  bool may_have_spare_leaves() const;
   // Whether it has an index, and has left out none of the hints that it has read.
   bool is_whole() const { return !leaves_.empty() && is_whole_; }
 
   // Books the reads of a step: of the nodes that the leaves which have landed name, and of the
   // leaves that are due.
-  void ask(StepNumber step);
+  void ask(LapNumber lap, uint32_t laps_of_a_wave);
   void ask_for(Pointer node);
   void land(LeafCopy& leaf);
 
@@ -60,8 +62,8 @@ class WalkHints {
   struct ListedLeaf {
     Pointer page;
     Key high;
-    StepNumber due_in = 0;  // kNever while it is being read.
-    uint32_t patience = 0;  // Steps between two reads. Zero until the first has been taken.
+    LapNumber due_in = 0;   // kNever while it is being read.
+    uint32_t patience = 0;  // Laps between two reads. Zero until the first has been taken.
     bool is_whole = false;  // All its hints were taken.
   };
   // A hint, and where it was found in the leaf in hand.
@@ -74,14 +76,14 @@ class WalkHints {
     size_t entries;
     size_t fans;
   };
-  static constexpr StepNumber kNever = ~StepNumber{0};
+  static constexpr LapNumber kNever = ~LapNumber{0};
 
   Task<> list_from_root(Attempt attempt, Key from, Key to, size_t count);
   Task<> list_from_cache(Attempt attempt, Key from, Key to, size_t count);
   bool is_one_leaf() const { return tree_.root(list_).page() && tree_.root(list_).level() == 0; }
   std::vector<ListedLeaf>::iterator leaf_for(const Key& key);
 
-  void take_leaves(StepNumber step);
+  void take_leaves(LapNumber lap, uint32_t laps_of_a_wave);
   void find_split(const LeafCopy& leaf);
   size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
   void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
