@@ -11,13 +11,18 @@
 
 #include "base/time.h"
 
+// The simulator narrows this, so that most of its long walks are eager.
+#ifndef FARLIST_BATCH_ON_SLOW_LINK
+#define FARLIST_BATCH_ON_SLOW_LINK 16384
+#endif
+
 namespace farlist {
 
 class BatchSizer {
  public:
   static constexpr size_t kLeast = 64;
   static constexpr size_t kOnFastLink = 4096;
-  static constexpr size_t kOnSlowLink = 16384;  // And more: from a round trip of about 3 ms on.
+  static constexpr size_t kOnSlowLink = FARLIST_BATCH_ON_SLOW_LINK;  // From about 3 ms on.
   static constexpr size_t kMost = 131072;
   // The batches that one client has open share this, which bounds their memory and their bursts.
   static constexpr size_t kMostInAll = kMost;

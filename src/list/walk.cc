@@ -98,6 +98,7 @@ Walk::Way Walk::fans_up_to(const Key& key) {
 }
 
 void Walk::rest() {
+  flights_.end_lap();
   hints_.restore(era_);
   trawl_.reset();
 }

@@ -60,7 +60,7 @@ bool Flight::shows_a_glimpse() const {
 void Flights::clear(List list) {
   list_ = list;
   is_spread_ = false;
-  lap_ends_at_.reset();
+  end_lap();
   gets_on_until_ = 0;
   common_.clear();
   boarding_.clear();
@@ -145,7 +145,7 @@ Task<> Flights::run(Attempt attempt, StepNumber step, Pace pace) {
   }
   operation.cost.round_trips += round_trips - 1;
   if (pace == Pace::kPatient || shared.awaited == 0 || scheduler.now() >= lap_ends_at_) {
-    lap_ends_at_.reset();
+    end_lap();
   }
 }
 

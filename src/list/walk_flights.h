@@ -23,6 +23,7 @@ struct Flight {
            !head;
   }
   void clear();
+  void prepare_for_glimpse();
   // Whether one copy has answered for its entries, and the walk has yet to hear of that.
   bool shows_a_glimpse() const;
 
@@ -71,6 +72,7 @@ class Flights {
   Task<> run(Attempt attempt, StepNumber step, Pace pace);
   // Whether the last step has ended a lap.
   bool is_between_laps() const { return !lap_ends_at_; }
+  void end_lap() { lap_ends_at_.reset(); }
   // Calls `take` for each flight that was served, and books what the others were to read on the
   // next. Gives an interruption if it is fatal, or if nothing gets on until a home is repaired.
   template <typename Take>

@@ -28,7 +28,9 @@ class BusyWalks : public testing::Test {
   size_t open_ = 0;
   bool trading_ = true;
 
-  Caller& new_client() { return story_.new_client({.latency = kSlowLatency, .cold_odds = 3}); }
+  Caller& new_client(Nanos latency = kSlowLatency) {
+    return story_.new_client({.latency = latency, .cold_odds = 3});
+  }
 
   Task<> insert(Caller& client, int64_t price) {
     const uint64_t value = ++serial_;
@@ -103,9 +105,11 @@ class BusyWalks : public testing::Test {
     }
     --open_;
   }
+
+  void walk_through_faults(Nanos latency_of_checkers);
 };
 
-TEST_F(BusyWalks, EveryBatchIsRight) {
+void BusyWalks::walk_through_faults(Nanos latency_of_checkers) {
   new_client().process().engine().become_janitor();
   fill();
 
@@ -115,7 +119,7 @@ TEST_F(BusyWalks, EveryBatchIsRight) {
   }
   std::vector<Process*> checkers;
   for (int i = 0; i < 3; ++i) {
-    Caller& checker = new_client();
+    Caller& checker = new_client(latency_of_checkers);
     checkers.push_back(&checker.process());
     for (int j = 0; j < 2; ++j) checker.process().spawn(check(checker));
   }
@@ -143,6 +147,10 @@ TEST_F(BusyWalks, EveryBatchIsRight) {
   story_.run_until([&] { return open_ == 0; });
   story_.world().meddler = nullptr;
 }
+
+TEST_F(BusyWalks, EveryBatchIsRight) { walk_through_faults(kSlowLatency); }
+
+TEST_F(BusyWalks, EveryBatchOfAnEagerWalkIsRight) { walk_through_faults(3 * kSlowLatency); }
 
 // The nodes answer message after message, but would take seconds over the one round trip that reads
 // the batch's entries.
