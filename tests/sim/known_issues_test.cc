@@ -173,7 +173,7 @@ TEST(NewerEntries, DISABLED_WalkGetsPastThemHoweverLongItTakes) {
     }
     story.run(trader, trader.process().client().settle());
   };
-  Caller& reader = story.new_client({.latency = 10 * kMillisecond});
+  Caller& reader = story.new_client({.latency = 15 * kMillisecond});
   std::vector<Entry> entries;
   const auto batch = [&](Key from) {
     return story.run(reader, reader.process().client().scan(story.list(), from, SIZE_MAX, entries));
