@@ -61,14 +61,13 @@ void Flights::clear(List list) {
   list_ = list;
   is_spread_ = false;
   end_lap();
-  gets_on_until_ = 0;
   common_.clear();
   boarding_.clear();
   gates_.clear();
   out_.clear();
   if (shared_.use_count() > 1) shared_ = std::make_shared<Shared>();
   shared_->copies.clear();
-  shared_->landed = 0;
+  shared_->landed = shared_->served = 0;
 }
 
 void Flights::spread() {
@@ -112,7 +111,7 @@ Task<> Flights::run(Attempt attempt, StepNumber step, Pace pace) {
   shared.step = step;
   shared.first_awaited = pace == Pace::kEager ? 0 : step;
   shared.awaited = boarding_.size() + (pace == Pace::kEager ? out_.size() - shared.landed : 0);
-  shared.is_patient = true;
+  shared.ending = Ending::kNothing;
   if (pace == Pace::kEager) {
     scheduler.spawn(keep_looking(memory_, step, shared_));
   } else if (boarding_.size() > 1 || !out_.empty()) {
@@ -133,15 +132,14 @@ Task<> Flights::run(Attempt attempt, StepNumber step, Pace pace) {
   boarding_.clear();
   gates_.clear();
   const auto has_glimpses = [&] {
-    return !shared.is_patient && std::ranges::any_of(out_, &Flight::shows_a_glimpse);
+    return shared.ending == Ending::kNews && shared.landed == 0 &&
+           std::ranges::any_of(out_, &Flight::shows_a_glimpse);
   };
   while (!shared.is_over() && !has_glimpses()) co_await shared.landing.wait();
 
   uint32_t round_trips = 1;
   for (const std::shared_ptr<Flight>& flight : out_) {
     if (flight->sent_in == step) round_trips = std::max(round_trips, flight->round_trips);
-    const bool is_served = flight->outcome && *flight->outcome;
-    if (is_served && pace == Pace::kEager) gets_on_until_ = scheduler.now() + round_trip;
   }
   operation.cost.round_trips += round_trips - 1;
   if (pace == Pace::kPatient || shared.awaited == 0 || scheduler.now() >= lap_ends_at_) {
@@ -169,6 +167,7 @@ Task<> Flights::fly(Operation operation, Era era, Search& search, List list,
   flight->outcome = outcome;
   flight->round_trips = operation.cost.round_trips;
   ++shared->landed;
+  shared->served += outcome ? 1 : 0;
   shared->awaited -= static_cast<size_t>(flight->sent_in >= shared->first_awaited);
   if (shared->is_over()) shared->landing.notify_all(operation.memory->scheduler());
 }
@@ -184,7 +183,7 @@ Task<> Flights::lose_patience(Memory& memory, StepNumber step, std::shared_ptr<S
     if (shared->awaited <= few) break;
   }
   if (shared->step != step) co_return;
-  shared->is_patient = false;
+  shared->ending = Ending::kAnyLanding;
   if (shared->is_over()) shared->landing.notify_all(memory.scheduler());
 }
 
@@ -195,11 +194,14 @@ Task<> Flights::keep_looking(Memory& memory, StepNumber step, std::shared_ptr<Sh
   const Nanos flights = std::min(static_cast<Nanos>(shared->awaited), kFlightsOfABusyLap);
   co_await memory.scheduler().sleep(round_trip / kStepsOfABusyLap * flights / kFlightsOfABusyLap);
   for (int looks = 0; looks < kMostLooks && shared->step == step; ++looks) {
-    shared->is_patient = false;
+    shared->ending = Ending::kNews;
     shared->landing.notify_all(memory.scheduler());
-    if (shared->awaited == 0 || shared->is_over()) break;
+    if (shared->awaited == 0 || shared->is_over()) co_return;
     co_await memory.scheduler().sleep(round_trip / kLooksInALap);
   }
+  if (shared->step != step) co_return;
+  shared->ending = Ending::kAnyLanding;
+  shared->landing.notify_all(memory.scheduler());
 }
 
 Task<> Flights::read(Attempt attempt, Search& search, List list, Flight& flight) {

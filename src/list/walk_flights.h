@@ -84,15 +84,21 @@ class Flights {
 
  private:
   enum class Copies : uint8_t { kOne, kBoth };
+  // What ends a step before all its flights have landed.
+  enum class Ending : uint8_t { kNothing, kNews, kAnyLanding };
   struct Shared {
     WalkCopies copies;
     Signal landing;
-    size_t landed = 0;    // Flights that have not been unloaded.
+    size_t landed = 0;    // Flights that have not been unloaded,
+    size_t served = 0;    // and how many of those have not failed.
     StepNumber step = 0;  // The latest.
     size_t awaited = 0;   // Flights that are still out, of the steps from `first_awaited`.
     StepNumber first_awaited = 0;
-    bool is_patient = false;  // It waits for all of those.
-    bool is_over() const { return landed != 0 && (awaited == 0 || !is_patient); }
+    Ending ending = Ending::kNothing;
+    bool is_over() const {
+      if (awaited == 0 || ending == Ending::kAnyLanding) return landed != 0;
+      return ending == Ending::kNews && served != 0;
+    }
   };
 
   Flight& own_flight_to(HomeId home, Copies copies);
@@ -109,7 +115,6 @@ class Flights {
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   bool is_spread_ = false;
   std::optional<Nanos> lap_ends_at_;
-  Nanos gets_on_until_ = 0;  // A round trip after a flight was last served in an eager step.
   Flight common_;
   std::vector<std::shared_ptr<Flight>> boarding_;
   absl::flat_hash_map<std::pair<HomeId, Copies>, Flight*> gates_;  // To those.
@@ -119,7 +124,7 @@ class Flights {
 template <typename Take>
 Step<void> Flights::unload(const Take& take) {
   std::optional<Interruption> trouble;
-  bool gets_on = memory_.scheduler().now() < gets_on_until_;
+  bool gets_on = false;
   const auto unload_one = [&](Flight& flight) {
     if (!flight.outcome) return false;
     if (*flight.outcome) {
@@ -135,7 +140,7 @@ Step<void> Flights::unload(const Take& take) {
   };
   if (unload_one(common_)) common_.clear();
   std::erase_if(out_, [&](const std::shared_ptr<Flight>& flight) { return unload_one(*flight); });
-  shared_->landed = 0;
+  shared_->landed = shared_->served = 0;
   if (trouble && (trouble->fatal || !gets_on)) return tl::unexpected(*trouble);
   return {};
 }
