@@ -32,11 +32,10 @@ class CallWindow {
   };
 
   // Between machines, round trips vary in ways that no idle time foretells, so the target is
-  // looser. A long deadline does not loosen it, since each attempt must still end within its eras.
+  // looser, and the more so the slower the network is at rest (journal/crowds.md). A long deadline does not loosen it, since each attempt must still end within its eras.
   CallWindow(Nanos deadline, bool between_machines)
       : between_machines_(between_machines),
-        slack_(std::min(deadline, kLongestDeadline) /
-               (between_machines ? kLooseSlacksInADeadline : kSlacksInADeadline)) {}
+        deadline_(std::min(deadline, kLongestDeadline)) {}
 
   size_t size() const { return static_cast<size_t>(std::clamp(size_, 1.0, ceiling_)); }
 
@@ -82,6 +81,8 @@ class CallWindow {
   static constexpr Nanos kLongestDeadline = 2 * kSecond;  // That counts for the slack.
   static constexpr Nanos kSlacksInADeadline = 256;
   static constexpr Nanos kLooseSlacksInADeadline = 32;
+  static constexpr Nanos kLoosestSlacksInADeadline = 10;
+  static constexpr Nanos kIdleRoundTripsInASlack = 256;
   static constexpr double kLeastCut = 0.8;
   static constexpr double kLeastShareOfPace = 0.125;
   // There it is nearly always the queue of others, which would grow sixfold if all undid their
@@ -95,7 +96,11 @@ class CallWindow {
         0;  // Since then, as the measured one lags behind a queue that builds.
   };
 
-  Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack_; }
+  Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack(); }
+  Nanos slack() const {
+    if (!between_machines_) return deadline_ / kSlacksInADeadline;
+    return std::clamp(kIdleRoundTripsInASlack * idle_round_trip_, deadline_ / kLooseSlacksInADeadline, deadline_ / kLoosestSlacksInADeadline);
+  }
   void widen(double factor, double used) {
     before_cuts_ = {};
     if (used >= static_cast<double>(size())) ceiling_ += 1;
@@ -119,7 +124,7 @@ class CallWindow {
   }
 
   bool between_machines_;
-  Nanos slack_;
+  Nanos deadline_;
   Nanos tightness_ = 1;
   double size_ = kAtFirst;  // Cuts may take it below the one call that always begins.
   double ceiling_ = std::numeric_limits<double>::infinity();  // It grows by a call at a time.
