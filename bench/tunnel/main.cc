@@ -86,7 +86,7 @@ void restart_with_huge_pages(char** argv) {
 }
 
 Answer<cli::Exit> run(const Arguments& arguments) {
-  Answer<floor::Workload> workload = load_scene(arguments.scene);
+  Answer<floor::Workload> workload = load_scene(arguments.scene, arguments.settings.weather);
   FARLIST_TRY(workload);
   FARLIST_TRY(arguments.outputs.check());
   workload->ramp_seconds = arguments.ramp_s.value_or(workload->ramp_seconds);

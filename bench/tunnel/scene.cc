@@ -14,6 +14,7 @@ constexpr uint32_t kMostNodesForTheBusiest = 64;
 constexpr uint32_t kLeastNodes = 3;
 // Slots await reuse for longer than the floor's own estimate supposes, and busy lists need fans.
 constexpr uint32_t kLeastMemoryMib = 64;
+constexpr uint32_t kMostMemoryMibForFans = 256;
 
 // What there was any of does not vanish.
 uint32_t scaled(uint32_t count, double share, uint32_t least = 1) {
@@ -54,9 +55,17 @@ std::vector<std::string> presets(const Scene& scene, const Workload::Cluster& cl
           "gateways.in_flight=2048"};
 }
 
+// About one insert in ten lays a fan, whose block comes free some 300 round trips later.
+uint32_t memory_mib_for_fans(const Workload& workload, const Weather& weather) {
+  constexpr double kMibForAnUpdateInARoundTrip = 1;
+  const double updates = workload.gateways.rate * weather.round_trip_ms / 1000;
+  return static_cast<uint32_t>(std::min<double>(
+      kMibForAnUpdateInARoundTrip * updates / workload.cluster.nodes, kMostMemoryMibForFans));
+}
+
 }  // namespace
 
-Answer<Workload> load_scene(const Scene& scene) {
+Answer<Workload> load_scene(const Scene& scene, const Weather& weather) {
   Answer<Workload> workload = floor::load_workload(scene.path, scene.overrides);
   FARLIST_TRY(workload);
   std::vector<std::string> overrides = presets(scene, workload->cluster);
@@ -71,7 +80,8 @@ Answer<Workload> load_scene(const Scene& scene) {
   scale_rates(*workload, scene.share);
   if (scene.busiest != 0) FARLIST_TRY(keep_busiest(*workload, scene.busiest));
   if (uint32_t& mib = workload->cluster.memory_mib; mib == 0) {
-    mib = std::max(floor::enough_memory_mib(floor::Market(*workload)), kLeastMemoryMib);
+    mib = std::max({floor::enough_memory_mib(floor::Market(*workload)),
+                    memory_mib_for_fans(*workload, weather), kLeastMemoryMib});
   }
   return workload;
 }

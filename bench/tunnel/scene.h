@@ -2,6 +2,7 @@
 #pragma once
 
 #include "floor/workload/workload.h"
+#include "tunnel/weather.h"
 
 namespace farlist::tunnel {
 
@@ -14,6 +15,6 @@ struct Scene {
   double share = 1;
 };
 
-Answer<floor::Workload> load_scene(const Scene& scene);
+Answer<floor::Workload> load_scene(const Scene& scene, const Weather& weather);
 
 }  // namespace farlist::tunnel

@@ -32,10 +32,10 @@ class CallWindow {
   };
 
   // Between machines, round trips vary in ways that no idle time foretells, so the target is
-  // looser, and the more so the slower the network is at rest (journal/crowds.md). A long deadline does not loosen it, since each attempt must still end within its eras.
+  // looser, and the more so the slower the network is at rest (journal/crowds.md). A long deadline
+  // does not loosen it, since each attempt must still end within its eras.
   CallWindow(Nanos deadline, bool between_machines)
-      : between_machines_(between_machines),
-        deadline_(std::min(deadline, kLongestDeadline)) {}
+      : between_machines_(between_machines), deadline_(std::min(deadline, kLongestDeadline)) {}
 
   size_t size() const { return static_cast<size_t>(std::clamp(size_, 1.0, ceiling_)); }
 
@@ -99,7 +99,8 @@ class CallWindow {
   Nanos target() const { return kIdleRoundTripsInTarget * idle_round_trip_ + slack(); }
   Nanos slack() const {
     if (!between_machines_) return deadline_ / kSlacksInADeadline;
-    return std::clamp(kIdleRoundTripsInASlack * idle_round_trip_, deadline_ / kLooseSlacksInADeadline, deadline_ / kLoosestSlacksInADeadline);
+    return std::clamp(kIdleRoundTripsInASlack * idle_round_trip_,
+                      deadline_ / kLooseSlacksInADeadline, deadline_ / kLoosestSlacksInADeadline);
   }
   void widen(double factor, double used) {
     before_cuts_ = {};

@@ -75,6 +75,18 @@ TEST(CallWindow, LearnsASlowerLinkAtRest) {
   EXPECT_GE(window.size(), 2048);
 }
 
+// As on a virtual machine whose host takes half of its cores. Cuts would not make it any quicker.
+TEST(CallWindow, IsNotCutOnASlowMachineOfASlowNetworkWhileCallsCanEndInTime) {
+  CallWindow window(2 * kSecond, true);
+  window.adjust({2 * kMillisecond, 1});
+  for (int i = 0; i < 100; ++i) {
+    window.adjust({(i % 2 == 0 ? 70 : 150) * kMillisecond, 1000});
+    ASSERT_GE(window.size(), 2048);
+  }
+  window.adjust({400 * kMillisecond, 1000});
+  EXPECT_LT(window.size(), 1000);
+}
+
 // A narrow link takes a millisecond for each call.
 TEST(CallWindow, DoesNotTakeItsOwnQueueForASlowerLink) {
   CallWindow window(2 * kSecond, false);
