@@ -175,6 +175,42 @@ TEST(Carrier, M4_BlockWithAnUnansweredWriteDoesNotGoBackToTheStock) {
   race.world().network().release();
 }
 
+// The entry is written in the round of the fan's CAS, which goes on though another chain has
+// failed. That takes an entry on other nodes than its predecessor, which only some of the stories
+// have.
+TEST(Carrier, M4_EntryWhoseWriteBesideTheFansCasWasLostIsNotLinked) {
+  constexpr int kStories = 24;
+  const int first_seed = GTEST_FLAG_GET(random_seed) * kStories;
+  bool was_lost = false;
+  for (int i = 0; i < kStories; ++i) {
+    GTEST_FLAG_SET(random_seed, first_seed + i);  // GoogleTest restores it after the test.
+    Race race;
+    const Claim taken = race.on_primary(head_of(race.list())).claim;
+    Locality& locality = race.loser.process().engine().locality();
+    const HomeId home = head_of(race.list()).home();
+    while (!locality.is_crowded(home)) locality.note_sample(home, 0, std::span(&taken, 1), 0);
+    race.lose(tuning::kRivalsInAGap);
+
+    const auto leads_to_a_stone = [&](bool by_cas) -> Cue {
+      return [&race, by_cas](const Access& access) {
+        return access.at_slot_word(race.world().geometry(), Slot::kLinkWord) && !access.reads() &&
+               access.is_cas() == by_cas && Link(access.desired).target().is_stone();
+      };
+    };
+    race.world().meddler = [&](Process& /*process*/, NodeId /*node*/, auto message) {
+      const bool only_writes = any_access(message, leads_to_a_stone(false)) &&
+                               !any_access(message, leads_to_a_stone(true));
+      return only_writes && !std::exchange(was_lost, true) ? Fate::kLost : Fate::kDelivered;
+    };
+    EXPECT_EQ(race.end(), "ok");
+    race.world().meddler = nullptr;
+    EXPECT_EQ(race.damage(), "");
+    race.await_tidiness();
+    EXPECT_EQ(race.times(), (Times{1, 1000, 2000, 3000, Race::kOwn, Race::kEndOfGap, 20'000}));
+  }
+  EXPECT_TRUE(was_lost);
+}
+
 // A rival beats the insert's first fan, so that it cuts another. `strike` then decides the fate of
 // one of its messages, and the story is told again for each of them.
 void at_each_step(const std::function<Fate(Race&, NodeId)>& strike,
