@@ -185,7 +185,7 @@ Task<> Walk::step(Attempt attempt) {
     co_await search_for_first_gap(attempt);
   }
   if (hints_.has_guess_to_check() && !has_whole_batch(limit_)) {
-    co_await hints_.check_guess(attempt, has_asked_for_head_);
+    co_await hints_.check_guess(attempt, to_, has_asked_for_head_);
   }
 }
 

@@ -127,11 +127,14 @@ Task<> WalkHints::list_from_cache(Attempt attempt, Key from, Key to, size_t coun
   }
 }
 
-Task<> WalkHints::check_guess(Attempt attempt, bool knows_root) {
+Task<> WalkHints::check_guess(Attempt attempt, Key to, bool knows_root) {
   LeafCopy& leaf = *guess_;
   const Key from = patches_.first().from;
   bool found = leaf.serves(list_, 0) && leaf.covers(from);
   if (found && leaf.occupied() == 0) tree_.merge_if_sparse(list_, leaf.self, 0, leaf.leftmost());
+  if (!found && extent_.wanted >= kFewHintsInLeaf && tree_.root(list_).level() != 0) {
+    co_return co_await open_window(attempt, to, extent_);  // Its one leaf has become several.
+  }
   if (!found && (!knows_root || tree_.root(list_).page())) {
     found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
   }

@@ -48,8 +48,8 @@ class WalkHints {
   void land(LeafCopy& leaf);
 
   bool has_guess_to_check() const { return guess_ != nullptr && guess_->has_landed; }
-  // Looks for the right leaf if the guess was wrong. The head may just have told of the root.
-  Task<> check_guess(Attempt attempt, bool knows_root);
+  // Looks for the right leaves if the guess was wrong. The head may just have told of the root.
+  Task<> check_guess(Attempt attempt, Key to, bool knows_root);
 
   // Erases the hint, if any, that led to a node which is not in the list.
   void erase_hint(const EntryCopy& entry);
