@@ -129,7 +129,8 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
   const size_t wanted = limit_ - patches_.ready();
   const size_t wider = std::min(kGrowthOfAWindow * extent_.entries(), kMostToCatchUp);
   const bool widens = need == Need::kWiderWindow || (need == Need::kRoom && step_ != 0);
-  extent_ = {.wanted = widens ? std::max(wanted, wider) : wanted, .most = most_};
+  extent_ = {
+      .wanted = widens ? std::max(wanted, wider) : wanted, .most = most_, .is_eager = is_eager_};
   hints_.clear(list_);
   uses_index_ = search_.may_use_index(attempt, list_);
   if (uses_index_) co_await hints_.open_window(attempt.in_era(era_), to_, extent_);
@@ -185,7 +186,7 @@ Task<> Walk::step(Attempt attempt) {
     co_await search_for_first_gap(attempt);
   }
   if (hints_.has_guess_to_check() && !has_whole_batch(limit_)) {
-    co_await hints_.check_guess(attempt, to_, has_asked_for_head_);
+    co_await hints_.check_guess(attempt, has_asked_for_head_);
   }
 }
 
@@ -235,7 +236,7 @@ void Walk::plan() {
   for (FanCopy* const fan : to_read_again_) fan->boarding = nullptr;
   to_read_again_.clear();
   const bool is_past_bulk = !hints_.awaits_first_leaves();
-  hints_.ask(lap_, is_eager_ ? kLapsOfAnEagerWave : 1);
+  hints_.ask(lap_);
   laps_since_bulk_ = is_past_bulk ? laps_since_bulk_ + new_laps() : 0;
   memory_.stats().hops += has_holes && is_past_bulk ? new_laps() : 0;
 

@@ -67,7 +67,6 @@ class Walk {
     Key key;
     Pointer node;
   };
-  static constexpr uint32_t kLapsOfAnEagerWave = 2;
   enum class Need : uint8_t { kNothing, kWindow, kWiderWindow, kRoom, kNewEra };
 
   bool is_full() { return flights_.copies().size() > most_size_; }
@@ -85,7 +84,6 @@ class Walk {
   void plan();
   // One if the next step begins a lap, and otherwise zero.
   uint32_t new_laps() const { return flights_.is_between_laps() ? 1 : 0; }
-  // A *wave* is the time in which nearly all homes answer. An eager lap does not wait for that.
   uint32_t in_waves(uint32_t laps) const { return is_eager_ ? laps / kLapsOfAnEagerWave : laps; }
   bool is_frugal();
   bool ask_for_hole(Patch& patch);

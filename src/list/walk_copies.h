@@ -24,6 +24,8 @@ namespace farlist {
 using StepNumber = uint32_t;
 // It tells the time in *laps*, which are about a round trip each, and have one step or several.
 using LapNumber = uint32_t;
+// A *wave* is the time in which nearly all homes answer. Only an eager lap is shorter than that.
+constexpr uint32_t kLapsOfAnEagerWave = 2;
 
 // What a walk knows of a copy besides its words.
 struct CopyNotes {

@@ -11,6 +11,7 @@ constexpr size_t kSpareHints = 8;  // Some are stale, or lie before the window.
 constexpr size_t kFewHintsInLeaf = Page::capacity(0) / 4;  // Nearly every leaf has so many.
 constexpr size_t kUsualHintsInLeaf = Page::capacity(0) * 3 / 5;
 constexpr size_t kFewLeavesInBranch = Page::capacity(1) * 2 / 5;
+constexpr size_t kManyLeavesInBranch = Page::capacity(1) * 3 / 4;
 constexpr size_t kMostLeavesByCache = 128;  // Enough for a window on a fast link.
 constexpr size_t kFewEntriesInFan = Slices::kCount / 12;
 constexpr size_t kFewEmptyFans = 32;  // As a level that was busy until now has ahead of it.
@@ -53,6 +54,7 @@ void WalkHints::clear(List list) {
 Task<> WalkHints::open_window(Attempt attempt, Key to, Extent extent) {
   clear(list_);
   extent_ = extent;
+  to_ = to;
   const Key from = patches_.first().from;
   const bool is_short = extent.wanted < kFewHintsInLeaf;
   const size_t count =
@@ -103,6 +105,14 @@ Task<> WalkHints::list_from_root(Attempt attempt, Key from, Key to, size_t count
         if (child.high >= from && !has_enough) below.push_back(child);
       }
     }
+    // If all below is wanted, no branch need wait for the others of its level.
+    size_t leaves = below.size();
+    for (uint8_t i = 1; i < level && leaves <= count; ++i) leaves *= kManyLeavesInBranch;
+    if (extent_.is_eager && extent_.wanted >= extent_.most && leaves <= count) {
+      const auto next = static_cast<uint8_t>(level - 1);
+      for (const Child& child : below) leaves_.push_back({child.page, child.high, next});
+      co_return;
+    }
   }
   for (const Child& child : below) leaves_.push_back({child.page, child.high});
 }
@@ -127,13 +137,13 @@ Task<> WalkHints::list_from_cache(Attempt attempt, Key from, Key to, size_t coun
   }
 }
 
-Task<> WalkHints::check_guess(Attempt attempt, Key to, bool knows_root) {
+Task<> WalkHints::check_guess(Attempt attempt, bool knows_root) {
   LeafCopy& leaf = *guess_;
   const Key from = patches_.first().from;
   bool found = leaf.serves(list_, 0) && leaf.covers(from);
   if (found && leaf.occupied() == 0) tree_.merge_if_sparse(list_, leaf.self, 0, leaf.leftmost());
   if (!found && extent_.wanted >= kFewHintsInLeaf && tree_.root(list_).level() != 0) {
-    co_return co_await open_window(attempt, to, extent_);  // Its one leaf has become several.
+    co_return co_await open_window(attempt, to_, extent_);  // Its one leaf has become several.
   }
   if (!found && (!knows_root || tree_.root(list_).page())) {
     found = co_await tree_.descend_to(attempt, list_, 0, from, leaf);
@@ -141,7 +151,7 @@ Task<> WalkHints::check_guess(Attempt attempt, Key to, bool knows_root) {
   guess_ = nullptr;
   if (!found) co_return;
   horizon_ = leaf.expected_high = leaf.high;
-  leaves_.push_back({leaf.self, leaf.high, kNever});
+  leaves_.push_back({.page = leaf.self, .high = leaf.high, .due_in = kNever});
   landed_.push_back(&leaf);
 }
 
@@ -158,8 +168,8 @@ std::vector<WalkHints::ListedLeaf>::iterator WalkHints::leaf_for(const Key& key)
   return std::ranges::lower_bound(leaves_, key, {}, &ListedLeaf::high);
 }
 
-void WalkHints::ask(LapNumber lap, uint32_t laps_of_a_wave) {
-  if (!landed_.empty()) take_leaves(lap, laps_of_a_wave);
+void WalkHints::ask(LapNumber lap) {
+  if (!landed_.empty()) take_leaves(lap);
   auto leaf = leaves_.begin();
   for (const Patch& patch : patches_.awake()) {
     if (patch.state == Patch::kClosed) break;
@@ -176,8 +186,8 @@ void WalkHints::ask(LapNumber lap, uint32_t laps_of_a_wave) {
 }
 
 // Takes the leaves that have landed, in their order. The window ends where the allowance does.
-void WalkHints::take_leaves(LapNumber lap, uint32_t laps_of_a_wave) {
-  has_taken_leaves_ = true;
+void WalkHints::take_leaves(LapNumber lap) {
+  const uint32_t laps_of_a_wave = extent_.is_eager ? kLapsOfAnEagerWave : 1;
   std::ranges::sort(landed_, {}, &LeafCopy::expected_high);
   // The list's first entry is nearly always in its first fans.
   const size_t fans = std::max(
@@ -190,6 +200,11 @@ void WalkHints::take_leaves(LapNumber lap, uint32_t laps_of_a_wave) {
   for (const LeafCopy* const leaf : landed_) {
     const auto listed = leaf_for(leaf->expected_high);
     if (listed == leaves_.end() || listed->page != leaf->self) continue;
+    if (listed->level != 0) {
+      unfold(*leaf, listed);
+      continue;
+    }
+    has_taken_leaves_ = true;
     if (!leaf->is(list_, 0) || leaf->high != listed->high) {
       leaves_.erase(listed);  // If it was merged, the next has its keys.
       continue;
@@ -209,6 +224,22 @@ void WalkHints::take_leaves(LapNumber lap, uint32_t laps_of_a_wave) {
   }
   landed_.clear();
   if (!is_whole_) growth_ = std::min(kGrowthOfAllowance * growth_, kMostGrowth);
+}
+
+// Lists the children of a branch in its place. One that is amiss has none.
+void WalkHints::unfold(const Page& branch, std::vector<ListedLeaf>::iterator listed) {
+  std::vector<ListedLeaf> children;
+  std::optional<Key> next = patches_.first().from;
+  if (listed != leaves_.begin()) next = std::max(next, listed[-1].high.successor());
+  if (branch.is(list_, listed->level)) {
+    for (const uint32_t index : branch.sorted()) {
+      const Child child = *branch.child(index);
+      if (!next || *next > to_ || child.high < *next || child.high > listed->high) continue;
+      children.push_back({child.page, child.high, static_cast<uint8_t>(listed->level - 1)});
+      next = child.high.successor();
+    }
+  }
+  leaves_.insert(leaves_.erase(listed), children.begin(), children.end());
 }
 
 // A leaf that has split leads to one that was not listed. If that split is old, the client that

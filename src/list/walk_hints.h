@@ -16,6 +16,7 @@ namespace farlist {
 struct Extent {
   size_t wanted = 0;  // So many entries are of use, and it is worth reading spare leaves for them.
   size_t most = 0;    // But no more than about so many are read at once.
+  bool is_eager = false;
 
   size_t entries() const { return std::min(wanted, most); }
 };
@@ -43,13 +44,13 @@ class WalkHints {
 
   // Books the reads of a step: of the nodes that the leaves which have landed name, and of the
   // leaves that are due.
-  void ask(LapNumber lap, uint32_t laps_of_a_wave);
+  void ask(LapNumber lap);
   void ask_for(Pointer node);
   void land(LeafCopy& leaf);
 
   bool has_guess_to_check() const { return guess_ != nullptr && guess_->has_landed; }
   // Looks for the right leaves if the guess was wrong. The head may just have told of the root.
-  Task<> check_guess(Attempt attempt, Key to, bool knows_root);
+  Task<> check_guess(Attempt attempt, bool knows_root);
 
   // Erases the hint, if any, that led to a node which is not in the list.
   void erase_hint(const EntryCopy& entry);
@@ -62,7 +63,8 @@ class WalkHints {
   struct ListedLeaf {
     Pointer page;
     Key high;
-    LapNumber due_in = 0;   // kNever while it is being read.
+    uint8_t level = 0;     // An eager walk lists a branch in place of its leaves, until that lands.
+    LapNumber due_in = 0;  // kNever while it is being read.
     uint32_t patience = 0;  // Laps between two reads. Zero until the first has been taken.
     bool is_whole = false;  // All its hints were taken.
   };
@@ -83,7 +85,8 @@ class WalkHints {
   bool is_one_leaf() const { return tree_.root(list_).page() && tree_.root(list_).level() == 0; }
   std::vector<ListedLeaf>::iterator leaf_for(const Key& key);
 
-  void take_leaves(LapNumber lap, uint32_t laps_of_a_wave);
+  void take_leaves(LapNumber lap);
+  void unfold(const Page& branch, std::vector<ListedLeaf>::iterator listed);
   void find_split(const LeafCopy& leaf);
   size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
   void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
@@ -98,6 +101,7 @@ class WalkHints {
   Patches& patches_;
   List list_;
   Extent extent_;
+  Key to_;
   Key horizon_ = Key::max();
   bool is_whole_ = true;
   bool may_restore_ = false;
