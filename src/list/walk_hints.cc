@@ -140,9 +140,11 @@ Task<> WalkHints::list_from_cache(Attempt attempt, Key from, Key to, size_t coun
 Task<> WalkHints::check_guess(Attempt attempt, bool knows_root) {
   LeafCopy& leaf = *guess_;
   const Key from = patches_.first().from;
-  bool found = leaf.serves(list_, 0) && leaf.covers(from);
+  // An eager walk reads this leaf's nodes while it looks for what has split off.
+  const bool takes_any = extent_.is_eager && extent_.wanted >= extent_.most;
+  bool found = leaf.serves(list_, 0) && (leaf.covers(from) || (takes_any && leaf.low_known()));
   if (found && leaf.occupied() == 0) tree_.merge_if_sparse(list_, leaf.self, 0, leaf.leftmost());
-  if (!found && extent_.wanted >= kFewHintsInLeaf && tree_.root(list_).level() != 0) {
+  if (extent_.wanted >= kFewHintsInLeaf && tree_.root(list_).level() != 0) {
     co_return co_await open_window(attempt, to_, extent_);  // Its one leaf has become several.
   }
   if (!found && (!knows_root || tree_.root(list_).page())) {
