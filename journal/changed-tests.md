@@ -260,3 +260,8 @@ A second reader found that **stricter:** the same assertions now meet a CAS that
 `Paver.HotPriceGetsASpine*` failed with seed 14. Its traders never cancel, and filled all 8,000 slots before the eighth rib, so 27 inserts were rightly told `full`.
 It now has four times the slots. A second reader found that alone **looser,** since the memory had bounded how late the ribs may come, and asked for a bound taken from the program before the trains.
 In 200 seeds the eighth rib came after a mean of 5,808 orders then, and at most 8,950. Now it is 5,795 and 8,893, so spines come no later. The story asserts 9,000, which is still an eighth more than the memory allowed.
+
+## Two walks that must last
+
+[Eager walks](eager-walks.md) follow a chain more quickly, and two stories need a walk of over eight seconds. `Headway.H7_*` asserts that, and took 8.8 s of its 9 with one seed, so its client is twice as far.
+`NewerEntries.DISABLED_*` no longer failed, though its issue stands, so its latency is 15 ms for 10. Their assertions are unchanged.
