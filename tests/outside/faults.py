@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import operator
+import shutil
 import signal
 import time
 from collections import Counter
@@ -42,7 +43,13 @@ class Faults:
         if self.cluster.network:
             deck += [self.cut_both_ways, self.cut_inbound, self.cut_outbound, self.cut_one_link,
                      self.cut_from_etcd, self.lose_packets, self.jump_clock]
-        return deck + self.faults_of_addresses()
+        return deck + self.faults_of_addresses() + self.faults_of_long_runs()
+
+    def faults_of_long_runs(self):
+        """An operator's doings, which take too long for a run without --seconds."""
+        if not self.cluster.options.seconds or self.cluster.options.shared_pids:
+            return []
+        return [self.restart_in_order] + ([self.retire_paused_node, self.lose_etcd] if self.cluster.network else [])
 
     def faults_of_a_pair(self):
         """With one of two machines away there are no updates, so the other faults do not apply."""
@@ -248,6 +255,26 @@ class Faults:
         self.cluster.farlist("drain", "--node", number, "--wait-s", 120)
         self.cluster.farlist("drain", "--node", number, "--undo")
 
+    def restart_in_order(self):
+        """Every node gets one SIGTERM, and nobody waits for the mirrors in between."""
+        nodes = self.cluster.with_role("node")
+        for node in self.random.sample(nodes, len(nodes)):
+            self.log(f"  {node.name}")
+            node.end(signal.SIGTERM)
+            if node.child.returncode != 0:
+                raise Violation(f"{node.name} ended with {node.child.returncode}")
+            node.restart()
+        self.await_progress()
+
+    def retire_paused_node(self):
+        """It wakes among the clients that knew it, and must answer none of them."""
+        node = self.any("node")
+        with self.paused([node]):
+            self.cluster.farlist("retire", "--node", node.number)
+        self.await_progress()
+        with self.killed([node]):
+            pass
+
     def fill_memory(self):
         """Takes every free slot for a list of its own, and gives them back."""
         self.cluster.create_lists("outside.ballast")
@@ -356,6 +383,17 @@ class Faults:
     def pause_etcd_majority(self):
         with self.paused(self.random.sample(self.cluster.with_role("etcd"), 2)):
             time.sleep(self.random.uniform(0.5, 3))
+
+    def lose_etcd(self):
+        """All members come back with empty disks. Trading goes on, before `recover` and after it."""
+        with self.killed(self.cluster.with_role("etcd")):
+            for disk in self.cluster.folder.glob("etcd-*"):
+                shutil.rmtree(disk)
+        self.cluster.etcd_leader()
+        self.await_progress()
+        self.cluster.farlist("recover")
+        self.await_progress()
+        wait_until(lambda: (self.cluster.status() or {}).get("homes_without_standby") == 0, "standbys are back")
 
     # The network, and time.
 

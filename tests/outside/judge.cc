@@ -14,16 +14,20 @@
 #include <thread>
 #include <vector>
 
-#include "key_history.h"
+#include "census.h"
+#include "claims.h"
+#include "lives.h"
 #include "record.h"
 
 namespace outside {
 namespace {
 
-constexpr std::array kVerbs = {"none", "open", "insert", "cancel", "replace",
-                               "find", "walk", "remove", "take"};
-constexpr std::array kAnswers = {"unanswered",  "ok",      "exists", "absent",  "differs", "full",
-                                 "unavailable", "unknown", "lost",   "refused", "not_done"};
+constexpr std::array kVerbs = {"none",  "open",  "insert", "cancel", "replace",
+                               "find",  "walk",  "remove", "take",   "clear",
+                               "count", "depth", "create", "drop",   "names"};
+constexpr std::array kAnswers = {"unanswered", "ok",          "exists",      "absent", "differs",
+                                 "full",       "unavailable", "unknown",     "lost",   "refused",
+                                 "not_done",   "self",        "no_such_list"};
 constexpr size_t kViolationsShownPerList = 10;
 constexpr uint64_t kYoungNs = 150'000'000;  // About how long a client remembers its inserts.
 
@@ -32,70 +36,15 @@ struct Witness {
   Record record;
 };
 
-bool is_update(const Call& call) {
-  return call.verb == Verb::kInsert || call.verb == Verb::kCancel || call.verb == Verb::kReplace ||
-         call.verb >= Verb::kRemove;
-}
+using Counts = std::map<std::string, uint64_t>;
 
-bool is_possible_success(const Call& call) {
-  if (call.verb == Verb::kTake) {
-    const bool takes_all = call.end_key == 0 || call.end_key >= call.expected;
-    return call.key < kKeysTakenFrom && call.expected != kNoValue &&
-           call.value == (takes_all ? kNoValue : call.expected - call.end_key);
-  }
-  if (call.verb == Verb::kRemove && call.expected != kNoValue) return call.value == call.expected;
-  return (call.verb != Verb::kFind && call.verb != Verb::kRemove) || call.value != kNoValue;
-}
-
-bool is_possible(const Call& call) {
-  switch (call.answer) {
-    case Answer::kExists:
-      return call.verb == Verb::kInsert;
-    case Answer::kAbsent:
-      return call.verb >= Verb::kCancel && call.verb != Verb::kWalk;
-    case Answer::kDiffers:
-      return call.value != call.expected && call.value != kNoValue;
-    case Answer::kFull:
-      return call.verb == Verb::kInsert || call.verb == Verb::kReplace ||
-             (call.verb == Verb::kTake && call.end_key != 0);
-    case Answer::kUnknown:
-    case Answer::kNotDone:
-      return is_update(call);
-    case Answer::kOk:
-      return is_possible_success(call);
-    default:
-      return call.answer != Answer::kRefused;
-  }
-}
-
-Claim effect_of(const Call& call, bool doubtful) {
-  if (call.verb == Verb::kInsert) return {kNoValue, call.value, doubtful};
-  if (call.verb == Verb::kReplace) return {call.expected, call.value, doubtful};
-  if (call.verb == Verb::kTake && doubtful) return {std::nullopt, kNoValue, true, call.end_key};
-  if (call.verb == Verb::kTake) return {call.expected, call.value};
-  if (call.verb == Verb::kRemove && !doubtful) return {call.value, kNoValue};
-  if (call.verb == Verb::kRemove && call.expected != kNoValue)
-    return {call.expected, kNoValue, true};
-  return {std::nullopt, kNoValue, doubtful};
-}
-
-// An error that says "nothing changed" claims nothing, so that any trace of it goes unexplained.
-std::optional<Claim> claim_of(const Call& call) {
-  switch (call.answer) {
-    case Answer::kOk:
-      return is_update(call) ? effect_of(call, false) : Claim{call.value};
-    case Answer::kExists:
-      return Claim{};
-    case Answer::kAbsent:
-      return Claim{kNoValue};
-    case Answer::kDiffers:
-      return Claim{call.value};
-    case Answer::kNone:
-    case Answer::kUnknown:
-      return is_update(call) ? std::optional(effect_of(call, true)) : std::nullopt;
-    default:
-      return std::nullopt;
-  }
+std::string describe_call(const Witness& witness, const Call& call, uint32_t key) {
+  const std::string book =
+      call.list == kDayBook ? fmt::format(" (day.{}, life {:x})", call.name, call.life) : "";
+  return fmt::format("list {}{} key {}: {}..{} {} {} {} value {:x} expected {:x}", call.list, book,
+                     key, call.began_ns, call.ended_ns, witness.name,
+                     kVerbs[static_cast<size_t>(call.verb)],
+                     kAnswers[static_cast<size_t>(call.answer)], call.value, call.expected);
 }
 
 class ListJudge {
@@ -111,23 +60,28 @@ class ListJudge {
       if (!event.ticket) {
         begin(event);
         queue_call(*event.witness, event.call + 1);
+      } else if (event.ticket == kEndOfCensus) {
+        end_census(event);
       } else if (!keys_[event.key].end(*event.ticket)) {
         report(event, "no order of the calls explains this answer");
       }
     }
   }
 
-  void add_counts(std::map<std::string, uint64_t>& counts) const {
-    const std::string group = list_ == kCatalogue ? "catalogue." : "";
+  void add_counts(Counts& counts) const {
+    const std::string group = list_ == kCatalogue ? "catalogue." : list_ == kDayBook ? "day." : "";
     for (size_t i = 1; i < kVerbs.size(); ++i) counts[group + kVerbs[i]] += verbs_[i];
     for (size_t i = 0; i < kAnswers.size(); ++i) counts[group + kAnswers[i]] += answers_[i];
     counts[group + "entries_walked"] += entries_walked_;
     counts["young_cancels_by_key"] += young_cancels_[0];
     counts["young_cancels_by_handle"] += young_cancels_[1];
+    counts["exact_sums"] += exact_sums_;
     counts["violations"] += violations_;
   }
 
  private:
+  static constexpr size_t kEndOfCensus = SIZE_MAX;  // In place of a ticket.
+
   // The beginning of a call, or with a ticket the end of one of its claims.
   struct Event {
     // On a tie beginnings come first, for then the two calls overlap.
@@ -156,7 +110,9 @@ class ListJudge {
     if (call.answer == Answer::kLost && (loss_ns_ == 0 || call.ended_ns < loss_ns_)) {
       report(event, "lost, though only one machine failed at a time");
     }
-    if (call.verb == Verb::kOpen) return;
+    if (is_by_name(call)) return;
+    if (call.verb == Verb::kClear) return begin_clear(event);
+    if (call.verb == Verb::kCount || call.verb == Verb::kDepth) return begin_census(event);
     if (call.verb == Verb::kWalk) return begin_walk(event);
     if (call.verb == Verb::kTake) return begin_take(event);
     if (call.verb == Verb::kCancel && call.expected != 0 && call.expected < kYoungNs) {
@@ -164,7 +120,10 @@ class ListJudge {
     }
     if (list_ == kCatalogue && call.answer == Answer::kOk) pair_off(event);
     if (event.key == traced_key_) fmt::print("{}\n", describe(event));
-    if (const std::optional<Claim> claim = claim_of(call)) begin_claim(event, *claim);
+    if (std::optional<Claim> claim = claim_of(call)) {
+      if (list_ != kCatalogue) claim->client = event.witness;
+      begin_claim(event, *claim);
+    }
   }
 
   // `create` and `open` give each name one list, and each list one name.
@@ -202,11 +161,40 @@ class ListJudge {
     const Call& call = *event.call;
     const std::optional<Claim> claim = claim_of(call);
     if (!claim) return;
-    const bool has_key = call.answer == Answer::kOk;
+    const bool has_key = call.answer == Answer::kOk || call.answer == Answer::kSelf;
     for (event.key = 0; event.key < (has_key ? call.key + 1U : kKeysTakenFrom); ++event.key) {
       if (event.key == traced_key_) fmt::print("{}\n", describe(event));
       begin_claim(event, has_key && event.key < call.key ? Claim{kNoValue} : *claim);
     }
+  }
+
+  // A clear may cancel its customer's keys at any time. If it succeeds, none was present
+  // throughout.
+  void begin_clear(Event event) {
+    const Call& call = *event.call;
+    if (!claim_of(call)) return;
+    begin_census(event);
+    for (event.key = 0; event.key < keys_.size(); ++event.key) {
+      if (call.customer != 0 && call.customer != customer_of(event.key)) continue;
+      if (event.key == traced_key_) fmt::print("{}\n", describe(event));
+      begin_claim(event, {.after = kNoValue, .doubtful = true, .repeats = true});
+      if (call.answer == Answer::kOk) begin_claim(event, Claim{kNoValue});
+    }
+  }
+
+  void begin_census(Event event) {
+    if (event.call->answer != Answer::kOk) return;
+    censuses_.try_emplace(event.call, *event.call, keys_);
+    event.at_ns = event.call->ended_ns;
+    event.ticket = kEndOfCensus;
+    events_.push(event);
+  }
+
+  void end_census(const Event& event) {
+    const Census::Verdict verdict = censuses_.at(event.call).end(event.witness->record.seen);
+    censuses_.erase(event.call);
+    if (verdict == Census::Verdict::kWrong) report(event, "the entries do not add up to this");
+    if (verdict == Census::Verdict::kExact) ++exact_sums_;
   }
 
   void begin_claim(Event event, const Claim& claim) {
@@ -216,12 +204,8 @@ class ListJudge {
     if (event.ticket && ends) events_.push(event);
   }
 
-  std::string describe(const Event& event) const {
-    const Call& call = *event.call;
-    return fmt::format("list {} key {}: {}..{} {} {} {} value {:x} expected {:x}", list_, event.key,
-                       call.began_ns, call.ended_ns, event.witness->name,
-                       kVerbs[static_cast<size_t>(call.verb)],
-                       kAnswers[static_cast<size_t>(call.answer)], call.value, call.expected);
+  static std::string describe(const Event& event) {
+    return describe_call(*event.witness, *event.call, event.key);
   }
 
   void report(const Event& event, std::string_view why) {
@@ -234,14 +218,57 @@ class ListJudge {
   std::optional<uint32_t> traced_key_;
   std::vector<KeyHistory> keys_;
   std::priority_queue<Event> events_;
+  std::map<const Call*, Census> censuses_;
   std::map<uint32_t, uint64_t> list_of_name_;
   std::map<uint64_t, uint32_t> name_of_list_;
   std::array<uint64_t, 2> young_cancels_{};
   std::array<uint64_t, kVerbs.size()> verbs_{};
   std::array<uint64_t, kAnswers.size()> answers_{};
   uint64_t entries_walked_ = 0;
+  uint64_t exact_sums_ = 0;
   uint64_t violations_ = 0;
 };
+
+// Each life is judged as a list of its own, to which a drop is a clear that never ends.
+void judge_day_books(const std::vector<Witness>& witnesses, uint64_t loss_ns,
+                     std::optional<uint32_t> traced_key, Counts& counts) {
+  std::map<uint16_t, Lives> names;
+  std::map<std::pair<uint16_t, uint32_t>, std::map<const Witness*, std::vector<Call>>> books;
+  for (const Witness& witness : witnesses) {
+    for (const Call* call = witness.record.calls; call->verb != Verb::kNone; ++call) {
+      if (call->list != kDayBook) break;  // Day traders have records of their own.
+      names[call->name].hear(*call);
+      books[{call->name, call->life}][&witness].push_back(*call);
+    }
+  }
+  for (auto& [name, lives] : names) lives.conclude();
+  for (auto& [book, calls_by_witness] : books) {
+    const Lives& lives = names.at(book.first);
+    std::vector<Witness> of_book;
+    for (auto& [witness, calls] : calls_by_witness) {
+      for (const Call& call : calls) {
+        const std::optional<std::string_view> why = lives.objection_to(call);
+        if (!why || ++counts["violations"] > kViolationsShownPerList) continue;
+        fmt::print("VIOLATION, {}: {}\n", *why, describe_call(*witness, call, call.key));
+      }
+      calls.emplace_back();
+      of_book.emplace_back(*witness).record.calls = calls.data();
+    }
+    std::array<Call, 2> doom = {Call{.began_ns = lives.doomed_ns(book.second),
+                                     .life = book.second,
+                                     .name = book.first,
+                                     .list = kDayBook,
+                                     .verb = Verb::kClear}};
+    Witness droppers{"droppers", of_book.front().record};
+    droppers.record.calls = doom.data();
+    of_book.push_back(droppers);
+    ListJudge judge(kDayBook, loss_ns, traced_key);
+    judge.hear(of_book);
+    judge.add_counts(counts);
+    --counts["day.clear"];  // The doom is no call.
+    --counts["day.unanswered"];
+  }
+}
 
 std::vector<Witness> witnesses_in(const std::filesystem::path& folder) {
   std::vector<Witness> witnesses;
@@ -264,17 +291,19 @@ int main(int argc, char** argv) {
     return 2;
   }
   const std::vector<Witness> witnesses = witnesses_in(argv[1]);
+  const uint64_t loss_ns = std::stoull(argv[2]);
+  std::array<std::optional<uint32_t>, kKeysOfList.size()> traced_keys;
+  if (argc == 5) traced_keys.at(std::stoul(argv[3])) = std::stoul(argv[4]);
   std::vector<ListJudge> judges;
-  for (uint16_t list = 0; list < kKeysOfList.size(); ++list) {
-    std::optional<uint32_t> traced_key;
-    if (argc == 5 && std::stoul(argv[3]) == list) traced_key = std::stoul(argv[4]);
-    judges.emplace_back(list, std::stoull(argv[2]), traced_key);
+  for (uint16_t list = 0; list < kDayBook; ++list) {
+    judges.emplace_back(list, loss_ns, traced_keys[list]);
   }
+  Counts counts;
   {
     std::vector<std::jthread> threads;
     for (ListJudge& judge : judges) threads.emplace_back([&] { judge.hear(witnesses); });
+    judge_day_books(witnesses, loss_ns, traced_keys[kDayBook], counts);
   }
-  std::map<std::string, uint64_t> counts;
   for (const ListJudge& judge : judges) judge.add_counts(counts);
   for (const auto& [name, count] : counts) {
     if (count != 0 || name == "violations") fmt::print("{}={} ", name, count);

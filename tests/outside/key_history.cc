@@ -8,15 +8,24 @@ namespace outside {
 std::optional<size_t> KeyHistory::begin(const Claim& claim) {
   const bool looks = !claim.after;
   const auto fits = [&](const Story& story) { return claim.fits(story.value); };
-  if (stories_.empty() || (looks && std::ranges::all_of(stories_, fits))) return std::nullopt;
+  if (stories_.empty()) return std::nullopt;
+  Tickets earlier;
+  for (size_t other = 0; claim.client != nullptr && other < open_.size(); ++other) {
+    if (!open_[other] || looks_[other] || doubts_[other]) continue;
+    earlier.set(other, open_[other]->client == claim.client);
+  }
+  if (looks && earlier.none() && std::ranges::all_of(stories_, fits)) return std::nullopt;
+  if (!looks) ++updates_begun_;
 
   const size_t ticket =
       std::ranges::find(open_, false, &std::optional<Claim>::has_value) - open_.begin();
   if (ticket == open_.size()) open_.emplace_back();
   open_[ticket] = claim;
+  earlier_.resize(open_.size());
+  earlier_[ticket] = earlier;
   looks_.set(ticket, looks);
   doubts_.set(ticket, claim.doubtful);
-  for (Story& story : stories_) story.placed.set(ticket, looks && fits(story));
+  for (Story& story : stories_) story.placed.set(ticket, looks && may_place(story, ticket));
   return ticket;
 }
 
@@ -34,13 +43,26 @@ bool KeyHistory::end(size_t ticket) {
     if (story.placed[ticket]) continue;
     for (size_t update = 0; update < open_.size(); ++update) {
       if (!open_[update] || looks_[update] || story.placed[update]) continue;
-      if (!open_[update]->fits(story.value)) continue;
+      if (!may_place(story, update)) continue;
       const Story longer = after_update(story, update);
       if (add_unless_covered(tried, longer)) queue.push_back(longer);
     }
   }
   open_[ticket].reset();
+  for (Tickets& earlier : earlier_) earlier.reset(ticket);
   return !stories_.empty();
+}
+
+std::optional<uint64_t> KeyHistory::steady_value() const {
+  const auto updates = [](const std::optional<Claim>& claim) { return claim && claim->after; };
+  if (stories_.empty() || std::ranges::any_of(open_, updates)) return std::nullopt;
+  const uint64_t value = stories_.front().value;
+  const auto agrees = [&](const Story& story) { return story.value == value; };
+  return std::ranges::all_of(stories_, agrees) ? std::optional(value) : std::nullopt;
+}
+
+bool KeyHistory::may_place(const Story& story, size_t ticket) const {
+  return open_[ticket]->fits(story.value) && (earlier_[ticket] & ~story.placed).none();
 }
 
 // A look changes nothing, so it is never wrong to place it at the first instant that fits.
@@ -48,9 +70,9 @@ KeyHistory::Story KeyHistory::after_update(Story story, size_t ticket) const {
   const Claim& claim = *open_[ticket];
   story.value =
       claim.takes != 0 && claim.takes < story.value ? story.value - claim.takes : *claim.after;
-  story.placed.set(ticket);
+  story.placed.set(ticket, !claim.repeats);
   for (size_t look = 0; look < open_.size(); ++look) {
-    if (open_[look] && looks_[look] && open_[look]->fits(story.value)) story.placed.set(look);
+    if (open_[look] && looks_[look] && may_place(story, look)) story.placed.set(look);
   }
   return story;
 }

@@ -20,7 +20,10 @@ struct Claim {
   std::optional<uint64_t> before;  // What the key held. Empty: some value, whichever.
   std::optional<uint64_t> after;   // What it was left with. Empty: the call only looked.
   bool doubtful = false;           // The instant may never have come.
-  uint64_t takes = 0;  // If it is not zero, `after` holds only where the key held no more.
+  uint64_t takes = 0;    // If it is not zero, `after` holds only where the key held no more.
+  bool repeats = false;  // A doubtful claim that may have any number of instants.
+  // The claims of one client, if it is given, have their instants in the order of their beginnings.
+  const void* client = nullptr;
 };
 
 class KeyHistory {
@@ -30,6 +33,10 @@ class KeyHistory {
   // False if nothing explains the claim. The key is then judged no further.
   bool end(size_t ticket);
 
+  // What the key holds, if that is certain and no update is open.
+  std::optional<uint64_t> steady_value() const;
+  uint64_t updates_begun() const { return updates_begun_; }
+
  private:
   using Tickets = std::bitset<256>;
 
@@ -38,14 +45,17 @@ class KeyHistory {
     Tickets placed;  // The open claims whose instant has passed.
   };
 
+  bool may_place(const Story& story, size_t ticket) const;
   Story after_update(Story story, size_t ticket) const;
   bool add_unless_covered(std::vector<Story>& stories, const Story& story) const;
   bool covers(const Story& one, const Story& other) const;
 
   std::vector<Story> stories_{Story{}};
   std::vector<std::optional<Claim>> open_;  // By ticket.
+  std::vector<Tickets> earlier_;  // By ticket: the open updates that must be placed before it.
   Tickets looks_;
   Tickets doubts_;
+  uint64_t updates_begun_ = 0;
 };
 
 }  // namespace outside

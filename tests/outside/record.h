@@ -17,14 +17,27 @@
 namespace outside {
 
 // Book N is named "outside.N", and its keys are numbered from 0 in ascending order. To the judge
-// the names of new lists are the keys of one more list.
-inline constexpr std::array<uint32_t, 8> kKeysOfList = {16384, 4096, 1024, 256, 64, 32, 512, 4096};
-inline constexpr size_t kBooks = kKeysOfList.size() - 1;
+// the names of new lists are the keys of one more list. The last number stands for every day book,
+// which is a list that is soon dropped.
+inline constexpr auto kKeysOfList =
+    std::to_array<uint32_t>({16384, 4096, 1024, 256, 64, 32, 512, 4096, 2048});
+inline constexpr size_t kBooks = kKeysOfList.size() - 2;
 inline constexpr uint16_t kCatalogue = kBooks;
+inline constexpr uint16_t kDayBook = kBooks + 1;
 // A take's limit lets it reach only so many keys. One that is never answered may have changed any.
 inline constexpr uint16_t kKeysTakenFrom = 16;
 inline constexpr uint32_t kGarbageKey = ~0U;  // A key that nobody ever sent to this list.
 inline constexpr uint64_t kNoValue = 0;       // Never sent, and so stands for "absent".
+
+// Nearly half of a day book's keys have its second price.
+constexpr uint32_t day_price_of(uint32_t key) {
+  return key >= kKeysTakenFrom && key < 1024 ? 1 : key / kKeysTakenFrom;
+}
+
+// A key always belongs to the same one of these. A *customer* is a place here, counted from 1.
+inline constexpr std::array<uint32_t, 3> kAccounts = {0, 0xFFFF'FFFF, 0x9ABC'1234};
+constexpr uint16_t customer_of(uint32_t key) { return 1 + key % kAccounts.size(); }
+constexpr uint32_t account_of(uint32_t key) { return kAccounts[customer_of(key) - 1]; }
 
 enum class Verb : uint8_t {
   kNone,
@@ -35,7 +48,14 @@ enum class Verb : uint8_t {
   kFind,
   kWalk,
   kRemove,
-  kTake
+  kTake,
+  kClear,
+  kCount,
+  kDepth,
+  // These three, and kOpen, are about a day book's name.
+  kCreate,
+  kDrop,
+  kNames,  // kExists if it is among them, and otherwise kNoSuchList.
 };
 
 enum class Answer : uint8_t {
@@ -48,13 +68,21 @@ enum class Answer : uint8_t {
   kUnavailable,
   kUnknown,
   kLost,
-  kRefused,  // `invalid` or `no_such_list`, neither of which a trader ever deserves.
+  kRefused,  // `invalid`, or `no_such_list` for a list that is never dropped.
   kNotDone,  // By `resolve`. If that says that it was done, the answer is kOk.
+  kSelf,
+  kNoSuchList,
 };
+
+// Whether the answer came from the list itself.
+constexpr bool is_definite(Answer answer) {
+  return (answer >= Answer::kOk && answer <= Answer::kDiffers) || answer == Answer::kSelf;
+}
 
 // A remove has in `expected` the value that it insists on, if any, and in `value` what it found.
 // A take has in `end_key` its quantity, or 0 for any, in `expected` what it found, and in `value`
-// what it left.
+// what it left. A clear and a count have their number in `value`. A depth has in `end_key` how many
+// levels it asks for, and a Sighting for each that it got.
 struct Call {
   uint64_t began_ns;  // On the monotonic clock, which all traders must share.
   // For kUnknown, when a repetition got a definite answer, or 0 if none did.
@@ -63,15 +91,24 @@ struct Call {
   // By a replace. A walk: how many Sightings it has. A cancel: the nanoseconds since this trader
   // last inserted the key, if ever. An insert: the slot that it got. `create` and `open`: the list.
   uint64_t expected;
-  uint16_t key;      // A walk vouches for the keys from `key` up to, but without, `end_key`.
-  uint16_t end_key;  // A cancel: 1 if it went by a handle.
+  uint32_t life;      // Tells apart the day books that have had one name.
+  uint16_t name;      // A day book is named "day.NAME".
+  uint16_t customer;  // Of a clear or a take, or 0.
+  uint16_t key;       // A walk vouches for the keys from `key` up to, but without, `end_key`.
+  uint16_t end_key;   // A cancel: 1 if it went by a handle.
   uint16_t list;
   Verb verb;      // Written last when the call begins,
   Answer answer;  // and this when it ends.
 };
-static_assert(sizeof(Call) == 40);
+static_assert(sizeof(Call) == 48);
 
 struct [[gnu::packed]] Sighting {
+  static constexpr Sighting of_level(uint16_t price, uint16_t orders, uint64_t quantity) {
+    return {uint32_t{price} << 16 | orders, quantity};
+  }
+  constexpr uint32_t price() const { return key >> 16; }
+  constexpr uint32_t orders() const { return key & 0xFFFF; }
+
   uint32_t key;
   uint64_t value;
 };

@@ -9,7 +9,7 @@ namespace {
 using farlist::Result;
 using farlist::Task;
 
-// Lists cannot be removed, so the names are rationed. They last for 17 minutes.
+// These lists are never dropped, so the names are rationed. They last for 17 minutes.
 constexpr uint32_t kNames = kKeysOfList[kCatalogue];
 constexpr uint64_t kTickNs = 500'000'000;
 constexpr uint64_t kNamesPerTick = 2;
@@ -81,7 +81,8 @@ Task<> Registrar::names() {
   const Result<std::vector<std::string>> names = co_await client_.names();
   std::vector<Sighting> seen;
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
-    if (!name.starts_with("outside.")) seen.push_back({key_of(name), kTaken});
+    if (name.starts_with("outside.") || name.starts_with("day.")) continue;
+    seen.push_back({key_of(name), kTaken});
   }
   scribe_.end_walk(call, seen, names ? kNames : 0, answer_of(names));
 }

@@ -14,10 +14,6 @@ namespace outside {
 
 inline uint64_t now_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
-inline bool is_definite(Answer answer) {
-  return answer >= Answer::kOk && answer <= Answer::kDiffers;
-}
-
 template <typename T>
 Answer answer_of(const farlist::Result<T>& result) {
   if (result) return Answer::kOk;
@@ -79,7 +75,8 @@ class Doubts {
   // Takes note of a call that has ended, and tells whether to send it again.
   bool remain_after(Call& call) {
     if (call.answer == Answer::kUnknown) doubtful_.push_back(&call);
-    if (!is_definite(call.answer)) return !doubtful_.empty() && call.answer != Answer::kLost;
+    if (call.answer == Answer::kLost || call.answer == Answer::kNoSuchList) return false;
+    if (!is_definite(call.answer)) return !doubtful_.empty();
     for (Call* earlier : doubtful_) earlier->ended_ns = call.ended_ns;
     return false;
   }

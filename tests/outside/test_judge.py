@@ -12,33 +12,43 @@ import pytest
 
 from record import PROGRESS
 
-OPEN, INSERT, CANCEL, REPLACE, FIND, WALK, REMOVE, TAKE = range(1, 9)
+OPEN, INSERT, CANCEL, REPLACE, FIND, WALK, REMOVE, TAKE, CLEAR, COUNT, DEPTH, CREATE, DROP, IS_NAMED = range(1, 15)
 UNANSWERED, OK, EXISTS, ABSENT, DIFFERS, FULL, UNAVAILABLE, UNKNOWN, LOST, REFUSED, NOT_DONE = range(11)
+SELF, NO_SUCH_LIST = 11, 12
 GARBAGE_KEY = 0xFFFFFFFF
 SIGHTING = np.dtype([("key", "u4"), ("value", "u8")])
 CALL = np.dtype([(name, "u8") for name in ("began_ns", "ended_ns", "value", "expected")]
-                + [(name, "u2") for name in ("key", "end_key", "list")]
+                + [("life", "u4")] + [(name, "u2") for name in ("name", "customer", "key", "end_key", "list")]
                 + [("verb", "u1"), ("answer", "u1")])
 
 PROGRAMS = Path(os.environ.get("FARLIST", "build/release/bin/farlist")).resolve().parent
 KEY = 3
-LAST_BOOK, CATALOGUE, NAMES = 6, 7, 4096
+LAST_BOOK, CATALOGUE, DAY_BOOK, NAMES = 6, 7, 8, 4096
 
 
-def call(began, ended, verb, answer, value=0, expected=0, key=KEY):
-    return (began, ended, value, expected, key, 0, 0, verb, answer), []
+Call = namedtuple("Call", [*CALL.names, "seen"], defaults=[0] * len(CALL.names) + [()])
 
 
-def take(began, ended, answer, found=0, left=0, quantity=0, key=KEY):
-    return (began, ended, left, found, key, quantity, 0, TAKE, answer), []
+def call(began, ended, verb, answer, value=0, expected=0, key=KEY, **others):
+    return Call(began, ended, value, expected, key=key, verb=verb, answer=answer, **others)
 
 
-def walk(began, ended, *seen, answer=OK, key=0, end_key=8):
-    return (began, ended, 0, len(seen), key, end_key, 0, WALK, answer), list(seen)
+def take(began, ended, answer, found=0, left=0, quantity=0, **others):
+    return call(began, ended, TAKE, answer, left, found, end_key=quantity, **others)
+
+
+def walk(began, ended, *seen, answer=OK, key=0, end_key=8, verb=WALK, **others):
+    return call(began, ended, verb, answer, 0, len(seen), key, end_key=end_key, seen=seen, **others)
+
+
+def depth(began, ended, *levels, asked=8):
+    """Each level is (price, orders, quantity)."""
+    seen = [(price << 16 | orders, quantity) for price, orders, quantity in levels]
+    return walk(began, ended, *seen, end_key=asked, verb=DEPTH)
 
 
 def create(began, ended, answer, key=KEY, list_id=0, verb=INSERT):
-    return (began, ended, 1, list_id, key, 0, CATALOGUE, verb, answer), []
+    return call(began, ended, verb, answer, 1, list_id, key, list=CATALOGUE)
 
 
 def open_list(*how, **details):
@@ -46,7 +56,12 @@ def open_list(*how, **details):
 
 
 def names(began, ended, *keys):
-    return (began, ended, 0, len(keys), 0, NAMES, CATALOGUE, WALK, OK), [(key, 1) for key in keys]
+    return walk(began, ended, *((key, 1) for key in keys), end_key=NAMES, list=CATALOGUE)
+
+
+def day(life, *how):
+    """A call on a day book, or one that gives it. The life of any other call on its name is 0."""
+    return call(*how, life=life, list=DAY_BOOK)
 
 
 def write(stem, calls, seen):
@@ -63,10 +78,12 @@ def convicts(folder, loss_ns=0):
 
 
 def convicts_story(folder, story, loss_ns=0):
-    """Each call is made by a trader of its own."""
+    """Each call is made by a trader of its own, and so is each list of calls."""
     folder.mkdir()
-    for number, (fields, seen) in enumerate(story):
-        write(folder / str(number), np.array([fields], CALL), np.array(seen, SIGHTING))
+    for number, step in enumerate(story):
+        calls = step if isinstance(step, list) else [step]
+        seen = np.array(list(calls[0].seen), SIGHTING)
+        write(folder / str(number), np.array([one[:-1] for one in calls], CALL), seen)
     return convicts(folder, loss_ns)
 
 
@@ -75,9 +92,59 @@ CRASHED = call(1, 0, INSERT, UNANSWERED, 7)
 ENTRY = (KEY, 7)
 PAIR = [INSERTED, call(1, 2, INSERT, OK, 9, key=5)]
 CREATED = create(2, 3, OK)
+# The keys 3 and 18 are the first customer's, and 5 is the third's. The second price begins at 16.
+TWO_LEVELS = [*PAIR, call(1, 2, INSERT, OK, 4, key=18)]
+OPENING = [day(1, 1, 2, CREATE, OK), day(1, 3, 4, INSERT, OK, 7)]
+CLOSING = [*OPENING, day(0, 5, 8, DROP, OK)]
+NEXT_DAY = [*CLOSING, day(2, 9, 10, CREATE, OK)]
+SLOW_INSERT = call(1, 5, INSERT, OK, 7)
 
 # What came before, then an honest ending, then a doctored one.
 STORIES = {
+    "cancel_overtakes_its_insert": (
+        [], [SLOW_INSERT, call(2, 4, CANCEL, OK)], [SLOW_INSERT, call(2, 6, CANCEL, ABSENT)]),
+    "insert_overtakes_a_cancel": (
+        [call(1, 0, INSERT, UNANSWERED, 8), walk(7, 8)],
+        [SLOW_INSERT, call(2, 6, CANCEL, OK)], [call(1, 6, CANCEL, OK), SLOW_INSERT]),
+    "take_trades_with_its_own_customer": (
+        [INSERTED], take(3, 4, SELF, customer=1), take(3, 4, OK, 7, customer=1)),
+    "take_spares_another_customer": ([INSERTED], take(3, 4, OK, 7, customer=2), take(3, 4, SELF, customer=2)),
+    "self_changed_something": ([INSERTED, take(3, 4, SELF, customer=1)], walk(5, 6, ENTRY), walk(5, 6)),
+    "clear_leaves_an_entry": ([*PAIR, call(3, 4, CLEAR, OK, 2)], walk(5, 6), walk(5, 6, ENTRY)),
+    "clear_leaves_an_entry_that_was_replaced": (
+        [INSERTED, call(3, 6, CLEAR, OK, 1), call(4, 5, REPLACE, OK, 9, 7)], walk(7, 8), walk(7, 8, (KEY, 9))),
+    "clear_hits_another_customer": (
+        [*PAIR, call(3, 4, CLEAR, OK, 1, customer=1)], walk(5, 6, (5, 9)), walk(5, 6)),
+    "clear_goes_on_after_its_answer": (
+        [call(4, 5, INSERT, OK, 7), walk(6, 7)], call(1, 4, CLEAR, OK, 1), call(1, 3, CLEAR, OK, 0)),
+    "unavailable_clear_changed_something": (
+        [*PAIR, walk(5, 6, ENTRY)], call(3, 0, CLEAR, UNKNOWN), call(3, 4, CLEAR, UNAVAILABLE)),
+    "clear_counts_too_many": (PAIR, call(3, 4, CLEAR, OK, 1, customer=3), call(3, 4, CLEAR, OK, 2, customer=3)),
+    "clear_counts_too_few": ([*PAIR, call(3, 4, CANCEL, OK)], call(3, 4, CLEAR, OK, 1), call(3, 4, CLEAR, OK, 0)),
+    "count_is_short": ([*PAIR, call(4, 5, CANCEL, OK)], call(3, 6, COUNT, OK, 1), call(3, 6, COUNT, OK, 0)),
+    "count_has_an_entry_twice": (
+        [*PAIR, call(4, 5, REPLACE, OK, 8, 7)], call(3, 6, COUNT, OK, 2), call(3, 6, COUNT, OK, 3)),
+    "depth_has_a_wrong_quantity": (PAIR, depth(3, 4, (0, 2, 16)), depth(3, 4, (0, 2, 15))),
+    "depth_cuts_a_level_short": (TWO_LEVELS, depth(3, 4, (0, 2, 16), asked=1), depth(3, 4, (0, 1, 7), asked=1)),
+    "depth_skips_a_level": (TWO_LEVELS, depth(3, 4, (0, 2, 16), (1, 1, 4)), depth(3, 4, (1, 1, 4))),
+    "depth_invents_a_level": (PAIR, depth(3, 4, (0, 2, 16)), depth(3, 4, (0, 2, 16), (2, 1, 4))),
+    "dropped_list_is_read": (CLOSING, day(1, 7, 10, FIND, ABSENT), day(1, 9, 10, FIND, ABSENT)),
+    "dropped_list_is_opened": (CLOSING, day(0, 9, 10, OPEN, NO_SUCH_LIST), day(1, 9, 10, OPEN, OK)),
+    "dropped_list_is_named": (CLOSING, day(0, 7, 10, IS_NAMED, EXISTS), day(0, 9, 10, IS_NAMED, EXISTS)),
+    "dropped_list_keeps_its_name": (CLOSING, day(2, 9, 10, CREATE, OK), day(0, 9, 10, CREATE, EXISTS)),
+    "drop_invents_a_value": (CLOSING, day(1, 6, 7, FIND, OK, 7), day(1, 6, 7, FIND, OK, 8)),
+    "holder_sees_the_next_list": (
+        [*NEXT_DAY, day(2, 11, 12, INSERT, OK, 7)], day(1, 13, 14, FIND, NO_SUCH_LIST), day(1, 13, 14, FIND, OK, 7)),
+    "holder_changes_the_next_list": (
+        [*NEXT_DAY, day(1, 11, 12, INSERT, NO_SUCH_LIST, 9)],
+        day(2, 13, 14, FIND, ABSENT), day(2, 13, 14, FIND, OK, 9)),
+    "next_list_inherits_an_entry": (NEXT_DAY, day(2, 11, 12, FIND, ABSENT), day(2, 11, 12, FIND, OK, 7)),
+    "drop_empties_the_next_list": (
+        [*NEXT_DAY, day(2, 11, 12, INSERT, OK, 9)], day(2, 13, 14, FIND, OK, 9), day(2, 13, 14, FIND, ABSENT)),
+    "list_ends_without_a_drop": (
+        [*OPENING, day(1, 7, 8, FIND, NO_SUCH_LIST)], day(0, 5, 0, DROP, UNANSWERED), day(0, 5, 6, DROP, UNAVAILABLE)),
+    "name_is_denied_without_a_drop": (OPENING, day(1, 5, 6, OPEN, OK), day(0, 5, 6, OPEN, NO_SUCH_LIST)),
+    "name_is_created_without_a_drop": (OPENING, day(0, 5, 6, CREATE, EXISTS), day(2, 5, 6, CREATE, OK)),
     "remove_tells_another_value": ([INSERTED], call(3, 4, REMOVE, OK, 7), call(3, 4, REMOVE, OK, 8)),
     "remove_ignores_what_it_expects": ([INSERTED], call(3, 4, REMOVE, DIFFERS, 7, 8), call(3, 4, REMOVE, OK, 7, 8)),
     "shares_are_taken_twice": (

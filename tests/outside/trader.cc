@@ -2,7 +2,7 @@
 //
 //   outside_trader CLUSTER RECORD SEED CALLS_PER_S [DEADLINE_MS]
 //
-// It trades until SIGTERM. With a rate of 0 it reads every list once instead.
+// It trades until SIGTERM, beside a day trader. With a rate of 0 it reads every list once instead.
 #include <algorithm>
 #include <chrono>
 #include <cmath>
@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "day_trader.h"
 #include "farlist/farlist.h"
 #include "registrar.h"
 #include "scribe.h"
@@ -30,6 +31,8 @@ constexpr int kUpdaters = 16;
 constexpr int kWalkers = 2;
 constexpr int kWalkedKeysPerCall = 4;  // The walkers' pace, against the updaters'.
 constexpr int kCallsPerTake = 32;
+constexpr int kErrorsOfACursor = 2;  // So that it also goes on after one.
+constexpr int kCallsPerDayCall = 8;
 constexpr uint32_t kHotKeys = 8;
 constexpr uint64_t kHotStepNs = 2'000'000;
 constexpr uint64_t kTideNs = 4'000'000'000;
@@ -37,7 +40,7 @@ constexpr uint64_t kBurstNs = 50'000'000;
 constexpr double kSoonestRegretNs = 1e4;
 constexpr double kLatestRegretNs = 2e9;
 
-volatile std::sig_atomic_t stopping = 0;
+std::atomic<bool> stopping = false;
 
 // Neighbours tie on price and on time. The low bits are noise, so that no mixture of two keys is a
 // third.
@@ -64,6 +67,10 @@ struct Receipt {
 
 struct Book {
   uint16_t position_of(Key key) const { return std::ranges::lower_bound(keys, key) - keys.begin(); }
+  uint32_t recognize(Key key, uint32_t account) const {
+    const uint32_t position = position_of(key);  // In range: the last key is Key::max().
+    return keys[position] == key && account == account_of(position) ? position : kGarbageKey;
+  }
 
   uint16_t number = 0;
   farlist::List list;
@@ -251,8 +258,11 @@ class Trader {
 
   Task<Answer> insert(Book& book, Call& call) {
     farlist::Doubt doubt;
-    auto handle = co_await client_.insert(book.list, book.keys[call.key], call.value, nullptr,
-                                          perhaps(doubt));
+    const farlist::Entry entry{book.keys[call.key], call.value, account_of(call.key)};
+    auto task = entry.account == 0
+                    ? client_.insert(book.list, entry.key, entry.value, nullptr, perhaps(doubt))
+                    : client_.insert_entry(book.list, entry, nullptr, perhaps(doubt));
+    auto handle = co_await task;
     const Answer answer = co_await conclude(handle, doubt);
     if (handle) {
       call.expected = handle->slot;
@@ -293,18 +303,21 @@ class Trader {
       const Book& book = books_[below(books_.size())];
       // An even quantity leaves an odd value, and so never kNoValue.
       const auto part = static_cast<uint16_t>(2 * below(2));
-      Call& call = scribe_.begin({.end_key = part, .list = book.number, .verb = Verb::kTake});
+      const auto customer = static_cast<uint16_t>(below(2) * (1 + below(kAccounts.size())));
+      const auto account = customer != 0 ? std::optional(kAccounts[customer - 1]) : std::nullopt;
+      Call& call = scribe_.begin(
+          {.customer = customer, .end_key = part, .list = book.number, .verb = Verb::kTake});
       const int64_t limit = book.keys[kKeysTakenFrom - 1].price;
       const uint64_t quantity = part != 0 ? part : UINT64_MAX;
       farlist::Doubt doubt;
-      auto taken = co_await client_.take(book.list, limit, quantity, std::nullopt, nullptr, &doubt);
+      auto taken = co_await client_.take(book.list, limit, quantity, account, nullptr, &doubt);
       const Answer answer = co_await conclude(taken, doubt);
       if (taken) {
-        call.key = book.position_of(taken->key);
+        call.key = book.recognize(taken->key, taken->account);
         call.expected = taken->quantity + taken->left;
         call.value = taken->left;
       }
-      Scribe::end(call, answer);
+      Scribe::end(call, taken && taken->self ? Answer::kSelf : answer);
       if (!is_definite(answer)) co_await client_.sleep(1ms);
     }
     --running_;
@@ -332,11 +345,15 @@ class Trader {
     while (!stopping) {
       Book& book = books_[below(books_.size())];
       const uint64_t kind = below(64);
-      if (kind == 0) {
+      if (kind == 0 && below(2) == 0) {
+        co_await walk_by_cursor(book);
+      } else if (kind == 0) {
         std::optional<Key> from = Key::min();
         while (from && !stopping) from = co_await walk_batch(book, *from, 1 + below(2000));
       } else if (kind < 8) {
         co_await peek(book);
+      } else if (kind < 12) {
+        co_await range(book);
       } else {
         const size_t from = std::max<int>(0, pick_key(book) - kHotKeys);
         co_await walk_batch(book, book.keys[from], 1 + below(4 * kHotKeys));
@@ -365,12 +382,45 @@ class Trader {
     if (next) rest = *next;
     end_walk(book, call, entries, rest, answer_of(next));
     if (how == Pace::kAtOnce) co_return rest;
-    count_walk(call);
-    const uint64_t keys = 1 + std::max(0, call.end_key - call.key);
-    co_await pace(walks_due_ns_, keys * call_gap_ns_ / kWalkedKeysPerCall);
-    if (!next) co_await client_.sleep(1ms);
+    co_await rest_after(call);
     if (call.answer == Answer::kLost) rest.reset();
     co_return rest;
+  }
+
+  // It is one call to the judge, since a batch may show what an earlier one has read ahead.
+  Task<> walk_by_cursor(const Book& book) {
+    std::vector<farlist::Entry> entries;
+    Call& call = scribe_.begin({.list = book.number, .verb = Verb::kWalk});
+    farlist::Cursor cursor{book.list};
+    Result<void> batch;
+    for (int errors = 0; cursor.from && errors < kErrorsOfACursor; errors += batch ? 0 : 1) {
+      const size_t limit = below(4) == 0 ? SIZE_MAX : 1 + below(book.keys.size() / 4);
+      batch = co_await client_.advance(cursor, limit, entries);
+    }
+    end_walk(book, call, entries, cursor.from, answer_of(batch));
+    co_await rest_after(call);
+  }
+
+  Task<> range(const Book& book) {
+    const size_t key = pick_key(book);
+    const int64_t low = book.keys[key].price;
+    const int64_t high = book.keys[std::min(key + below(4 * kHotKeys), book.keys.size() - 1)].price;
+    std::optional<Key> rest = Key{low, 0, 0};
+    std::vector<farlist::Entry> entries;
+    Call& call =
+        scribe_.begin({.key = book.position_of(*rest), .list = book.number, .verb = Verb::kWalk});
+    const Result<void> done = co_await client_.range(book.list, low, high, entries);
+    if (!entries.empty()) rest = entries.back().key.successor();
+    if (done) rest = Key{high, UINT64_MAX, UINT64_MAX}.successor();
+    end_walk(book, call, entries, rest, answer_of(done));
+    co_await rest_after(call);
+  }
+
+  Task<> rest_after(const Call& walk) {
+    count_walk(walk);
+    const uint64_t keys = 1 + std::max(0, walk.end_key - walk.key);
+    co_await pace(walks_due_ns_, keys * call_gap_ns_ / kWalkedKeysPerCall);
+    if (walk.answer != Answer::kOk) co_await client_.sleep(1ms);
   }
 
   Task<> peek(const Book& book) {
@@ -395,8 +445,7 @@ class Trader {
                 std::optional<Key> rest, Answer answer) {
     std::vector<Sighting> seen;
     for (const farlist::Entry& entry : entries) {
-      const uint32_t key = book.position_of(entry.key);  // In range: the last key is Key::max().
-      seen.push_back({book.keys[key] == entry.key ? key : kGarbageKey, entry.value});
+      seen.push_back({book.recognize(entry.key, entry.account), entry.value});
     }
     scribe_.end_walk(call, seen, rest ? book.position_of(*rest) : book.keys.size(), answer);
   }
@@ -422,7 +471,7 @@ int main(int argc, char** argv) {
     std::cerr << "usage: outside_trader CLUSTER RECORD SEED CALLS_PER_S [DEADLINE_MS]\n";
     return 2;
   }
-  std::signal(SIGTERM, [](int) { stopping = 1; });
+  std::signal(SIGTERM, [](int) { stopping = true; });
   const Record record(argv[2], /*create=*/true);
   farlist::Options options;
   if (argc == 6) options.deadline = std::chrono::milliseconds(std::stoi(argv[5]));
@@ -435,5 +484,15 @@ int main(int argc, char** argv) {
   Trader trader(std::move(*client), record, std::stoull(argv[3]));
   trader.open_books();
   const uint64_t calls_per_s = std::stoull(argv[4]);
-  calls_per_s == 0 ? trader.read_everything() : trader.trade(calls_per_s);
+  if (calls_per_s == 0) {
+    trader.read_everything();
+    return 0;
+  }
+  const DayTrading days{.cluster = argv[1],
+                        .deadline_ms = static_cast<uint64_t>(options.deadline.count()),
+                        .record = Record(argv[2] + std::string("-days"), /*create=*/true),
+                        .seed = std::stoull(argv[3]),
+                        .calls_per_s = calls_per_s / kCallsPerDayCall};
+  const std::jthread day_trader([&] { trade_by_the_day(days, stopping); });
+  trader.trade(calls_per_s);
 }
