@@ -65,6 +65,7 @@ def trade_through_faults(cluster, faults, options):
         faults.inject(deck.pop())
     faults.await_mirrors()
     faults.await_progress()
+    faults.await_day_trading()
     if options.lose:
         faults.inject(faults.lose_machines)
 

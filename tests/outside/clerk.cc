@@ -206,6 +206,9 @@ void Clerk::end(Call& call, const farlist_reply& reply) {
         seen.push_back(Sighting::of_level(level.price, level.orders, level.quantity));
       }
       return scribe_.end_walk(call, seen, call.end_key, answer);
+    case Verb::kInsert:
+      if (done) ++scribe_.progress().inserts;
+      break;
     case Verb::kCreate:
     case Verb::kOpen:
       if (done) latest_list_ = reply.list;

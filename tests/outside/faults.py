@@ -8,6 +8,7 @@ import signal
 import time
 from collections import Counter
 
+import record
 from processes import Node, Violation, wait_until
 
 PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
@@ -92,6 +93,12 @@ class Faults:
         for trader, before in [(trader, trader.progress().walks) for trader in spared]:
             wait_until(lambda: min(map(operator.sub, trader.progress().walks, before)) >= PROOF_STEPS,
                        f"{trader.name} walks every list")
+
+    def await_day_trading(self):
+        """Or the judge would have nothing to say of the day books."""
+        records = self.cluster.folder / "records"
+        wait_until(lambda: any(record.read_progress(path).inserts for path in records.glob("*-days.calls")),
+                   "a day trader has entered an order")
 
     def await_mirrors(self, away=None):
         nodes = self.cluster.with_role("node")

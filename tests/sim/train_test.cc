@@ -120,5 +120,66 @@ TEST_F(TrainOfInserts, T1_AllBeginAgainIfTheirSlotsAreTakenBackDuringAPause) {
   expect_all_entered();
 }
 
+// Takes inserts into one gap by hand. A train of them leaves, and one more comes while that is
+// under way.
+class Platform {
+ public:
+  // `uses_later` is how often the predecessor's block seems to have been reused meanwhile. A stone
+  // has the same pointer and link in every use.
+  Trains::Ride ride_of_a_latecomer(int uses_later) {
+    uses_later_ = uses_later;
+    story_.walk(gateway_);
+    std::vector<Story::Outcome<Trains::Ride>> rides;
+    for (size_t i = 0; i <= kLatecomer; ++i) rides.push_back(story_.start(gateway_, insert(i)));
+    for (size_t i = 0; i < kLatecomer; ++i)
+      EXPECT_EQ(story_.finish(rides[i]), Trains::Ride::kLinked);
+    return story_.finish(rides.back());
+  }
+
+ private:
+  static constexpr size_t kLatecomer = tuning::kShortestTrain;
+
+  Task<Trains::Ride> insert(size_t number) {
+    const auto body = [&](Attempt attempt) { return ride(attempt, number); };
+    const Result<Trains::Ride> outcome =
+        co_await engine_.memory().retry(engine_.memory().begin(), body);
+    co_return outcome.value();
+  }
+  Task<Result<Trains::Ride>> ride(Attempt attempt, size_t number) {
+    const Result<Held> block = co_await engine_.slots().take(attempt.operation());
+    Position position(list_, at(10 + number), Position::Goal::kGap);
+    NewEntry entry(attempt, locality_, list_, {.key = position.key}, block.value());
+    position.entry = &entry;
+    co_await engine_.list().find(attempt, position);
+    co_await entry.write(position.home_for_entry(), position.next());
+    if (ready_++ < kLatecomer) co_await all_ready_.wait();
+    all_ready_.notify_all(engine_.scheduler());
+    if (number == kLatecomer) {
+      co_await engine_.scheduler().sleep(kMicrosecond);
+      Claim& claim = position.pred().claim;
+      for (int i = 0; i < uses_later_; ++i) claim = claim.taken_in(claim.era());
+    }
+    co_return co_await trains_.ride(attempt, position);
+  }
+
+  Story story_{{}, {.slots_per_home = 200, .pages_per_home = 0}};
+  Caller& gateway_ = story_.new_puppet();
+  Engine& engine_ = gateway_.process().engine();
+  const List list_ = story_.list();
+  Locality locality_{engine_.memory()};
+  Trains trains_{engine_.memory(), engine_.list()};
+  Signal all_ready_;
+  size_t ready_ = 0;
+  int uses_later_ = 0;
+};
+
+TEST(TrainUnderWay, T1_IsAwaitedByAnInsertIntoItsGap) {
+  EXPECT_EQ(Platform().ride_of_a_latecomer(0), Trains::Ride::kLeft);
+}
+
+TEST(TrainUnderWay, T1_GivesNoPositionInTheNextUseOfItsBlock) {
+  EXPECT_EQ(Platform().ride_of_a_latecomer(1), Trains::Ride::kAlone);
+}
+
 }  // namespace
 }  // namespace farlist::sim
