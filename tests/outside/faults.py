@@ -96,9 +96,7 @@ class Faults:
 
     def await_day_trading(self):
         """Or the judge would have nothing to say of the day books."""
-        records = self.cluster.folder / "records"
-        wait_until(lambda: any(record.read_progress(path).inserts for path in records.glob("*-days.calls")),
-                   "a day trader has entered an order")
+        wait_until(self.day_inserts, "a day trader has entered an order")
 
     def await_mirrors(self, away=None):
         nodes = self.cluster.with_role("node")
@@ -145,6 +143,9 @@ class Faults:
     def total_slots(self):
         wait_until(self.cluster.status, "`status` answers")
         return self.cluster.last_status["slots"]["total"]
+
+    def day_inserts(self):
+        return sum(record.read_progress(path).inserts for path in self.cluster.folder.glob("records/*-days.calls"))
 
     def processes_on(self, machine):
         return [process for process in self.cluster.processes if process.machine == machine]
@@ -208,7 +209,7 @@ class Faults:
         traders = self.cluster.with_role("trader")
 
         def inserts():
-            return sum(trader.progress().inserts for trader in traders)
+            return sum(trader.progress().inserts for trader in traders) + self.day_inserts()
 
         with self.paused([self.any("trader")]):
             goal = inserts() + slots
