@@ -5,7 +5,8 @@
 
 namespace farlist {
 
-[[noreturn]] inline void check_failed(const char* condition, const char* file, int line) {
+[[noreturn, gnu::cold, gnu::noinline]] inline void check_failed(const char* condition,
+                                                                const char* file, int line) {
   std::fprintf(stderr, "farlist bug at %s:%d: %s\n", file, line, condition);
   std::abort();
 }
