@@ -25,12 +25,14 @@ class KeyOrder {
     Place* behind = nullptr;
     Place* next_in_bucket = nullptr;  // Of the last in a convoy: the last of another convoy.
     List list;
+    uint32_t hash = 0;  // Of its key, from `join` on.
     Access access = Access::kNone;
     bool held = false;
   };
 
   // Puts the call at the end of its convoy, and sets `held`.
   void join(Place& place) {
+    place.hash = hash(place);
     Place** link = link_to_last(place);
     if (*link == nullptr) [[likely]] {
       *link = &place;
@@ -67,16 +69,18 @@ class KeyOrder {
     if (ahead == nullptr) return false;
     return place.access == Access::kUpdate || ahead->access == Access::kUpdate || ahead->held;
   }
+  Place** bucket_of(const Place& place) { return &buckets_[place.hash & (buckets_.size() - 1)]; }
   // The pointer to the last call for this place's key, or else the null one that ends its bucket.
   Place** link_to_last(const Place& place) {
-    Place** link = &buckets_[hash(place) & (buckets_.size() - 1)];
+    Place** link = bucket_of(place);
     while (*link != nullptr && ((*link)->key != place.key || (*link)->list != place.list)) {
       link = &(*link)->next_in_bucket;
     }
     return link;
   }
   void remove_last(Place& place) {
-    Place** const link = link_to_last(place);
+    Place** link = bucket_of(place);
+    while (*link != &place) link = &(*link)->next_in_bucket;
     if (place.ahead != nullptr) {
       place.ahead->next_in_bucket = place.next_in_bucket;
       *link = place.ahead;
@@ -87,7 +91,7 @@ class KeyOrder {
   }
   // Each field has a factor of its own. Otherwise keys whose price falls as their time rises would
   // all share a bucket.
-  static uint64_t hash(const Place& place) {
+  static uint32_t hash(const Place& place) {
     const Key& key = place.key;
     return mix(static_cast<uint64_t>(key.price) * 0x9e3779b97f4a7c15 +
                key.time * 0xc2b2ae3d27d4eb4f + key.id * 0x165667b19e3779f9 + place.list.id);

@@ -33,7 +33,7 @@ constexpr uint64_t kAllCells = (uint64_t{1} << kCells) - 1;
 // Calls `visit` with each lane and its cell.
 template <typename Visit>
 [[gnu::always_inline]] inline void for_each_lane(const Visit& visit) {
-#pragma GCC unroll 1
+#pragma GCC unroll 14
   for (size_t lane = 0; lane < kWhole; ++lane) visit(lane, lane);
 #pragma GCC unroll 1
   for (size_t lane = kWhole; lane < kLanes; ++lane) visit(lane, lane - (kLanes - kCells));

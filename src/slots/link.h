@@ -48,6 +48,10 @@ class Pointer {
   constexpr HomeId home() const { return Home::of(bits_); }
   constexpr uint32_t index() const { return Index::of(bits_); }
   constexpr uint32_t generation() const { return Generation::of(bits_); }
+  // Whether it names the use of its block that has this generation.
+  constexpr bool is_of(uint64_t generation) const {
+    return Field<0, 10>::of(bits_) == Generation::put(generation);
+  }
   // Home and index together: the block, whoever uses it.
   constexpr uint32_t block() const { return bits_ >> 10; }
   constexpr Address address(const BlockRange& range) const {
