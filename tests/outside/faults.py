@@ -3,10 +3,12 @@
 import contextlib
 import itertools
 import operator
+import shutil
 import signal
 import time
 from collections import Counter
 
+import record
 from processes import Node, Violation, wait_until
 
 PROOF_STEPS = 5  # Updates, and batches of walks, on each list.
@@ -42,7 +44,13 @@ class Faults:
         if self.cluster.network:
             deck += [self.cut_both_ways, self.cut_inbound, self.cut_outbound, self.cut_one_link,
                      self.cut_from_etcd, self.lose_packets, self.jump_clock]
-        return deck + self.faults_of_addresses()
+        return deck + self.faults_of_addresses() + self.faults_of_long_runs()
+
+    def faults_of_long_runs(self):
+        """An operator's doings, which take too long for a run without --seconds."""
+        if not self.cluster.options.seconds or self.cluster.options.shared_pids:
+            return []
+        return [self.restart_in_order] + ([self.retire_paused_node, self.lose_etcd] if self.cluster.network else [])
 
     def faults_of_a_pair(self):
         """With one of two machines away there are no updates, so the other faults do not apply."""
@@ -85,6 +93,10 @@ class Faults:
         for trader, before in [(trader, trader.progress().walks) for trader in spared]:
             wait_until(lambda: min(map(operator.sub, trader.progress().walks, before)) >= PROOF_STEPS,
                        f"{trader.name} walks every list")
+
+    def await_day_trading(self):
+        """Or the judge would have nothing to say of the day books."""
+        wait_until(self.day_inserts, "a day trader has entered an order")
 
     def await_mirrors(self, away=None):
         nodes = self.cluster.with_role("node")
@@ -131,6 +143,9 @@ class Faults:
     def total_slots(self):
         wait_until(self.cluster.status, "`status` answers")
         return self.cluster.last_status["slots"]["total"]
+
+    def day_inserts(self):
+        return sum(record.read_progress(path).inserts for path in self.cluster.folder.glob("records/*-days.calls"))
 
     def processes_on(self, machine):
         return [process for process in self.cluster.processes if process.machine == machine]
@@ -194,7 +209,7 @@ class Faults:
         traders = self.cluster.with_role("trader")
 
         def inserts():
-            return sum(trader.progress().inserts for trader in traders)
+            return sum(trader.progress().inserts for trader in traders) + self.day_inserts()
 
         with self.paused([self.any("trader")]):
             goal = inserts() + slots
@@ -247,6 +262,26 @@ class Faults:
         number = self.any("node").number
         self.cluster.farlist("drain", "--node", number, "--wait-s", 120)
         self.cluster.farlist("drain", "--node", number, "--undo")
+
+    def restart_in_order(self):
+        """Every node gets one SIGTERM, and nobody waits for the mirrors in between."""
+        nodes = self.cluster.with_role("node")
+        for node in self.random.sample(nodes, len(nodes)):
+            self.log(f"  {node.name}")
+            node.end(signal.SIGTERM)
+            if node.child.returncode != 0:
+                raise Violation(f"{node.name} ended with {node.child.returncode}")
+            node.restart()
+        self.await_progress()
+
+    def retire_paused_node(self):
+        """It wakes among the clients that knew it, and must answer none of them."""
+        node = self.any("node")
+        with self.paused([node]):
+            self.cluster.farlist("retire", "--node", node.number)
+        self.await_progress()
+        with self.killed([node]):
+            pass
 
     def fill_memory(self):
         """Takes every free slot for a list of its own, and gives them back."""
@@ -356,6 +391,17 @@ class Faults:
     def pause_etcd_majority(self):
         with self.paused(self.random.sample(self.cluster.with_role("etcd"), 2)):
             time.sleep(self.random.uniform(0.5, 3))
+
+    def lose_etcd(self):
+        """All members come back with empty disks. Trading goes on, before `recover` and after it."""
+        with self.killed(self.cluster.with_role("etcd")):
+            for disk in self.cluster.folder.glob("etcd-*"):
+                shutil.rmtree(disk)
+        self.cluster.etcd_leader()
+        self.await_progress()
+        self.cluster.farlist("recover")
+        self.await_progress()
+        wait_until(lambda: (self.cluster.status() or {}).get("homes_without_standby") == 0, "standbys are back")
 
     # The network, and time.
 
