@@ -13,6 +13,7 @@
 #include <climits>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/files.h"
 
@@ -203,6 +204,39 @@ Answer<Destination> find_destination(path way) {
   }
 }
 
+// Whatever goes meanwhile, or cannot be read, is left out.
+std::vector<path> names_in(const path& folder) {
+  std::vector<path> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator at(folder, error); at != end(at); at.increment(error))
+    names.push_back(at->path());
+  return names;
+}
+
+// The same name may stand for another file in another mount namespace, hence the `device`.
+Descriptor reopen_deleted(const path& file, dev_t device) {
+  const auto leads_to_it = [target = file.string() + " (deleted)"](const path& link) {
+    std::error_code error;
+    return read_symlink(link, error) == target;
+  };
+  struct stat status {};
+  for (const path& process : names_in("/proc")) {
+    if (stat(process.c_str(), &status) != 0 || status.st_uid != geteuid()) continue;
+    for (const path& link : names_in(process / "fd")) {
+      if (!leads_to_it(link)) continue;
+      Descriptor opened(open(link.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+      // That process may just have given the number to another file.
+      if (opened && leads_to_it(fmt::format("/proc/thread-self/fd/{}", opened.get())) &&
+          fstat(opened.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0 &&
+          status.st_dev == device && status.st_uid == geteuid() &&
+          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0) {
+        return opened;
+      }
+    }
+  }
+  return Descriptor();
+}
+
 }  // namespace
 
 // In a user namespace the host's root has another id, which the owner of / reveals.
@@ -239,6 +273,17 @@ Answer<std::string> read_own_file(const path& path) {
   return open_own_file(path, O_RDONLY).and_then([&](const Descriptor& file) {
     return read_all(file.get(), path);
   });
+}
+
+Answer<Descriptor> open_shared_memory(const path& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) == 0 || stat(path.parent_path().c_str(), &status) != 0)
+    return open_own_file(path, O_RDWR);
+  if (Descriptor held = reopen_deleted(path, status.st_dev)) return held;
+  return failure(
+      "{} is gone, as it is after a reboot, and no process that can be seen from here has it open. "
+      "`farlist down` clears away the rest of the cluster",
+      path.string());
 }
 
 Answer<Descriptor> open_folder(const path& path) {

@@ -31,6 +31,10 @@ Answer<std::filesystem::path> trusted_folder(const std::filesystem::path& path,
 Answer<Descriptor> open_own_file(const std::filesystem::path& path, int flags);
 Answer<std::string> read_own_file(const std::filesystem::path& path);
 
+// Opens the caller's file in /dev/shm likewise, to read and write. systemd deletes those when their
+// owner logs out (RemoveIPC), so it is also looked for among the caller's processes' open files.
+Answer<Descriptor> open_shared_memory(const std::filesystem::path& path);
+
 // Whether what `user` owns may be relied on: the caller's own, or the system's.
 bool is_caller_or_system(uid_t user);
 

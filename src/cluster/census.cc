@@ -51,9 +51,10 @@ Task<std::optional<Census::Plan>> Census::plan(HomeId home) {
   if (depth_ == StatusDepth::kFull) co_return exact;
 
   // Notes get no more than half of the allowance, or none might be left for what they point to.
+  // Without them it would pay for a fiftieth of the homes at most, which betters no estimate.
   const size_t bytes_of_notes = size_t{geometry.stripes()} * kWordBytes;
-  if (allowance_ > 0 && has_all_notes(home) &&
-      bytes_of_notes * observer_.homes().count() <= kCensusAllowance / 2) {
+  if (bytes_of_notes * observer_.homes().count() > kCensusAllowance / 2) allowance_ = 0;
+  if (allowance_ > 0 && has_all_notes(home)) {
     allowance_ -= static_cast<int64_t>(bytes_of_notes);
     co_await enter_window(bytes_of_notes);
     std::vector<Era> notes(geometry.stripes());

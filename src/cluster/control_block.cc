@@ -23,11 +23,11 @@ Answer<void> ControlBlock::create(const std::string& shm_name) {
 }
 
 Answer<ControlBlock> ControlBlock::open(const std::string& shm_name) {
-  const Answer<Descriptor> file = open_own_file(path_of(shm_name), O_RDWR);
+  Answer<Descriptor> file = open_shared_memory(path_of(shm_name));
   FARLIST_TRY(file);
   Answer<fabric::Mapping> mapping = fabric::Mapping::of_file(file->get(), 0, kBytes);
   FARLIST_TRY(mapping);
-  return ControlBlock(std::move(*mapping));
+  return ControlBlock(std::move(*mapping), std::move(*file));
 }
 
 void ControlBlock::remove(const std::string& shm_name) { unlink(path_of(shm_name).c_str()); }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/answer.h"
+#include "base/descriptor.h"
 #include "fabric/mapping.h"
 #include "fabric/server.h"
 
@@ -31,9 +32,11 @@ class ControlBlock {
   ProcessControl& of_janitor(size_t index) const;
 
  private:
-  explicit ControlBlock(fabric::Mapping mapping) : mapping_(std::move(mapping)) {}
+  explicit ControlBlock(fabric::Mapping mapping, Descriptor file = Descriptor())
+      : mapping_(std::move(mapping)), file_(std::move(file)) {}
 
   fabric::Mapping mapping_;
+  Descriptor file_;  // For others' `open_shared_memory`.
 };
 
 }  // namespace farlist

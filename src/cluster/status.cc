@@ -78,15 +78,6 @@ Answer<StatusReader> StatusReader::connect(const std::string& cluster,
   return StatusReader(std::make_unique<Observer>(std::move(*observer)));
 }
 
-Answer<std::vector<JanitorStatus>> StatusReader::read_janitors() {
-  return survey_janitors(observer_->directory().store(), observer_->ledgers());
-}
-
-Answer<Phase> StatusReader::read_phase() {
-  return observer_->directory().required_settings().map(
-      [](const auto& held) { return held.phase; });
-}
-
 // Seats pass on within moments, so that is waited for if nothing else is amiss.
 Answer<void> StatusReader::add_quorums(ClusterStatus& status) {
   if (!observer_->has_leases()) return {};

@@ -89,16 +89,13 @@ class StatusReader {
   static Answer<StatusReader> connect(const std::string& cluster,
                                       const std::string& secret_file = "");
 
+  explicit StatusReader(std::unique_ptr<Observer> observer);
   StatusReader(StatusReader&&) noexcept;
   ~StatusReader();
 
   Answer<ClusterStatus> read(StatusDepth depth);
-  Answer<std::vector<JanitorStatus>> read_janitors();
-  Answer<Phase> read_phase();
 
  private:
-  explicit StatusReader(std::unique_ptr<Observer> observer);
-
   Answer<void> add_quorums(ClusterStatus& status);
 
   std::unique_ptr<Observer> observer_;

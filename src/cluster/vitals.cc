@@ -1,22 +1,28 @@
 #include "base/thread.h"
 #include "cluster/health.h"
 #include "cluster/local_cluster.h"
+#include "cluster/observer.h"
 
 namespace farlist {
 namespace {
 
 Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::string& secret_file,
                                          StatusDepth depth) {
-  Answer<StatusReader> reader = StatusReader::connect(cluster, secret_file);
-  FARLIST_TRY(reader);
+  std::vector<JanitorStatus> enrolled;
+  Phase phase;
+  const auto read_the_rest = [&](ClusterDirectory& directory, Ledgers* ledgers) -> Answer<void> {
+    Answer<std::vector<JanitorStatus>> janitors = survey_janitors(directory.store(), ledgers);
+    FARLIST_TRY(janitors);
+    enrolled = std::move(*janitors);
+    return directory.required_settings().map([&](const auto& held) { phase = held.phase; });
+  };
+  Answer<Observer> observer = Observer::connect(cluster, secret_file, read_the_rest);
+  FARLIST_TRY(observer);
   // The homes come last, since operators act on what is said of them.
-  Answer<std::vector<JanitorStatus>> enrolled = reader->read_janitors();
-  FARLIST_TRY(enrolled);
-  const Answer<Phase> phase = reader->read_phase();
-  FARLIST_TRY(phase);
-  Answer<ClusterStatus> status = reader->read(depth);
+  Answer<ClusterStatus> status =
+      StatusReader(std::make_unique<Observer>(std::move(*observer))).read(depth);
   FARLIST_TRY(status);
-  status->phase = *phase;
+  status->phase = phase;
   if (const Answer<LocalCluster> local = LocalCluster::open(cluster)) {
     const Answer<std::vector<Member>> members = local->janitors();
     FARLIST_TRY(members);
@@ -24,7 +30,7 @@ Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::
       status->janitors.push_back({id++, "localhost", member.process.identity(), member.is_up()});
     }
   }
-  status->janitors.insert(status->janitors.end(), enrolled->begin(), enrolled->end());
+  status->janitors.insert(status->janitors.end(), enrolled.begin(), enrolled.end());
   return status;
 }
 

@@ -19,6 +19,7 @@
 #include "backends.h"
 #include "base/check.h"
 #include "base/log.h"
+#include "base/wait_until.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_answers.h"
 #include "directory/etcd_store.h"
@@ -518,14 +519,26 @@ TEST_F(EtcdLogin, WarnsOfAFileThatItNoLongerAcceptsAndKeepsItsPassword) {
   EXPECT_THAT(lines, HasSubstr("everybody can read"));
 }
 
-// A known issue. A node makes such a call twice a second, and each login costs etcd a hash.
-TEST_F(EtcdLogin, DISABLED_IsNotRepeatedAtOnceWithAPasswordThatWasRefused) {
+// A node makes such a call twice a second, and each login costs etcd a hash.
+TEST_F(EtcdLogin, IsNotRepeatedAtOnceWithAPasswordThatWasRefused) {
   constexpr int kCalls = 10;
   member_.password = "another";
   member_.explains_a_refusal = true;
   EtcdClient client = connect({member_.address()});
   for (int i = 0; i < kCalls; ++i) ASSERT_FALSE(client.call(request()));
-  EXPECT_LT(member_.logins, kCalls) << "the old password is tried without a pause";
+  EXPECT_LT(member_.logins, kCalls);
+  member_.password = "p";
+  EXPECT_TRUE(wait_until(
+      60 * kSecond, [&] { return ask(client); }, 50 * kMillisecond));
+}
+
+TEST_F(EtcdLogin, IsMadeAtOnceWithANewPasswordAfterTheOldWasRefused) {
+  member_.password = "p2";
+  member_.explains_a_refusal = true;
+  EtcdClient client = connect({member_.address()});
+  EXPECT_THAT(client.call(request()).error(), HasSubstr("invalid user ID or password"));
+  ASSERT_EQ(write(file_.get(), "2", 1), 1);
+  EXPECT_TRUE(ask(client));
 }
 
 TEST_F(EtcdLogin, SucceedsThoughItTakesLongerThanATimeout) {

@@ -43,6 +43,10 @@ class Floor(Cluster):
     def etcdctl(self, member, *words):
         return subprocess.run(["etcdctl", f"--endpoints={self.members[member]}", *words], capture_output=True)
 
+    def restore_snapshot(self, *words):
+        """From 3.5 on etcd has another tool for this, and from 3.6 on only that."""
+        subprocess.run([shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", *words], check=True)
+
     def await_member(self, member):
         eventually(lambda: self.etcdctl(member, "get", "any").returncode == 0)
 
@@ -161,7 +165,7 @@ def test_a_member_that_is_restored_from_a_snapshot_takes_no_writes_from_the_othe
     original = Cluster(f"etcd://{cluster.members[0]}/floor")
     snapshot = cluster.folder / "snapshot"
     cluster.etcdctl(0, "snapshot", "save", snapshot).check_returncode()
-    cluster.etcdctl(0, "snapshot", "restore", snapshot, f"--data-dir={cluster.folder}/copy").check_returncode()
+    cluster.restore_snapshot(snapshot, f"--data-dir={cluster.folder}/copy")
     cluster.come_back(2, "copy")
     for client in range(NEW_CLIENTS):
         draining = client % 2 == 0
@@ -186,7 +190,7 @@ def test_a_member_that_rejoins_from_a_backup_with_higher_revisions_does_not_shut
         cluster.start_member(member, f"disk{member}")
     cluster.await_member(sound[0])
     options = f"--name=e{rebuilt}", f"--data-dir={cluster.folder}/rebuilt", *cluster.founding_options(rebuilt, 3)
-    cluster.etcdctl(sound[0], "snapshot", "restore", snapshot, *options).check_returncode()
+    cluster.restore_snapshot(snapshot, *options)
     cluster.start_member(rebuilt, "rebuilt")
     cluster.await_member(rebuilt)
     assert revision(sound[0]) < revision(rebuilt)  # In this order, a write in between cannot close the gap.

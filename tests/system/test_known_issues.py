@@ -45,15 +45,6 @@ def test_without_a_janitor_a_node_comes_back_after_a_reboot(cluster, tmp_path): 
 
 
 @known_issue
-def test_a_local_cluster_can_be_dumped_after_a_logout_has_removed_its_files(up, tmp_path):
-    local = up()
-    Path(Path(local.address, "directory").read_text()).unlink()
-    if local.start("dump", tmp_path / "dump").wait() != 0:
-        assert "RemoveIPC" in local.run("status", exits=2)
-        raise StillThere("the nodes live on, out of reach")
-
-
-@known_issue
 @pytest.mark.long
 def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # noqa: F811
     found_and_kill_node_0(cluster)

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/trust.h"
 #include "fabric/segment.h"
 
 namespace farlist::fabric {
@@ -27,8 +28,7 @@ bool is_our_segment(const Descriptor& file) {
   struct stat status = {};
   Preamble preamble{};
   return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
-         status.st_uid == geteuid() && status.st_nlink == 1 &&
-         (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
+         status.st_uid == geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
          pread(file.get(), &preamble, sizeof(preamble), 0) == sizeof(preamble) &&
          preamble == kPreamble;
 }
@@ -53,14 +53,14 @@ void remove_shm_segment(const std::string& name) { shm_unlink(name.c_str()); }
 namespace shm {
 
 Answer<SegmentFile> SegmentFile::open(const std::string& name) {
-  Descriptor file(shm_open(name.c_str(), O_RDWR, 0));
-  if (!file) return system_failure("cannot open {}", path_of(name));
-  if (!is_our_segment(file)) {
+  Answer<Descriptor> file = open_shared_memory(path_of(name));
+  FARLIST_TRY(file);
+  if (!is_our_segment(*file)) {
     return failure("{} is not a private segment of this version of farlist", path_of(name));
   }
-  Answer<Mapping> header = Mapping::of_file(file.get(), 0, sizeof(SegmentHeader));
+  Answer<Mapping> header = Mapping::of_file(file->get(), 0, sizeof(SegmentHeader));
   FARLIST_TRY(header);
-  return SegmentFile(std::move(file), std::move(*header));
+  return SegmentFile(std::move(*file), std::move(*header));
 }
 
 // fallocate locks the file, which all clients share. On crowded cores they would wait for that lock
