@@ -20,17 +20,18 @@ Each cell is one run of 2 s of `lone.toml` with three nodes and 2,000 entries, a
 Over TCP, 10,000 a second need more than 1.5 cores without any polling. The price is in the last column: a wide quota costs a lone call 60 to 110 µs. A cpuset costs nothing.
 
 A client looks when it connects, and a node twice a second. The polling thread does not look again, since `/proc/self/cgroup` takes a lock that the whole host shares.
-So a quota that is put on a running node can still stall it in the first half second, which in one run caused 74 needless epochs. After that there were none, and the node took 14% of a core.
+So a quota that was put on a running node still stalled it in the first half second, which caused 54 to 74 needless epochs. A node that uses over a quarter of a core therefore looks every 25 ms.
+Five runs with half a core then had no new epoch. A much smaller quota still runs out once before the look, and the thread that looks also waits for etcd.
 
 ## The rest
 
 | mismatch | now |
 | --- | --- |
 | A password could not be handed out before `auth enable` | After "authentication is not enabled" a client goes on without a token, and logs in when it is first refused. |
-| Three set-ups serve `etcdctl`, but not the JSON gateway | Each error names the setting. The separate port of etcd 3.5 was tried only with a stand-in that hangs up. |
+| Three set-ups serve `etcdctl`, but not the JSON gateway | Each error names the setting. That was tried on 3.4.23 and 3.5.16. |
 | Old releases of etcd check no permissions in nested transactions | The guide names the releases that do. |
 | A host's `openssl.cnf` made healthy nodes look dead | A context shakes hands with itself when it is made. Overriding the host's policy was the other way, and is not ours to do. |
-| `RemoveIPC` deletes a local cluster's files at logout | The error and the guide name it, and the package makes a system user. The cluster is still cut off. |
+| `RemoveIPC` deletes a local cluster's files at logout | The nodes keep the files open, and a new process opens them through `/proc`, which works within their pid namespace. A subfolder would not help, since systemd descends. In the cluster's folder the files might be on a disk. `KillUserProcesses=yes` still ends the nodes. |
 | `up` read only the topmost group's limits | It reads its own group's and all above, in both versions. |
 | Children inherited the short time slice | `SCHED_FLAG_RESET_ON_FORK`. An ordinary user cannot clear that flag, so a later plain `sched_setscheduler` fails. It is therefore not set where a real-time policy is allowed. |
 | A counter in nanoseconds | `client_queued_seconds_total` |

@@ -23,6 +23,8 @@ namespace farlist::etcd {
 constexpr std::string_view kDigestPrefix = "history/digest/";
 // By default etcd takes no request of more than 1.5 MiB.
 constexpr size_t kMostDigestBytes = size_t{1400} << 10;
+// Now and then a janitor compares a digest with the records, since etcdctl does not keep N1.
+constexpr uint64_t kLooksBetweenAudits = 30;
 
 // The key of a prefix's digest, or of a record's amendment.
 inline std::string digest_key(std::string_view key) {

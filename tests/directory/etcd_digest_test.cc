@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include <absl/strings/escaping.h>
+
 #include "backends.h"
 #include "directory/etcd_store.h"
 
@@ -58,7 +60,8 @@ class Digest : public testing::Test {
     const std::string member = url_.substr(0, url_.find(',')).substr(kEtcdScheme.size());
     auto caller = std::make_unique<Intercepted>(EtcdClient::make({member}, {}).value());
     Intercepted* const seen = caller.get();
-    return {seen, make_etcd_store({std::move(caller), nullptr, sightings_, fabric::draw_id}, url_,
+    const auto no_seats = [](fabric::ClusterId) { return failure("no seat is in reach"); };
+    return {seen, make_etcd_store({std::move(caller), no_seats, sightings_, fabric::draw_id}, url_,
                                   etcd_root_of(url_), heed)};
   }
 
@@ -135,6 +138,34 @@ TEST_F(Digest, DamageIsPassedOverAndThenMended) {
     ASSERT_TRUE(janitor_.store->tend(kPrefix, kRecords));
     EXPECT_EQ(check_listing(), 2);
   }
+}
+
+TEST_F(Digest, RecordThatWasPutByHandIsTakenInLater) {
+  ASSERT_TRUE(janitor_.store->tend(kPrefix, kRecords));
+  truth_[0] = {truth_[0].key, "", 2};
+  const auto body = [&] {
+    return fmt::format(R"({{"key": "{}"}})",
+                       absl::Base64Escape(etcd_root_of(url_) + truth_[0].key));
+  };
+  ASSERT_TRUE(writer_.caller->call({.timeout = 30 * kSecond,
+                                    .most_answer_bytes = 4096,
+                                    .body = body,
+                                    .accept = etcd::check_served,
+                                    .path = "/v3/kv/put"}));
+  for (uint64_t i = 0; i < etcd::kLooksBetweenAudits; ++i)
+    ASSERT_TRUE(janitor_.store->tend(kPrefix, kRecords));
+  EXPECT_EQ(check_listing(), 2);
+}
+
+TEST_F(Digest, OfTheHomesNeedsAHearing) {
+  ASSERT_TRUE(writer_.store->put(records::home_key(0), "any", 0));
+  ASSERT_TRUE(janitor_.store->tend(records::kHomePrefix, kMaxHomes));
+  const Seat seat = Seat::of({.machine = "m", .endpoint = "a:1", .incarnation = 1, .ledger = 1});
+  const Council council{1, {seat}};
+  ASSERT_FALSE(writer_.store->put(kCouncilKey, council.encode(), 0));  // It lands, unheard.
+  const Answer<std::vector<Record>> listed = reader_.store->list(records::kHomePrefix);
+  ASSERT_FALSE(listed);
+  EXPECT_EQ(listed.error(), "no seat is in reach");
 }
 
 TEST_F(Digest, RebuiltDirectoryDoesNotGoByAnEarlierOne) {
