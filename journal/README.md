@@ -45,6 +45,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [drop](drop.md) | Dropping and clearing lists, and keeping a dropped list's holder from the next with its id |
 | [csv](csv.md) | Traces as spreadsheets save them |
 | [directory](directory.md) | The embedded directory, and etcd |
+| [digests](digests.md) | Cheap connects for etcd, and a quick `status` |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shutdown](shutdown.md) | Stopping all updates for a last dump, and using a cluster's name again |
 | [health](health.md) | Healthy, at risk or failing: how janitors, etcd and dead machines are seen |
