@@ -106,16 +106,16 @@ def test_files_are_private_and_down_leaves_nothing_even_of_stopped_processes(up,
 
 def test_a_cluster_outlives_a_logout_that_deletes_its_shared_memory(up, transport, tmp_path):
     cluster = up(transport=transport, janitors=0)
-    assert cluster.perform(["create a", "insert a 1 0 0 7"]) == ["ok", "ok"]
+    assert cluster.script(["create a", "insert a 1 0 0 7"]) == ["ok", "ok"]
     files = list(Path("/dev/shm").glob(shared_memory_of(cluster)))
     assert len(files) >= 3
     for file in files:
         file.unlink()
-    assert cluster.perform(["insert a 1 0 0 7", "insert a 2 0 0 8"]) == ["exists", "ok"]
+    assert cluster.script(["insert a 1 0 0 7", "insert a 2 0 0 8"]) == ["exists", "ok"]
     cluster.run("dump", tmp_path / "dump")
     send(signal.SIGKILL, cluster.status()["nodes"][:1])
     cluster.run("restart", "--node", 0)
-    assert cluster.perform(["insert a 2 0 0 8"]) == ["exists"]
+    assert cluster.script(["insert a 2 0 0 8"]) == ["exists"]
 
 
 def test_down_spares_a_process_that_has_inherited_a_pid(up):
