@@ -48,7 +48,14 @@ Answer<void> create_shm_segment(const std::string& name) {
   return {};
 }
 
-void remove_shm_segment(const std::string& name) { shm_unlink(name.c_str()); }
+// Without its magic, nobody joins it by way of a process that still has it open.
+void remove_shm_segment(const std::string& name) {
+  constexpr uint64_t kNoMagic = 0;
+  const Answer<Descriptor> file = open_shared_memory(path_of(name));
+  if (file && is_our_segment(*file))
+    std::ignore = pwrite(file->get(), &kNoMagic, sizeof kNoMagic, 0);
+  shm_unlink(name.c_str());
+}
 
 namespace shm {
 
