@@ -5,7 +5,9 @@
 # units. If a unit still does not compile, the error names both places: rename one, or put a comment
 # "Compiled alone" in its file. journal/ci-time.md has the figures.
 
-set(MOST_FILES_IN_A_UNIT 13)
+# The headers of a unit cost as much as a dozen of the product's files. Those of tests cost several times more.
+set(MOST_FILES_IN_A_UNIT 40)
+set(MOST_TESTS_IN_A_UNIT 13)
 
 # Sets OUT to what TEXT declares outside classes and functions, which clang-format puts in the first column.
 function(declared_names text out)
@@ -39,12 +41,16 @@ function(group_into_units target)
       cmake_path(GET source PARENT_PATH folder)
       cmake_path(GET folder FILENAME folder)
     endif()
+    set(most ${MOST_FILES_IN_A_UNIT})
+    if(source MATCHES "_test\\.cc$")
+      set(most ${MOST_TESTS_IN_A_UNIT})
+    endif()
     foreach(number RANGE 999)
       set(unit ${folder}_${number})
       set(others ${names_of_${unit}})
       list(REMOVE_ITEM others "" ${names})
       list(LENGTH files_of_${unit} size)
-      if(size LESS MOST_FILES_IN_A_UNIT AND "${others}" STREQUAL "${names_of_${unit}}")
+      if(size LESS most AND "${others}" STREQUAL "${names_of_${unit}}")
         break()
       endif()
     endforeach()
@@ -77,12 +83,6 @@ function(group_targets_under folder)
     group_targets_under(${child})
   endforeach()
 endfunction()
-
-# The data path ships as it was measured, file by file. A mutation test then compiles only one, too.
-if(CMAKE_BUILD_TYPE STREQUAL Release AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
-  set_target_properties(farlist_mirror farlist_slots farlist_index farlist_list farlist_upkeep farlist_engine
-    PROPERTIES UNITY_BUILD OFF)
-endif()
 
 # Inlined, its `operator new` would change what it counts.
 if(TARGET cost_meter)

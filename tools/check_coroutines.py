@@ -6,6 +6,7 @@ each form under both compilers, and so shows that whatever this accepts is compi
 """
 
 import argparse
+import json
 import os
 import re
 import subprocess
@@ -97,6 +98,14 @@ def violations_in(source, how_to_compile):
     return {(Path(path).resolve(), int(line), rule) for path, line, rule in found}
 
 
+def units_with(sources, build):
+    """What the build compiles for them: each source itself, or the units of cmake/units.cmake that include it."""
+    units = {Path(entry["file"]) for entry in json.loads(Path(build, "compile_commands.json").read_text())}
+    members = {unit: {unit, *map(Path, re.findall(r'#include "(/.+)"', unit.read_text()))} for unit in units}
+    wanted = [unit for unit in units if not members[unit].isdisjoint(sources)]
+    return sorted(wanted, key=lambda unit: -len(members[unit]))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", help="a folder with a compile_commands.json for clang")
@@ -116,8 +125,11 @@ def main():
         for file in files
         if file.suffix == ".cc" and is_checked(file) and (file in awaiting or any(map(file.read_text().count, headers)))
     ]
+    units = units_with(sources, arguments.build)
+    if sources and not units:
+        sys.exit(f"{arguments.build} compiles none of these sources.")
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        found = set().union(*pool.map(lambda source: violations_in(source, ["-p", arguments.build]), sources))
+        found = set().union(*pool.map(lambda unit: violations_in(unit, ["-p", arguments.build]), units))
     found = sorted(violation for violation in found if is_checked(violation[0]))
     for path, line, rule in found:
         print(f"{os.path.relpath(path, ROOT)}:{line}: {rule}")

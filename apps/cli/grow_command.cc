@@ -25,15 +25,17 @@ Answer<void> grow(const Arguments& arguments) {
   const size_t before = homes.count();
   while (engine.run(engine.memory().regions().can_grow())) {
     const size_t known = homes.count();
+    Grown last = Grown::kFully;
     const auto has_grown = [&] {
-      engine.run(engine.balancer().growth().fill_the_room());
+      last = engine.run(engine.balancer().growth().fill_the_room());
       return homes.count() > known;
     };
     if (wait_until(kPatience, has_grown, kPause)) continue;
     return failure(
-        "the cluster has {} homes, and has got no more for {} s. That takes a running janitor, and "
+        "the cluster has {} homes, and has got no more for {} s: {}. Growing takes a running "
+        "janitor, and "
         "two copies of every home. See `farlist status`",
-        known, kPatience / kSecond);
+        known, kPatience / kSecond, describe(last));
   }
   fmt::print("The cluster had {} homes, and has {}. No more fit on the nodes that answer.\n",
              before, homes.count());

@@ -1,5 +1,7 @@
 #include "client/call_queue.h"
 
+#include "base/check.h"
+
 namespace farlist {
 namespace {
 
@@ -30,6 +32,7 @@ std::optional<CallQueue::Call> CallQueue::take_older_than(Nanos time) {
 }
 
 CallQueue::Call CallQueue::take_follower(Kind kind) {
+  FARLIST_CHECK(!kinds_[kind].followers.empty());
   const Call call = kinds_[kind].followers.top();
   kinds_[kind].followers.pop();
   count_out(kind);

@@ -10,12 +10,12 @@
 namespace farlist {
 namespace {
 
-constexpr Nanos kTimeout = 2 * kSecond;  // For a node to answer.
-constexpr Nanos kRetryPause = 50 * kMillisecond;
+constexpr Nanos kTimeForANode = 2 * kSecond;  // For a node to answer.
+constexpr Nanos kPauseBetweenTries = 50 * kMillisecond;
 constexpr int kMostVainTries = 5;  // In a row.
 constexpr size_t kRegionsOfAHome = 3;
 
-Task<> pause(Scheduler& scheduler) { co_await scheduler.sleep(kRetryPause); }
+Task<> pause(Scheduler& scheduler) { co_await scheduler.sleep(kPauseBetweenTries); }
 
 Task<> learn_era_of(Memory& memory, HomeId home, bool& failed) {
   for (int tries = 0; tries < kMostVainTries; ++tries) {
@@ -25,7 +25,7 @@ Task<> learn_era_of(Memory& memory, HomeId home, bool& failed) {
       memory.homes().learn_era(batch.min_era() + kLag);
       co_return;
     }
-    co_await memory.scheduler().sleep(kRetryPause);
+    co_await memory.scheduler().sleep(kPauseBetweenTries);
   }
   failed = true;
 }
@@ -51,7 +51,7 @@ Answer<std::vector<HomeId>> FirstHomes::find_damaged() {
   for (size_t home = 0; home < homes.count(); ++home) damaged.push_back(home);
 
   nodes_.clear();
-  const Nanos until = engine_.scheduler().active_time() + kTimeout;
+  const Nanos until = engine_.scheduler().active_time() + kTimeForANode;
   while (!damaged.empty()) {
     for (Inventory& node : engine_.run(memory_.regions().inventory(unheard))) {
       std::erase_if(unheard, [&](const NodeInfo& one) { return one.id == node.node.id; });

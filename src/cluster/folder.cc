@@ -21,7 +21,7 @@ constexpr std::string_view kShmNameFile = "shm-name";
 constexpr std::string_view kProcesses = Location::kProcessesFolder;
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kLogs = "logs";
-constexpr std::string_view kLockFile = ".farlist-lock";
+constexpr std::string_view kLockName = ".farlist-lock";
 // In the order in which they are removed.
 constexpr std::array kClusterFiles = {Location::kStoreAddressFile, Location::kSecretFile, kEtcdData,
                                       kProcesses, kShmNameFile};
@@ -105,7 +105,7 @@ std::filesystem::path Folder::process_file(Role role, size_t index) const {
 
 // The lock is on a private file, since whoever can read the folder could lock the folder itself.
 Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) const {
-  const std::filesystem::path path = path_ / kLockFile;
+  const std::filesystem::path path = path_ / kLockName;
   for (;;) {
     const Answer<Descriptor> file = open_own_file(path, O_RDWR | O_CREAT);
     FARLIST_TRY(file);

@@ -10,10 +10,10 @@
 namespace farlist {
 namespace {
 
-constexpr Nanos kShortestPause = 100 * kMillisecond;
+constexpr Nanos kShortestPeriod = 100 * kMillisecond;
 constexpr Nanos kTellingPeriod = 5 * kSecond;
 // These two count from the last change in the cluster.
-constexpr Nanos kTimeForJanitors = 2 * kSecond;
+constexpr Nanos kLongestStandstill = 2 * kSecond;
 constexpr Nanos kPatience = 30 * kSecond;
 
 // A record that the observer read later than `at` proves nothing about it.
@@ -39,9 +39,9 @@ Handover::Outcome Handover::run(const std::stop_token& stop) {
     // All nodes may be waiting at once, and each look reads the whole directory.
     const bool is_idle = !step || step->kind == DepartureStep::kAwaitTurn;
     if (is_idle) standing_since_ = now;
-    if (now - standing_since_ > kTimeForJanitors) lookout_.stand_in_for_janitors();
+    if (now - standing_since_ > kLongestStandstill) lookout_.stand_in_for_janitors();
     const Nanos period = tuning::following_period(nodes_);
-    sleep_unless_stopped(is_idle ? period : std::clamp(now - began, kShortestPause, period), stop);
+    sleep_unless_stopped(is_idle ? period : std::clamp(now - began, kShortestPeriod, period), stop);
   }
   return Outcome::kCalledOff;
 }

@@ -157,7 +157,7 @@ Answer<void> start_successor(const Launcher& launcher, const NodeInfo& last,
   return launcher.start_nodes({&anywhere, 1});
 }
 
-std::vector<Member> in_order(const std::map<size_t, Member>& by_index) {
+std::vector<Member> members_of(const std::map<size_t, Member>& by_index) {
   std::vector<Member> members;
   members.reserve(by_index.size());
   for (const auto& [index, member] : by_index) members.push_back(member);
@@ -215,10 +215,10 @@ Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
 }
 
 Answer<std::vector<Member>> LocalCluster::janitors() const {
-  return folder_.members(Role::kJanitor).map(in_order);
+  return folder_.members(Role::kJanitor).map(members_of);
 }
 Answer<std::vector<Member>> LocalCluster::etcd_members() const {
-  return folder_.members(Role::kEtcd).map(in_order);
+  return folder_.members(Role::kEtcd).map(members_of);
 }
 
 Answer<void> LocalCluster::restart_node(NodeId node) const {

@@ -84,7 +84,7 @@ Answer<json> parse_body(const HttpAnswer& answer) {
   return reply;
 }
 
-Answer<json> parse(const HttpAnswer& answer) {
+Answer<json> json_of(const HttpAnswer& answer) {
   Answer<json> reply = parse_body(answer);
   FARLIST_TRY(reply);
   // Otherwise some other service's `{}` would say that every key is absent.
@@ -116,7 +116,7 @@ Answer<std::vector<Stored>> records_of(const json& range, const Keys& asked) {
 }  // namespace
 
 Answer<void> check_served(const HttpAnswer& answer) {
-  return parse(answer).map([](const json&) {});
+  return json_of(answer).map([](const json&) {});
 }
 
 Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer) {
@@ -132,7 +132,7 @@ Answer<std::set<std::string>> decode_alarms(const HttpAnswer& answer) {
 }
 
 Answer<std::string> decode_login(const HttpAnswer& answer) {
-  const Answer<json> reply = parse(answer);
+  const Answer<json> reply = json_of(answer);
   if (!reply && reply.error() == "etcdserver: authentication is not enabled") return "";
   FARLIST_TRY(reply);
   std::string token = text_of(*reply, "token").value_or("");
@@ -142,7 +142,7 @@ Answer<std::string> decode_login(const HttpAnswer& answer) {
 
 Answer<Reply> decode_transaction(const HttpAnswer& answer, std::span<const Keys> asked,
                                  std::span<const Keys> otherwise) {
-  const Answer<json> parsed = parse(answer);
+  const Answer<json> parsed = json_of(answer);
   FARLIST_TRY(parsed);
   Reply reply{.succeeded = member(*parsed, "succeeded") == true};
   const std::span<const Keys> keys = reply.succeeded ? asked : otherwise;

@@ -10,7 +10,7 @@
 namespace farlist {
 namespace {
 
-constexpr Nanos kTimeToAnswer = kSecond;
+constexpr Nanos kTimeToTestify = kSecond;
 
 // With the processes that now serve their ledgers.
 struct Witnesses {
@@ -37,7 +37,7 @@ size_t end_term(Ledgers& ledgers, NodeId node, const LeaseRecord& record) {
   const uint32_t round = ledgers.begin_round();
   for (const Seat& witness : record.witnesses) ledgers.cas(witness, offset, 0, last);
   size_t fenced = 0;
-  const Nanos until = ledgers.now() + 2 * kTimeToAnswer;
+  const Nanos until = ledgers.now() + 2 * kTimeToTestify;
   while (fenced < half_of(record.witnesses) && ledgers.awaits_reply() && ledgers.now() < until) {
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
       if (reply.round != round || !reply.found) continue;
@@ -87,7 +87,7 @@ Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
   const uint32_t round = ledgers.begin_round();
   for (const Seat& witness : witnesses) ledgers.read(witness, ledger::beat_of(process.id));
   Seats in_favour;
-  const Nanos until = ledgers.now() + kTimeToAnswer;
+  const Nanos until = ledgers.now() + kTimeToTestify;
   while (!is_quorum(witnesses, in_favour, /*has_record=*/true, ended)) {
     if (!ledgers.awaits_reply() || ledgers.now() >= until) {
       Seats silent = witnesses;
@@ -124,7 +124,7 @@ Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo
         "serving beside the others",
         process.id, count, witnesses.size());
   };
-  const size_t answering = ledgers.answering(witnesses, kTimeToAnswer).size();
+  const size_t answering = ledgers.answering(witnesses, kTimeToTestify).size();
   if (answering < needed) return too_few(answering);
 
   record.beat = record.beat.last_of_term();
@@ -191,7 +191,7 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
 Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
                                      const std::function<void()>& stop_serving) {
   Answer<LeaseRecord> is_the_node;
-  std::ignore = wait_until(kTimeToAnswer, [&] {
+  std::ignore = wait_until(kTimeToTestify, [&] {
     is_the_node = check_not_a_twin(self, last);
     return is_the_node.has_value();
   });

@@ -7,7 +7,7 @@
 namespace farlist {
 namespace {
 
-constexpr Nanos kTimeToAnswer = 500 * kMillisecond;
+constexpr Nanos kTimeToTurnUp = 500 * kMillisecond;
 constexpr size_t kMostCandidates = 8;
 constexpr Nanos kLongestDispute = 60 * kSecond;
 
@@ -111,7 +111,7 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
 }
 
 Seats Seating::answering(const Seats& seats) {
-  Seats present = ledgers_->answering(seats, kTimeToAnswer);
+  Seats present = ledgers_->answering(seats, kTimeToTurnUp);
   for (const Seat& seat : present) unseated_.erase(seat.peer.machine);
   return present;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bits.h"
+#include "base/check.h"
 #include "base/time.h"
 #include "mirror/geometry.h"
 
@@ -49,12 +50,16 @@ struct EraWord {
 
   // Requires that it is not used up.
   constexpr EraWord next(size_t homes, bool stand_in, Nanos period = 0) const {
+    FARLIST_CHECK(!used_up());
     const uint64_t units = std::min(Period::kMax, static_cast<uint64_t>(period / kPeriodUnit));
     return {home, Ticks::put(Ticks::of(word) + 1) | HomeCount::put(homes) |
                       (stand_in ? StandIn::put(1) : Period::put(units))};
   }
   // Requires that it is a stand-in's.
-  constexpr EraWord asking_for_relief() const { return {home, word | Period::put(1)}; }
+  constexpr EraWord asking_for_relief() const {
+    FARLIST_CHECK(by_stand_in());
+    return {home, word | Period::put(1)};
+  }
   // What becomes of a word that may be out of date, and that lies `behind` some era that was seen.
   // Its count of homes may be out of date too, and is dropped (E7).
   constexpr EraWord after_leap(Era behind = 0) const {

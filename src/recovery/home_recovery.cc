@@ -44,6 +44,7 @@ Answer<void> HomeRecovery::rehearse() {
 
 Answer<Summary> HomeRecovery::run() {
   int refusals = 0;
+  std::string obstacle;  // What ended the last try.
   for (Nanos until = monotonic_now() + kPatience; monotonic_now() < until + kPatience;
        std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     const Wait wait = monotonic_now() < until ? Wait::kForAll : Wait::kForNobody;
@@ -53,10 +54,12 @@ Answer<Summary> HomeRecovery::run() {
     // After the look, so that a later run replaces every key that this one may go on to change.
     FARLIST_TRY(parts_.draft.check_not_overtaken());
     const std::optional<Findings>& found = *findings;
+    obstacle = "the nodes' fence keys could not all be read";
     if (!found) continue;
     std::vector<HomePlan> plans = plan_homes(*found);
     std::erase_if(plans, [&](const HomePlan& plan) { return done_.contains(plan.next.home); });
     if (const Answer<void> safe = check_safe(plans); !safe) {
+      obstacle = safe.error();
       if (++refusals < kLooksBeforeRefusing) continue;
       if (!parts_.options.gives_up_data) return tl::unexpected(safe.error());
       FARLIST_TRY(retire_the_silent());
@@ -67,9 +70,10 @@ Answer<Summary> HomeRecovery::run() {
     std::vector<Salvaged> moved = parts_.engine.run(salvage_.carry_out(std::move(plans)));
     for (Salvaged& home : moved) done_[home.route.home] = std::move(home);
     if (moved.size() == due) return record();
+    obstacle = fmt::format("{} homes could not be moved on", due - moved.size());
     if (!moved.empty()) until = std::max(until, monotonic_now());
   }
-  return failure("some homes keep changing, or their nodes keep falling silent");
+  return failure("some homes keep changing, or their nodes keep falling silent: {}", obstacle);
 }
 
 Answer<Records> HomeRecovery::recorded_nodes() {

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kLedgersAtOnce = 16;
 constexpr Nanos kTimeToAnswer = 2 * kSecond;
-constexpr int kMostTries = 8;
+constexpr int kMostAttempts = 8;
 // More writes than a record can have had since it was remembered. Clients ignore a node's record
 // unless its version is above the last that they have read, and no late CAS may match by chance.
 constexpr uint64_t kSpareVersions = uint64_t{1} << 24;
@@ -99,7 +99,7 @@ Answer<void> Members::check_enough(const Ledgers::Words& answered) const {
 // which this gives. The request is checked after the marks were read, so a run that has been
 // overtaken chooses no generation above that of its successor, and cannot void that.
 Answer<uint64_t> Members::void_marks(Draft& draft) {
-  for (int tries = 0; tries < kMostTries; ++tries) {
+  for (int tries = 0; tries < kMostAttempts; ++tries) {
     Ledgers::Words marks = read_all(answering_, ledger::kMark);
     const Answer<uint64_t> held = draft.generation();
     FARLIST_TRY(held);

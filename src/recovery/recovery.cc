@@ -11,13 +11,13 @@
 namespace farlist::recovery {
 namespace {
 
-constexpr Nanos kPause = 50 * kMillisecond;
+constexpr Nanos kRetryPause = 50 * kMillisecond;
 // A node looks for the request twice a second. A member of etcd that is silent, or a login, can
 // keep it for much longer, so the first report is given more time if etcd is known to be wrong.
 constexpr Nanos kTimeBetweenReports = 3 * kSecond;
 constexpr Nanos kTimeForFirstReport = 15 * kSecond;
 
-void pause() { std::this_thread::sleep_for(std::chrono::nanoseconds(kPause)); }
+void pause() { std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPause)); }
 
 // Whether the council believes etcd as it is, and if not, why.
 Answer<void> check_believed(const Location& location, const Options& options) {

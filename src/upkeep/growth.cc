@@ -1,6 +1,7 @@
 #include "upkeep/growth.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 #include "placement/capacity.h"
@@ -30,19 +31,29 @@ Task<> sample_claims(Memory& memory, HomeId home, BlockRange slots, Usage& usage
 
 }  // namespace
 
-Task<bool> Growth::grow(bool needs_every_node, bool with_standbys) {
+std::string_view describe(Grown grown) {
+  constexpr std::array kTexts{"the nodes that answer have no room for more",
+                              "the directory does not answer",
+                              "a home is lost",
+                              "a node does not answer",
+                              "a home has yet to be repaired",
+                              "a new home could not be prepared or recorded"};
+  return kTexts.at(static_cast<size_t>(grown));
+}
+
+Task<Grown> Growth::grow(bool needs_every_node, bool with_standbys) {
   const bool loaded = co_await homes_.reload();
-  if (!loaded) co_return false;
+  if (!loaded) co_return Grown::kNoDirectory;
   // A first home that is lost will be remade (R19), so no other may take its room.
-  if (homes_.count_lost() != 0) co_return false;
+  if (homes_.count_lost() != 0) co_return Grown::kHomeIsLost;
   std::vector<Inventory> answered = co_await memory_.regions().inventory(homes_.nodes());
-  if (needs_every_node && answered.size() < homes_.nodes().size()) co_return false;
+  if (needs_every_node && answered.size() < homes_.nodes().size()) co_return Grown::kNodeIsSilent;
   Survey survey(homes_, std::move(answered));
   co_return co_await make_homes(survey, survey.room_for_homes(), with_standbys);
 }
 
-Task<bool> Growth::fill_the_room() {
-  if (const bool loaded = co_await homes_.reload(); !loaded) co_return false;
+Task<Grown> Growth::fill_the_room() {
+  if (const bool loaded = co_await homes_.reload(); !loaded) co_return Grown::kNoDirectory;
   std::vector<Inventory> answered = co_await memory_.regions().inventory(homes_.nodes());
   Survey survey(homes_, std::move(answered));
   co_return co_await make_homes(survey, survey.room_for_homes(), /*with_standbys=*/false);
@@ -126,11 +137,11 @@ size_t Growth::homes_in_a_bundle(Survey& survey, size_t wanted) const {
   return std::clamp<size_t>(allowed, 1, Directory::kLargestBundle);
 }
 
-Task<bool> Growth::make_homes(Survey& survey, size_t count, bool with_standbys) {
+Task<Grown> Growth::make_homes(Survey& survey, size_t count, bool with_standbys) {
   const size_t first = homes_.count();
   for (size_t home = 0; home < first; ++home) {
     // No home is made while another needs repair.
-    if (!homes_.lost(home) && !homes_.writable(home)) co_return false;
+    if (!homes_.lost(home) && !homes_.writable(home)) co_return Grown::kHomeNeedsRepair;
   }
   std::vector<placement::Home> planned =
       placement::plan_new_homes(survey.layout(), count, memory_.random());
@@ -151,9 +162,11 @@ Task<bool> Growth::make_homes(Survey& survey, size_t count, bool with_standbys) 
         co_await commit_placements(memory_.regions(), std::move(proposals));
     if (std::ranges::count(outcomes, Commit::kOvertaken) != 0) co_await homes_.reload();
     // There may be room for more, which only a new survey can tell.
-    if (std::ranges::count(outcomes, Commit::kAccepted) != std::ssize(drafts)) co_return false;
+    if (std::ranges::count(outcomes, Commit::kAccepted) != std::ssize(drafts)) {
+      co_return Grown::kHomeWasNotMade;
+    }
   }
-  co_return true;
+  co_return Grown::kFully;
 }
 
 }  // namespace farlist

@@ -6,16 +6,28 @@
 
 namespace farlist {
 
+// How an attempt to make homes has ended.
+enum class Grown : uint8_t {
+  kFully,
+  kNoDirectory,
+  kHomeIsLost,
+  kNodeIsSilent,
+  kHomeNeedsRepair,
+  kHomeWasNotMade,  // Its regions could not be prepared, or the directory has not accepted it.
+};
+
+// As part of a sentence.
+std::string_view describe(Grown grown);
+
 class Growth {
  public:
   explicit Growth(Memory& memory) : memory_(memory), homes_(memory.homes()) {}
 
   // Makes all the homes that fit. With `needs_every_node`, it makes none unless they all answer.
-  // Without `with_standbys`, the balancer gives them theirs. False if it has stopped short, as when
-  // a rival has made one of them.
-  Task<bool> grow(bool needs_every_node, bool with_standbys = false);
+  // Without `with_standbys`, the balancer gives them theirs.
+  Task<Grown> grow(bool needs_every_node, bool with_standbys = false);
   // The same on an operator's word, in a cluster that is founded.
-  Task<bool> fill_the_room();
+  Task<Grown> fill_the_room();
   // Makes more if those that there are have filled up, or if somebody has begun to.
   Task<> grow_if_needed(Survey& survey);
   // Frees regions that were reserved for a new home which was never entered in the directory, on
@@ -29,7 +41,7 @@ class Growth {
   }
   Task<double> share_of_slots_in_use();
   size_t homes_in_a_bundle(Survey& survey, size_t wanted) const;
-  Task<bool> make_homes(Survey& survey, size_t count, bool with_standbys);
+  Task<Grown> make_homes(Survey& survey, size_t count, bool with_standbys);
 
   Memory& memory_;
   Homes& homes_;

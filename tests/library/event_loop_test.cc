@@ -56,9 +56,10 @@ class EventLoopTest : public ClusterTest, public testing::WithParamInterface<con
 Task<> trade(AsyncClient& client, List list, int64_t price, int& open) {
   ++open;
   const Result<Handle> order = co_await client.insert(list, {price}, price);
-  EXPECT_TRUE(order);
+  EXPECT_TRUE(order) << "the insert ended " << code(order.error());
   co_await client.sleep(std::chrono::milliseconds(1));
   const Result<uint64_t> found = co_await client.find(list, {price});
+  EXPECT_TRUE(found) << "the find ended " << code(found.error());
   EXPECT_EQ(found, price);
   --open;
 }

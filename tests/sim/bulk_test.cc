@@ -99,7 +99,7 @@ TEST_F(Bulk, NewHomesShareTheirVisitsToTheDirectory) {
   const size_t before = world_.homes();
   add_machines();
   Keeper& keeper = new_keeper();
-  EXPECT_TRUE(story_.finish(start_growth(keeper)));
+  EXPECT_EQ(story_.finish(start_growth(keeper)), Grown::kFully);
   EXPECT_GT(world_.homes(), before + 100);
   EXPECT_LT(stats(keeper.client).directory_calls, 20U);
 }
@@ -270,7 +270,7 @@ TEST_F(Bulk, R10_NoHomeIsMadeAfterOneThatCouldNotBePrepared) {
     if (access.key.home() != failing || !access.writes() || std::exchange(taken, true)) return;
     world_.words({effect.node, access.region})[0] = FenceKey::free().word();
   });
-  EXPECT_FALSE(story_.finish(start_growth(keeper)));
+  EXPECT_NE(story_.finish(start_growth(keeper)), Grown::kFully);
   world_.network().watchers.pop_back();
   EXPECT_EQ(world_.homes(), failing);
   expect_recovery();
@@ -280,7 +280,7 @@ TEST_F(Bulk, R10_BundlesThatAreRefusedDoNotUseUpTheRoom) {
   add_machines();
   Keeper& keeper = new_keeper();
   world_.registry().refuses_proposals = true;
-  for (int i = 0; i < 10; ++i) EXPECT_FALSE(story_.finish(start_growth(keeper)));
+  for (int i = 0; i < 10; ++i) EXPECT_NE(story_.finish(start_growth(keeper)), Grown::kFully);
   EXPECT_LT(reserved(), 64U);
   world_.registry().refuses_proposals = false;
   expect_recovery();

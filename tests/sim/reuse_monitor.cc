@@ -7,7 +7,7 @@ namespace {
 
 // Following a whole list at every reuse would take too long in larger homes than this.
 constexpr uint32_t kMostSlotsToFollowLists = 64;
-constexpr size_t kMostLinksFollowed = 1024;  // The audit reports a cycle.
+constexpr size_t kMostHops = 1024;  // The audit reports a cycle.
 // Pages and slots share their indexes, so a pointer to a page is given this for its generation.
 constexpr uint32_t kPageMark = 1;
 
@@ -117,7 +117,7 @@ void ReuseMonitor::on_link(const Access& access) {
 // One CAS can unlink a whole run of marked nodes. Whatever else this passes is still in the list.
 void ReuseMonitor::note_unlinked(Link before, Link after) {
   Pointer at = before.target();
-  for (size_t links = 0; at && at != after.target() && links < kMostLinksFollowed; ++links) {
+  for (size_t links = 0; at && at != after.target() && links < kMostHops; ++links) {
     reachable_in_[at.block()] = era_;
     const std::optional<Slot> node = world_.on_mirror(at);
     if (!node || !node->link.marked()) return;
@@ -180,7 +180,7 @@ void ReuseMonitor::check_out_of_list(Pointer block, std::string_view deed) {
   const List list = last_use->owner.list();
   std::optional<Slot> node = world_.on_mirror(head_of(list));
   if (!node || !(is_catalogue(list) || (node->is_head_of(list) && node->claim.held()))) return;
-  for (size_t links = 0; node && node->link.target() && links < kMostLinksFollowed; ++links) {
+  for (size_t links = 0; node && node->link.target() && links < kMostHops; ++links) {
     if (node->link.target().block() == block.block()) {
       return world_.timeline().fail("{} was {} while its list leads to it", block, deed);
     }

@@ -9,53 +9,54 @@
 namespace farlist::floor {
 namespace {
 
-using Kind = LedgerLine::Kind;
+using LineKind = LedgerLine::Kind;
 
 // All the ledger's lines about one order.
 class OrderLines {
  public:
   void add(const LedgerLine& line) {
     ++lines_.at(static_cast<size_t>(line.kind));
-    if (line.kind == Kind::kKept || line.kind == Kind::kInDoubt)
+    if (line.kind == LineKind::kKept || line.kind == LineKind::kInDoubt)
       acknowledged_revision_ = line.revision;
-    if (line.kind == Kind::kPresent) present_revision_ = line.revision;
+    if (line.kind == LineKind::kPresent) present_revision_ = line.revision;
   }
 
   void check(const LedgerLine& about, bool list_was_read, CheckResult& result) const {
     const auto report = [&](Violation violation, std::string_view why) {
       result.report(violation, fmt::format("order {} of book {} {}", about.order, about.book, why));
     };
-    const int acknowledged = std::min(of(Kind::kKept) + of(Kind::kMissed), 1);
-    const int doubted = std::min(of(Kind::kInDoubt) + of(Kind::kGoneInDoubt), 1);
+    const int acknowledged = std::min(of(LineKind::kKept) + of(LineKind::kMissed), 1);
+    const int doubted = std::min(of(LineKind::kInDoubt) + of(LineKind::kGoneInDoubt), 1);
     const int least_entered = doubted > 0 ? 0 : acknowledged;
-    const int most_entered = std::max(acknowledged, doubted) + of(Kind::kRepeated);
-    const int accounted_for = of(Kind::kFilled) + of(Kind::kPresent);
+    const int most_entered = std::max(acknowledged, doubted) + of(LineKind::kRepeated);
+    const int accounted_for = of(LineKind::kFilled) + of(LineKind::kPresent);
 
-    if (of(Kind::kUnseen) > 0 && of(Kind::kFilled) + of(Kind::kFillInDoubt) == 0) {
+    if (of(LineKind::kUnseen) > 0 && of(LineKind::kFilled) + of(LineKind::kFillInDoubt) == 0) {
       return report(Violation::kLost, "was acknowledged, but a walk did not reach it");
     }
     // A repeated insert may have taken effect twice. That allows a second fill, but the order must
     // still be gone once its gateway has cancelled it.
-    if (accounted_for > most_entered || of(Kind::kPresent) > std::max(acknowledged, doubted)) {
-      report(Violation::kGhost, of(Kind::kPresent) > 0
+    if (accounted_for > most_entered || of(LineKind::kPresent) > std::max(acknowledged, doubted)) {
+      report(Violation::kGhost, of(LineKind::kPresent) > 0
                                     ? "was cancelled or never inserted, but is there"
                                     : "was cancelled more often than inserted");
-    } else if (of(Kind::kMissed) + of(Kind::kGoneInDoubt) > 0 && of(Kind::kPresent) > 0) {
+    } else if (of(LineKind::kMissed) + of(LineKind::kGoneInDoubt) > 0 &&
+               of(LineKind::kPresent) > 0) {
       report(Violation::kGhost, "is there, although an update said `absent`");
-    } else if (accounted_for + of(Kind::kFillInDoubt) < least_entered &&
-               (list_was_read || of(Kind::kMissed) > 0)) {
+    } else if (accounted_for + of(LineKind::kFillInDoubt) < least_entered &&
+               (list_was_read || of(LineKind::kMissed) > 0)) {
       report(Violation::kLost, "was acknowledged and never cancelled, but is gone");
-    } else if (of(Kind::kPresent) > 0 && present_revision_ < acknowledged_revision_) {
+    } else if (of(LineKind::kPresent) > 0 && present_revision_ < acknowledged_revision_) {
       report(Violation::kLost, "was replaced, but has an earlier value");
-    } else if (present_revision_ > acknowledged_revision_ + of(Kind::kReplaceInDoubt)) {
+    } else if (present_revision_ > acknowledged_revision_ + of(LineKind::kReplaceInDoubt)) {
       report(Violation::kGarbage, "has a value that its gateway did not write");
     }
   }
 
  private:
-  int of(Kind kind) const { return lines_.at(static_cast<size_t>(kind)); }
+  int of(LineKind kind) const { return lines_.at(static_cast<size_t>(kind)); }
 
-  std::array<int, static_cast<size_t>(Kind::kUnread)> lines_{};
+  std::array<int, static_cast<size_t>(LineKind::kUnread)> lines_{};
   Revision acknowledged_revision_ = 0;
   Revision present_revision_ = 0;
 };
@@ -65,8 +66,8 @@ class OrderLines {
 CheckResult check_ledger(std::vector<LedgerLine> ledger) {
   absl::flat_hash_set<BookId> unread;
   std::erase_if(ledger, [&](const LedgerLine& line) {
-    if (line.kind == Kind::kUnread) unread.insert(line.book);
-    return line.kind == Kind::kUnread;
+    if (line.kind == LineKind::kUnread) unread.insert(line.book);
+    return line.kind == LineKind::kUnread;
   });
   const auto subject = [](const LedgerLine& line) { return std::pair(line.order, line.book); };
   std::ranges::sort(ledger, {}, subject);

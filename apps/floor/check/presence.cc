@@ -4,15 +4,13 @@
 
 namespace farlist::floor {
 
-using Outcome = Operation::Outcome;
-
 void Presence::note_update(const Operation& operation) {
-  const bool ok = operation.outcome == Outcome::kOk;
-  const bool in_doubt = operation.outcome == Outcome::kInDoubt;
+  const bool ok = operation.outcome == Operation::Outcome::kOk;
+  const bool in_doubt = operation.outcome == Operation::Outcome::kInDoubt;
   if (operation.kind == Operation::Kind::kInsert) {
-    told_exists_ |= operation.outcome == Outcome::kExists;
+    told_exists_ |= operation.outcome == Operation::Outcome::kExists;
     ever_in_doubt_ |= in_doubt;
-    if (ok || operation.outcome == Outcome::kExists) {
+    if (ok || operation.outcome == Operation::Outcome::kExists) {
       must_from_ = std::min(must_from_, operation.ended);
     }
     if (!ok && !in_doubt) return;

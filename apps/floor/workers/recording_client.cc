@@ -7,7 +7,6 @@ namespace {
 
 using Line = LedgerLine::Kind;
 using Outcome = Operation::Outcome;
-using Status = PendingUpdate::Status;
 
 Outcome outcome_of(Error error) {
   switch (error) {
@@ -55,7 +54,7 @@ void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& ans
     open_orders_.set_resting(update.record,
                              answer.value_or(Handle{.list = update.list, .key = update.order.key}));
     state_.latest.add(update.record);
-    update.status = Status::kDone;
+    update.status = PendingUpdate::Status::kDone;
     return;
   }
   if (answer.error() == Error::kExists) {
@@ -84,7 +83,8 @@ void RecordingClient::on_cancel(PendingUpdate& update, const Result<void>& answe
   if (answer || answer.error() == Error::kAbsent) {
     if (!answer) add_line(update.order, update.in_doubt ? Line::kGoneInDoubt : Line::kMissed);
     open_orders_.release(update.record);
-    update.status = answer || update.in_doubt ? Status::kDone : Status::kMissed;
+    update.status =
+        answer || update.in_doubt ? PendingUpdate::Status::kDone : PendingUpdate::Status::kMissed;
   } else if (fails_on(answer.error(), update) && !update.in_doubt) {
     open_orders_.set_resting(update.record, open_orders_[update.record].handle);
   }
@@ -113,11 +113,11 @@ void RecordingClient::on_replace(PendingUpdate& update, const Result<Replaced>& 
              "did not have the value that its gateway last wrote");
     }
     open_orders_.set_replaced(update.record, answer->handle);
-    update.status = Status::kDone;
+    update.status = PendingUpdate::Status::kDone;
   } else if (answer.error() == Error::kAbsent) {
     add_line(update.order, Line::kMissed);
     open_orders_.release(update.record);
-    update.status = Status::kMissed;
+    update.status = PendingUpdate::Status::kMissed;
   } else if (fails_on(answer.error(), update) && !update.in_doubt) {
     open_orders_.set_resting(update.record, open_orders_[update.record].handle);
   }
@@ -132,7 +132,8 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   update.revision = revision.value_or(0);
   log_answer(update, first);
   if (!first) {
-    update.status = first.error() == Error::kAbsent ? Status::kDone : Status::kFailed;
+    update.status = first.error() == Error::kAbsent ? PendingUpdate::Status::kDone
+                                                    : PendingUpdate::Status::kFailed;
     co_return;
   }
   if (!revision) report(Violation::kGarbage, update.order, "is garbage");
@@ -144,14 +145,15 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
     log_answer(update, answer);
     if (answer) {
       store_ordered(line.kind, Line::kFilled);
-      update.status = Status::kDone;
+      update.status = PendingUpdate::Status::kDone;
     } else if (answer.error() == Error::kAbsent) {
-      update.status = update.in_doubt ? Status::kDone : Status::kMissed;
+      update.status =
+          update.in_doubt ? PendingUpdate::Status::kDone : PendingUpdate::Status::kMissed;
     } else {
       fails_on(answer.error(), update);
     }
   }
-  if (update.status != Status::kDone && !update.in_doubt) {
+  if (update.status != PendingUpdate::Status::kDone && !update.in_doubt) {
     store_ordered(line.kind, Line::kVoid);
     void_lines_.push_back(&line);
   }
@@ -162,7 +164,7 @@ bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
   update.error = error;
   update.in_doubt |= error == Error::kUnknown;
   if (update.in_doubt && is_retryable(error) && update.clock < give_up_at_) return false;
-  update.status = Status::kFailed;
+  update.status = PendingUpdate::Status::kFailed;
   return true;
 }
 

@@ -9,7 +9,7 @@ namespace farlist::floor {
 namespace {
 
 constexpr std::chrono::milliseconds kPeriod(1);
-constexpr size_t kMostOpen = 64;
+constexpr size_t kMostOpenChecks = 64;
 
 // The order in a record that its gateway may be changing, if the gateway takes that order to be in
 // its list. The order is read before and after the state, so that the state is not another's.
@@ -36,7 +36,8 @@ class SpotChecker {
     const double per_second = shared_.workload().checkers.spot_checks / shared_.part().count;
     Nanos earlier = monotonic_now();
     for (Nanos now = earlier; now < schedule.until; now = monotonic_now()) {
-      allowance_ = std::min<double>(allowance_ + per_second * to_seconds(now - earlier), kMostOpen);
+      allowance_ =
+          std::min<double>(allowance_ + per_second * to_seconds(now - earlier), kMostOpenChecks);
       earlier = now;
       for (size_t i = 0; i < taken_.size() && may_begin(); ++i) follow(turn_++ % taken_.size());
       co_await client_.sleep(kPeriod);
@@ -45,7 +46,7 @@ class SpotChecker {
   }
 
  private:
-  bool may_begin() const { return allowance_ >= 1 && open_ < kMostOpen; }
+  bool may_begin() const { return allowance_ >= 1 && open_ < kMostOpenChecks; }
 
   // Checks a gateway's new orders, the youngest first, and passes over those beyond the allowance.
   void follow(size_t index) {

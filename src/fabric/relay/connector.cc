@@ -11,7 +11,7 @@ namespace farlist::fabric::relay {
 namespace {
 
 constexpr Nanos kAttemptPeriod = kSecond;
-constexpr size_t kReadBytes = 1024;
+constexpr size_t kScratchBytes = 1024;
 
 }  // namespace
 
@@ -61,7 +61,7 @@ void Connector::start_connection(const Location& found) {
 }
 
 bool Connector::advance_handshake() {
-  std::array<std::byte, kReadBytes> scratch{};
+  std::array<std::byte, kScratchBytes> scratch{};
   return connection_.receive(scratch) && connection_.transmit();
 }
 

@@ -18,14 +18,14 @@ constexpr size_t kMaxUnauthenticated = 4096;
 constexpr size_t kMaxFinishing = 8192;
 constexpr size_t kAcceptsPerTurn = 16;
 // Left for the rest of the process, which opens the directory and links to relays.
-constexpr size_t kSpareDescriptors = 16;
+constexpr size_t kFewDescriptors = 16;
 
 constexpr Nanos kPromptAfter = 250 * kMillisecond;  // A caller of wire version 1 waits a second.
 constexpr Nanos kHandshakeLimit = 3 * kSecond;
 constexpr std::chrono::milliseconds kNap{1};
 
 constexpr uint64_t kListenerTag = 0;
-constexpr uint64_t kStopTag = 1;
+constexpr uint64_t kEndTag = 1;
 constexpr uint64_t kFirstCallerTag = 2;
 
 // Gives the socket the lowest descriptor that is free, if that is lower than its own.
@@ -55,7 +55,7 @@ Answer<std::unique_ptr<Acceptor>> Acceptor::start(Descriptor listener, const Tls
   std::unique_ptr<Acceptor> acceptor(
       new Acceptor(std::move(listener), std::move(*poller), context, self, cut_off));
   FARLIST_TRY(acceptor->poller_.watch(acceptor->listener_, EPOLLIN, kListenerTag));
-  FARLIST_TRY(acceptor->poller_.watch(acceptor->stop_, EPOLLIN, kStopTag));
+  FARLIST_TRY(acceptor->poller_.watch(acceptor->stop_, EPOLLIN, kEndTag));
   Answer<std::thread> thread = start_thread([self = acceptor.get()] { self->run(); });
   FARLIST_TRY(thread);
   acceptor->thread_ = std::move(*thread);
@@ -105,7 +105,7 @@ void Acceptor::accept_some() {
       return;
     }
     // The kernel gives the lowest free descriptor, so a high one shows that few are left.
-    const bool few_left = socket.get() + kSpareDescriptors >= limit;
+    const bool few_left = socket.get() + kFewDescriptors >= limit;
     if (few_left || arrived_.size() + prompted_.size() >= kMaxUnauthenticated) {
       drop_oldest_unauthenticated();  // A2
     }

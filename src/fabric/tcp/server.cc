@@ -23,7 +23,8 @@
 namespace farlist::fabric::tcp {
 namespace {
 
-constexpr size_t kTurnBytes = kMaxMessageBytes + 256;  // With the frame's and the records' headers.
+constexpr size_t kMostBytesInATurn =
+    kMaxMessageBytes + 256;  // With the frame's and the records' headers.
 constexpr size_t kMaxConnections = 8192;
 constexpr size_t kSpareDescriptors = 32;  // For handshakes, and for the rest of the process.
 constexpr Nanos kLongestSleep = kSecond;
@@ -191,7 +192,7 @@ class TcpServer final : public Server {
   std::set<uint64_t> at_the_gate_;
   uint64_t next_tag_ = kFirstConnectionTag;
   Nanos now_ = 0;
-  std::vector<std::byte> scratch_ = std::vector<std::byte>(kTurnBytes);
+  std::vector<std::byte> scratch_ = std::vector<std::byte>(kMostBytesInATurn);
 
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
