@@ -36,6 +36,13 @@ def fail_if_namespaces_are_required(complaint):
         pytest.fail(f"{complaint}, and FARLIST_REQUIRE_NAMESPACES is set")
 
 
+def require_namespaces():
+    """For a test that cannot be told unless programs get pids and mounts of their own."""
+    if not unshare_command():
+        fail_if_namespaces_are_required("this host allows no pid namespace")
+        pytest.skip("this host allows no pid namespace")
+
+
 def child_of(process):
     """The pid, as the test sees it, of the program that this `unshare` runs."""
     return int(eventually(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text))

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import harness
-from apart import child_of, fail_if_namespaces_are_required, unshare_command
+from apart import child_of, require_namespaces, unshare_command
 from harness import Cluster, eventually, free_address, inserts, send, walk_lines
 from test_etcd import private_file
 
@@ -160,9 +160,7 @@ def ask_all(shells, lines):
 @pytest.fixture
 def deploy(tmp_path, monkeypatch):
     """Founds a cluster of some machines, with one entry in each list. A test that cuts it asks for `nft` first."""
-    if not unshare_command():
-        fail_if_namespaces_are_required("this host allows no pid namespace")
-        pytest.skip("this host allows no pid namespace")
+    require_namespaces()
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
     cluster = Deployment(tmp_path)
 

@@ -118,8 +118,8 @@ def test_clocks_that_start_elsewhere_change_nothing(up, inside, transport, ahead
 
 
 @pytest.mark.parametrize("listen", [[], ["--listen=localhost:7400"], ["--listen=127.0.1.1:7400"]])
-def test_a_loopback_address_is_not_announced_to_other_machines(listen):
-    elsewhere = Cluster("etcd://192.0.2.1:2379/floor")  # Reserved for examples, and never contacted.
+def test_a_loopback_address_is_not_announced_to_other_machines(listen, nft):
+    elsewhere = Cluster("etcd://192.0.2.1:2379/floor")  # The test's own network has no way there.
     assert "other machines cannot reach" in elsewhere.run("node", *listen, exits=2)
 
 

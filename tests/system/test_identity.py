@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from apart import require_namespaces
 from harness import eventually, inserts, send, walk_lines
 
 PRICES = range(500)
@@ -23,6 +24,7 @@ def node_options(node):
 
 
 def test_a_newcomer_at_a_dead_nodes_address_is_not_taken_for_it(up):
+    require_namespaces()  # Nobody calls the address of a node that can be seen to have ended.
     cluster = filled(up(nodes=4, transport="tcp", apart=True))
     dead = cluster.status()["nodes"][0]
     send(signal.SIGKILL, [dead])
@@ -41,6 +43,7 @@ def test_a_newcomer_at_a_dead_nodes_address_is_not_taken_for_it(up):
 
 
 def test_another_clusters_node_at_a_dead_nodes_address_is_left_alone(up):
+    require_namespaces()
     ours, theirs = filled(up(transport="tcp", apart=True)), filled(up(transport="tcp", apart=True))
     dead = ours.status()["nodes"][0]
     send(signal.SIGKILL, [dead, theirs.status()["nodes"][0]])

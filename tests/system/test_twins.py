@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 import harness
-from apart import fail_if_namespaces_are_required
+from apart import fail_if_namespaces_are_required, require_namespaces
 from harness import Cluster, eventually, send
 from test_etcd import private_file
 from test_succession import Newcomer
@@ -55,6 +55,7 @@ def ip(on, *orders):
 
 def naming_far_host(address, file):
     """The command that runs a program for which the name far-host stands for `address`."""
+    require_namespaces()
     file.write_text(f"127.0.0.1 localhost\n{address} far-host\n")
     return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', str(file)]
 
@@ -239,6 +240,7 @@ def test_calls_that_a_stranger_passes_on_vouch_for_nobody_at_another_address(hos
 
 def test_a_living_twin_does_not_send_the_successor_of_a_crashed_node_away(hosts):
     """Node 0 lives on as the twin. Its original was on a third host, where it has left its lock."""
+    require_namespaces()
     twin, locks = hosts.nodes[0], hosts.folder / "locks"
     last_beat = hosts.make_twin(0)
     locks.mkdir(0o700)
