@@ -26,7 +26,7 @@ and 576 s at another, so differences of under a third mean little. Those marked 
 with the same private name, 25 times among the stories alone. Renaming would have lasted until the next new file. So `cmake/units.cmake` reads
 the names and keeps such files apart. The commands' `Arguments` is CMake's unique id, a macro that differs in each file. That took `apps/cli` from 230 s to 34.
 
-Six layers of the data path stay file by file in g++'s release build. So the shipped code is inlined as it was when it was measured, and each of the 331
+Until the second pass below, six layers of the data path stayed file by file in g++'s release build. So the shipped code is inlined as it was when it was measured, and each of the 331
 mutations of a source compiles one file. Those layers are now nearly three fifths of the demo's build. `cost_meter` stays so too, since g++ inlined its `operator new`.
 
 **Lanes.** A stage starts when its build is there. Nice values put the long chains first, and the 500,000 schedules, which spread over any number of cores, fill the gaps.
@@ -52,6 +52,41 @@ That is 420 minutes. The reserved cores add 12 times 16, so a run should take ab
 - **Making the sanitized simulator quicker.** Both profiles are flat, but for the sanitizer's checks of reads and writes. `-static-libtsan` gained nothing: 6.9 and 8.0 s against 7.3 and 7.4.
 - **Precompiled headers for the mutations.** Those of the system took `sweep.cc` from 6.1 s to 5.3. All of its own took it to 3.5, but cost 7.7 to make for each of 40 files.
   That is under half a minute of a run. `-O0` gave 5.7 s, and a larger heap for g++'s collector 5.6.
-- **clang-tidy on units.** The 13 files of `mirror/` took 15 s as one, and a file takes 13 s on average. It would save over a minute of a run, and is the next thing to take.
-  But some checks look only at the main file, and this stage is the one that still finds a missing `#include`.
 - **The checks from outside beside the system tests.** Not tried: their nodes come back at ports that the kernel gave them, which [others may take](bugs/ports-of-dead-nodes-in-tests.md).
+
+## A second pass
+
+With more code and tests, a run at 79e2920 took 1,775 s, and 49,300 s of processor time. `safeguards`, `tidy` and `sim` ended last, some six minutes after the tests of
+real processes. The demo's build had grown to 830 s. One measurement explained most of it: at `-O1`, a file of the data path compiles in 9 s, and a unit of 13 such files
+in 15. So what costs is how often a compiler starts. All figures are processor time, with every core of the machine busy.
+
+| Change | Before | After |
+| --- | --- | --- |
+| One program for all mutations inside functions, in `safeguards.py` | 9,586 s | 1,530 s |
+| clang-tidy and the check of coroutines on units | 7,012 s | 1,890 s |
+| One unit for each library, the data path too: the demo's build | 830 s | 425 s |
+| g++ collects no garbage below 700 MB: the demo's build | 425 s | 371 s |
+| Those two: the release build of everything | 1,522 s | 1,105 s |
+| Those two: the build with the thread sanitizer | 1,142 s | 864 s |
+| The check over shared memory beside `tests/outside`, and no longer after it | 327 s of waiting | about 275 s, from the logs |
+
+The demo of 45e9a01, built at the same time as that of 425 s, took 845 s. The machine's load differed between the third and the fourth row. Side by side, the collector's limit gained a tenth on one unit.
+
+**Mutations.** 406 of the 414 change only the bodies of functions. `tests/sim/switches.py` gives such a function a body for each mutation, and the environment chooses one.
+408 lines of the log are the same as at 79e2920, with the seed and the complaint. Four had been garbled by threads that printed at once, and two stories fail with the neighbouring seed.
+A new control runs the shared program with no mutation chosen.
+
+**clang-tidy.** Three checks see only the main file, and a unit hides a missing `#include`. So each file of `src/` and `apps/` is still parsed alone, with only those checks.
+Tests no longer are. A planted fault of each kind was found.
+
+**The data path in units** is no slower: an update takes 10,980.3 instructions, against 10,979.6. Twenty private names had to change. An edit to one file of `list/` now
+compiles for 40 s, unless `FARLIST_UNITY` is off, and the largest compiler needs 1.3 GB.
+
+These gained nothing:
+
+- `-O2` for a cold layer: 16.6 s against 16.2. `-g0` gave 15.6, and no warnings 16.4.
+- Larger caches and huge pages in glibc's allocator, for the simulator: 10.3 s against 10.0. Its profile is flat, with no function above 6%.
+- No stacks of allocations under the address sanitizer: 18.6 s against 17.8.
+- The gold linker for mutations: it takes 0.2 s, but the usual one takes only 0.5.
+
+The tests of real processes are now the longest chain, at about 1,350 s. To shorten that, they would have to be more crowded, or get more cores.

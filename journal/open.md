@@ -98,7 +98,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 ## Tests
 
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
-- `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test does not print. A missed deadline is only a guess.
+- `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
 - Limits that were set or changed from measurements: `Harlow/HotSpot` allows its busiest list a mean of 7.5 round trips and a p99 of 40,
   where the other lists have 6 and 30. It never met those. `Bulk.RenewalsShareTheirVisitsToTheDirectory` allows two visits for three homes, and not one for two.
   Its directory is as quick as a node, and the story beside it, with a slow one, allows one for four. `Paver.QuietListGetsNoFan*` has two traders, and not

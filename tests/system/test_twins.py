@@ -63,7 +63,8 @@ def naming_far_host(address, file):
 def lock_of(node):
     files = (link.resolve() for link in Path(f"/proc/{node.pid}/fd").iterdir())
     [lock] = {file for file in files if file.name.startswith("farlist-node-")}
-    return lock
+    # In a chroot, the paths of a node with its own mounts are shown as from outside.
+    return "/" / lock.relative_to(os.readlink(f"/proc/{node.pid}/root"))
 
 
 def free_lock_of(node):

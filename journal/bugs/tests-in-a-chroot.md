@@ -1,0 +1,15 @@
+# `./run test` failed in a chroot
+
+**How it showed.** In a root made by `debootstrap`, two tests of `test_identity.py` and three of `test_twins.py` failed, and 33 tests were skipped. Two more failed over the name `localhost`.
+
+**Causes.**
+
+- A chroot's `/` is a plain folder. `unshare --mount` makes `/` private, which Linux allows only for a mount. So no node got mounts of its own, or pids, which need a `/proc`.
+  Clients could then see that a killed node had ended, and rightly never called its address, where `test_identity.py` had put a newcomer.
+- `debootstrap` writes no `/etc/hosts`. Without it, a test of `test_containers.py` also let its node try an address that is reserved for examples, until the test timed out.
+- `/proc` shows the open files of a process with other mounts by their paths from outside the chroot.
+
+**Fix.** `./run` runs the tests in a bind mount of the root, where that is no mount, and installs `netbase`, which writes `/etc/hosts`. `lock_of` allows for the root.
+The test of `test_containers.py` has a network of its own. Where there are no namespaces at all, the five tests are skipped like their neighbours. In CI they fail there.
+
+**Test.** As in [tests-lack-packages](tests-lack-packages.md), with only `/proc`, `/sys`, `/dev` and `/dev/shm` mounted.
