@@ -45,6 +45,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [drop](drop.md) | Dropping and clearing lists, and keeping a dropped list's holder from the next with its id |
 | [csv](csv.md) | Traces as spreadsheets save them |
 | [directory](directory.md) | The embedded directory, and etcd |
+| [digests](digests.md) | Cheap connects for etcd, and a quick `status` |
 | [recover](recover.md) | Rebuilding a lost etcd from the nodes, with a machine down |
 | [shutdown](shutdown.md) | Stopping all updates for a last dump, and using a cluster's name again |
 | [health](health.md) | Healthy, at risk or failing: how janitors, etcd and dead machines are seen |
@@ -225,6 +226,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
+- [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
 - [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
