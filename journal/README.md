@@ -39,6 +39,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [stones](stones.md) | The same, solved by dummy nodes; the head of a list; clients that starve |
 | [walks](walks.md) | How much a walk reads at once, and how it gets through a busy list |
 | [walks in patches](walks-in-patches.md) | How a walk withstands churn and slow machines, and why it has a cursor |
+| [eager walks](eager-walks.md) | Where a walk's time goes on a slow network, and why it does not wait for whole steps there |
 | [carried-fans](carried-fans.md) | The crowd at a new best price; fans for long keys |
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |

@@ -56,7 +56,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **Harlow's full load is not held without errors.** On 200 machines 0.001% to 1.2% of the updates fail, and walks get their rate only with two in flight ([runs, and what to try](slow-machines.md)).
   On 64 that were very slow, both the share and the ten instruments slumped. The present program, with trains, has not traded on 200.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
-- At a round trip of 150 ms and the default deadline, about half of the creates and long walks were `unavailable`, on a crowded host.
+- At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
 - A whole CI took 30 minutes on 32 cores, partly beside other work.
 - The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
