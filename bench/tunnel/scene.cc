@@ -14,7 +14,7 @@ constexpr uint32_t kMostNodesForTheBusiest = 64;
 constexpr uint32_t kLeastNodes = 3;
 // Slots await reuse for longer than the floor's own estimate supposes, and busy lists need fans.
 constexpr uint32_t kLeastMemoryMib = 64;
-constexpr uint32_t kMostMemoryMibForFans = 256;
+constexpr uint32_t kMostMemoryMibForFans = 384;
 
 // What there was any of does not vanish.
 uint32_t scaled(uint32_t count, double share, uint32_t least = 1) {
@@ -55,9 +55,9 @@ std::vector<std::string> presets(const Scene& scene, const Workload::Cluster& cl
           "gateways.in_flight=2048"};
 }
 
-// About one insert in ten lays a fan, whose block comes free some 300 round trips later.
+// About one insert in six claims a block for a fan, which comes free some 300 round trips later.
 uint32_t memory_mib_for_fans(const Workload& workload, const Weather& weather) {
-  constexpr double kMibForAnUpdateInARoundTrip = 1;
+  constexpr double kMibForAnUpdateInARoundTrip = 1.5;
   const double updates = workload.gateways.rate * weather.round_trip_ms / 1000;
   return static_cast<uint32_t>(std::min<double>(
       kMibForAnUpdateInARoundTrip * updates / workload.cluster.nodes, kMostMemoryMibForFans));
