@@ -16,7 +16,7 @@ Report blow(const Settings& settings, const std::vector<std::string>& overrides 
                   "books.deepest=400", "gateways.count=6", "gateways.rate=600", "checkers.count=2",
                   "checkers.rate=2000", "warmup_seconds=0.5", "seconds=1"}};
   scene.overrides.insert(scene.overrides.end(), overrides.begin(), overrides.end());
-  const Answer<floor::Results> results = run_tunnel(load_scene(scene).value(), settings);
+  const Answer<floor::Results> results = run_tunnel(load_scene(scene, {}).value(), settings);
   EXPECT_TRUE(results) << results.error();
   return floor::make_report(results.value());
 }
