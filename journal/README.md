@@ -68,6 +68,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [one-machine-again](one-machine-again.md) | Two regressions, spinning for prompt replies, and two more kinds of shifts that were not shipped |
+| [update-cost-again](update-cost-again.md) | An eighth fewer instructions, prefetching that gained nothing, the storm's longest wait, and how far the US options market is |
 | [simulator](simulator.md) | How it works, and every bug that it found |
 | [witnesses-simulator](witnesses-simulator.md) | The leases and the council under restored nodes and an old etcd |
 | [history-check](history-check.md), [outside-check](outside-check.md) | Checking the answers, from inside and from outside |

@@ -61,9 +61,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
 - **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
-  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. Neither is explained. One run of `slow` had a p99 of 12.9 round trips, where it had 11.
-- **Flat out, one machine does 0.88 times what 45e9a01 did** ([five runs](one-machine-again.md#five-alternating-runs)).
-- An update takes 9.9% more instructions than `bench/cost.json` records, of the 10% that CI allows.
+  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. The first is not explained, and the second has [a likely cause](update-cost-again.md#the-storms-longest-wait). One run of `slow` had a p99 of 12.9 round trips, where it had 11.
+- Flat out, one machine does 0.98 times what 45e9a01 did, though an update takes fewer instructions ([ten runs](update-cost-again.md#the-rates)).
 - Clients that connect to 200 nodes at more than 20 a second overload etcd, and fail. No test shows it. On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
