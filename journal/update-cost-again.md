@@ -31,7 +31,7 @@ These are instructions for an update on one gateway's tape, where it began at 10
 | A search among copies that have been read needs no coroutine | 65 |
 | A slot's words are written by an unrolled loop | 55 |
 | A CAS is sent without a further call, and its rare paths are out of line | 75 |
-| A position is not filled with zeros; a `Step` and a call are built where they stay | 110 |
+| A position is not filled with zeros, and a call is built in its frame | about 90 |
 | Retirements are encoded in plain functions. g++ keeps all variables of a coroutine in its frame, even a `Chain` | 50 |
 | Spawned tasks reuse their roots, where each had a coroutine of its own | 50 |
 | The timeout is kept until a reply changes it | 40 |
@@ -50,6 +50,8 @@ Ten alternating runs of `packed.toml`, flat out for 4 s without checkers, with f
 | --- | --- | --- |
 | 45e9a01 | 4.01, 4.02, 3.77, 3.84, 4.16, 3.95, 4.52, 4.29, 4.14, 3.83 | 4.02 |
 | 6167396 | 3.84, 3.82, 3.93, 4.22, 4.09, 3.89, 4.16, 4.24, 3.92, 3.78 | 3.93, **0.98 times** |
+
+Three more pairs, under a profiler on another machine, gave 3.98, 3.62 and 3.93 against 3.71, 3.72 and 3.63. An insert there took 3.29 round trips against 3.26.
 
 Small floors, of 3 nodes and 4 gateways, gained more. Four ran at once, each on eight random cores, twelve times. This was before the work on messages.
 
@@ -79,6 +81,7 @@ We do not know why the whole machine gains less.
 | The floor always fetches its next order to cancel | 0.0, −0.2, +0.6 |
 
 - [Freeing a finished frame without resuming it to destroy it](patches/plain-frames.patch) saved about 30 instructions. That is too little for a trick in a public header.
+- A destructor in `Interruption` spared each `Step` a copy. But g++ 12 mishandles such a default argument in a statement that awaits, so it was taken out after the runs above.
 - One check for room in place of one for each slot that is read cost 10 more, since g++ then made vectors of a loop of two.
 - `-O2`, link-time optimisation, AVX2 throughout, `-mtune=skylake` and no vectors of loops were each replayed 72 times. None stood out of a noise of 5%.
   Nor did clearing slots without `rep stos`, which we kept. In those replays 45e9a01 was no slower than any.
