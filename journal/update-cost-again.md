@@ -81,7 +81,7 @@ We do not know why the whole machine gains less.
 | The floor always fetches its next order to cancel | 0.0, −0.2, +0.6 |
 
 - [Freeing a finished frame without resuming it to destroy it](patches/plain-frames.patch) saved about 30 instructions. That is too little for a trick in a public header.
-- A destructor in `Interruption` spared each `Step` a copy. But g++ 12 mishandles such a default argument in a statement that awaits, so it was taken out after the runs above.
+- A destructor in `Interruption` spared each `Step` a copy. But g++ 12 mishandles such a default argument in a statement that awaits, so it was taken out after the runs above. Without it, and with later work on fans, an update takes 9,613.
 - One check for room in place of one for each slot that is read cost 10 more, since g++ then made vectors of a loop of two.
 - `-O2`, link-time optimisation, AVX2 throughout, `-mtune=skylake` and no vectors of loops were each replayed 72 times. None stood out of a noise of 5%.
   Nor did clearing slots without `rep stos`, which we kept. In those replays 45e9a01 was no slower than any.
