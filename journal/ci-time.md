@@ -62,12 +62,13 @@ in 15. So what costs is how often a compiler starts. All figures are processor t
 
 | Change | Before | After |
 | --- | --- | --- |
-| One program for all mutations inside functions, in `safeguards.py` | 9,586 s | 1,530 s |
+| One program for all mutations inside functions, in `safeguards.py` | 9,586 s | 1,530 to 2,010 s |
 | clang-tidy and the check of coroutines on units | 7,012 s | 1,890 s |
 | One unit for each library, the data path too: the demo's build | 830 s | 425 s |
-| g++ collects no garbage below 700 MB: the demo's build | 425 s | 371 s |
+| g++ collects no garbage below 700 MB: the demo's build | 425 s | 340 to 371 s |
 | Those two: the release build of everything | 1,522 s | 1,105 s |
 | Those two: the build with the thread sanitizer | 1,142 s | 864 s |
+| Those two: the build with the address sanitizer | 2,621 s | 1,948 s |
 | The check over shared memory beside `tests/outside`, and no longer after it | 327 s of waiting | about 275 s, from the logs |
 
 The demo of 45e9a01, built at the same time as that of 425 s, took 845 s. The machine's load differed between the third and the fourth row. Side by side, the collector's limit gained a tenth on one unit.

@@ -13,3 +13,8 @@
 The test of `test_containers.py` has a network of its own. Where there are no namespaces at all, the five tests are skipped like their neighbours. In CI they fail there.
 
 **Test.** As in [tests-lack-packages](tests-lack-packages.md), with only `/proc`, `/sys`, `/dev` and `/dev/shm` mounted.
+
+Two whole runs followed the fix. In both, the demo and all of ctest passed, and no system test was skipped. Neither was clean:
+
+- In the first, one test of `test_retirement.py` found its frozen nodes running. They had woken 5 ms after the shell that started the run had ended. Linux continues the stopped processes of an orphaned group.
+- In the second, at 90a118e, the disk ran full. Two tests failed with that error, and the etcd of a third never answered. Those three then passed alone.
