@@ -58,7 +58,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
 - A whole CI took 30 minutes on 32 cores, partly beside other work.
-- The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
 - **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
   Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. The first is not explained, and the second has [a likely cause](update-cost-again.md#the-storms-longest-wait). One run of `slow` had a p99 of 12.9 round trips, where it had 11.

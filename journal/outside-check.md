@@ -181,3 +181,20 @@ and `dump --partial` under load.
 
 No answer was wrong, and no entry was lost. **But memory leaked.** With a link of 10 ms, after appending traders had exited without `settle`,
 up to four fans and two marked slots were still not back after 136 s of rest. [That is mended](deadlines.md#searches-that-began-again-for-ever). One loss of all machines but one took 18 s, and not the usual 4 to 7.
+
+## Day books
+
+The check knew nothing of `clear`, `drop`, accounts, the sums, cursors, rushes or the C interface. Rushes and clears could have gone into the seven lasting books. But a trader that is killed in one leaves
+a thousand updates in doubt for ever. Each would excuse a later loss, and widen the judge's search. So they go into lists that last for a second, and each such *life* is judged by itself.
+
+| call | how it is judged |
+| --- | --- |
+| `clear` | It may cancel its account's keys at any time, and more than once. If it succeeds, each was absent at some instant. |
+| `drop` | It names no life, so [that is worked out from the times](../tests/outside/lives.h). From then on it is a clear that never ends. After its answer, nothing may be served. |
+| `count`, `depth` and the number of a `clear` | [Within bounds](../tests/outside/census.h), which are exact if no update overlaps. |
+| one client's calls for one key | None is placed before that client's earlier updates. |
+
+Its first full run convicted a `clear` that had cancelled entries, and was then told `no_such_list` because of a drop. The header said that nothing had changed. Nothing is lost by that, so the header was corrected.
+
+With one seed over TCP, a run of every fault took 123 s before and 127 s after, once each on a crowded host. Orderly restarts, `retire` and `recover` take 20 to 35 s each, so only runs with `--seconds` have them.
+`clear *` is left out, since one that is never answered would cloud every list.

@@ -58,7 +58,7 @@ A cancel is now held back for half of its deadline at most. **What remains:** 50
 Five clients made 5 million calls in batches of up to 2,500 inserts, with duplicates, cancels and drops, while nodes were killed and frozen and clients paused. The answers agreed with the final lists, also after `resolve`, and nothing leaked.
 
 A reader found that a train was known only by its link, and a stone has the same one in each use of its block. An insert could so have taken its position from a train of the block's last use, whose reply was very late.
-The claim now counts too. No run has shown that, and no story tells it.
+The claim now counts too. No run has shown that. `TrainUnderWay.*` tells it, with a claim that is changed by hand.
 
 ## Not mended, and not found
 
