@@ -22,16 +22,18 @@ TEST(Contest, AtTheEndOfALevelNeedsToKnowHowFastKeysAdvance) {
   EXPECT_LT(slices.end(), at_time(200 + 1150 * 2));
 }
 
-TEST(Contest, AtAHotPriceGetsASpineThatHasItsKey) {
+// With slices narrower than 16, the inserts would run off it before its paver had laid the next.
+TEST(Contest, AtAHotPriceGetsASpineThatHasItsKeyAndReachesItsEnd) {
   const Gap gap{at_time(100), Key{8, 0, 0}};
   const Contest contest =
       Contest::around(at_time(900'000), gap, {{ticks(300), ticks(1200)}}).value();
   for (const uint64_t rib : {1, 8, 512}) {
     const Slices spine = contest.cut_open(ticks(rib)).value();
     EXPECT_EQ(spine.grain, Grain::kSpine);
-    EXPECT_TRUE(spine.width() == ticks(rib));
+    EXPECT_TRUE(spine.width() == ticks(std::max<uint64_t>(rib, 16)));
     EXPECT_TRUE(spine.covers(at_time(900'000)));
     EXPECT_LE(spine.end(), at_time(900'000 + 1200));
+    EXPECT_TRUE(offset_of(spine.end()) + spine.width() > contest.high);
   }
 }
 
