@@ -265,3 +265,9 @@ In 200 seeds the eighth rib came after a mean of 5,808 orders then, and at most 
 
 [Eager walks](eager-walks.md) follow a chain more quickly, and two stories need a walk of over eight seconds. `Headway.H7_*` asserts that, and took 8.8 s of its 9 with one seed, so its client is twice as far.
 `NewerEntries.DISABLED_*` no longer failed, though its issue stands, so its latency is 15 ms for 10. Their assertions are unchanged.
+A second reader found both **as strict.**
+
+## A first spine's width
+
+`Contest.AtAHotPriceGetsASpine*` expected a first spine to keep the width of the known ribs, even if it then [ended too soon](crowds.md#what-the-logs-showed). It now expects the wider slices, and that they reach the contest's end.
+A second reader found that **as strict,** and so the new pattern of the `linked-bit` safeguard, and the shared program of `safeguards.py`.

@@ -14,7 +14,6 @@ constexpr uint32_t kMostNodesForTheBusiest = 64;
 constexpr uint32_t kLeastNodes = 3;
 // Slots await reuse for longer than the floor's own estimate supposes, and busy lists need fans.
 constexpr uint32_t kLeastMemoryMib = 64;
-constexpr uint32_t kMostMemoryMibForFans = 384;
 
 // What there was any of does not vanish.
 uint32_t scaled(uint32_t count, double share, uint32_t least = 1) {
@@ -56,11 +55,13 @@ std::vector<std::string> presets(const Scene& scene, const Workload::Cluster& cl
 }
 
 // About one insert in six claims a block for a fan, which comes free some 300 round trips later.
+// This leaves over half of them free, so that nobody has to economise.
 uint32_t memory_mib_for_fans(const Workload& workload, const Weather& weather) {
-  constexpr double kMibForAnUpdateInARoundTrip = 1.5;
+  constexpr double kMibForAnUpdateInARoundTrip = 4;
+  constexpr double kMostMibInAll = 24 << 10;
   const double updates = workload.gateways.rate * weather.round_trip_ms / 1000;
-  return static_cast<uint32_t>(std::min<double>(
-      kMibForAnUpdateInARoundTrip * updates / workload.cluster.nodes, kMostMemoryMibForFans));
+  const double in_all = std::min(kMibForAnUpdateInARoundTrip * updates, kMostMibInAll);
+  return static_cast<uint32_t>(in_all / workload.cluster.nodes);
 }
 
 }  // namespace
