@@ -3,7 +3,7 @@
 **The problem.** A call fails if it takes more round trips than fit into its deadline, which on a slow machine are about twenty. From a cold start the busiest list had a hundred errors in the wind tunnel,
 the ten busiest instruments slumped, and [200 machines](slow-machines.md) had from hundreds to half a million.
 
-**The tail of an insert is now a third as heavy, for about half the fans.** 200 machines had 88 to 312 errors in 41M updates, while none of them lost its cores. That is still not none.
+**Such inserts are now four to ten times rarer, for a quarter fewer fans.** 200 machines had 88 to 312 errors in 41M updates, while none of them lost its cores. That is still not none.
 
 ## Method
 
@@ -55,7 +55,7 @@ No random schedule had ever run the rules of slow links. A third of the simulato
 
 - Ignoring losses to other prices saved a fifth of the fans, and starved some inserts. Saving fans without foreseeing crowds gave the middle scene six times the errors.
 - Guessing a fan's successor, counting hops as pressure, and bounding how fast spines coarsen gained nothing.
-- Eras of half the length doubled the errors and the unused stock.
+- Eras of half the length at least doubled the errors, and wasted more stock.
 - Spines that are laid three times as far ahead outlast a stall of a second, and the p99 is then 14 round trips in place of 25 to 34. But errors hardly fell, and from a cold start they rose from 20 to 126. We guess that `first` has to pass those spines.
 
 ## Why a slump feeds itself

@@ -45,25 +45,24 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
 - A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
 - `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
-- A password that etcd has refused is [tried again without a pause](bugs/storm-after-a-new-password.md), four times for each call, but for the clients' routine reading. A pause would also keep a node from
-  answering a roll call once its password is right again, and `retire` relies on that answer. So none was added.
 - A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
 - A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
 - Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
 
 ## Speed
 
-- **Harlow's full load is not held without errors.** On 200 machines 0.001% to 1.2% of the updates fail, and walks get their rate only with two in flight ([runs, and what to try](slow-machines.md)).
-  On 64 that were very slow, both the share and the ten instruments slumped. The present program, with trains, has not traded on 200.
+- **Harlow's full load is not held without errors.** On 200 machines two to eight updates in a million fail, and up to a seventh of those of a machine that loses half its cores.
+  Walks get their rate only with two in flight, since [a few crawl](crowds.md#what-is-left). On a slow set of 64, one run of the share in three and one of the ten instruments in two [missed their limits](crowds.md#machines).
+- **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself),** and `status --health` does not warn of it.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
 - A whole CI took 30 minutes on 32 cores, partly beside other work.
 - The mend that tells a train from one of its block's last use has no test.
-- **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
+- **From a cold start on a slow network, one to three updates in 100,000 fail** on the busiest lists, and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
 - **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
   Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. The first is not explained, and the second has [a likely cause](update-cost-again.md#the-storms-longest-wait). One run of `slow` had a p99 of 12.9 round trips, where it had 11.
 - Flat out, one machine does 0.98 times what 45e9a01 did, though an update takes fewer instructions ([ten runs](update-cost-again.md#the-rates)).
-- Clients that connect to 200 nodes at more than 20 a second overload etcd, and fail. No test shows it. On 200 machines the floor's count of slots takes minutes.
+- On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
   [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
@@ -96,6 +95,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Tests
 
+- `safeguards.py` runs its control on one seed and its mutations on sixteen, and takes any bad exit for a notice. So a mutation could count as noticed for another reason.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
 - `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
 - Limits that were set or changed from measurements: `Harlow/HotSpot` allows its busiest list a mean of 7.5 round trips and a p99 of 40,
