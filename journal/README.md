@@ -13,6 +13,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
 | [prototype-figures](prototype-figures.md) | The cheaper update, the carried fans and the upkeep in bulk, against 3f60caa |
 | [figures-before-witnesses](figures-before-witnesses.md) | One machine at 2a3a093, also in overload, and what the next fixes cost |
+| [published-figures](published-figures.md) | Every run behind the manual's figures, beside 45e9a01 |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
 | [outcomes](outcomes.md) | Taking shares, signing a mark, and keeping the evidence of an `unknown` |

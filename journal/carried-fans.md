@@ -45,7 +45,7 @@ The prototype, on one machine that [stands in](rehearsal.md) for many, at 11 to 
 | p99 of updates, ms | 596, 948, 705 | 241, 262, 319 |
 | p99 of an insert's round trips | 74, 119, 96 | 22, 25, 34 |
 
-The cost was 35 to 70% more fans, and about the same bytes. [performance.md](../docs/performance.md) has the
+The cost was 35 to 70% more fans, and about the same bytes. [figures-before-witnesses](figures-before-witnesses.md) has the
 figures of the code as it is now.
 
 In the simulator (`tests/sim/hot_spot_test.cc`), an insert's round trips, as the mean and the p99. The ranges are

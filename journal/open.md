@@ -59,9 +59,9 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - A whole CI took 30 minutes on 32 cores, partly beside other work.
 - The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network, one to three updates in 100,000 fail** on the busiest lists, and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
-- **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
-  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. The first is not explained, and the second has [a likely cause](update-cost-again.md#the-storms-longest-wait). One run of `slow` had a p99 of 12.9 round trips, where it had 11.
-- Flat out, one machine does 0.98 times what 45e9a01 did, though an update takes fewer instructions ([ten runs](update-cost-again.md#the-rates)).
+- **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost half, and a few fail, which is not explained. Its updates and walks flat out have lost an eighth.
+  `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
+- Flat out, one machine does 0.91 times what 45e9a01 did in three runs, and 0.98 in [ten of a slightly earlier build](update-cost-again.md#the-rates). The figures of one machine below are older.
 - On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.

@@ -1,0 +1,38 @@
+# The runs behind the manual's figures
+
+fd1e5ee and 45e9a01 ran alternately, three times each, by the commands of [docs/performance.md](../docs/performance.md). The machine had 32 vCPUs of an EPYC of family 25.
+In each commit's first round the host kept them waiting for 81 s in all, and in the others for 4 s at most. No run had a wrong answer or a leak.
+
+**45e9a01 is faster in all but the storm's rate and the longest waits over TCP.** An update's fewer instructions do not show in the rates.
+
+| | 45e9a01 | fd1e5ee | ratio of the medians |
+| --- | --- | --- | --- |
+| `flat`, M updates/s | 3.83, 5.21, 4.61 | 2.50, 4.23, 4.22 | **0.91** |
+| `tcp`, M updates/s | 0.91, 2.13, 1.76 | 1.75, 1.74, 1.72 | 0.99 |
+| its longest wait, ms | 554, 157, 233 | 61, 110, 88 | 0.38 |
+| `walks`, M entries/s | 52, 106, 91 | 79, 83, 78 | **0.87** |
+| `paced`, p99 in µs | 197, 120, 166 | 2,000,000, 207, 209 | **1.26** |
+| `storm`, M updates/s | 0.82, 0.85, 0.84 | 0.97, 0.93, 0.95 | 1.13 |
+| its longest wait, ms | 24, 16, 20 | 51, 61, 46 | **2.6** |
+| `harlow`, M updates/s | 1.08, 1.19, 1.00 | 1.03, 0.95, 0.92 | **0.88** |
+| its M entries/s | 5.8, 6.9, 5.8 | 3.7, 3.1, 3.0 | **0.53** |
+| its failed walks | 0, 0, 0 | 2, 15, 8 | |
+
+The first `paced` run of fd1e5ee did 1.89M updates/s, and 350,949 failed. The waiting processors are the likely cause, since the next run, flat out, was slow too. That is not proved.
+Why the crowded walks of `harlow` have lost half is not known.
+
+Only fd1e5ee ran these:
+
+| | fd1e5ee |
+| --- | --- |
+| `overload`, M updates/s | 3.05, 3.91, 3.89 |
+| `stalls`, longest wait in ms | 3.0, 3.6, 3.3 |
+| `big`, longest wait in ms | 17, 17, 21 |
+| `slow`, p99 in ms; longest wait | 121, 61, 60; 983, 220, 250 |
+| `half`, M updates/s; M entries/s | 1.02, 0.93, 0.91; 5.8, 3.5, 3.6 |
+| its failed updates; walks | 14,163, 370,160, 485,364; 0, 11, 2 |
+| one matcher; eight, thousand orders/s | 48.8, 50.1, 49.0; 137, 138, 141 |
+| `./run bench flat`, M updates/s: shared memory; TCP | 3.87, 4.84, 4.03; 0.73, 0.93, 0.83 |
+| Valkey 9.1.0 with 16 shards; 32; 64 | 2.69, 3.44, 3.01; 2.88, 2.95, 2.78; 1.26, 1.35, 1.27 |
+
+So farlist has 1.3 to 1.4 times Valkey's best rate in each round, and the aim of twice is missed.
