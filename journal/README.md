@@ -13,6 +13,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [second-design-figures](second-design-figures.md) | The second design against the first, and every timed failover |
 | [prototype-figures](prototype-figures.md) | The cheaper update, the carried fans and the upkeep in bulk, against 3f60caa |
 | [figures-before-witnesses](figures-before-witnesses.md) | One machine at 2a3a093, also in overload, and what the next fixes cost |
+| [published-figures](published-figures.md) | Every run behind the manual's figures, beside 45e9a01 |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
 | [outcomes](outcomes.md) | Taking shares, signing a mark, and keeping the evidence of an `unknown` |
@@ -65,6 +66,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [trains](trains.md) | Rushes into one list and mass cancels, and what each mend gained |
 | [spines](spines.md) | Why a slump feeds itself, what each cure gained, and the runs on 64 and 200 machines |
 | [slow-machines](slow-machines.md) | How one slow machine used up everybody's fans, and the whole floor on 200 machines |
+| [crowds](crowds.md) | Foreseeing crowds, the memory that fans need, and the latest runs on 64 and 200 machines |
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [one-machine-again](one-machine-again.md) | Two regressions, spinning for prompt replies, and two more kinds of shifts that were not shipped |

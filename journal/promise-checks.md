@@ -250,3 +250,82 @@ No run had a wrong answer. A first try did not start, since its workload lacked 
 
 The check ran on the code of 56ed774, with seed 686172 on a quiet machine. 23 of its 24 scenarios passed, with 3.4M calls. 59 promises held and 26 were not exercised.
 P33 and P47 broke in `superseded-of-2` alone, which wants one of two machines to go on by itself and [has been replaced](changed-tests.md). The check does not know the new calls.
+
+## 8 January 2027, from b05a3c8 to fd1e5ee
+
+The tester had six cores of a host with a load of 60 to 260, and ran up to four scenes on them. No entry was lost, and no answer was wrong but for one `no_such_list` below.
+
+### After the last change, at fd1e5ee
+
+These three ran side by side on four cores. Each is `tests/outside/check.py --seconds 1230 --calls-per-s 9000` with the options shown, and each passed.
+
+| options | cluster | seed | seconds | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| `--fill --lose` | shm, embedded | 2514515454 | 1,271 | 192 | 12.4M |
+| `--namespaces` | TCP, etcd | 3561414393 | 1,254 | 76 | 6.9M |
+| `--transport tcp --latency-us 4000 --lose` | TCP, embedded | 3247567069 | 1,262 | 100 | 5.3M |
+
+The judge holds the record against P1, P2, P4 to P7, P12, P13, P16, P18 to P24, P27, P29, P31, P53, P89, P112, P113, P115 and P116.
+The faults demand P8 to P11, P14, P32, P33, P44, P45, P49, P54, P55, P60, P62, P64, P66, P70, P117 and P123, but bound no wait below two minutes, and a leak's below one. They stage P120 only for a retired node,
+and P124 with no machine down. The other promises, such as those about dumps and strangers, rest on the checks below and on the tests.
+
+### The 24 scenarios of shells
+
+| commit | seed | faults for | calls | result |
+| --- | --- | --- | --- | --- |
+| b05a3c8 | 726594 | 90 s each | 3,891,202 | 23 passed. 60 promises held, and **P47 broke.** |
+| 8270722 | 94776 | 35 s each | 1,396,601 | 23 passed. 59 promises held, and **P33 and P47 broke.** |
+
+Both times that was `superseded-of-2`, which wants one of two machines to go on alone and [has been replaced](changed-tests.md). This check did not run at fd1e5ee.
+
+### The scripts, at b05a3c8
+
+The rolling restart, the five cases of a matching floor and the three earlier breaks passed. So did 69 of the 78 fault scripts, among them all those about lost data, and the three about size.
+
+| did not pass | why |
+| --- | --- |
+| `pause_under_load`, `cut_under_many_gateways`, `superseded_region`, `superseded_accept` | They presume that half may go on alone, and have been replaced. |
+| `superseded_pair`, `superseded_same_address` | They [cannot set their scenes](#two-more-scripts-cannot-pass-safely), as before. |
+| `certificate_stall`, `connection_flood`, `empty_lists` | They compare rates, and were 2.2, 4.1 and 3.8 times slower in their second halves, beside up to three other scenes. Each ran once more, at 68d11a4 and alone on its cores, and passed with 1.1, 0.9 and 1.1. |
+
+Nobody called the stranger of `certificate_stall` in either run. At 8270722, 16 scripts about etcd, restored nodes and shared memory ran again, and passed.
+
+### Shorter runs of tests/outside
+
+The first three were on b05a3c8's library, while the [day books](outside-check.md#day-books) were being written.
+
+| commit | run | seed | faults | result |
+| --- | --- | --- | --- | --- |
+| | shm | 3010976911 | 9 | **Failed.** The new trader had recorded every count as 0. |
+| | `--fill --lose` | not kept | 16 | **Failed** on P23. A `clear` had done a part, and was then told `no_such_list`. That is now a stated limit, and the same record passes. |
+| | `--namespaces`, with the new faults | 2169803367 | 5 | passed |
+| a727e24 | two machines | 132327819 | 11 | passed |
+| a727e24 | the last of three machines | 3355677266 | 1 | passed |
+| a727e24 | `--namespaces` | 586134241 | 27 | passed |
+| a727e24 | TCP and etcd | 1267856585 | 21 | passed |
+| a727e24 | `--shared-pids` | 2865624338 | 15 | passed |
+| a727e24 | `--fill --lose` | 2744346837 | 16 | passed |
+| 68d11a4 | shm at 5 ms, for the eager walks | 2407335789 | 74 | passed |
+| 68d11a4 | 32 nodes, for their digest, with `recover` | 2923268817 | 16 | passed |
+| b05a3c8 and 68d11a4 | TCP and etcd, to compare their lengths | 918273 | 21 each | passed |
+| 8270722 | shm and etcd at 5 ms | 2470125286 | 42 | passed |
+| 8270722 | TCP, embedded | 3202657116 | 27 | passed |
+| 8270722 | `--namespaces` | 1012408526 | 30 | passed |
+| 4946410 | TCP at 4 ms | 3887819136 | 44 | passed |
+
+None had the 512 homes that get a digest.
+
+For the fans in a crowd, `floor` ran at 4946410 over TCP at 4 ms, with 256 calls open on two lists and 12 kills and pauses in 40 s.
+With the seeds 23685, 11247 and 939 it judged 1.7M updates, and had no wrong answer, error or leak. Three tries before did not start, since their workload had a wrong key.
+
+### The calls for matching, at 68d11a4
+
+Each is one run on the crowded host, except that the rates are medians of three.
+
+| | seen |
+| --- | --- |
+| `clear` of a million orders | 0.72 s |
+| a million lists created and dropped, on three nodes of 4 MiB | 18 s, and every slot was free afterwards |
+| 1, 4 and 8 matchers on one book | 49,000, 63,000 and 61,000 orders a second, and no share lost; 3.2 round trips a fill for one |
+| an order over TCP | 146 µs with the descriptor, and 3.4 ms with a timeout of 1 ms |
+| inserts at 0.5 ms, against 36,751 a second from C++ | C 98%, Python's batches 92%, asyncio 78%, the shell 98% |
