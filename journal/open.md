@@ -57,20 +57,11 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
 - A whole CI took 30 minutes on 32 cores, partly beside other work.
-<<<<<<< HEAD
-- **From a cold start on a slow network the busiest list still has errors,** 56 in 5 s, and its walks get 2,100 to 2,900 entries a round trip ([spines](spines.md)). The ten instruments and a stall were not measured in the tunnel.
-- **One machine has had only [short runs](one-machine-again.md) since the spines, the new walker and `take`.** The README's figures and those below are older.
-  Crowded walks have lost a fifth, and `storm`'s longest wait has risen from about 20 ms to between 80 and 240. The first is not explained, and the second has [a likely cause](update-cost-again.md#the-storms-longest-wait). One run of `slow` had a p99 of 12.9 round trips, where it had 11.
-- Flat out, one machine does 0.98 times what 45e9a01 did, though an update takes fewer instructions ([ten runs](update-cost-again.md#the-rates)).
-- Clients that connect to 200 nodes at more than 20 a second overload etcd, and fail. No test shows it. On 200 machines the floor's count of slots takes minutes.
-=======
-- The mend that tells a train from one of its block's last use has no test.
 - **From a cold start on a slow network, one to three updates in 100,000 fail** on the busiest lists, and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
 - **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost half, and a few fail, which is not explained. Its updates and walks flat out have lost an eighth.
   `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
 - Flat out, one machine does 0.91 times what 45e9a01 did in three runs, and 0.98 in [ten of a slightly earlier build](update-cost-again.md#the-rates). The figures of one machine below are older.
 - On 200 machines the floor's count of slots takes minutes.
->>>>>>> network
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
   [update-cost](update-cost.md) says where its round trips go. Near the limit gateways fall into turns of 3 ms, and so wait 75 ms for the next. Turns of at most 1 ms gave a p99 of 6 ms and not 45
