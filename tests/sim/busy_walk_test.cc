@@ -162,5 +162,14 @@ TEST_F(BusyWalks, D1_BatchEndsInTimeThoughNodesAreVerySlow) {
   std::ignore = story_.run(reader, reader.walk(story_.list(), Key::min(), SIZE_MAX));
 }
 
+// That round trip outlasts the usual deadline only with a few seeds.
+TEST_F(BusyWalks, D1_BatchWithAShortDeadlineEndsInTimeThoughNodesAreVerySlow) {
+  fill();
+  Caller& reader = story_.new_client({.latency = kSlowLatency, .deadline = kSecond / 5});
+  ASSERT_TRUE(story_.run(reader, reader.first(story_.list())));
+  story_.world().network().interleave_odds = 16;
+  std::ignore = story_.run(reader, reader.walk(story_.list(), Key::min(), SIZE_MAX));
+}
+
 }  // namespace
 }  // namespace farlist::sim
