@@ -162,13 +162,28 @@ TEST_F(BusyWalks, D1_BatchEndsInTimeThoughNodesAreVerySlow) {
   std::ignore = story_.run(reader, reader.walk(story_.list(), Key::min(), SIZE_MAX));
 }
 
-// That round trip outlasts the usual deadline only with a few seeds.
-TEST_F(BusyWalks, D1_BatchWithAShortDeadlineEndsInTimeThoughNodesAreVerySlow) {
-  fill();
-  Caller& reader = story_.new_client({.latency = kSlowLatency, .deadline = kSecond / 5});
-  ASSERT_TRUE(story_.run(reader, reader.first(story_.list())));
-  story_.world().network().interleave_odds = 16;
-  std::ignore = story_.run(reader, reader.walk(story_.list(), Key::min(), SIZE_MAX));
+Task<Result<void>> read_again_and_again(Attempt attempt, Pointer slot) {
+  std::vector<Slot> copies(20'000, Slot{.self = slot});
+  Round round(attempt);
+  for (Slot& copy : copies) read_slot(round, copy);
+  co_await round.run();
+  co_return Result<void>();
+}
+
+// A walk seldom has a single round trip that long, so this makes one.
+TEST_F(BusyWalks, D1_RoundTripIsGivenUpThoughItsRepliesKeepComing) {
+  Caller& reader = new_client();
+  std::ignore = story_.run(reader, reader.first(story_.list()));
+  story_.world().network().interleave_odds = 128;
+  Memory& memory = reader.process().engine().memory();
+  const auto read = [&](Attempt attempt) {
+    return read_again_and_again(attempt, head_of(story_.list()));
+  };
+  const Nanos began = timeline_.now();
+  EXPECT_EQ(answer(story_.run(reader, memory.retry(memory.begin(), read))), "unavailable");
+  EXPECT_LT(timeline_.now() - began, 2 * memory.deadline());
+  reader.process().crash();
+  story_.world().network().interleave_odds = 0;
 }
 
 }  // namespace
