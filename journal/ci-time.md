@@ -91,3 +91,13 @@ These gained nothing:
 - The gold linker for mutations: it takes 0.2 s, but the usual one takes only 0.5.
 
 The tests of real processes are now the longest chain, at about 1,350 s. To shorten that, they would have to be more crowded, or get more cores.
+
+## A whole run, and a leak under ASan
+
+e8bab2b took 2,311 s beside other work, and failed in three ways.
+
+- One unit test still expected [a first spine's old width](changed-tests.md#a-first-spines-width).
+- The mutation of `BusyWalks.D1_*` had first been noticed with the sixth seed, and after a change of timing with none. A second story now makes the long round trip itself, and notices it with all sixteen.
+- The stories under ASan took 16,981 s of processor time, where they had taken 4,548, and one met ctest's limit of 1,500 s. Over two fifths of that time was in `__asan_stack_malloc_3`.
+  The code that g++ 12 makes for the `cold` function `Batcher::grow` never frees its fake frame, so all 2,048 of that size were soon taken, and each later call searched them.
+  The function is now only `noinline`, which is the one change to `src/` since [the last check of the promises](promise-checks.md). Those stories run in virtual time, and may now take 3,600 s.

@@ -66,3 +66,8 @@ In the tunnel, with all clients that far, lists of rank 10 and 100 had 3 failed 
 
 With the simulator's jitter, whose round trips are anything up to 1.2 s, four creates of six failed, and two long walks of six. A client [asks for eras](bugs/distant-client.md) by its quickest recent reply,
 which was then often 11 to 45 ms, so its attempts expired. We did not make it ask by the mean: one slow machine among 200 would then lengthen everybody's eras, which [used up the fans](slow-machines.md).
+
+## On a crowded host
+
+A round trip there also lasts over 3 ms, so walks become eager, although it is cycles that are short. In three alternating runs of `harlow.toml` for 4 s, on 32 quiet cores, checkers got 4.23M, 4.72M and 3.99M entries a second,
+and 6, 0 and 1 walks failed. With no walk eager they got 4.84M, 5.05M and 4.80M, and none failed. That is not mended.

@@ -56,7 +56,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself),** and `status --health` does not warn of it.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
-- A whole CI took 30 minutes on 32 cores, partly beside other work.
+- **[Eager walks](eager-walks.md#on-a-crowded-host) cost a crowded host a seventh of its entries, and some of its walks.** They should probably be kept to links between machines.
 - **From a cold start on a slow network, one to three updates in 100,000 fail** on the busiest lists, and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
 - **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost half, and a few fail, which is not explained. Its updates and walks flat out have lost an eighth.
   `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
@@ -110,7 +110,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
   whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
-- The check from outside has no appending trader, so its traders lay few fans.
 
 ## Leads that testers had no time for
 
