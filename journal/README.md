@@ -230,6 +230,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
+- [A call never ended after the wall clock was faked](bugs/timer-under-faketime.md)
 - [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
 - [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)

@@ -50,8 +50,9 @@ void Alarm::set(Nanos span) {
   const Nanos now = monotonic_now();
   if (now < timer_due_ && timer_due_ <= now + span) return;
   timer_due_ = now + span;
-  const itimerspec setting{.it_value = fabric::to_timespec(timer_due_)};
-  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);  // Also clears it.
+  // Relative, since libfaketime shifts every absolute time, even one of the monotonic clock.
+  const itimerspec setting{.it_value = fabric::to_timespec(span)};
+  timerfd_settime(timer_.get(), 0, &setting, nullptr);  // Also clears it.
 }
 
 }  // namespace farlist
