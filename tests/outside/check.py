@@ -8,11 +8,13 @@ and logs is kept if a promise was broken. docs/promises.md says what is checked.
 import argparse
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
+import textwrap
 import time
 from pathlib import Path
 
@@ -80,11 +82,13 @@ def read_what_is_left(cluster, faults):
         faults.log(cluster.farlist("check", "--patience-s", 60).strip())
 
 
-def judge(options, folder, loss_ns):
+def violations_on_record(options, folder, loss_ns):
     command = [options.programs / "outside_judge", folder / "records", str(loss_ns)]
     verdict = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     print(verdict.stdout, end="")
-    return verdict.returncode == 0
+    if verdict.returncode == 0:
+        return []
+    return re.findall(r"^VIOLATION, (.*)", verdict.stdout, re.M) or [f"the judge ended with {verdict.returncode}"]
 
 
 def main():
@@ -108,22 +112,24 @@ def main():
     kind = Cluster if options.cluster else SplitCluster if options.namespaces else LocalCluster
     cluster = kind(options, folder, random.Random(options.seed))
     faults = Faults(cluster, log)
-    began, kept_promises = time.monotonic(), True
+    began, violations = time.monotonic(), []
     try:
         trade_through_faults(cluster, faults, options)
         read_what_is_left(cluster, faults)
     except Violation as violation:
         log(f"VIOLATION, {violation}")
-        kept_promises = False
+        violations.append(f"after {faults.latest}, {violation}")
     finally:
         cluster.stop()
     seconds = time.monotonic() - began
-    kept_promises &= judge(options, folder, faults.loss_ns)
+    violations = violations_on_record(options, folder, faults.loss_ns) + violations
     print(" ".join(f"{name}={count}" for name, count in sorted(faults.counts.items())))
-    print(f"{'PASSED' if kept_promises else 'FAILED'}: {faults.counts.total()} faults, {seconds:.0f} s")
-    if kept_promises and not options.keep:
+    print(f"{'FAILED' if violations else 'PASSED'}: seed {options.seed}, {faults.counts.total()} faults, {seconds:.0f} s")
+    if violations:
+        print(textwrap.shorten(f"Cause: {violations[0]}", 300))  # Last, for logs of which only the end is kept.
+    elif not options.keep:
         shutil.rmtree(folder)
-    return 0 if kept_promises else 1
+    return 1 if violations else 0
 
 
 if __name__ == "__main__":

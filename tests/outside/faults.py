@@ -19,6 +19,7 @@ class Faults:
     def __init__(self, cluster, log):
         self.cluster, self.random, self.log = cluster, cluster.random, log
         self.counts = Counter()
+        self.latest = "the start"
         self.loss_ns = 0
         self.new_numbers = itertools.count(cluster.options.nodes)
 
@@ -66,8 +67,9 @@ class Faults:
     def inject(self, fault):
         if self.cluster.machines:
             self.await_mirrors()
-        self.log(fault.__name__)
-        self.counts[fault.__name__] += 1
+        self.latest = fault.__name__
+        self.log(self.latest)
+        self.counts[self.latest] += 1
         fault()
         self.require_alive()
 

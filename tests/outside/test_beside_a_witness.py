@@ -275,7 +275,7 @@ def test_nodes_of_two_machines_are_superseded_under_load(stage):
     for victims, gateways_sleep in ([0], False), ([1], True), ([0, 1], True), ([1, 1], False):
         supersede_under_load(scene, faults, victims, gateways_sleep)
     check.read_what_is_left(scene, faults)
-    assert check.judge(scene.options, scene.folder, loss_ns=0)
+    assert check.violations_on_record(scene.options, scene.folder, loss_ns=0) == []
 
     wait_until(lambda: scene.status() and not scene.last_status["slots"]["awaiting_reuse"], "all slots are reused")
     book = scene.read(names)
