@@ -88,13 +88,17 @@ run_named() {
   done
 }
 
-# Waits for every stage, and fails unless all have passed.
+# Waits for every stage, and fails unless all have passed. The causes come last, in brief, since often
+# only the end of a long output is kept.
 report() {
   local stage status=0
   wait
   echo "All stages, after $SECONDS s:"
   for stage in "${stages[@]}"; do
     cat "$LOGS/$stage.result" && grep -q '^passed' "$LOGS/$stage.result" || status=1
+  done
+  for stage in "${stages[@]}"; do
+    if grep -qs '^FAILED' "$LOGS/$stage.result"; then tail -v -n 5 "$LOGS/$stage.log" | cut -c 1-300; fi
   done
   return $status
 }
