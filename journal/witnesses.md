@@ -46,6 +46,11 @@ After a *reboot* the argument stands, and the cluster waits for B or for `retire
 
 That alone was not enough: a node that started beside a dead machine took only the living one as its witness. It now takes the dead one as well.
 
+The promises' check still stalled so, with seed 737520. A witness on the same kernel had seen A's process end, and had recorded that, which gives up A's ledger. The council shrank to B and C, and B died before A' had a seat.
+That check gives each node its own pids, so the witness probably saw the end only because the kernel had reused a pid namespace's number. Nodes that do share their pids always stalled. Now no neighbour records an end that would leave
+exactly two machines. If it sees a second end, it records both, so the last machine still serves reads at once. `test_quorums.py` has both cases, and the first fails without the mend.
+An orderly stop still gives up the ledger, as a reboot does.
+
 ### Nodes that crash with their witnesses
 
 If three of four processes crashed, each successor waited for witnesses that waited for it, though all ledgers were intact. Letting a successor serve the old ledger while it waits was the

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "base/log.h"
 #include "base/wait_until.h"
 #include "membership/lease.h"
+#include "membership/seating.h"
 
 namespace farlist {
 namespace {
@@ -202,11 +204,30 @@ Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
 
 // A process in another pid namespace stands for one on another machine, and is left to the roll
 // call.
+bool Coroner::sees_the_end_of(const Registration& one) const {
+  return Remains::of(locks_, one.node.incarnation).lock == Remains::Lock::kReleased &&
+         one.process.state() == ProcessIdentity::State::kEnded;
+}
+
+// A recorded end gives up the ledger. If that left two machines, the silence of either would stop
+// the other, even after this node had been started again. On one host no death is silent.
+bool Coroner::has_the_third_vote(const NodeInfo& process) {
+  if (!ledgers_ || is_on_one_host_) return false;
+  const Answer<std::vector<Registration>> registered = directory_->registrations();
+  if (!registered) return true;
+  std::set<std::string> left;
+  for (const Registration& one : *registered) {
+    const bool may_vote = one.node.ledger != 0 && !one.node.ended && !sees_the_end_of(one);
+    if (may_vote) left.insert(one.node.machine);
+  }
+  return left.size() + 1 == kLeastMachines && !left.contains(process.machine);
+}
+
 void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   if (Remains::of(locks_, process).lock != Remains::Lock::kReleased) return;
   const std::optional<Registration> last = directory_->registration(node).value_or(std::nullopt);
   if (!last || last->node.ended || last->node.incarnation != process) return;
-  if (last->process.state() != ProcessIdentity::State::kEnded) return;
+  if (!sees_the_end_of(*last) || has_the_third_vote(last->node)) return;
   const Fate fate = fate_of(last->node);
   // The last step changes nothing if a new process has registered meanwhile.
   if (fate.kind != Fate::kEnded || !directory_->declare_ended(last->node)) return;

@@ -59,6 +59,7 @@ class Coroner {
   Answer<void> record_own_end(const NodeInfo& self, Beat last,
                               const std::function<void()>& stop_serving);
   // For any neighbour on the same kernel. It asks nobody unless the process's lock is released.
+  // It leaves the third of three machines to its next process, which inherits the vote.
   void record_end_if_seen(NodeId node, fabric::Incarnation process);
   // For an operator. It fences the process, or in a cluster without leases refuses a running one.
   Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good);
@@ -71,6 +72,8 @@ class Coroner {
  private:
   Coroner() = default;
 
+  bool sees_the_end_of(const Registration& one) const;
+  bool has_the_third_vote(const NodeInfo& process);
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
   Answer<LeaseRecord> check_not_a_twin(const NodeInfo& process, Beat last,
                                        Testimonies* testimonies = nullptr);

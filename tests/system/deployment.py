@@ -1,6 +1,7 @@
 """A cluster on TCP and etcd that is founded by hand, as docs/deploy.md says. So its nodes hold leases.
 
-Node N is on machine mN, and runs apart (apart.py). So nobody records its end when it is killed.
+Node N is on machine mN, and runs apart (apart.py). So nobody records its end when it is killed,
+unless a test names it among the `neighbours`, which share their pids and see each other's ends.
 """
 
 import secrets
@@ -54,6 +55,7 @@ class Deployment(Cluster):
         self.folder, self.member, self.peer = folder, free_address(), free_address()
         super().__init__(f"etcd://{self.member}/floor")
         self.nodes, self.listen, self.etcd, self.janitor = {}, {}, None, None
+        self.neighbours = ()
         self.prices = []  # Those that every list holds.
 
     def start_etcd(self, disk="disk"):
@@ -75,9 +77,11 @@ class Deployment(Cluster):
     def start_node(self, node, is_witness=False):
         options = ["--id", node, "--machine", f"m{node}", "--listen", self.listen.setdefault(node, free_address())]
         options += ["--witness"] if is_witness else ["--memory-mib", 4]
-        through = [*(on_machine(node) if harness.WRAPPER else []), *unshare_command()]
+        is_apart = node not in self.neighbours
+        through = [*(on_machine(node) if harness.WRAPPER else []), *(unshare_command() if is_apart else [])]
         with open(self.folder / f"node{node}.log", "w") as log:
-            self.nodes[node] = Apart(self.start("node", *options, stderr=log, through=through))
+            process = self.start("node", *options, stderr=log, through=through)
+        self.nodes[node] = Apart(process) if is_apart else process
 
     def log_of(self, node):
         return (self.folder / f"node{node}.log").read_text()
@@ -164,7 +168,8 @@ def deploy(tmp_path, monkeypatch):
     monkeypatch.setenv("FARLIST_SECRET_FILE", private_file(tmp_path / "secret", secrets.token_hex()))
     cluster = Deployment(tmp_path)
 
-    def found(machines):
+    def found(machines, neighbours=()):
+        cluster.neighbours = neighbours
         cluster.found(machines)
         return cluster
 

@@ -96,6 +96,31 @@ def test_three_machines_die_in_turn_each_just_as_the_last_is_started_again(deplo
     cluster.assert_whole()
 
 
+def test_a_crash_that_a_neighbour_sees_does_not_cost_three_machines_their_third_vote(deploy):  # noqa: F811
+    """The second machine dies before the first is back, so nobody could give that a new seat."""
+    cluster = deploy(3, neighbours=[0, 2])
+    cluster.kill(0)
+    cluster.await_status(lambda status: is_down(status, 0) and not status["homes_without_mirror"])
+    outlast_leases()
+    cluster.trade()
+    cluster.kill(1)
+    cluster.start_node(0)
+    eventually(lambda: cluster.has_served(0))
+    assert cluster.await_mirrors()["homes_lost"] == 0
+    cluster.trade()
+    cluster.assert_whole()
+
+
+def test_the_last_machine_serves_reads_at_once_if_it_has_seen_the_others_end(deploy):  # noqa: F811
+    cluster = deploy(3, neighbours=[0, 1, 2])
+    cluster.kill(0)
+    cluster.await_status(lambda status: is_down(status, 0) and not status["homes_without_mirror"])
+    outlast_leases()
+    cluster.kill(1)
+    outlast_leases()
+    cluster.assert_whole()
+
+
 @pytest.mark.parametrize("fail", ["kill", long("freeze")])
 def test_the_last_machine_serves_reads_once_the_others_are_retired(deploy, fail):  # noqa: F811
     """Until then it cannot tell that it is not a stale machine beside an old etcd."""
