@@ -48,8 +48,9 @@ That alone was not enough: a node that started beside a dead machine took only t
 
 The promises' check still stalled so, with seed 737520. A witness on the same kernel had seen A's process end, and had recorded that, which gives up A's ledger. The council shrank to B and C, and B died before A' had a seat.
 That check gives each node its own pids, so the witness probably saw the end only because the kernel had reused a pid namespace's number. Nodes that do share their pids always stalled. Now no neighbour records an end that would leave
-exactly two machines. If it sees a second end, it records both, so the last machine still serves reads at once. `test_quorums.py` has both cases, and the first fails without the mend.
-An orderly stop still gives up the ledger, as a reboot does.
+a council of two. If it sees a second end, it records both, so the last machine still serves reads at once. `test_quorums.py` has both cases, and the first fails without the mend.
+An orderly stop still gives up the ledger, as a reboot does. The price is that a seen crash now counts as a silence: among three machines, calls stop if etcd goes too.
+The first version counted registered machines and not seats. A tester showed that two of four which crashed at once were then never recorded, and stopped the rest.
 
 ### Nodes that crash with their witnesses
 

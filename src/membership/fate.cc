@@ -209,18 +209,23 @@ bool Coroner::sees_the_end_of(const Registration& one) const {
          one.process.state() == ProcessIdentity::State::kEnded;
 }
 
-// A recorded end gives up the ledger. If that left two machines, the silence of either would stop
-// the other, even after this node had been started again. On one host no death is silent.
+// A recorded end gives up the ledger. If that left a council of two, the silence of either would
+// stop the other, even after this node had been started again. On one host no death is silent.
 bool Coroner::has_the_third_vote(const NodeInfo& process) {
   if (!ledgers_ || is_on_one_host_) return false;
+  const Answer<Council> council = directory_->store().get(kCouncilKey).and_then(Council::decode);
+  if (!council) return true;
+  std::set<std::string> voters;
+  for (const Seat& seat : council->seats) voters.insert(seat.peer.machine);
+  if (voters.size() != kLeastMachines || !voters.contains(process.machine)) return false;
+
   const Answer<std::vector<Registration>> registered = directory_->registrations();
   if (!registered) return true;
-  std::set<std::string> left;
   for (const Registration& one : *registered) {
     const bool may_vote = one.node.ledger != 0 && !one.node.ended && !sees_the_end_of(one);
-    if (may_vote) left.insert(one.node.machine);
+    if (may_vote) voters.erase(one.node.machine);
   }
-  return left.size() + 1 == kLeastMachines && !left.contains(process.machine);
+  return voters == std::set{process.machine};
 }
 
 void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {

@@ -121,6 +121,14 @@ def test_the_last_machine_serves_reads_at_once_if_it_has_seen_the_others_end(dep
     cluster.assert_whole()
 
 
+def test_half_of_four_machines_go_on_if_they_have_seen_the_others_end(deploy):  # noqa: F811
+    cluster = deploy(4, neighbours=[0, 1, 2, 3])
+    cluster.await_status(lambda status: len(status["quorums"]["council"]) == 4)
+    cluster.kill(2, 3)
+    outlast_leases()
+    cluster.await_status(lambda s: s["quorums"]["council"] == [0, 1] and s["quorums"]["council_has_majority"])
+
+
 @pytest.mark.parametrize("fail", ["kill", long("freeze")])
 def test_the_last_machine_serves_reads_once_the_others_are_retired(deploy, fail):  # noqa: F811
     """Until then it cannot tell that it is not a stale machine beside an old etcd."""
