@@ -70,4 +70,7 @@ which was then often 11 to 45 ms, so its attempts expired. We did not make it as
 ## On a crowded host
 
 A round trip there also lasts over 3 ms, so walks become eager, although it is cycles that are short. In three alternating runs of `harlow.toml` for 4 s, on 32 quiet cores, checkers got 4.23M, 4.72M and 3.99M entries a second,
-and 6, 0 and 1 walks failed. With no walk eager they got 4.84M, 5.05M and 4.80M, and none failed. That is not mended.
+and 6, 0 and 1 walks failed. With no walk eager they got 4.84M, 5.05M and 4.80M, and none failed.
+
+So a client whose nodes are all on its own machine now makes no eager walks, unless the cluster simulates a latency of a millisecond or the client finds its link slow as it connects.
+The transport would not tell: a crowded host may use TCP, and a simulated latency may use shared memory.

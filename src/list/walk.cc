@@ -42,10 +42,10 @@ void Walk::begin(List list, const Key& from, const Key& to, const Way& way) {
   step_ = lap_ = 0;
 }
 
-Task<> Walk::read(Attempt attempt, size_t limit, size_t most) {
+Task<> Walk::read(Attempt attempt, size_t limit, size_t most, bool is_eager) {
   limit_ = limit;
   most_ = most;
-  is_eager_ = most >= BatchSizer::kOnSlowLink && limit > BatchSizer::kLeast;
+  is_eager_ = is_eager;
   most_size_ = kMostCopiesForEachRead * most + kSpareCopies;
   Operation& operation = attempt.operation();
   const uint8_t expiries = operation.expiries;

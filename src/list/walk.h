@@ -39,7 +39,7 @@ class Walk {
   // Reads until `limit` entries are ready, or some are and it is no use waiting for more, or it has
   // come to its end or to damage. It reads about `most` entries at once. An interruption loses
   // nothing that it has proved.
-  Task<> read(Attempt attempt, size_t limit, size_t most);
+  Task<> read(Attempt attempt, size_t limit, size_t most, bool is_eager);
   // To be called after each `read`, however that ended.
   void rest();
   // Frees most of its memory. Only `begin` may follow.

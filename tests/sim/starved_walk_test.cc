@@ -92,6 +92,19 @@ TEST_F(StarvedWalks, FirstNeverWaitsForAFreeCore) {
   EXPECT_LT(story_.world().timeline().now() - began, 20 * core_.turn);
 }
 
+// Both see round trips of 8 ms or more, and only the one that knows why can tell the difference.
+TEST_F(StarvedWalks, WalkThatOnlyWaitsForItsCoreIsNotEager) {
+  core_.turn = 8 * kMillisecond;
+  for (const bool is_beside : {false, true}) {
+    Caller& walker = story_.new_client(
+        {.latency = Story::kLatency, .core = &core_, .is_beside_its_nodes = is_beside});
+    for (int i = 0; i < 3; ++i)
+      EXPECT_EQ(answer(story_.run(walker, walker.walk(story_.list()))), "ok");
+    EXPECT_EQ(walker.process().engine().walker().eager_attempts() == 0, is_beside);
+    walker.process().crash();
+  }
+}
+
 Task<> insert_many(AsyncClient& client, List list, size_t count, std::vector<Pointer>& slots) {
   while (slots.size() < count) {
     const Key key = at(static_cast<int64_t>(slots.size()));
