@@ -17,11 +17,14 @@ std::optional<bool> is_loopback(const std::string& endpoint) {
 }
 
 // If etcd is not on loopback, the cluster has other machines. They could not reach a node that
-// registered a loopback address.
+// registered a loopback address. This comes before the node waits for its cluster, which may be
+// long.
 Answer<void> check_reachable(const NodeOptions& options) {
   const Answer<Location> location = Location::resolve(options.cluster);
   FARLIST_TRY(location);
-  if (!options.advertised_host.empty() || is_loopback(options.listen) != true) return {};
+  const auto listen = fabric::tcp::SocketAddress::resolve(options.listen);
+  if (!listen) return failure("--listen: {}", listen.error());
+  if (!options.advertised_host.empty() || !listen->is_loopback()) return {};
   for (const std::string& member : location->etcd_members()) {
     if (is_loopback(member) != false) continue;
     return failure(

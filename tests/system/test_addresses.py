@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import eventually, inserts, long, send, walk_lines
+from harness import eventually, farlist, inserts, long, send, walk_lines
 from traffic import RESTING, Traffic
 
 MACHINES = 4
@@ -146,3 +146,9 @@ def test_on_shm_the_id_of_a_paused_node_cannot_be_taken(up):
         send(signal.SIGCONT, paused)
         traffic.await_progress()
         cluster.await_share(0)
+
+
+def test_a_node_whose_address_does_not_resolve_is_refused_before_it_waits_for_a_cluster(nft):
+    """Its network has neither a name server nor an etcd."""
+    complaint = farlist("node", "--cluster", "etcd://127.0.0.1:2379/floor", "--listen", "node.invalid:7400", exits=2)
+    assert "--listen: cannot resolve 'node.invalid'" in complaint
