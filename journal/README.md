@@ -194,7 +194,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
-- [A machine that is added in a retired one's place stays drained (open)](bugs/retired-node-stays-drained.md)
+- [A machine that was added in a retired one's place stayed drained](bugs/retired-node-stays-drained.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)

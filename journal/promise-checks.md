@@ -168,7 +168,7 @@ The same tester's extended check made 46 runs with 12,004,545 calls, and 36 pass
 | 507317, in five runs | P25, P45, P57 | Four known issues, and a rush of inserts on a crowded host. A sixth run did not set its scene. |
 
 The clients' tester judged 24.8 million calls, and that of the operator's tools 1.56 million updates and 1,207 dumps. No answer was wrong. They found six more bugs, of which
-[one is open](bugs/retired-node-stays-drained.md). The worst [wrote into a program's memory](bugs/trawl-outlives-its-client.md). One of the first 200,000 schedules [leaked a slot](bugs/stand-in-misses-a-new-era-home.md).
+[one was mended later](bugs/retired-node-stays-drained.md). The worst [wrote into a program's memory](bugs/trawl-outlives-its-client.md). One of the first 200,000 schedules [leaked a slot](bugs/stand-in-misses-a-new-era-home.md).
 
 CI at that commit ran beside those testers, and failed. Under the thread sanitizer two of the six groups of stories ran into ctest's limit of 25 minutes. No story had failed.
 They need only the processor, and the load was three to nine times the cores. The other four groups took 21 to 25 minutes. The limit was left as it is.

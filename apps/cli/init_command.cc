@@ -89,7 +89,7 @@ Answer<void> report_silent_nodes(const Arguments& arguments) {
   Answer<Observer> observer = Observer::connect(arguments.cluster, arguments.secret_file);
   FARLIST_TRY(observer);
   FARLIST_TRY(observer->refresh());
-  for (const auto& [node, process] : observer->nodes()) {
+  for (const auto& [node, process, installation] : observer->nodes()) {
     if (observer->answers(node.id)) continue;
     fmt::print(stderr, "Node {} at {} has joined, but does not answer.\n", node.id, node.endpoint);
   }

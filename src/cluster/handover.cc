@@ -87,7 +87,7 @@ Answer<DepartureView> Handover::look(ClusterDirectory& directory, bool is_founde
   const Answer<std::vector<Registration>> registered = directory.registrations();
   FARLIST_TRY(registered);
   DepartureView view{.is_founded = is_founded};
-  for (const auto& [node, process] : *registered) {
+  for (const auto& [node, process, installation] : *registered) {
     view.nodes.push_back({node});
     if (node.id == leaver_.node.id) view.self = node;
   }

@@ -60,7 +60,7 @@ Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes) const {
   return await(Role::kNode, processes, [&](Starting& starting) {
     const Answer<std::vector<Registration>> registered = (*directory)->registrations();
     if (!registered) return;
-    for (const auto& [node, process] : *registered) {
+    for (const auto& [node, process, installation] : *registered) {
       const auto ours = starting.find(node.id);
       if (node.regions != 0 && ours != starting.end() && ours->second.identity() == process) {
         starting.erase(ours);

@@ -48,7 +48,7 @@ Answer<Records> Records::read(ClusterDirectory& directory, std::optional<NodeId>
   FARLIST_TRY(registered);
 
   Records held{*council};
-  for (const auto& [node, process] : *registered) {
+  for (const auto& [node, process, installation] : *registered) {
     held.nodes.push_back(node);
     held.nodes.back().ended |= node.id == as_if_ended;
     if (held.nodes.back().ended || node.ledger == 0) continue;

@@ -91,7 +91,7 @@ Answer<std::optional<Findings>> HomeRecovery::look(const Records& records, Wait 
   FARLIST_TRY(remembered);
   Findings findings{.remembered = std::move(*remembered)};
   std::vector<NodeInfo> asked;
-  for (const auto& [node, process] : *nodes) {
+  for (const auto& [node, process, installation] : *nodes) {
     if (node.regions == 0) continue;
     const Answer<NodeFinding> known = recall(node);
     FARLIST_TRY(known);

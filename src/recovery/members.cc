@@ -44,7 +44,7 @@ Answer<Members> Members::find(const Report& report, Ledgers& ledgers) {
   members.nodes_ = *nodes;
   members.council_ = *council;
   Seats living;
-  for (const auto& [node, process] : *nodes) {
+  for (const auto& [node, process, installation] : *nodes) {
     if (!node.ended && node.ledger != 0) living.push_back(Seat::of(node));
   }
   const Ledgers::Words answered = members.read_all(living, ledger::kMark);

@@ -73,18 +73,6 @@ def test_a_second_process_that_cannot_reach_a_living_node_does_not_drain_it(nft,
 
 
 @known_issue
-def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up):
-    cluster = up(nodes=4, transport="tcp")
-    cluster.run("drain", "--node", 3)
-    send(signal.SIGKILL, cluster.status()["nodes"][3:])
-    cluster.run("retire", "--node", 3, "--for-good")
-    cluster.restart(3)
-    if cluster.await_status(lambda status: not status["nodes"][3]["retired"])["nodes"][3]["draining"]:
-        eventually(lambda: "drain --node 3 --undo" in Path(cluster.address, "logs/node-3.log").read_text())
-        raise StillThere("the new node is drained, as its log says")
-
-
-@known_issue
 @pytest.mark.long
 def test_three_of_four_machines_that_reboot_together_come_back(deploy):  # noqa: F811
     """The fourth has its copies still. But the others lack the witnesses to prove their ends, or to be retired."""

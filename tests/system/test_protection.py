@@ -3,11 +3,13 @@
 tests/sim/protection_test.cc has many more cases. These check that real processes behave alike.
 """
 
+import os
 import signal
 from pathlib import Path
 
 import pytest
 
+from apart import child_of, fail_if_namespaces_are_required, unshare_command
 from harness import eventually, inserts, send, walk_lines
 
 GROUP = 54321  # The firewall knows the unlucky janitor by its group.
@@ -50,6 +52,43 @@ def test_a_machine_that_is_added_before_the_old_one_is_drained_leaves_room_for_a
     cluster.await_mirrors()
     assert cluster.script(["walk book"]) == walk_lines(PRICES)
     assert "room for only 14 of the 28 copies" in cluster.run("drain", "--node", 2, "--wait-s", 0, exits=2)
+
+
+def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up):
+    cluster = up(nodes=4, transport="tcp")
+    cluster.run("drain", "--node", 3)
+    send(signal.SIGKILL, cluster.status()["nodes"][3:])
+    cluster.run("retire", "--node", 3, "--for-good")
+    cluster.restart(3)
+    assert not cluster.await_status(lambda status: not status["nodes"][3]["retired"])["nodes"][3]["draining"]
+    cluster.await_share(3)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("machine_id, is_drained", [("old", True), ("new", False)])
+def test_after_another_boot_only_the_removed_machine_itself_stays_drained(up, tmp_path, machine_id, is_drained):
+    if os.geteuid() != 0 or not unshare_command():
+        fail_if_namespaces_are_required("this user can have no mounts of its own")
+        pytest.skip("this user can have no mounts of its own")
+    cluster = up(transport="tcp")
+
+    def boot(boot_id, machine_id):
+        etc = tmp_path / boot_id
+        etc.mkdir()
+        (etc / "boot_id").write_text(boot_id)
+        (etc / "machine-id").write_text(machine_id)
+        script = 'mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && mount --bind "$0" /etc && exec "$@"'
+        through = [*unshare_command(), "sh", "-c", script, etc]
+        process = cluster.start("node", "--id", 3, "--machine", "m3", "--memory-mib", 4, through=through)
+        cluster.await_status(lambda status: [node["state"] for node in status["nodes"][3:]] == ["up"])
+        return process
+
+    first = boot("first", "old")
+    cluster.run("drain", "--node", 3)
+    send(signal.SIGKILL, [{"pid": child_of(first)}])
+    cluster.run("retire", "--node", 3, "--for-good")
+    boot("second", machine_id)
+    assert cluster.status()["nodes"][3]["draining"] == is_drained
 
 
 def test_the_memory_of_added_machines_counts_at_once_and_takes_inserts(up):
