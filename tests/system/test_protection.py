@@ -5,6 +5,7 @@ tests/sim/protection_test.cc has many more cases. These check that real processe
 
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -52,6 +53,15 @@ def test_a_machine_that_is_added_before_the_old_one_is_drained_leaves_room_for_a
     cluster.await_mirrors()
     assert cluster.script(["walk book"]) == walk_lines(PRICES)
     assert "room for only 14 of the 28 copies" in cluster.run("drain", "--node", 2, "--wait-s", 0, exits=2)
+
+
+def test_a_drain_that_is_called_off_does_not_say_that_the_node_may_be_stopped(up):
+    cluster = up(nodes=4)
+    send(signal.SIGSTOP, cluster.status()["janitors"])
+    drain = cluster.start("drain", "--node", 3, stderr=subprocess.PIPE)
+    cluster.await_status(lambda status: status["nodes"][3]["draining"])
+    cluster.run("drain", "--node", 3, "--undo")
+    assert "called off meanwhile" in drain.communicate()[1] and drain.returncode == 2
 
 
 def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up):
