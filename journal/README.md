@@ -204,7 +204,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
-- [A second process that cannot reach a living node drains it for a moment (open)](bugs/second-process-drains-a-node.md)
+- [A second process that could not reach a living node drained it for a moment](bugs/second-process-drains-a-node.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)

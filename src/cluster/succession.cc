@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/wait_until.h"
 #include "cluster/observer.h"
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
@@ -22,6 +23,11 @@ constexpr Nanos kTimeToObject = 4 * RollCall::kAnswerPeriod;
 Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
   return directory.registration(id).map(
       [](const std::optional<Registration>& last) { return last ? last->node : NodeInfo(); });
+}
+
+tl::unexpected<std::string> has_answered(const NodeInfo& node) {
+  return failure("node {} is still running, at {}: it answers through the directory", node.id,
+                 node.endpoint);
 }
 
 }  // namespace
@@ -49,8 +55,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     if (last && fate.kind != Fate::kEnded) {
       // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
-        return failure("node {} is still running, at {}: it answers through the directory", id,
-                       last->endpoint);
+        return has_answered(*last);
       }
       FARLIST_TRY(check_silent(*last));
       // The heir comes first, so that the answer about the homes stays true (R12). Once is enough:
@@ -58,6 +63,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       const fabric::Incarnation asked = last->incarnation;
       if (asked != claimed.incarnation || last->heir_since != claimed.heir_since) {
         FARLIST_TRY(parts_.coroner.check_not_beating(*last));
+        FARLIST_TRY(check_misses_a_call(*last));
         last = parts_.directory.announce_heir(*last);
         if (last && last->incarnation != asked) continue;
         if (last) claimed = *last;
@@ -123,6 +129,23 @@ Answer<void> Succession::check_silent(const NodeInfo& last) {
                    fabric::tell_caller(*refusal));
   }
   silent_ = last.incarnation;
+  return {};
+}
+
+// An heir drains even a living node, until that objects. Where no witnesses can show that it lives,
+// it is called first. That is a courtesy on which R11 does not rest, so errors are passed over.
+Answer<void> Succession::check_misses_a_call(const NodeInfo& last) {
+  if (parts_.ledger != nullptr || last.heir_since != 0) return {};
+  Answer<NodeInfo> now = parts_.directory.call(last);
+  if (!now || now->missed_calls == 0) return {};
+  const auto is_the_same = [&] {
+    return now && now->incarnation == last.incarnation && !now->ended;
+  };
+  const auto is_settled = [&] {
+    now = parts_.directory.node(last.id);
+    return !is_the_same() || now->missed_calls == 0;
+  };
+  if (wait_until(kTimeToObject, is_settled, kPause) && is_the_same()) return has_answered(last);
   return {};
 }
 

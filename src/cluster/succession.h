@@ -45,6 +45,7 @@ class Succession {
   Fate fate_of(const NodeInfo& last, bool is_absent);
   LedgerId take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh);
   Answer<void> check_silent(const NodeInfo& last);
+  Answer<void> check_misses_a_call(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
   void disown_fallbacks();

@@ -11,9 +11,8 @@ import pytest
 
 from apart import fail_if_namespaces_are_required, unshare_command
 from deployment import NAMES, deploy, outlast_leases  # noqa: F401
-from harness import PATIENCE_S, eventually, send
+from harness import PATIENCE_S, eventually
 from test_founding import cluster  # noqa: F401
-from test_one_sided_cuts import GROUP, IN_GROUP
 from test_succession import Newcomer, found_and_kill_node_0, reboot_node_0
 from test_twins import lock_of
 
@@ -53,23 +52,6 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
-
-
-@known_issue
-@pytest.mark.long
-def test_a_second_process_that_cannot_reach_a_living_node_does_not_drain_it(nft, up):
-    trio = up(transport="tcp")
-    status = trio.status()
-    send(signal.SIGKILL, status["janitors"])  # Or they might empty the node before it has answered.
-    port = status["nodes"][0]["endpoint"].rpartition(":")[2]
-    nft("add table inet t; add chain inet t leaving { type filter hook output priority 0; }")
-    nft(f"add rule inet t leaving meta skgid {GROUP} tcp dport {port} drop")
-    options = ["--id", 0, "--machine", "m0", "--memory-mib", 4]
-    for _ in range(10):  # The log leaves out a line that comes soon after one like it.
-        second = trio.start("node", *options, through=IN_GROUP, stderr=subprocess.PIPE)
-        assert "answers through the directory" in second.communicate(timeout=PATIENCE_S)[1]
-        if any("a process that wants its id" in log.read_text() for log in Path(trio.address).glob("logs/n*.log")):
-            raise StillThere("the node had an heir, and so counted as draining")
 
 
 @known_issue

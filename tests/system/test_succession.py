@@ -132,6 +132,22 @@ def test_a_living_node_that_no_home_needs_keeps_its_id_from_a_newcomer_that_cann
     assert "answers through the directory" in newcomer.log.read_text()
 
 
+@pytest.mark.long
+def test_a_second_process_that_cannot_reach_a_living_node_does_not_drain_it(nft, up):
+    trio = up(transport="tcp")
+    status = trio.status()
+    send(signal.SIGKILL, status["janitors"])  # Or they might empty the node before it has answered.
+    port = status["nodes"][0]["endpoint"].rpartition(":")[2]
+    nft("add table inet t; add chain inet t leaving { type filter hook output priority 0; }")
+    nft(f"add rule inet t leaving meta skgid {GROUP} tcp dport {port} drop")
+    options = ["--id", 0, "--machine", "m0", "--memory-mib", 4]
+    for _ in range(10):  # The log leaves out a line that comes soon after one like it.
+        second = trio.start("node", *options, through=IN_GROUP, stderr=subprocess.PIPE)
+        assert "answers through the directory" in second.communicate(timeout=PATIENCE_S)[1]
+    log = Path(trio.address, "logs/node-0.log").read_text()
+    assert "has answered a roll call" in log and "a process that wants its id" not in log
+
+
 def start_three_apart(cluster):  # noqa: F811
     """A neighbour with the same pids would record a node's end."""
     if not unshare_command():
