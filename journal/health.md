@@ -37,6 +37,23 @@ Prometheus 2.42 ran the shipped rules, and scraped five clusters on loopback eve
 
 The alerts of all that was frozen ended within 24 s of its waking.
 
+## Fans that run out
+
+[Busy lists slump](crowds.md#why-a-slump-feeds-itself) without fans, and nothing showed that. The census now reads the fans' claims too, in one more round trip, and judges them as a client does (S3).
+Homes that are not made yet do not count, since only full slots or `grow` make them.
+
+Four gateways made 15,000 updates a second for 8 s on four lists, with 4 ms injected, on three nodes and a crowded host. Each row is one run.
+
+| MiB a node | fans in use under load | errors |
+| --- | --- | --- |
+| 48 | 28 to 33% | 0 |
+| 16 | 74 to 83% | 0 |
+| 8 | 86 to 94% | 504 |
+| 4 | 96 to 100% | 3,146 |
+
+So `fans_low` begins at 65%. The first guess, 75%, came and went on 16 MiB, which would keep an alert from ever firing. The warning ends within seconds of the load.
+`FarlistAtRisk` covers it after two minutes, so a shorter rush shows only in `farlist_fans_in_use`. That alert was not tried again on Prometheus.
+
 ## What failed
 
 etcd 3.4 answers a request for its alarms without the header that every other answer has. They were taken for garbled, and so `NOSPACE` went unseen until a test filled a real etcd.

@@ -59,6 +59,12 @@ void add_memory(Metrics& metrics, const ClusterStatus& status) {
       .add(status.index_pages.total);
   Family(metrics, MetricType::Gauge, "index_pages_in_use", "Pages that some list's index holds")
       .add(status.index_pages.in_use);
+  Family(metrics, MetricType::Gauge, "fans",
+         "Blocks for fans, which spread the inserts at a busy price")
+      .add(status.fans.total);
+  Family(metrics, MetricType::Gauge, "fans_in_use",
+         "Those that are claimed or await reuse, estimated from a sample")
+      .add(status.fans.in_use);
 }
 
 void add_outages(Metrics& metrics, const ClusterStatus& status) {

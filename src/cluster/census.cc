@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "slots/block_scan.h"
+
 namespace farlist {
 namespace {
 
@@ -36,7 +38,7 @@ Task<bool> Census::visit(HomeId home) {
   if (!planned) co_return false;
   const Copies copies = observer_.copies(home);
   const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
-  const size_t bytes = (planned->slots.size() + planned->pages.size()) * kBytesOfAClaim;
+  const size_t bytes = planned->size() * kBytesOfAClaim;
   co_await enter_window(bytes);
   const bool counted = co_await read_and_count(copy, *planned);
   leave_window(bytes);
@@ -48,6 +50,7 @@ Task<std::optional<Census::Plan>> Census::plan(HomeId home) {
   Plan exact;
   exact.slots.runs.push_back(geometry.slots());
   exact.pages.runs.push_back(geometry.pages());
+  exact.fans.runs.push_back(geometry.fans());
   if (depth_ == StatusDepth::kFull) co_return exact;
 
   // Notes get no more than half of the allowance, or none might be left for what they point to.
@@ -71,14 +74,16 @@ Task<std::optional<Census::Plan>> Census::plan(HomeId home) {
       if (notes[stripe] != 0) exact.slots.runs.push_back(geometry.slots_of_stripe(stripe));
     }
     if (notes[geometry.stripe_of_pages()] == 0) exact.pages.runs.clear();
+    if (notes[geometry.stripe_of_fans()] == 0) exact.fans.runs.clear();
   }
 
   // It is not known yet how many slots are held, so half of them are paid for.
   const auto cost =
-      static_cast<int64_t>(exact.slots.size() * (kBytesOfAClaim + kBytesOfAState / 2) +
-                           exact.pages.size() * kBytesOfAClaim);
+      static_cast<int64_t>(exact.size() * kBytesOfAClaim + exact.slots.size() * kBytesOfAState / 2);
   if (cost > std::max<int64_t>(allowance_, 0)) {
-    co_return Plan{sample_of(geometry.slots()), sample_of(geometry.pages())};
+    // Of the fans only the share in use matters, which a small sample gives.
+    co_return Plan{sample_of(geometry.slots(), depth_), sample_of(geometry.pages(), depth_),
+                   sample_of(geometry.fans(), StatusDepth::kSampled)};
   }
   allowance_ -= cost;
   co_return exact;
@@ -92,11 +97,11 @@ bool Census::has_all_notes(HomeId home) const {
          copies.mirror->site == at.mirror;
 }
 
-Census::Selection Census::sample_of(const BlockRange& blocks) const {
+Census::Selection Census::sample_of(const BlockRange& blocks, StatusDepth depth) const {
   if (blocks.size() == 0) return {};
   const uint64_t in_cluster = observer_.homes().count() * blocks.size();
   const auto step = static_cast<uint32_t>(
-      std::clamp<uint64_t>(in_cluster / blocks_in_sample(depth_), 1, blocks.size()));
+      std::clamp<uint64_t>(in_cluster / blocks_in_sample(depth), 1, blocks.size()));
   const auto first = static_cast<uint32_t>(blocks.first + observer_.random().below(step));
   return {{{blocks.stride, first, blocks.end}}, step};
 }
@@ -108,7 +113,11 @@ Task<bool> Census::read_and_count(Copy copy, const Plan& plan) {
   if (!states) co_return false;
   const std::optional<Claims> pages = co_await read_claims(copy, plan.pages);
   if (!pages) co_return false;
+  const std::optional<Claims> fans = co_await read_claims(copy, plan.fans);
+  if (!fans) co_return false;
 
+  fans_.total += observer_.geometry().fans().size();
+  fans_.in_use += (fans->held.size() + fans->retired) * plan.fans.step;
   pages_.total += observer_.geometry().pages().size();
   pages_.in_use += pages->held.size() * plan.pages.step;
   slots_visited_ += observer_.range().size();
@@ -133,6 +142,10 @@ Task<std::optional<Census::Claims>> Census::read_claims(Copy copy, const Selecti
       next += count;
     }
   }
+  Era safe_era = kTimeless;
+  if (!blocks.runs.empty() && observer_.geometry().are_fans(blocks.runs.front())) {
+    batch.add(copy, kTimeless, &safe_era).read(header::kSafeEra);
+  }
   const bool served = co_await batch.run();
   if (!served) co_return std::nullopt;
 
@@ -143,7 +156,7 @@ Task<std::optional<Census::Claims>> Census::read_claims(Copy copy, const Selecti
       const Claim claim = *next++;
       if (claim.held()) {
         found.held.push_back({Pointer(copy.key.home(), index, claim.generation()), claim});
-      } else if (!claim.released().free(batch.min_era())) {
+      } else if (!claim.released().free(era_for_reuse(batch.min_era(), safe_era))) {
         ++found.retired;
       }
     }
@@ -202,6 +215,7 @@ void Census::finish() {
   slots_.free = slots_visited_ - std::min(slots_visited_, in_use);
   slots_.total = slots_.live + slots_.awaiting_reuse + slots_.free;
   pages_.in_use = std::min(pages_.in_use, pages_.total);
+  fans_.in_use = std::min(fans_.in_use, fans_.total);
 }
 
 // More bytes at once would queue on a narrow link until some nodes seemed silent.

@@ -1,6 +1,6 @@
-// Counts the slots and index pages of a cluster, for its status. Nodes keep no counts, so this
-// reads claims. Its cost is bounded in two ways. It skips the stripes in which nothing was ever
-// claimed (E8). And once its allowance of bytes is spent, it only samples the remaining homes.
+// Counts the slots, index pages and fans of a cluster, for its status. Nodes keep no counts, so
+// this reads claims. Its cost is bounded in two ways. It skips the stripes in which nothing was
+// ever claimed (E8). And once its allowance of bytes is spent, it only samples the remaining homes.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,13 +20,14 @@ class Census {
 
   Census(Observer& observer, StatusDepth depth);
 
-  // An Observer::Visit, of at most four round trips.
+  // An Observer::Visit, of at most five round trips.
   Task<bool> visit(HomeId home);
   // Call it after the last visit, and before the getters.
   void finish();
 
   const SlotCounts& slots() const { return slots_; }
   const PageCounts& pages() const { return pages_; }
+  const FanCounts& fans() const { return fans_; }
   uint64_t live_entries(NodeId node) const { return live_by_node_[node]; }
 
  private:
@@ -41,6 +42,9 @@ class Census {
   struct Plan {
     Selection slots;
     Selection pages;
+    Selection fans;
+
+    size_t size() const { return slots.size() + pages.size() + fans.size(); }
   };
   struct Claims {
     std::vector<Held> held;
@@ -60,7 +64,7 @@ class Census {
 
   Task<std::optional<Plan>> plan(HomeId home);
   bool has_all_notes(HomeId home) const;
-  Selection sample_of(const BlockRange& blocks) const;
+  Selection sample_of(const BlockRange& blocks, StatusDepth depth) const;
   Task<std::optional<Claims>> read_claims(Copy copy, const Selection& blocks);
   Task<std::optional<std::vector<State>>> read_states(Copy copy, std::span<const Held> slots);
   Task<bool> read_and_count(Copy copy, const Plan& plan);
@@ -78,6 +82,7 @@ class Census {
 
   SlotCounts slots_;
   PageCounts pages_;
+  FanCounts fans_;
   uint64_t slots_visited_ = 0;
   uint64_t heads_and_names_ = 0;
   std::vector<uint64_t> live_by_node_;

@@ -55,6 +55,13 @@ class Diagnosis {
     if (const SlotCounts& slots = status.slots; 100 * slots.live > kFullPercent * slots.total) {
       add(kAtRisk, "memory_low", "Entries take {}% of all slots", 100 * slots.live / slots.total);
     }
+    // Clients spare fans once half are in use, and inserts fail from about 90% (journal/health.md).
+    constexpr uint64_t kFansPercent = 65;
+    if (const FanCounts& fans = status.fans; 100 * fans.in_use > kFansPercent * fans.total) {
+      add(kAtRisk, "fans_low",
+          "{}% of the memory for fans is in use, and busy lists slump when it runs out",
+          100 * fans.in_use / fans.total);
+    }
   }
 
   void judge_quorums(const Quorums& quorums) {

@@ -24,7 +24,8 @@ class StatusBuilder {
     const Homes& homes = observer_.homes();
     ClusterStatus status{.homes = static_cast<uint32_t>(homes.count()),
                          .slots = census_.slots(),
-                         .index_pages = census_.pages()};
+                         .index_pages = census_.pages(),
+                         .fans = census_.fans()};
     // Janitors make these homes before any insert is told `full`.
     const size_t unmade = homes.room_for_more([this](NodeId id) { return observer_.answers(id); });
     status.slots.free += unmade * observer_.range().size();

@@ -20,13 +20,19 @@ struct SlotCounts {
   uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
   uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
-  bool estimated = false;  // Some homes were only sampled. That holds for entries and pages too.
+  bool estimated = false;  // Some homes were only sampled. That holds for all other counts too.
 };
 
 // Pages of the lists' indexes.
 struct PageCounts {
   uint64_t total = 0;
   uint64_t in_use = 0;  // Claimed for an index. The others are free, or will be within moments.
+};
+
+// Blocks for fans, without which inserts at a busy price race for one link (slots/fan.h).
+struct FanCounts {
+  uint64_t total = 0;
+  uint64_t in_use = 0;  // Also those that await reuse, which under load are most.
 };
 
 struct NodeStatus {
@@ -68,6 +74,7 @@ struct ClusterStatus {
   uint64_t repairs = 0;  // Epochs that homes have had since their first, so moves count too.
   SlotCounts slots;
   PageCounts index_pages;
+  FanCounts fans;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
   // `StatusReader::read` leaves these two to `Vitals::take`.

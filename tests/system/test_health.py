@@ -74,6 +74,27 @@ def test_one_death_in_three_is_a_risk_and_two_are_a_failure(up):
     await_health(cluster, url, "failing", "node_down", "homes_without_standby", "janitor_down", "homes_without_mirror")
 
 
+@pytest.mark.long
+def test_busy_lists_that_use_up_the_fans_are_a_risk_until_they_calm_down(up):
+    cluster = up(latency_us=4000)
+    _, url = serve(cluster)
+    assert await_health(cluster, url, "healthy")[0]["fans"]["in_use"] == 0
+    books = ["instruments=4", "deepest=200", "at_best=0.6", "drift_ticks_per_s=20", "zipf=0"]
+    load = ["gateways.count=4", "gateways.in_flight=256", "gateways.rate=15000", "checkers.count=0", "seconds=300"]
+    settings = [f"--set={one}" for one in [*load, *(f"books.{one}" for one in books)]]
+    floor = cluster.start("floor", Path(__file__).parents[2] / "workloads/storm.toml", *settings)
+
+    def is_warned(status):
+        return "fans_low" in {problem["code"] for problem in status["problems"]}
+
+    fans = eventually(lambda: judge(cluster), is_warned)["fans"]
+    samples = eventually(lambda: scrape(url), lambda seen: 'farlist_problems{code="fans_low",level="at_risk"}' in seen)
+    assert fans["total"] / 2 < samples["farlist_fans_in_use"] <= samples["farlist_fans"] == fans["total"]
+    floor.terminate()
+    floor.wait()
+    await_health(cluster, url, "healthy")
+
+
 def test_a_dead_janitor_is_missed_until_it_is_replaced_or_forgotten(deploy):  # noqa: F811
     cluster = deploy(3)
     _, url = serve(cluster)
