@@ -196,8 +196,9 @@ def test_a_restart_leaves_an_operators_drain_as_it_was(found):
 def test_a_node_stays_if_only_a_copy_of_its_process_has_said_that_it_leaves(found):
     cluster = found(3)
     key = "/farlist/floor/nodes/0"
-    record = cluster.etcdctl(0, "get", "--print-value-only", key).stdout.decode().rstrip("\n")
-    assert cluster.etcdctl(0, "put", key, record + "\t12345").returncode == 0
+    fields = cluster.etcdctl(0, "get", "--print-value-only", key).stdout.decode().rstrip("\n").split("\t")
+    fields[11] = "12345"  # Its notice of leaving.
+    assert cluster.etcdctl(0, "put", key, "\t".join(fields)).returncode == 0
     await_words(cluster, 0, "stays")
     assert not cluster.status()["nodes"][0]["leaving"]
 
