@@ -208,6 +208,10 @@ compiles at `-O1` only those that an edit reaches, leaves out the other suites' 
 Thirty safeguards, one of them in a header that nearly everything includes, took 53 s on 8 cores of a busy machine. `-O0` was not tried, since without
 tail calls a coroutine could overflow the stack, and that would pass for the wanted failure. With an edit that changes nothing, all stories pass when built in this way.
 
+At first any bad exit counted as a notice, and the programs with switches were tried without a removal on one seed of the sixteen. So a removal could pass for noticed for another reason.
+Now only a failed story, a failed schedule or a crash counts, any other end stops the run, and the same case must pass with the safeguard. All 416 removals met that.
+Those second runs replace the one of all stories. With the release build's programs they take 44 s of processor time, where that took 84.
+
 Two were missed at first, in 20,000 schedules. A stale stamp does harm only if a reader sleeps for
 exactly one era, so the monitor now compares each stamp with the era of the unlink. A repeated nonce
 needs a restart inside a repair, so some deaths now lie in wait for one.
