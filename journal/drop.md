@@ -26,7 +26,7 @@ There it is nearly free, since a search without a sighting just begins at the he
 | Cancel the name first | Somebody could create the name anew while another's insert was still acknowledged in the old list. And the sweep would have nothing to find. |
 | **Doom, clear, mark the empty list's head, cancel the name** | Kept. No slot or fan is freed by a new rule. The price is that calls which overlap a drop see the list shrink. |
 
-Pages are found by reading the owners of all pages, once for each batch of dropped lists. Heads without a root were spared that at first, but one schedule in 1.5 million then leaked a page whose root had reached only the mirror. No story repeats it. A slow attempt may also claim a page after the quarantine's last era, and that page used to be passed over (narrow seed 3160921038000240134, likewise without a story). It now keeps the head for another quarantine. That is 6 KiB for each MiB of memory. Going down the index is cheaper, but a client that died halfway would leave the rest
+Pages are found by reading the owners of all pages, once for each batch of dropped lists. Heads without a root were spared that at first, but one schedule in 1.5 million then leaked a page whose root had reached only the mirror. A [late split](bugs/split-behind-a-drop.md) may make a page that no such reading finds, which is the sweep's. The reading is 6 KiB for each MiB of memory. Going down the index is cheaper, but a client that died halfway would leave the rest
 to the sweep's random checks.
 
 The simulator found two bugs. An insert that lost its CAS to the mark went on from the marked head. And the sweep never settled a mark that had reached only the primary, which took 200,000 schedules to show. One schedule in eight now has lists that come and go. Their ids pass on to a list that is

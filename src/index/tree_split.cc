@@ -191,13 +191,13 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector
   co_await write(as_claimed, lower);
   Round round(as_claimed);
   const CasResult cas = co_await relink(round, page, upper);
-  for (const Page& made : lower) {
-    if (cas.outcome == CasResult::kLost) pages_.retire(made.held());
-    if (cas.outcome != CasResult::kWon) continue;
-    ++memory_.stats().page_splits;
-    set_linked_bit(memory_, era, Urgency::kNow, Page::word(made.self, 0), made.owner);
+  if (cas.outcome == CasResult::kLost) {
+    for (const Page& made : lower) pages_.retire(made.held());
   }
   if (cas.outcome != CasResult::kWon) co_return true;
+  memory_.stats().page_splits += lower.size();
+  memory_.try_in_background(Urgency::kNow, era,
+                            [lower](Attempt later) { return set_linked_bits(later, lower); });
   add_to_parent(lower);
   while (entries != nullptr && !entries->empty() && entries->front().key <= upper.low) {
     *entries = entries->subspan(1);
@@ -209,6 +209,18 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector
   if (lower.size() > 1) co_await forward_strays(as_claimed, page, upper, lower.front());
   co_await forward_strays(as_claimed, page, upper, lower.back());
   co_return true;
+}
+
+// The list may have been dropped long ago, and its pages have been looked for already. Only those
+// that were written before it ended are sure to be found (X6). The sweep frees the others, since
+// they lack the bit.
+Task<> Tree::set_linked_bits(Attempt attempt, std::vector<Page> pages) {
+  const Root root = co_await root_in_head(attempt, pages.front().list());
+  if (root.is_of_no_list()) co_return;
+  for (const Page& page : pages) {
+    set_linked_bit(attempt.memory(), attempt.era(), Urgency::kNow, Page::word(page.self, 0),
+                   page.owner);
+  }
 }
 
 // Moves to the `lower` page the cells of its range that were put into the `upper` one between the

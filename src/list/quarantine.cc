@@ -113,8 +113,7 @@ Task<Result<void>> Quarantine::retire_pages(const Ids& lists, Era until) {
 }
 
 // A page that was claimed after `until` may be of the next list with the id, if another client has
-// freed the head meanwhile. Or a slow attempt has claimed it for this one. So both page and head
-// stay, until a later quarantine can tell.
+// freed the head meanwhile. If a late split has made it for this one, the sweep frees it (X6).
 Task<> Quarantine::retire_pages_in(HomeId home, const Ids& lists, Era until,
                                    Result<void>& outcome) {
   const auto body = [home](Attempt attempt) { return scan_pages(attempt, home); };
@@ -128,8 +127,8 @@ Task<> Quarantine::retire_pages_in(HomeId home, const Ids& lists, Era until,
       const Held page = scan->block(i);
       const Owner owner = scan->owner(i);
       const bool is_theirs = owner.written_under(page.claim) && lists.contains(owner.list().id);
-      if (!page.claim.held() || !is_theirs) continue;
-      if (page.claim.era() <= until) pages_.retire(page);
+      if (!page.claim.held() || page.claim.era() > until || !is_theirs) continue;
+      pages_.retire(page);
       found_any = true;
     }
     if (!found_any) co_return;

@@ -6,6 +6,7 @@
 //
 // The pages go before their head, so that it is left to tell of them. They are found by their
 // owners, and not through the index, which a client that stopped halfway would have cut apart.
+// A page that is written after the list has ended gets no linked bit, and is the sweep's (X6).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

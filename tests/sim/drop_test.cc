@@ -1,4 +1,4 @@
-// Dropping and clearing lists: rules X1 to X5.
+// Dropping and clearing lists: rules X1 to X6.
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -144,6 +144,117 @@ TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) {
   dropper.process().crash();
   story_.await_tidiness();
   EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+// X5. A root that reached only one copy leaves such a head too.
+TEST_F(Drop, PagesComeBackThoughTheHeadHasNoRoot) {
+  Caller& filler = story_.new_client();
+  const List list = make(filler, "asks", 150);
+  filler.process().crash();
+  story_.await_tidiness();
+  const Root root(story_.on_primary(head_of(list)).extra);
+  ASSERT_TRUE(root.page());
+  Caller& dropper = story_.new_puppet();
+  ASSERT_EQ(ask(dropper, of(dropper).drop("asks")), "ok");
+  story_.forge(slot_word(head_of(list), Slot::kRootWord), root.changed_to(Pointer(), 0).word());
+  for (Era era = 0; era < 2 * Sightings::kEras; ++era) {
+    story_.pass_eras(1);
+    story_.world().timeline().run_for(50 * kMillisecond);
+  }
+  EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+// X6. A client still has hints to store, and its cache leads it to a leaf without a look at the
+// head. Each story begins as the quarantine is about to scan the pages.
+class LateSplit : public Drop {
+ protected:
+  void SetUp() override {
+    list_ = make(splitter_, "asks", 0);
+    for (int64_t price = 1; price <= 150; ++price) {
+      const Handle handle =
+          story_.run(splitter_, of(splitter_).insert(list_, at(price), 1)).value();
+      entries_.push_back(story_.on_primary(slot_of(handle)));
+    }
+    story_.run(splitter_, engine().settle());
+    ASSERT_EQ(ask(dropper_, of(dropper_).drop("asks")), "ok");
+    story_.run(dropper_, dropper_.process().engine().settle());
+    story_.pause_before(dropper_, [this](const Access& access) {
+      return access.reads() && is_at_page_word(access, Slot::kOwnerWord);
+    });
+    while (dropper_.process().running()) {
+      story_.pass_eras(1);
+      story_.world().timeline().run_for(50 * kMillisecond);
+    }
+    ASSERT_EQ(ask(splitter_, of(splitter_).count(story_.list())), "ok");  // It learns the era.
+    splits_before_ = stats(splitter_).page_splits;
+  }
+
+  Engine& engine() { return splitter_.process().engine(); }
+  bool is_at_page_word(const Access& access, uint32_t word) {
+    return story_.world().geometry().pages().has(access.offset() / Geometry::kPageBytes) &&
+           access.offset() % Geometry::kPageBytes == word * kWordBytes;
+  }
+  Story::Outcome<farlist::Step<void>> start_to_store_hints() {
+    rest_ = entries_;
+    const auto store = [this](Attempt attempt) {
+      return engine().index().tree().put_all(attempt, rest_);
+    };
+    Memory& memory = engine().memory();
+    return story_.start(splitter_, memory.try_once(Urgency::kNow, memory.homes().era(), store));
+  }
+  void end_quarantine() {
+    dropper_.process().resume();
+    story_.world().timeline().run_for(100 * kMillisecond);
+  }
+  size_t pages_with_linked_bits() {
+    World& world = story_.world();
+    const BlockRange& range = world.geometry().pages();
+    size_t pages = 0;
+    for (HomeId home = 0; home < world.homes(); ++home) {
+      for (uint32_t i = range.first; i < range.end; ++i) {
+        const Page page = world.page(world.route(home).at.mirror, Pointer(home, i, 0));
+        pages += page.claim.held() && page.list().id == list_.id && page.owner.linked() &&
+                 page.owner.written_under(page.claim);
+      }
+    }
+    return pages;
+  }
+  // The sweep comes to a page that has its linked bit only by chance.
+  void expect_that_the_sweep_frees_all() {
+    story_.run(splitter_, engine().settle());
+    splitter_.process().crash();
+    EXPECT_GT(stats(splitter_).page_splits, splits_before_);
+    EXPECT_FALSE(story_.on_primary(head_of(list_)).claim.held());
+    EXPECT_EQ(pages_with_linked_bits(), 0);
+    story_.await_tidiness();
+    EXPECT_EQ(held_blocks(), held_at_first_);
+  }
+
+  Caller& splitter_ = story_.new_puppet();
+  Caller& dropper_ = story_.new_puppet();
+  List list_;
+  std::vector<Slot> entries_;
+  std::span<const Slot> rest_;
+  uint64_t splits_before_ = 0;
+};
+
+TEST_F(LateSplit, BehindTheScanLeaksNoPage) {
+  story_.pause_before(splitter_, [this](const Access& access) {
+    return access.is_cas() && is_at_page_word(access, Slot::kClaimWord);
+  });
+  const auto stored = start_to_store_hints();
+  story_.await_cues();
+  end_quarantine();
+  splitter_.process().resume();
+  std::ignore = story_.finish(stored);
+  expect_that_the_sweep_frees_all();
+}
+
+// Its pages are too young for the quarantine to tell them from those of the next list with the id.
+TEST_F(LateSplit, AheadOfTheScanLeaksNoPage) {
+  std::ignore = story_.finish(start_to_store_hints());
+  end_quarantine();
+  expect_that_the_sweep_frees_all();
 }
 
 // It dies before its nth CAS of a link, from the doom to the cancel of the name and beyond.
