@@ -196,8 +196,7 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector
   }
   if (cas.outcome != CasResult::kWon) co_return true;
   memory_.stats().page_splits += lower.size();
-  memory_.try_in_background(Urgency::kNow, era,
-                            [lower](Attempt later) { return set_linked_bits(later, lower); });
+  note_linked(era, lower);
   add_to_parent(lower);
   while (entries != nullptr && !entries->empty() && entries->front().key <= upper.low) {
     *entries = entries->subspan(1);
@@ -211,15 +210,26 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector
   co_return true;
 }
 
-// The list may have been dropped long ago, and its pages have been looked for already. Only those
-// that were written before it ended are sure to be found (X6). The sweep frees the others, since
-// they lack the bit.
-Task<> Tree::set_linked_bits(Attempt attempt, std::vector<Page> pages) {
+// The list may have been dropped long ago, and its quarantine be past looking for pages. These must
+// then stay without their linked bits, so that the sweep frees them (X6).
+void Tree::note_linked(Era era, const std::vector<Page>& pages) {
+  // By the client's era, since a claim may be newer than the attempt.
+  if (sightings_.rule_out_release(pages.front().list(), memory_.homes().era())) {
+    return set_linked_bits(era, pages);
+  }
+  memory_.try_in_background(Urgency::kNow, era, [this, pages](Attempt attempt) {
+    return set_linked_bits_if_list_lives(attempt, pages);
+  });
+}
+
+Task<> Tree::set_linked_bits_if_list_lives(Attempt attempt, std::vector<Page> pages) {
   const Root root = co_await root_in_head(attempt, pages.front().list());
-  if (root.is_of_no_list()) co_return;
+  if (!root.is_of_no_list()) set_linked_bits(attempt.era(), pages);
+}
+
+void Tree::set_linked_bits(Era era, std::span<const Page> pages) {
   for (const Page& page : pages) {
-    set_linked_bit(attempt.memory(), attempt.era(), Urgency::kNow, Page::word(page.self, 0),
-                   page.owner);
+    set_linked_bit(memory_, era, Urgency::kNow, Page::word(page.self, 0), page.owner);
   }
 }
 

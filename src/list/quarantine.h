@@ -1,12 +1,12 @@
 // Frees the heads of dropped lists, and their indexes.
 //
 // A head's slot is its list's id. So the head stays held until no attempt is admitted anywhere that
-// a sighting may have vouched for (sightings.h, X5). The heads are known only to this client. If it
-// stops, the sweep finds them, and their quarantine begins anew.
+// a sighting may have vouched for (index/sightings.h, X5). The heads are known only to this client.
+// If it stops, the sweep finds them, and their quarantine begins anew.
 //
 // The pages go before their head, so that it is left to tell of them. They are found by their
 // owners, and not through the index, which a client that stopped halfway would have cut apart.
-// A page that is written after the list has ended gets no linked bit, and is the sweep's (X6).
+// A page that may come too late for that gets no linked bit, and is the sweep's (X6).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -14,7 +14,7 @@
 #include <deque>
 #include <vector>
 
-#include "list/sightings.h"
+#include "index/sightings.h"
 #include "slots/allocator.h"
 
 namespace farlist {

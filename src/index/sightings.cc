@@ -1,4 +1,4 @@
-#include "list/sightings.h"
+#include "index/sightings.h"
 
 #include <algorithm>
 
@@ -20,19 +20,29 @@ bool Sightings::vouch_with_care(List list, Era era, Use use) {
                                 [this](Attempt attempt) { return read_count(attempt); });
     }
   }
-  const bool is_count_fresh = count_ && era <= counted_in_ + kEras;
-  if (is_count_fresh && count_ == 0) return true;
-  const auto found = lists_.find(list.number());
-  if (found == lists_.end()) return false;
-  const Sighting& sighting = found->second;
-  if (sighting.is_doomed && use == Use::kNewEntry) return false;
-  return era <= sighting.era + kEras || (is_count_fresh && sighting.era > changed_in_);
+  if (is_count_fresh(era) && count_ == 0) return true;
+  const auto found = lists_.find(list.id);
+  if (found == lists_.end() || found->second.birth != list.birth) return false;
+  if (found->second.is_doomed && use == Use::kNewEntry) return false;
+  return lasts_until(found->second, era);
+}
+
+bool Sightings::rule_out_release(List list, Era era) const {
+  if (is_catalogue(list) || (is_count_fresh(era) && count_ == 0)) return true;
+  const auto found = lists_.find(list.id);
+  return found != lists_.end() && lasts_until(found->second, era);
+}
+
+bool Sightings::lasts_until(const Sighting& sighting, Era era) const {
+  return era <= sighting.era + kEras || (is_count_fresh(era) && sighting.era > changed_in_);
 }
 
 void Sightings::record(List list, Era era, bool is_doomed) {
   if (lists_.size() >= kMostSightings) lists_.clear();
-  Sighting& sighting = lists_[list.number()];
-  sighting = {std::max(sighting.era, era), sighting.is_doomed || is_doomed};
+  Sighting& sighting = lists_[list.id];
+  if (sighting.birth != list.birth) sighting = {.birth = list.birth};
+  sighting.era = std::max(sighting.era, era);
+  sighting.is_doomed |= is_doomed;
 }
 
 Task<> Sightings::read_count(Attempt attempt) {

@@ -3,7 +3,7 @@
 // Entries and pages name their list by its id alone, and only the head also has its birth. So a
 // client may follow hints only while it knows that the id cannot have passed on (X2). It knows that
 // for `kEras` after it has *sighted* the head, since the head of a dropped list is kept from reuse
-// for as long (quarantine.h).
+// for as long (list/quarantine.h).
 //
 // A read of each list's head so often would be dear. So the cluster has a *count of drops*, which
 // rises before any quarantine begins. While that stands still, one read of it renews all sightings.
@@ -35,6 +35,9 @@ class Sightings {
   bool vouch_for(List list, Era era, Use use = Use::kOther) {
     return era < carefree_until_ || vouch_with_care(list, era, use);
   }
+  // Whether no quarantine of the list that has this id can end before the safe era has passed
+  // `era`. It is for background work, which knows no birth.
+  bool rule_out_release(List list, Era era) const;
   // An attempt in `era` has read the list's head, which was unmarked.
   void note(List list, Era era, bool is_doomed) {
     if (list.birth != 0 && (era >= carefree_until_ || is_doomed)) record(list, era, is_doomed);
@@ -43,10 +46,13 @@ class Sightings {
  private:
   struct Sighting {
     Era era = 0;
+    uint32_t birth = 0;
     bool is_doomed = false;
   };
 
   bool vouch_with_care(List list, Era era, Use use);
+  bool is_count_fresh(Era era) const { return count_ && era <= counted_in_ + kEras; }
+  bool lasts_until(const Sighting& sighting, Era era) const;
   void record(List list, Era era, bool is_doomed);
   Task<> read_count(Attempt attempt);
 
@@ -57,7 +63,7 @@ class Sightings {
   std::optional<uint64_t> count_;
   Era counted_in_ = 0;  // The client's era before the latest reading.
   Era changed_in_ = 0;  // Its era after the first reading that gave this count.
-  absl::flat_hash_map<uint64_t, Sighting> lists_;  // By their numbers.
+  absl::flat_hash_map<uint32_t, Sighting> lists_;  // By their ids.
 };
 
 }  // namespace farlist
