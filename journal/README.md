@@ -212,6 +212,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
 - [Processes that started together believed an old member of etcd](bugs/slow-logins-and-an-old-member.md)
 - [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
+- [A split behind a drop leaked its pages](bugs/split-behind-a-drop.md)
 - [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
