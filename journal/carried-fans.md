@@ -129,4 +129,5 @@ We chose the last. The busiest list went from 7.0 / 27 to 6.5 / 25, which is wit
 
 The longest inserts pass fans one in a round trip, while a stretch's hints are on their way or while it is lifted. Fewer
 and larger fans should cure that. So might pointers in a fan's header to later fans of its stretch. A coarse clock is no
-better than it was.
+better than it was. With ticks of two round trips and 16 orders in a round trip, `Small/HotSpot*CoarseClock` has two inserts that miss their deadline of 2 s, after some 140 round trips, in about one timing of 120.
+With 96 orders, 283 to 3,607 calls failed in each of 8 timings, and none with a fine clock. That is not mended, and `DISABLED_Large/HotSpot.*` shows it.

@@ -152,6 +152,16 @@ INSTANTIATE_TEST_SUITE_P(Small, HotSpot,
                                               .most_p99 = 60}),
                          name_of);
 
+// A known issue. With a fine clock, the same load has no errors.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Large, HotSpot,
+                         testing::Values(Case{.name = "CoarseClock",
+                                              .orders = 96,
+                                              .tick = 2 * kRoundTrip,
+                                              .round_trips = 10,
+                                              .most_mean = 36,
+                                              .most_p99 = 120}),
+                         name_of);
+
 // The busiest list of Harlow's floor, the tenth and the hundredth.
 constexpr Nanos kDrift = 200 * kMillisecond;
 INSTANTIATE_TEST_SUITE_P(Harlow, HotSpot,
