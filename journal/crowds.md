@@ -81,18 +81,20 @@ After a stall of one second the p99 of each second was 1,476, 671, 419 and 377 m
 
 ## What still fails from a cold start
 
-[A patch](patches/paths-of-failures.patch), for 25a3441, prints every failed call with its round trips. The busiest list ran for 6 s with three seeds, and failed 15, 30 and 5 of 650,000 updates. Those that we read were of three kinds.
+[A patch](patches/paths-of-failures.patch), for 25a3441, prints every failed call with its round trips, and what it passed. The busiest list ran for 6 s with three seeds, and failed 15, 30 and 5 of 650,000 updates. Those that we read were of three kinds.
 
 | kind | what it did |
 | --- | --- |
-| An insert at a price that has just ceased to be the best, or has just become it | It seldom lost a race. It passed the first second's fans while they were being lifted, for 40 to 55 round trips, or about 20 on the slow machine. Dozens fail together. |
+| An insert at a price that has just ceased to be the best, or has just become it | It seldom lost a race. It passed a chain of small fans and their entries, none of which has a hint, for 40 to 55 round trips, or about 20 on the slow machine. Dozens fail together. |
 | A fill | Its cancel searched through the same fans, or waited behind its gateway's other cancels of the same first entry. |
 | An insert at a quiet price | It lost 5 to 11 races. There were a few in each run. |
 
 [Letting cancels that wait together share one search](patches/shared-cancels.patch) ended the failed fills of the quick machines, of which one run had nine. But the same seeds then had 55, 36 and 11 errors, nearly all of the first two kinds,
 and a fill's median wait fell by only 3 to 9%. It was not kept, and never ran in the simulator.
 
-In those seconds one insert in a hundred takes over 22 round trips, and a slow machine has time for 20. So the limit needs a search that does not meet lifted fans, and no small change will do.
+In those seconds one insert in a hundred takes over 22 round trips, and a slow machine has time for 20. So the limit needs far shorter searches there. Hints for fans in closed gaps are the next thing to try.
+
+The longest searches came while the lists were being filled. A wide fan had been lifted while 28 of its slices held more than the six entries that get hints, and one insert then took 205 round trips.
 
 ## Machines
 

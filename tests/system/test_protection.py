@@ -6,6 +6,7 @@ tests/sim/protection_test.cc has many more cases. These check that real processe
 import os
 import signal
 import subprocess
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -64,22 +65,27 @@ def test_a_drain_that_is_called_off_does_not_say_that_the_node_may_be_stopped(up
     assert "called off meanwhile" in drain.communicate()[1] and drain.returncode == 2
 
 
-def test_a_machine_that_is_added_in_the_place_of_a_retired_one_is_not_drained(up):
+def test_a_removed_machine_whose_node_is_restarted_stays_drained(up):
+    """The operator may switch it off at any time."""
     cluster = up(nodes=4, transport="tcp")
     cluster.run("drain", "--node", 3)
     send(signal.SIGKILL, cluster.status()["nodes"][3:])
     cluster.run("retire", "--node", 3, "--for-good")
     cluster.restart(3)
-    assert not cluster.await_status(lambda status: not status["nodes"][3]["retired"])["nodes"][3]["draining"]
+    assert cluster.await_status(lambda status: not status["nodes"][3]["retired"])["nodes"][3]["draining"]
+    eventually(lambda: "drain --node 3 --undo" in Path(cluster.address, "logs/node-3.log").read_text())
+    cluster.run("drain", "--node", 3, "--undo")
     cluster.await_share(3)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("machine_id, is_drained", [("old", True), ("new", False)])
+@pytest.mark.parametrize("machine_id, is_drained", [("old", True), ("new", False), ("transient", True)])
 def test_after_another_boot_only_the_removed_machine_itself_stays_drained(up, tmp_path, machine_id, is_drained):
     if os.geteuid() != 0 or not unshare_command():
         fail_if_namespaces_are_required("this user can have no mounts of its own")
         pytest.skip("this user can have no mounts of its own")
+    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True).strip() in ("tmpfs", "overlayfs"):
+        pytest.skip("a machine-id in this folder would not outlast a reboot")
     cluster = up(transport="tcp")
 
     def boot(boot_id, machine_id):
@@ -87,7 +93,8 @@ def test_after_another_boot_only_the_removed_machine_itself_stays_drained(up, tm
         etc.mkdir()
         (etc / "boot_id").write_text(boot_id)
         (etc / "machine-id").write_text(machine_id)
-        script = 'mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && mount --bind "$0" /etc && exec "$@"'
+        own_etc = 'mount -t tmpfs none /etc && cp "$0"/* /etc' if machine_id == "transient" else 'mount --bind "$0" /etc'
+        script = f'mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id && {own_etc} && exec "$@"'
         through = [*unshare_command(), "sh", "-c", script, etc]
         process = cluster.start("node", "--id", 3, "--machine", "m3", "--memory-mib", 4, through=through)
         cluster.await_status(lambda status: [node["state"] for node in status["nodes"][3:]] == ["up"])
@@ -99,6 +106,8 @@ def test_after_another_boot_only_the_removed_machine_itself_stays_drained(up, tm
     cluster.run("retire", "--node", 3, "--for-good")
     boot("second", machine_id)
     assert cluster.status()["nodes"][3]["draining"] == is_drained
+    if not is_drained:
+        cluster.await_share(3)
 
 
 def test_the_memory_of_added_machines_counts_at_once_and_takes_inserts(up):
