@@ -138,3 +138,5 @@ All acknowledged 2.07M to 2.11M updates a second, at a loaded round trip of 26 t
 The tunnel shows something like it once its links are full: each interruption quarters the window, and a small window passes a hot price more slowly than orders join it. Keeping the window did not help there.
 
 Not tried: moving homes and gateways off a machine that stays slow, and fans of fewer stones.
+
+**The next question for machines.** In the tunnel, walks crawl less once their windows stay large between machines. Do the share and the ten then meet their limits on 64 machines, and do 200 walk 10M entries a second with one walk in each checker?
