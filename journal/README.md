@@ -132,6 +132,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
+- [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
 - [A maker of homes left a gap in an old etcd, and no new client could connect](bugs/gap-in-home-numbers.md)
 - [A story blamed a mass cancel for what its own set-up had done](bugs/gaps-in-a-quiet-list.md)

@@ -56,6 +56,7 @@ class Planner {
   void drain(HomeId home);
   void give_standbys();
   void restore_margin(NodeId node);
+  void spread_spare_regions();
   void make_room(Machines shunned, Need need);
   std::optional<Step> displace(HomeId home, Machines shunned, std::array<NodeId, 2> targets,
                                Need need, bool by_move);
@@ -174,6 +175,7 @@ Plan Planner::plan(Scope scope) && {
   for (bool moved = scope == Scope::kBalance; moved && plan_.moves.size() < kMostMoves;) {
     moved = even_out(/*within_machine=*/false) || even_out(/*within_machine=*/true);
   }
+  if (scope == Scope::kBalance && plan_.empty()) spread_spare_regions();
   return std::move(plan_);
 }
 
@@ -223,6 +225,25 @@ void Planner::restore_margin(NodeId node) {
     if (next == kNone) continue;
     add({id, next});
     ++spare;
+  }
+}
+
+// A move needs spare regions on two machines, and so does a new home. The margins see to that, but
+// small nodes have none. So if one machine has all that are spare, it takes over a standby.
+void Planner::spread_spare_regions() {
+  if (with_room_.empty()) return;
+  const NodeId to = with_room_.front();
+  uint32_t spare = 0;
+  for (const NodeId node : with_spare_) {
+    if (machine(node) != machine(to)) return;
+    spare += nodes_[node].spare;
+  }
+  if (spare < 2) return;  // The last would only go to and fro (I3).
+  for (size_t id = 0; id < homes_.size(); ++id) {
+    const auto& [copies, standby, state] = homes_[id];
+    if (state != Home::kSound || !admits(standby) || machine(standby) == machine(to)) continue;
+    if (!is_among(to, machines(copies[0], copies[1])))
+      return add({static_cast<HomeId>(id), take(to)});
   }
 }
 

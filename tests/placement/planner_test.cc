@@ -272,6 +272,28 @@ TEST(Planner, EqualNodesEndWithEqualSharesOfTheCopies) {
   });
 }
 
+// Clients wait for the homes that fit, and do not say `full` meanwhile.
+TEST(Planner, EveryHomeThatFitsCanBePlacedAfterMachinesHaveJoined) {
+  for_many_seeds(5000, [](Model& model) {
+    Random& random = model.random();
+    const uint32_t common = random.one_in(2) ? 2 + random.below(20) : 0;
+    const auto add_machines = [&](uint64_t count) {
+      for (; count != 0; --count) {
+        model.add_node(model.machines(), common != 0 ? common : 2 + random.below(20));
+      }
+    };
+    add_machines(2 + random.below(3));
+    model.grow();
+    add_machines(1 + random.below(2));
+    for (size_t homes = 0; homes < model.homes_that_fit();) {
+      ASSERT_EQ(model.complaint_at_rest(), "");
+      homes = model.layout().homes.size();
+      model.grow();
+      ASSERT_GE(model.layout().homes.size(), std::min(homes + 1, model.homes_that_fit()));
+    }
+  });
+}
+
 TEST(Planner, TwoHundredMachinesExchangeOneByMovingLittleMoreThanItsShare) {
   Model model(GTEST_FLAG_GET(random_seed));
   for (uint32_t machine = 0; machine < 200; ++machine) model.add_node(machine, 32);
