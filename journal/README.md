@@ -195,7 +195,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
-- [A machine that is added in a retired one's place stays drained (open)](bugs/retired-node-stays-drained.md)
+- [A machine that was added in a retired one's place stayed drained](bugs/retired-node-stays-drained.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
 - [A home was made though a janitor had taken its only living region](bugs/revoked-beside-a-death.md)
 - [Three kinds of rival placement passed for the recorded one](bugs/rivals-that-fence-keys-hide.md)
@@ -205,7 +205,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
-- [A second process that cannot reach a living node drains it for a moment (open)](bugs/second-process-drains-a-node.md)
+- [A second process that could not reach a living node drained it for a moment](bugs/second-process-drains-a-node.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
