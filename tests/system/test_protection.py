@@ -6,7 +6,6 @@ tests/sim/protection_test.cc has many more cases. These check that real processe
 import os
 import signal
 import subprocess
-import subprocess
 from pathlib import Path
 
 import pytest
