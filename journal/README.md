@@ -41,6 +41,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [walks](walks.md) | How much a walk reads at once, and how it gets through a busy list |
 | [walks in patches](walks-in-patches.md) | How a walk withstands churn and slow machines, and why it has a cursor |
 | [eager walks](eager-walks.md) | Where a walk's time goes on a slow network, and why it does not wait for whole steps there |
+| [crawling walks](crawling-walks.md) | Why a few walks of the busiest lists took seconds, and what still keeps checkers from their rate |
 | [carried-fans](carried-fans.md) | The crowd at a new best price; fans for long keys |
 | [deadlines](deadlines.md) | Calls that overstayed, and slots that only looked leaked |
 | [names](names.md) | The catalogue of lists |

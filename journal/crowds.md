@@ -135,6 +135,6 @@ All acknowledged 2.07M to 2.11M updates a second, at a loaded round trip of 26 t
 ## What is left
 
 **A few walks crawl.** The median takes 150 ms, but one in a hundred takes over 2.3 to 4.6 s, and some last as long as the run. That costs much of the missing rate.
-The tunnel shows something like it once its links are full: each interruption quarters the window, and a small window passes a hot price more slowly than orders join it. Keeping the window did not help there.
+The tunnel shows something like it once its links are full: each interruption quarters the window, and a small window passes a hot price more slowly than orders join it. Keeping the window did not help there. [Three causes](crawling-walks.md) have since been mended.
 
 Not tried: moving homes and gateways off a machine that stays slow, and fans of fewer stones.

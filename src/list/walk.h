@@ -49,8 +49,8 @@ class Walk {
     const Patch::State state = patches_.first().state;
     return patches_.ready() >= limit || state == Patch::kClosed || state == Patch::kDamaged;
   }
-  // Whether it has read what the leaves of its window name, and is left with the holes.
-  bool is_past_bulk() const { return laps_since_bulk_ != 0; }
+  // Whether it has listed the leaves of its window, and has yet to ask for what they name.
+  bool is_in_bulk() const { return need_ == Need::kNothing && laps_since_bulk_ == 0; }
   Patches& patches() { return patches_; }
   // The first of the fans in use that it has read and that begin no later than `key`.
   Way fans_up_to(const Key& key);

@@ -99,6 +99,10 @@ Task<> WalkHints::list_from_root(Attempt attempt, Key from, Key to, size_t count
     for (uint8_t i = 1; i < level; ++i) most = 2 + most / kFewLeavesInBranch;
     for (const Page& branch : branches_) {
       if (!branch.is(list_, level)) continue;
+      const auto is_before = [&](const Page& other) { return other.high == branch.low; };
+      if (has_neighbour_in_window(branch) && std::ranges::none_of(branches_, is_before)) {
+        list_neighbour(branch, leaves_.end());
+      }
       for (const uint32_t index : branch.sorted()) {
         const Child child = *branch.child(index);
         const bool has_enough = below.size() == most || (!below.empty() && below.back().high >= to);
@@ -203,7 +207,8 @@ void WalkHints::take_leaves(LapNumber lap) {
     const auto listed = leaf_for(leaf->expected_high);
     if (listed == leaves_.end() || listed->page != leaf->self) continue;
     if (listed->level != 0) {
-      unfold(*leaf, listed);
+      if (leaf->is(list_, listed->level)) find_split(*leaf);
+      unfold(*leaf, leaf_for(leaf->expected_high));
       continue;
     }
     has_taken_leaves_ = true;
@@ -244,18 +249,27 @@ void WalkHints::unfold(const Page& branch, std::vector<ListedLeaf>::iterator lis
   leaves_.insert(leaves_.erase(listed), children.begin(), children.end());
 }
 
-// A leaf that has split leads to one that was not listed. If that split is old, the client that
-// made it may have stopped before it had told the parent.
-void WalkHints::find_split(const LeafCopy& leaf) {
-  if (leaf.leftmost() || !leaf.low_known() || leaf.low >= leaf.high) return;
-  const auto listed = leaf_for(leaf.low);
-  if (listed == leaves_.end() || listed->page != leaf.self) return;
-  if (leaf.low < patches_.first().from) return;
-  leaves_.insert(listed, {leaf.left.target(), leaf.low});
-  const bool is_being_told = leaf.claim.era() + kLag > memory_.homes().era();
+// A page that has split leads to one that was not listed. The leaves below such a branch could also
+// be found from the next, but only one in each round trip.
+void WalkHints::find_split(const Page& page) {
+  if (!has_neighbour_in_window(page)) return;
+  const auto listed = leaf_for(page.low);
+  if (listed != leaves_.end() && listed->page == page.self) list_neighbour(page, listed);
+}
+
+// Whether the page's left link leads to keys that the walk still needs.
+bool WalkHints::has_neighbour_in_window(const Page& page) const {
+  return !page.leftmost() && page.low_known() && page.low < page.high &&
+         page.low >= patches_.first().from;
+}
+
+// If the split is old, the client that made it may have stopped before it had told the parent.
+void WalkHints::list_neighbour(const Page& page, std::vector<ListedLeaf>::iterator place) {
+  leaves_.insert(place, {page.left.target(), page.low, page.level()});
+  const bool is_being_told = page.claim.era() + kLag > memory_.homes().era();
   if (is_being_told || reports_++ >= kMostReportsInAWindow) return;
   memory_.try_in_background(Urgency::kNow, memory_.homes().era(),
-                            [&tree = tree_, list = list_, key = leaf.low](Attempt own) {
+                            [&tree = tree_, list = list_, key = page.low](Attempt own) {
                               return look_up_pages(own, tree, list, key);
                             });
 }

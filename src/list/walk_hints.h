@@ -63,8 +63,8 @@ class WalkHints {
   struct ListedLeaf {
     Pointer page;
     Key high;
-    uint8_t level = 0;     // An eager walk lists a branch in place of its leaves, until that lands.
-    LapNumber due_in = 0;  // kNever while it is being read.
+    uint8_t level = 0;      // A branch may be listed in place of its leaves, until it lands.
+    LapNumber due_in = 0;   // kNever while it is being read.
     uint32_t patience = 0;  // Laps between two reads. Zero until the first has been taken.
     bool is_whole = false;  // All its hints were taken.
   };
@@ -87,7 +87,9 @@ class WalkHints {
 
   void take_leaves(LapNumber lap);
   void unfold(const Page& branch, std::vector<ListedLeaf>::iterator listed);
-  void find_split(const LeafCopy& leaf);
+  void find_split(const Page& page);
+  bool has_neighbour_in_window(const Page& page) const;
+  void list_neighbour(const Page& page, std::vector<ListedLeaf>::iterator place);
   size_t take_hints(const LeafCopy& leaf, ListedLeaf& listed, Allowance& left);
   void keep_nearest(const Page& leaf, std::vector<Source>& sources, size_t most);
   size_t ask_for_entries(std::span<Source> sources, uint32_t leaf);
@@ -107,7 +109,7 @@ class WalkHints {
   bool may_restore_ = false;
   bool has_taken_leaves_ = false;
   size_t growth_ = 1;               // Of the allowance, since it has been too small.
-  size_t reports_ = 0;              // Of leaves that their parents lack.
+  size_t reports_ = 0;              // Of pages that their parents lack.
   std::vector<ListedLeaf> leaves_;  // By rising key.
   LeafCopy* guess_ = nullptr;
   std::vector<LeafCopy*> landed_;

@@ -37,6 +37,27 @@ TEST(BatchSizer, DoesNotTakeWaitsForTheCoreForASlowLink) {
   EXPECT_EQ(sizer.begin(kSlow), BatchSizer::kOnFastLink);
 }
 
+TEST(BatchSizer, TakesTheLongestWindowOnAnySlowNetwork) {
+  EXPECT_EQ(BatchSizer(/*crosses_a_network=*/true).begin(4 * kMillisecond), BatchSizer::kMost);
+  EXPECT_EQ(BatchSizer(/*crosses_a_network=*/true).begin(kFast), BatchSizer::kOnFastLink);
+}
+
+TEST(BatchSizer, OneLongWaitForTheCoreDoesNotMakeANetworkFast) {
+  BatchSizer sizer(/*crosses_a_network=*/true);
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_EQ(sizer.begin(kSlow), BatchSizer::kMost);
+    sizer.succeeded(4 * kSlow, 4, /*wait_for_core=*/i % 4 == 3 ? kSlow : 0);
+  }
+}
+
+TEST(BatchSizer, CrowdedMachineOnAFastNetworkKeepsShortWindows) {
+  BatchSizer sizer(/*crosses_a_network=*/true);
+  for (int i = 0; i < 100; ++i) {
+    const size_t size = attempt(sizer, i % 2 == 0 ? kFast : kSlow);
+    EXPECT_TRUE(i < 5 || size == BatchSizer::kOnFastLink) << i;
+  }
+}
+
 TEST(BatchSizer, DoesNotShrinkBecauseAnIdleClientWasRefusedAtOnce) {
   BatchSizer sizer;
   sizer.begin(kSlow);
