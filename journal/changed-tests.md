@@ -271,3 +271,9 @@ A second reader found both **as strict.**
 
 `Contest.AtAHotPriceGetsASpine*` expected a first spine to keep the width of the known ribs, even if it then [ended too soon](crowds.md#what-the-logs-showed). It now expects the wider slices, and that they reach the contest's end.
 A second reader found that **as strict,** and so the new pattern of the `linked-bit` safeguard, and the shared program of `safeguards.py`.
+
+## After 5c2d5a7
+
+- `tests/outside/check.py` gathers its violations in a list, to print the first at the end. A second reader found it **as strict:** a judge that ends badly without naming a violation still counts as one.
+- `deployment.py` can let nodes share their pids. By default none does, so the earlier tests are **unchanged.** The new test of the third vote fails on 56376d4, as it should.
+- The tests of the alarm under a faked clock, and those of eager walks on one host, are additions.

@@ -329,3 +329,52 @@ Each is one run on the crowded host, except that the rates are medians of three.
 | 1, 4 and 8 matchers on one book | 49,000, 63,000 and 61,000 orders a second, and no share lost; 3.2 round trips a fill for one |
 | an order over TCP | 146 µs with the descriptor, and 3.4 ms with a timeout of 1 ms |
 | inserts at 0.5 ms, against 36,751 a second from C++ | C 98%, Python's batches 92%, asyncio 78%, the shell 98% |
+
+## 9 January 2027
+
+The tester had four cores of a host with a load of 50 to 85. No entry was lost, and no answer was wrong.
+
+### Two failures at 5c2d5a7
+
+| check | seed | what failed | cause |
+| --- | --- | --- | --- |
+| `tests/outside/check.py --namespaces`, in CI and in five runs of five afterwards | 804287327 | All 27 faults passed, and then a trader did not end. | [A timer under a faked clock](bugs/timer-under-faketime.md), which is mended. |
+| the shells' scenario `three-machines` | 737520 | The cluster stalled. | [A recorded end cost three machines a vote](witnesses.md#three-machines-that-die-in-turn), which is mended. |
+
+### The third vote
+
+These scenes had nodes that share their pids, so that each sees the others' ends. Each ran once on each program that has an entry.
+
+| scene | 56376d4 | the first mend | 25a3441 |
+| --- | --- | --- | --- |
+| Of three, one crashes, and is started again as another freezes | **stops** | goes on | goes on |
+| The same, with a fourth that has long been silent | | | keeps its majority |
+| Two of four, or three of five, crash at once | the rest go on | **the rest stop** | the rest go on |
+| Two of four crash from 0.03 to 2.3 s apart, in 15 steps | | | the rest keep their quorums |
+| Of three, one crashes and another gets SIGTERM | whole | whole | whole |
+| Of three, one crashes, and then etcd | goes on | **stops** | not run |
+
+The last row is the price of the vote, and what [the guide](../docs/deploy.md#how-many-machines-must-answer) says of a silent machine.
+Three more scenes failed on both of the first two programs, and were wrong themselves. Two waited for mirrors for which two of four machines have no room, and one expected finds after two of three had crashed at once.
+
+### The scripts
+
+They ran on 56376d4 with the first mend, mostly three at a time. The six that [presume that half may go on alone](#two-more-scripts-cannot-pass-safely) were left out.
+Of the other 81, 76 passed at once: the rolling restart, all about lost data and about size, the five cases of a matching floor and the three earlier breaks.
+The other five ran again alone, on 25a3441, with the same limits.
+
+| did not pass | why | alone |
+| --- | --- | --- |
+| `closed_streams` | The tester's copy of the tree lacked the example that it compiles. | Passed. |
+| `stale_accept`, `threads_leak` | They ran out of their 88 s, beside up to six other scenes on four cores. | Passed, in 42 s and 11 s. |
+| `notice_stream` | Its rate fell to 37%, beside two other scenes. | Passed, with 106%. |
+| `connection_flood` | Its rate fell to 42%, and it was alone already. | **Failed four times,** with 39% to 48% for the 50% that it wants. Its control kept 103%. |
+
+`connection_flood` left three cores to four threads that spin. The node's acceptor took 30% of the client's core, and the client's wait for that core rose from 14% to 41% of the time.
+The script is meant for eight cores, and the TCP server has only had names changed since it last passed. So a flood does cost a client that shares a crowded core with the node.
+Nobody called the stranger of `certificate_stall`, as before.
+
+### What the check from outside covers
+
+No promise has been added or reworded since fd1e5ee, and the judge and the faults are the same, so [that list](#after-the-last-change-at-fd1e5ee) still holds.
+The five promises of the brief are P1 to P13. Of those only P3, the mirror before the link, cannot be seen from outside except as P2.
