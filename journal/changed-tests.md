@@ -277,3 +277,9 @@ A second reader found that **as strict,** and so the new pattern of the `linked-
 - `tests/outside/check.py` gathers its violations in a list, to print the first at the end. A second reader found it **as strict:** a judge that ends badly without naming a violation still counts as one.
 - `deployment.py` can let nodes share their pids. By default none does, so the earlier tests are **unchanged.** The new test of the third vote fails on 56376d4, as it should.
 - The tests of the alarm under a faked clock, and those of eager walks on one host, are additions.
+- The simulator repeats its complaints at the end, and also reports SIGILL and an overflowed stack. It is **as strict.**
+- `safeguards.py` counts a removal as noticed only on a verdict or a crash of the program's own, and only if that very case passes with the safeguard. That replaces one control of the whole program with switches, and is **stricter** for each verdict.
+- `test_a_node_stays_if_only_a_copy_*` sets the notice of leaving by its place in the record, where it used to append it. It is **as strict.**
+- `test_a_second_process_that_cannot_reach_*` was expected to fail and must now pass, with a further assertion that the node was called. That is **stricter.**
+- `test_a_machine_that_is_added_in_the_place_*` was expected to fail, and wanted a node that is restarted on the same host to lose its drain. **That wish was wrong,** since it [loses lists](bugs/retired-node-stays-drained.md).
+  `test_a_removed_machine_whose_node_*` now demands the opposite, and `test_after_another_boot_*` demands the old wish of another host. Together they are **as strict,** but the second is marked long, needs root, and is skipped where its folder is on a tmpfs or an overlay.

@@ -332,7 +332,7 @@ Each is one run on the crowded host, except that the rates are medians of three.
 
 ## 9 January 2027
 
-The tester had four cores of a host with a load of 50 to 85. No entry was lost, and no answer was wrong.
+The tester had four cores of a host with a load of 50 to 85. No answer was wrong. One change of that day [lost lists](#a-loss-that-was-committed-for-some-minutes), and was mended.
 
 ### Two failures at 5c2d5a7
 
@@ -373,6 +373,28 @@ The other five ran again alone, on 25a3441, with the same limits.
 `connection_flood` left three cores to four threads that spin. The node's acceptor took 30% of the client's core, and the client's wait for that core rose from 14% to 41% of the time.
 The script is meant for eight cores, and the TCP server has only had names changed since it last passed. So a flood does cost a client that shares a crowded core with the node.
 Nobody called the stranger of `certificate_stall`, as before.
+
+### A loss that was committed for some minutes
+
+7508c8d ended the drain of a node that had been retired for good, if it was started again in the same boot. By reading, systemd does that to a node which was only cut off.
+The scene drained two of five machines, froze and retired them, woke and restarted them, and then switched both off.
+
+| program | the two | outcome |
+| --- | --- | --- |
+| 25a3441 | stayed drained | Nothing was lost. |
+| with 7508c8d, twice | took homes again | **Four homes were lost, and then three.** The first run was ended by a time limit while it read the lists. |
+| 4db0cb7, [the mend](bugs/retired-node-stays-drained.md) | stayed drained | Nothing was lost. |
+
+At 4db0cb7 twelve scripts about drains, retirements and nodes' records ran again, and passed. A first try did not start, since it had a wrong path to the program.
+
+### The scenarios of shells
+
+They ran one at a time, with 35 s of faults each. `superseded-of-2` [has been replaced](changed-tests.md), and was left out.
+
+| commit | seed | scenarios | calls | result |
+| --- | --- | --- | --- | --- |
+| 5ef1caf | 313839 | 16, with those of failing machines | 909,283 | All passed. 58 promises held, and none broke. |
+| 4db0cb7 | 679991 | the other 7: relays, storms, overload and clients | 477,940 | All passed. 43 promises held, and none broke. |
 
 ### What the check from outside covers
 
