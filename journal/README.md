@@ -233,6 +233,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
+- [A slow janitor spent every lift's deadline on hints](bugs/hints-outlast-a-lift.md)
 - [A call never ended after the wall clock was faked](bugs/timer-under-faketime.md)
 - [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
 - [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
