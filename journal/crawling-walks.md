@@ -2,7 +2,7 @@
 
 **The problem.** On 200 machines checkers got 7M to 8M of their 10M entries a second. The median walk took 150 ms, but one in a hundred took over 2.3 to 4.6 s ([crowds](crowds.md#what-is-left)).
 
-**Three causes are mended, all in the use of hints, so no rule changes.** In the wind tunnel the busiest list's p99 fell from 3.9 s to 0.9. No run on machines has confirmed that, and [a model](#what-is-left) says that it is not enough for 10M.
+**Three causes are mended, all in the use of hints, so no rule changes.** In the wind tunnel the busiest list's p99 fell from 3.9 s to 0.9. [Machines](#on-machines) show less, and 200 still miss 10M, as [a model](#what-is-left) foretold.
 
 ## The scene
 
@@ -54,6 +54,36 @@ The busiest list alone, with three machines 80 ms slower and checkers that rest 
 
 Real processes over TCP, with a simulated latency of 20 ms, decide nothing, since other work took their cores at times. On four cores they walked 868k, 813k and 644k entries a second with the old sizes,
 and 656k, 836k and 754k with the new. One pair on two cores gave 850k and 491k. Where windows were logged, both had the greatest nearly always.
+
+## On machines
+
+They had 4 cores, nodes of 512 MiB and one walk in each checker. The runs are of 20 s, in the order given, and none had a wrong answer. No machine was replaced.
+*Starved* is the most cores that one of the five slowest machines lost to its host. On 64 machines *new* also had the newest era after the listing, which was then dropped.
+
+| 64 machines | errors, of 13M | p99, ms | entries/s | walks: p50; p99; longest, s | starved |
+| --- | --- | --- | --- | --- | --- |
+| the ten, new | **527** | 411 | 3.36M | 0.59; 2.2; 6.8 | 1.6 |
+| old | 4 | 306 | 3.29M | 0.44; 3.8; 12.9 | 1.0 |
+| the share, new | 3 | 185 | 3.23M | 0.07; 0.4; 4.1 | 1.6 |
+| the ten, new | 1 | 262 | 3.28M | 0.36; 1.2; 3.9 | 1.1 |
+| old | 19 | 262 | 3.29M | 0.38; 2.0; 10.9 | 1.5 |
+| new | 40 | 285 | 3.28M | 0.40; 1.3; 4.7 | 1.5 |
+| the share, old | **180** | 306 | 3.10M | 0.08; 1.1; 9.4 | 2.3 |
+| new | **2,706** | 373 | 3.15M | 0.08; 0.9; 6.1 | 2.2 |
+
+| 200 machines | errors, of 41M | p50; p99; longest, ms | entries/s; failed walks | walks: p50; p99; longest, s | loaded round trip; of the worst machine, ms |
+| --- | --- | --- | --- | --- | --- |
+| new, 7ddaac1 | 2,970 | 72; 604; 3,419 | 7.7M; 78 | 0.20; 1.8; 7.5 | 35; 77 |
+| old, 25a3441 | 1,643 | 62; 449; 3,123 | 8.5M; 60 | 0.16; 2.2; 11.9 | 29; 48 |
+| new | 17,686 | 70; 604; 3,803 | 7.6M; 18 | 0.20; 1.8; 8.8 | 35; 131 |
+| new with the old sizes | 25,398 | 61; 512; 4,100 | 5.6M; 140 | 0.17; 4.4; 20.4 | 29; 79 |
+| old | 102,751 | 69; 797; 6,457 | 3.9M; 296 | 0.21; 7.0; 20.9 | 35; 126 |
+
+The longest walk is a third to two thirds shorter in every pair. Beside starved machines the new sizes keep the rate of walks, where the old ones lose a third to a half. So they stay.
+**They may cost the updates.** Both of their runs on 200 had a loaded round trip of 35 ms, and two of the three others had 29. So few runs on such uneven machines cannot tell.
+
+This set of 200 was worse than [the last](crowds.md#machines): in every run several machines lost one to two of their four cores. Half to nearly all errors of a run came in its first three seconds,
+and in the three worst runs most were on five machines.
 
 ## What failed
 

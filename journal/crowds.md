@@ -139,4 +139,4 @@ The tunnel shows something like it once its links are full: each interruption qu
 
 Not tried: moving homes and gateways off a machine that stays slow, and fans of fewer stones.
 
-**The next question for machines.** In the tunnel, walks crawl less once their windows stay large between machines. Do the share and the ten then meet their limits on 64 machines, and do 200 walk 10M entries a second with one walk in each checker?
+**The next question for machines.** In the tunnel, walks crawl less once their windows stay large between machines. Do the share and the ten then meet their limits on 64 machines, and do 200 walk 10M entries a second with one walk in each checker? [They did not](crawling-walks.md#on-machines).

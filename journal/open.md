@@ -17,8 +17,9 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 ## Where progress can stall
 
 - [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
-- Random schedules still find a stall or a leak now and then, lately about one in 1.5 million, and each of another kind. All that were found are mended.
-  The last two were pages that a `drop` leaked, and have no stories. CI runs 550,000 from fresh seeds, so it may find another.
+- Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
+  One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
+- A replacement machine without a lasting machine-id of its own [stays drained](bugs/retired-node-stays-drained.md) until `drain --undo`.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
   machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
@@ -33,13 +34,12 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   and inserts say `unavailable` meanwhile.
 - If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.
 - Storing the blank word in a home that is filling waits, and may end in an error.
-- A walk of the busiest list can spend dozens of round trips on a few gaps, and in one of six long runs in the wind tunnel 17 walks failed ([more](walks-in-patches.md#measured)). No test reproduces it.
+- A walk passes chains without hints at one or two nodes a round trip, and a slow machine's walk of the busiest list can take seconds, or fail ([more](crawling-walks.md#what-is-left)). No test reproduces it.
 - A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
 - In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
 - The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
 - Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
 - A few calls of a [mass cancel](trains.md#mass-cancels) straight after a rush can fail, and more if its client lacks a core. No test reproduces that.
-- A [second process](bugs/second-process-drains-a-node.md) that cannot reach a living node drains it for a moment.
 - A new home whose machines both die before it has served is [still declared lost](bugs/born-lost.md) if there is no room to make it anew, or the era cannot be read.
 - A client that stops in a [rush](trains.md#the-rush) leaves a stretch without hints, in which others' searches are slow.
 - `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
@@ -51,16 +51,15 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 
 ## Speed
 
-- **Harlow's full load is not held without errors.** On 200 machines two to eight updates in a million fail, and up to a seventh of those of a machine that loses half its cores.
-  Walks get their rate only with two in flight, since [a few crawl](crowds.md#what-is-left). On a slow set of 64, one run of the share in three and one of the ten instruments in two [missed their limits](crowds.md#machines).
-- **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself),** and `status --health` does not warn of it.
+- **Harlow's full load is not held without errors.** On 200 steady machines two to eight updates in a million failed. On a set that lost cores to its hosts, [72 and 430](crawling-walks.md#on-machines) did, at a p99 of 0.6 s.
+  Walks get their rate only with two in flight, and their larger windows may lengthen the updates' round trip. On 64 machines, one run of the share in two and one of the ten instruments in three missed their limits.
+- **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself).** `status --health` warns of it.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
-- **[Eager walks](eager-walks.md#on-a-crowded-host) cost a crowded host a seventh of its entries, and some of its walks.** They should probably be kept to links between machines.
-- **From a cold start on a slow network, one to three updates in 100,000 fail** on the busiest lists, and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
-- **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost half, and a few fail, which is not explained. Its updates and walks flat out have lost an eighth.
+- **From a cold start on a slow network, one to ten updates in 100,000 fail** on the busiest lists ([which](crowds.md#what-still-fails-from-a-cold-start)), and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
+- **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost a sixth, and now and then one fails, which is not explained. Its updates have lost up to an eighth, and so have walks flat out.
   `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
-- Flat out, one machine does 0.91 times what 45e9a01 did in three runs, and 0.98 in [ten of a slightly earlier build](update-cost-again.md#the-rates). The figures of one machine below are older.
+- Flat out, one machine did 0.91 times what 45e9a01 did in three runs, 1.02 in ten later ones, and 0.98 in [ten of a slightly earlier build](update-cost-again.md#the-rates). The figures of one machine below are older.
 - On 200 machines the floor's count of slots takes minutes.
 - During one more run on 32 machines three of the 33 virtual machines vanished at once. We do not know whether they were taken away or ran out of memory.
 - **One machine holds 35% of `harlow.toml` for 20 s,** and 45% with some errors, at a p99 of 27 to 268 ms. An update costs a crowded gateway about 15 µs there, and 8 would do.
@@ -88,13 +87,13 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - Three inserts that meet by chance on a quiet list cost up to 7 fans. [The mend](carried-fans.md#a-quiet-list-that-was-never-rid-of-fans) that ends it there
   came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
 - `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about six in a hundred its rush uses up all fans, and the story then lets them come free once.
+- With a coarse clock at a busy price inserts can starve, and `Small/HotSpot*CoarseClock` fails with about one seed in 120.
 - `Small/HotSpot*OnePrice` and `KeyShapes*PriceOf1e8` each exceed their limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
 - A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
 - What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
 
 ## Tests
 
-- `safeguards.py` runs its control on one seed and its mutations on sixteen, and takes any bad exit for a notice. So a mutation could count as noticed for another reason.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
 - `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
 - Limits that were set or changed from measurements: `Harlow/HotSpot` allows its busiest list a mean of 7.5 round trips and a p99 of 40,
@@ -122,7 +121,6 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - A node's host name is resolved for each connection, so a client whose connection is reset while DNS is away would be cut off.
 - A process that has seen one etcd cannot connect to a rebuilt one at the same address.
 - `restore` counts homes that take no writes as room, so it may stop midway rather than refuse.
-- `drain` may say that a node can be stopped although an `--undo` has landed meanwhile.
 - `check`, `dump` and `restore` keep about 600 bytes for each list, so a million lists take 600 MB. While a home is lost, `status` reads every entry.
 - The runs of `restore` are not in the simulator.
 - A dump that is killed by SIGKILL leaves its draft behind.

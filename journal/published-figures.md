@@ -36,3 +36,16 @@ Only fd1e5ee ran these:
 | Valkey 9.1.0 with 16 shards; 32; 64 | 2.69, 3.44, 3.01; 2.88, 2.95, 2.78; 1.26, 1.35, 1.27 |
 
 So farlist has 1.3 to 1.4 times Valkey's best rate in each round, and the aim of twice is missed.
+
+## Later runs
+
+Each is alternate with 45e9a01, on a quiet machine of 32 cores.
+
+| | 45e9a01 | later |
+| --- | --- | --- |
+| flat out, M updates/s, the median of ten, shortly before 5c2d5a7 | 4.44 | 4.55 |
+| `harlow.toml` for 6 s at 25a3441, M updates/s | 0.98, 1.00, 1.05 | 0.98, 0.92, 0.95 |
+| its M entries/s | 6.1, 6.7, 5.8 | 5.2, 5.1, 5.3 |
+| `thousand.toml` at 25a3441, p99 in ms | 6.5, 3.5, 18.1 | 4.1, 3.8, 3.9 |
+
+An earlier set had given `thousand.toml` a p99 of 8 to 23 ms against 4 to 7. These runs did not repeat that.
