@@ -283,3 +283,4 @@ A second reader found that **as strict,** and so the new pattern of the `linked-
 - `test_a_second_process_that_cannot_reach_*` was expected to fail and must now pass, with a further assertion that the node was called. That is **stricter.**
 - `test_a_machine_that_is_added_in_the_place_*` was expected to fail, and wanted a node that is restarted on the same host to lose its drain. **That wish was wrong,** since it [loses lists](bugs/retired-node-stays-drained.md).
   `test_a_removed_machine_whose_node_*` now demands the opposite, and `test_after_another_boot_*` demands the old wish of another host. Together they are **as strict,** but the second is marked long, needs root, and is skipped where its folder is on a tmpfs or an overlay.
+- The removal for `HiddenPages.WalkFindsABranch*` now takes out the listing of any neighbour, since its old text occurs twice. The story is unchanged, and two new removals each take out one of the new calls. That is **as strict.**

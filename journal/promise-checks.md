@@ -332,7 +332,19 @@ Each is one run on the crowded host, except that the rates are medians of three.
 
 ## 9 January 2027
 
-The tester had four cores of a host with a load of 50 to 85. No answer was wrong. One change of that day [lost lists](#a-loss-that-was-committed-for-some-minutes), and was mended.
+But for the long runs, the tester had four cores of a host with a load of 50 to 85. No answer was wrong. One change of that day [lost lists](#a-loss-that-was-committed-for-some-minutes), and was mended.
+
+### After the last change, at 12c1d15
+
+These three ran side by side, on ten cores each. Each is `tests/outside/check.py --seconds 1230 --calls-per-s 9000` with the options shown, and each passed at its first try.
+
+| options | cluster | seed | seconds | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| `--fill --lose` | shm, embedded | 1598575074 | 1,262 | 262 | 14.0M |
+| `--namespaces` | TCP, etcd | 483460324 | 1,259 | 94 | 15.6M |
+| `--transport tcp --latency-us 4000 --lose` | TCP, embedded | 39512213 | 1,275 | 110 | 8.9M |
+
+The scripts and the shells' scenarios below ran before the last changes to the planner and to walks.
 
 ### Two failures at 5c2d5a7
 
@@ -371,7 +383,7 @@ The other five ran again alone, on 25a3441, with the same limits.
 | `connection_flood` | Its rate fell to 42%, and it was alone already. | **Failed four times,** with 39% to 48% for the 50% that it wants. Its control kept 103%. |
 
 `connection_flood` left three cores to four threads that spin. The node's acceptor took 30% of the client's core, and the client's wait for that core rose from 14% to 41% of the time.
-The script is meant for eight cores, and the TCP server has only had names changed since it last passed. So a flood does cost a client that shares a crowded core with the node.
+The script is meant for eight cores. It ran once on eight, at 12c1d15, and **passed with 91%.** So a flood does cost a client that shares a crowded core with the node.
 Nobody called the stranger of `certificate_stall`, as before.
 
 ### A loss that was committed for some minutes
