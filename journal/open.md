@@ -19,6 +19,9 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
 - Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
+- A last machine's `dump` [failed once](promise-checks.md#the-scenarios-of-shells) while etcd took over 100 ms for a request.
+- Among three machines that share pids, a crash and then the loss of etcd now stop calls, as a silence always did. That rule was only read, and not tried, with a witness or with several nodes on a machine.
+- A flood of connections more than halves the rate of a client that shares a crowded core with the node.
 - A replacement machine without a lasting machine-id of its own [stays drained](bugs/retired-node-stays-drained.md) until `drain --undo`.
 - A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
 - **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a

@@ -408,6 +408,11 @@ They ran one at a time, with 35 s of faults each. `superseded-of-2` [has been re
 | 5ef1caf | 313839 | 16, with those of failing machines | 909,283 | All passed. 58 promises held, and none broke. |
 | 4db0cb7 | 679991 | the other 7: relays, storms, overload and clients | 477,940 | All passed. 43 promises held, and none broke. |
 
+All 24 then ran at once on 973f1aa, with seed 221033 and 735,580 calls. Another test ran beside them, and the load reached 170. No answer was wrong, and 22 passed. `superseded-of-2` failed, as it must.
+
+**`two-machines` failed too,** because the last machine's `dump` could not read the names. That machine needs etcd's vote for every idle connection, and etcd's log has six requests of over 100 ms in those seconds.
+So this is probably [the known cost of a slow etcd](witnesses.md#what-is-left), which is not mended. Its walks and finds had succeeded just before.
+
 ### What the check from outside covers
 
 No promise has been added or reworded since fd1e5ee, and the judge and the faults are the same, so [that list](#after-the-last-change-at-fd1e5ee) still holds.

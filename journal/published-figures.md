@@ -48,4 +48,7 @@ Each is alternate with 45e9a01, on a quiet machine of 32 cores.
 | its M entries/s | 6.1, 6.7, 5.8 | 5.2, 5.1, 5.3 |
 | `thousand.toml` at 25a3441, p99 in ms | 6.5, 3.5, 18.1 | 4.1, 3.8, 3.9 |
 
+At 973f1aa three runs kept every limit on failovers, with longest waits of 12.6 ms for a death, 22.7 for a freeze and 10.1 for paused clients. `storm` had 1.1 to 1.3 times 45e9a01's rate, and longest waits of 96 to 258 ms.
+`slow` had a p99 of 12.9, 11.8 and 11.9 round trips.
+
 An earlier set had given `thousand.toml` a p99 of 8 to 23 ms against 4 to 7. These runs did not repeat that.

@@ -9,3 +9,4 @@ Our first guess, that reading the entries outlasted an era, was wrong.
 **Fix.** After three expiries without progress the remaining entries get no hints. Searches restore those. That schedule then lifts its fan after 18 s.
 
 **Test.** `FanReuse.FanIsLiftedThough*`.
+A second reader found no defect, and noted that one try which outlasts the whole deadline would still end the lift. The long checks from outside ran before this change.
