@@ -18,10 +18,12 @@ class Paces {
   Paces(Memory& memory, bool between_machines)
       : memory_(memory), between_machines_(between_machines) {}
 
-  // An insert begins.
-  void note_insert(const Key& key) {
+  // An insert begins. Gives whether that has ended an interval of measuring.
+  bool note_insert(const Key& key) {
     const Nanos now = memory_.scheduler().active_time();
-    if (now >= all_keys_.next_at) all_keys_.note(offset_of(key), now, round_trip());
+    if (now < all_keys_.next_at) return false;
+    all_keys_.note(offset_of(key), now, round_trip());
+    return true;
   }
   // It has met signs of a crowd that no fine fan parts. An insert reports that only once.
   void note_crowd(const Position& at);

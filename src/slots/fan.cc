@@ -1,7 +1,5 @@
 #include "slots/fan.h"
 
-#include <bit>
-
 namespace farlist {
 namespace {
 
@@ -15,10 +13,7 @@ std::optional<Slices> Slices::between(const Key& low, Offset end, Grain grain) {
   const Offset width = (end - offset_of(low)) / kCount;
   if (width == 0 || width >> kGreatestShift > kGreatestScale) return std::nullopt;
   Slices slices{.grain = grain};
-  const auto high = static_cast<uint64_t>(width >> 64);
-  const int bits =
-      high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(width));
-  slices.shift = std::clamp<int>(bits - 8, 0, kGreatestShift);
+  slices.shift = std::clamp<int>(bit_width(width) - 8, 0, kGreatestShift);
   slices.scale = static_cast<uint16_t>(width >> slices.shift);
   slices.base = key_at(low.price, end - kCount * slices.width());
   return slices;

@@ -16,6 +16,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 
 #include "mirror/memory.h"
@@ -33,6 +34,10 @@ using Offset = __uint128_t;
 constexpr Offset offset_of(const Key& key) { return Offset{key.time} << 64 | key.id; }
 constexpr Key key_at(int64_t price, Offset offset) {
   return {price, static_cast<uint64_t>(offset >> 64), static_cast<uint64_t>(offset)};
+}
+constexpr int bit_width(Offset offset) {
+  const auto high = static_cast<uint64_t>(offset >> 64);
+  return high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(offset));
 }
 
 // How many inserts the slices of a fan are meant for. It is advice, and bears on speed alone.
