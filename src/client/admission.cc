@@ -19,15 +19,6 @@ constexpr Nanos kTightnessInAShortage = 4;
 
 size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 
-// The cancels right behind one that has yet to begin are open throughout it. So if it leaves the
-// key absent, they take effect in that same instant (O3).
-void offer_answer(const Admission::Ticket& cancel) {
-  for (KeyOrder::Place* place = cancel.behind; place != nullptr; place = place->behind) {
-    auto& next = static_cast<Admission::Ticket&>(*place);
-    if (!next.is_cancel() || std::exchange(next.shares_answer, true)) return;
-  }
-}
-
 }  // namespace
 
 void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
@@ -40,17 +31,10 @@ void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
 }
 
 // The calls before it in its key's convoy have ended.
-void Admission::release(Ticket& follower, bool is_absent) {
+void Admission::release(Ticket& follower) {
   const CallQueue::Call call{follower.waiter, &follower.refused, memory_.began(follower)};
   const Nanos now = scheduler_.exact_active_time();
-  if (follower.shares_answer && is_absent) {
-    count_wait(call, now);
-    follower.refused = true;
-    follower.refusal = Error::kAbsent;
-    return scheduler_.wake(call.waiter);
-  }
   if (call.since < now - longest_wait()) return refuse(call, now);
-  if (follower.is_cancel()) offer_answer(follower);
   if (must_queue(follower)) {
     queue_.push_follower(call, follower.is_insert());
     awaits_turn_ = true;

@@ -17,8 +17,7 @@
 // start a wave of inserts, whose queues would delay the next.
 //
 // Before all that, a call waits for the client's earlier calls for its key (key_order.h). It needs
-// no timer meanwhile, since their deadlines come before its own. Cancels that wait together need
-// only one search among them (O3). Many callers cancel what `first` has shown them all.
+// no timer meanwhile, since their deadlines come before its own.
 //
 // call_queue.h says which call is next. A call is *stale* once it has waited for an eighth of its
 // deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
@@ -42,13 +41,10 @@ class Admission {
     Ticket(Memory& memory, CallKind kind) : Operation(memory, 0, Urgency::kNow), kind(kind) {}
     bool has_key() const { return access != KeyOrder::Access::kNone; }
     bool is_insert() const { return kind == CallKind::kInsert; }
-    bool is_cancel() const { return kind == CallKind::kCancel; }
 
     CallKind kind;
     bool refused = false;
-    Error refusal = Error::kUnavailable;  // Its answer, if it is refused.
-    bool shares_answer = false;           // O3
-    TaskFrame waiter;                     // While it is held.
+    TaskFrame waiter;  // While it is held.
   };
 
   Admission(Memory& memory, const Allocator& slots, bool between_machines)
@@ -73,17 +69,15 @@ class Admission {
     }
     bool await_resume() const { return !ticket.refused; }
   };
-  // Gives whether the call may begin. Either way it must `leave` as it ends, and say whether it has
-  // left its key absent.
+  // Gives whether the call may begin. Either way it must `leave` as it ends.
   Enter enter(Ticket& ticket) { return {{}, *this, ticket}; }
-  void leave(Ticket& ticket, bool is_absent) {
+  void leave(Ticket& ticket) {
     if (!ticket.refused) {
       --begun_;
       awaits_turn_ = true;
     }
     if (!ticket.has_key()) return;
-    order_.leave(ticket,
-                 [&](KeyOrder::Place& next) { release(static_cast<Ticket&>(next), is_absent); });
+    order_.leave(ticket, [this](KeyOrder::Place& next) { release(static_cast<Ticket&>(next)); });
   }
 
   // Wakes the calls that begin or fail in this turn, whose replies must have been taken in.
@@ -98,7 +92,7 @@ class Admission {
     scheduler_.wake(waiter);
   }
   void enqueue(TaskFrame waiter, Ticket& ticket);
-  void release(Ticket& follower, bool is_absent);
+  void release(Ticket& follower);
   void refuse(const CallQueue::Call& call, Nanos now);
   bool must_queue(const Ticket& ticket) const {
     return !has_room() || !queue_.empty() || (ticket.is_insert() && slots_.is_short());
