@@ -58,6 +58,14 @@ TEST(Traffic, LevelWhoseFineFansWouldBeShortGetsASpineOfBoundedLength) {
   EXPECT_LE(spine.end().time, kLate.end().time + tuning::longest_spine(kRoundTrip));
 }
 
+TEST(Traffic, SpineIsShortThoughKeysHaveJustBegunFromZero) {
+  const Slices spine =
+      traffic_after(kSlices, usage_of(2, 100)).plan(kSlices, kTempo, nullptr).value();
+  EXPECT_EQ(spine.grain, Grain::kSpine);
+  EXPECT_TRUE(spine.covers(kSlices.end()));
+  EXPECT_LE(spine.end().time, kSlices.end().time + tuning::longest_spine(kRoundTrip));
+}
+
 TEST(Traffic, PriceThatMaySoonBeTheBestIsPavedNearlyAsFinely) {
   constexpr Slices kWide{{7, 0, 0}, 64 + 20};
   const Traffic quiet = traffic_after(kWide, usage_of(10, 119));

@@ -43,8 +43,6 @@ Result<T> Caller::end(History::Call& call, Result<T> result, Error refusal) {
   }
   return result;
 }
-template Result<Removed> Caller::end(History::Call&, Result<Removed>, Error);
-template Result<Taken> Caller::end(History::Call&, Result<Taken>, Error);
 
 void Caller::note(Error error) {
   Tally& tally = world_.tally();
