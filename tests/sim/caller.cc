@@ -44,6 +44,10 @@ Result<T> Caller::end(History::Call& call, Result<T> result, Error refusal) {
   return result;
 }
 
+// For caller_matching.cc.
+template Result<Removed> Caller::end(History::Call&, Result<Removed>, Error);
+template Result<Taken> Caller::end(History::Call&, Result<Taken>, Error);
+
 void Caller::note(Error error) {
   Tally& tally = world_.tally();
   if (error == Error::kUnknown) {
