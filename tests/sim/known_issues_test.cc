@@ -195,6 +195,24 @@ TEST(NewerEntries, DISABLED_WalkGetsPastThemHoweverLongItTakes) {
   EXPECT_EQ(end, "ok") << "the walk ended " << end;
 }
 
+// The same search in two clusters, of which one has no pages. There it takes a round trip for each
+// entry, and a deadline has time for about 200.
+TEST(WithoutAnIndex, DISABLED_FirstSearchGetsPastALongStretch) {
+  Prices prices(300);
+  std::iota(prices.rbegin(), prices.rend(), 1);
+  const auto find_last = [&](uint32_t pages_per_home) {
+    Story story(prices, {.slots_per_home = 200, .pages_per_home = pages_per_home});
+    const auto find = [&](Caller& client) {
+      return std::string(answer(story.run(client, client.find(story.list(), at(300)))));
+    };
+    EXPECT_EQ(find(story.new_puppet()), "ok");
+    return find(story.new_client({.latency = 5 * kMillisecond}));
+  };
+  ASSERT_EQ(find_last(8), "ok");
+  const std::string end = find_last(0);
+  EXPECT_EQ(end, "ok") << "the search ended " << end;
+}
+
 // The list is long enough to have entries in every home.
 TEST(CutOffClient, DISABLED_IsServedByTheMachinesThatItReaches) {
   Prices prices(48);

@@ -4,6 +4,7 @@
 
 #include "floor/workload/draws.h"
 #include "sim/story.h"
+#include "slots/block_scan.h"
 
 namespace farlist::sim {
 namespace {
@@ -226,6 +227,38 @@ class DistantClient : public SlowLink {
     return homes.era() - before;
   }
 
+  // The near client enters an order and cancels it. Gives the time until its slot may be reused.
+  Nanos time_until_reuse() {
+    const Handle order = story_.run(near_, near_.insert(book_.list, {30, 1, 0}, 0)).value();
+    EXPECT_EQ(answer(story_.run(near_, near_.cancel(order))), "ok");
+    const Nanos cancelled = now();
+    const Pointer slot = slot_of(order);
+    story_.run_until([&] { return !story_.on_primary(slot).claim.held(); });
+    const Claim retired = story_.on_primary(slot).claim;
+    story_.run_until([&] {
+      const std::span<const uint64_t> words = story_.world().words(story_.placement(slot).primary);
+      return retired.free(
+          era_for_reuse(words[header::kMinEra / kWordBytes], words[header::kSafeEra / kWordBytes]));
+    });
+    return now() - cancelled;
+  }
+
+  // Until the client crashes.
+  Task<> keep_reading(Caller& client) {
+    for (;;) std::ignore = co_await client.find(book_.list, at(0));
+  }
+
+  // Gives how many of these creates end `unavailable` or `unknown`.
+  int failures_of_creates(Caller& client, std::string_view prefix, int count) {
+    int failures = 0;
+    for (int i = 0; i < count; ++i) {
+      const auto end = answer(story_.run(client, client.create(fmt::format("{}{}", prefix, i))));
+      EXPECT_THAT(end, testing::AnyOf("ok", "unavailable", "unknown"));
+      failures += static_cast<int>(end != "ok");
+    }
+    return failures;
+  }
+
   DistantClient() {
     start(near_, keep_trading(near_, book_, 10 * kRoundTrip, 0));
     timeline_.run_for(3 * kSecond);  // The janitor gives every home its standby.
@@ -261,6 +294,28 @@ TEST_F(DistantClient, U3_SlowsTheErasOnlyWhileItMakesCalls) {
   const Geometry& geometry = story_.world().geometry();
   const Placement at = story_.world().route(0).at;
   EXPECT_EQ(story_.world().words(at.primary)[geometry.request_for_time() / kWordBytes], 0U);
+}
+
+// A known issue. The longer eras that it asks for are everybody's.
+TEST_F(DistantClient, DISABLED_SlowsNobodysReuse) {
+  Caller& far = connect();
+  timeline_.run_for(5 * kSecond);
+  const Nanos usual = time_until_reuse();
+  ASSERT_LT(usual, kSecond);
+  far.process().spawn(keep_reading(far));
+  timeline_.run_for(2 * kSecond);
+  const Nanos beside_its_calls = time_until_reuse();
+  far.process().crash();
+  EXPECT_LT(beside_its_calls, 3 * usual) << "the slot came free late";
+}
+
+// A known issue. It asks for eras by its quickest replies, so its slower attempts expire.
+TEST_F(DistantClient, DISABLED_CreatesListsThoughItsRoundTripVaries) {
+  constexpr int kCreates = 20;
+  Caller& far = connect();
+  ASSERT_EQ(failures_of_creates(far, "steady", kCreates), 0);
+  far.process().is_steady = false;  // The mean round trip stays about the same.
+  EXPECT_EQ(failures_of_creates(far, "varying", kCreates), 0) << "creates have failed";
 }
 
 enum class Order : uint8_t { kAscending, kDescending, kRandom };
