@@ -236,6 +236,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A slow janitor spent every lift's deadline on hints](bugs/hints-outlast-a-lift.md)
 - [A call never ended after the wall clock was faked](bugs/timer-under-faketime.md)
 - [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
+- [The simulator did not link with `FARLIST_UNITY=OFF`](bugs/simulator-did-not-link.md)
 - [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)

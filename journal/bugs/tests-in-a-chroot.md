@@ -18,3 +18,16 @@ Two whole runs followed the fix. In both, the demo and all of ctest passed, and 
 
 - In the first, one test of `test_retirement.py` found its frozen nodes running. They had woken 5 ms after the shell that started the run had ended. Linux continues the stopped processes of an orphaned group.
 - In the second, at 90a118e, the disk ran full. Two tests failed with that error, and the etcd of a third never answered. Those three then passed alone.
+
+Two later runs were clean. Each was started with `setsid`, from a fresh clone, on seven cores. The first had a new root, into which only `./run` had installed anything.
+The second used that root again, with `FARLIST_WERROR=ON`.
+
+| commit | `./run demo` | ctest | system tests | `./run test` took |
+| --- | --- | --- | --- | --- |
+| bbd3558 | no error or wrong answer | 81 of 81 passed | 488 passed, none skipped | 14 min 56 s |
+| a065c09 | no error or wrong answer | 84 of 84 passed | 488 passed, none skipped | 14 min 43 s |
+
+Both ran the tests with `FARLIST_JOBS=16`, and so four system tests at a time. On seven cores the default is one, which was not run for lack of time.
+
+**The demo's build** was to fall from 12 minutes of processor time to six, and has not quite. `./run build` took 7 min 34 s at bbd3558, beside some other compilers.
+At f4ec01a it took 10 min 35 s, with the installing of its packages and with every core of the machine busy. At a065c09 the whole demo took 9 min 27 s. Without its build it had taken 51 s.
