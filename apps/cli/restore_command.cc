@@ -28,17 +28,24 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
   Answer<ClusterStatus> status = status_reader->read(StatusDepth::kBounded);
   // An estimate will do only if it leaves a tenth of all slots to spare.
   if (status && status->slots.estimated &&
-      status->slots.live + needed > status->slots.total / 10 * 9) {
+      status->slots.live + status->slots.read_only + needed > status->slots.total / 10 * 9) {
     status = status_reader->read(StatusDepth::kFull);
   }
   FARLIST_TRY(status);
-  const uint64_t room = status->slots.total - status->slots.live;
+  const SlotCounts& slots = status->slots;
+  const uint64_t room = slots.total - std::min(slots.total, slots.live + slots.read_only);
   if (needed <= room) return {};
   if (const uint32_t uncounted = status->homes_lost + status->homes_out_of_reach; uncounted != 0) {
     return failure(
         "the dump needs {} slots, but {} of {} homes are lost or out of reach, and the others have "
         "room for {}; nothing changed. See `farlist status`",
         needed, uncounted, status->homes, room);
+  }
+  if (slots.read_only != 0) {
+    return failure(
+        "the dump needs {} slots, but some homes have one copy and take no writes, and the others "
+        "have room for {}; nothing changed. See `farlist status`",
+        needed, room);
   }
   return failure("the dump needs {} slots, and the cluster has room for {}; nothing changed",
                  needed, room);

@@ -123,6 +123,10 @@ Task<bool> Census::read_and_count(Copy copy, const Plan& plan) {
   slots_visited_ += observer_.range().size();
   slots_.estimated |= plan.slots.step > 1;
   slots_.awaiting_reuse += uint64_t{slots->retired} * plan.slots.step;
+  if (observer_.homes().read_only(copy.key.home())) {
+    const uint64_t all = observer_.range().size();
+    slots_.read_only += all - std::min<uint64_t>(all, slots->held.size() * plan.slots.step);
+  }
   for (size_t i = 0; i < states->size(); ++i) {
     count(slots->held[i], (*states)[i], copy.site.node, plan.slots.step);
   }

@@ -20,6 +20,8 @@ struct SlotCounts {
   uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
   uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
+  // Of those that are not live: no insert can have them until some home gets a second copy.
+  uint64_t read_only = 0;
   bool estimated = false;  // Some homes were only sampled. That holds for all other counts too.
 };
 

@@ -191,6 +191,16 @@ def test_homes_that_are_out_of_reach_are_not_taken_for_a_lack_of_room(dumped, up
     assert f"{status['homes']} of {status['homes']} homes are" in cluster.run("restore", dumped[1], exits=2)
 
 
+def test_homes_that_take_no_writes_are_not_taken_for_room(dumped, up):
+    cluster = up(nodes=2)
+    send(signal.SIGKILL, cluster.status()["nodes"][1:])
+    # Janitors must first have found that there is no room for a second copy.
+    eventually(lambda: cluster.run("restore", dumped[1], exits=2), lambda said: "take no writes" in said)
+    cluster.restart(1)
+    cluster.await_mirrors()
+    assert "300 entries" in cluster.run("restore", dumped[1])
+
+
 def test_a_dump_under_load_has_all_that_stayed(up, tmp_path):
     cluster = up()
     staying, passing = range(0, 400, 2), range(1, 400, 2)
