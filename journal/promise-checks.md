@@ -411,7 +411,7 @@ They ran one at a time, with 35 s of faults each. `superseded-of-2` [has been re
 All 24 then ran at once on 973f1aa, with seed 221033 and 735,580 calls. Another test ran beside them, and the load reached 170. No answer was wrong, and 22 passed. `superseded-of-2` failed, as it must.
 
 **`two-machines` failed too,** because the last machine's `dump` could not read the names. That machine needs etcd's vote for every idle connection, and etcd's log has six requests of over 100 ms in those seconds.
-So this is probably [the known cost of a slow etcd](witnesses.md#what-is-left), which is not mended. Its walks and finds had succeeded just before. Alone on the host, with seed 221034, the scenario passed.
+So this is probably [the known cost of a slow etcd](witnesses.md#what-is-left), which a dump [now waits out](bugs/dump-beside-a-slow-etcd.md). Its walks and finds had succeeded just before. Alone on the host, with seed 221034, the scenario passed.
 
 ### What the check from outside covers
 

@@ -39,6 +39,7 @@ struct DumpJob {
   Options options;
   std::shared_ptr<EntryFile> spool;  // Where the entries go.
   Progress progress;
+  Nanos least_wait = 0;  // For a node's answer. A dump raises it if the nodes may be slow.
 };
 
 // Walks every list once. Under load the result is not a snapshot: it has every entry that was

@@ -40,14 +40,12 @@ Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>&
 
 }  // namespace
 
-Answer<Survivors> find_surviving_lists(const std::string& cluster, const std::string& secret_file) {
-  Answer<Observer> observer = Observer::connect(cluster, secret_file);
-  FARLIST_TRY(observer);
+Answer<Survivors> find_surviving_lists(Observer& observer) {
   Survivors found;
   std::set<HomeId> read;
-  const auto visit = [&](HomeId home) { return find_in(*observer, home, found.lists, read); };
+  const auto visit = [&](HomeId home) { return find_in(observer, home, found.lists, read); };
   for (int pass = 0; pass < kPasses && !found.all_read; ++pass) {
-    const Answer<std::set<HomeId>> unread = observer->for_each_home(visit);
+    const Answer<std::set<HomeId>> unread = observer.for_each_home(visit);
     FARLIST_TRY(unread);
     found.all_read = std::ranges::includes(read, *unread);
   }

@@ -7,13 +7,15 @@
 #include "cluster/status.h"
 #include "dump/dump.h"
 #include "dump/survivors.h"
+#include "membership/lease.h"
 
 namespace farlist {
 namespace {
 
 constexpr size_t kListsAtOnce = 16;
-// A partial dump reads more, since each list that is out of reach takes a deadline.
-constexpr size_t kListsAtOnceIfPartial = 128;
+// A partial dump reads more, since each list that is out of reach takes a deadline. So does one
+// whose every round trip waits for etcd.
+constexpr size_t kListsAtOnceIfSlow = 128;
 
 // Many walks at once can clog a narrow link until some of them get nothing within a deadline. Those
 // go on in another pass, which reads so many times fewer lists at once.
@@ -22,6 +24,8 @@ constexpr size_t kEntriesInAllBatches = 262'144;  // Of the lists that are read 
 constexpr size_t kEntriesOfAProbe = 64;
 // Nobody can unlink there, so a walk has to pass a whole run of marked entries in one batch.
 constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
+// A node whose witnesses take longer than this to vouch for it has lost its lease.
+constexpr Nanos kWaitForAVote = Lease::kLength;
 
 // A list on its way into the dump.
 struct Reading {
@@ -35,20 +39,65 @@ struct Reading {
   bool is_dropped = false;               // Since its name was read.
 };
 
-// By rising number. None if that cannot be found out.
-std::vector<HomeId> homes_out_of_reach(const DumpJob& job) {
-  std::vector<HomeId> homes;
+Answer<AsyncClient> connect_client(const DumpJob& job) {
+  Answer<AsyncClient> client = AsyncClient::connect(job.cluster, job.options);
+  if (client) client->engine().memory().batcher().wait_at_least(job.least_wait);
+  return client;
+}
+
+Answer<Observer> connect_observer(const DumpJob& job, Nanos least_wait) {
   Answer<Observer> observer = Observer::connect(job.cluster, job.options.secret_file);
-  if (!observer || !observer->refresh()) return homes;
-  for (size_t home = 0; home < observer->homes().count(); ++home) {
-    if (observer->homes().lost(home)) continue;
-    const Copies copies = observer->copies(home);
-    if ((!copies.primary && !copies.mirror) ||
-        observer->protection(home) == Protection::kUnproven) {
+  if (observer) observer->batcher().wait_at_least(least_wait);
+  return observer;
+}
+
+// By rising number.
+std::vector<HomeId> homes_out_of_reach(const Observer& observer) {
+  std::vector<HomeId> homes;
+  for (size_t home = 0; home < observer.homes().count(); ++home) {
+    if (observer.homes().lost(home)) continue;
+    const Copies copies = observer.copies(home);
+    if ((!copies.primary && !copies.mirror) || observer.protection(home) == Protection::kUnproven) {
       homes.push_back(home);
     }
   }
   return homes;
+}
+
+// None if that cannot be found out.
+std::vector<HomeId> homes_out_of_reach(const DumpJob& job) {
+  Answer<Observer> observer = connect_observer(job, job.least_wait);
+  if (!observer || !observer->refresh()) return {};
+  return homes_out_of_reach(*observer);
+}
+
+// Where only one or two machines are left, a node needs etcd's vote before it answers on an idle
+// connection (L1, G2). Beside a slow etcd that takes longer than a client waits, and leaves the
+// connection idle again. If that may be so, and every home is in reach of a client that waits, this
+// makes the job's next clients wait, and returns true.
+bool begin_to_wait_for_votes(DumpJob& job) {
+  if (job.least_wait >= kWaitForAVote) return false;
+  Answer<Observer> observer = connect_observer(job, kWaitForAVote);
+  if (!observer || !observer->has_leases() || !observer->refresh()) return false;
+  std::set<std::string> machines;
+  for (const Registration& one : observer->nodes()) {
+    if (observer->answers(one.node.id)) machines.insert(one.node.machine);
+  }
+  if (machines.size() > 2 || !homes_out_of_reach(*observer).empty()) return false;
+  job.least_wait = kWaitForAVote;
+  job.options.deadline = kDeadlineOnTheLastMachine;
+  job.progress.tell("The nodes may be waiting for etcd, so they get more time.");
+  return true;
+}
+
+// It may replace the client.
+Result<std::vector<std::string>> read_names(AsyncClient& client, DumpJob& job) {
+  Result<std::vector<std::string>> names = client.run(client.names());
+  if (names || names.error() != Error::kUnavailable || !begin_to_wait_for_votes(job)) return names;
+  Answer<AsyncClient> patient = connect_client(job);
+  if (!patient) return names;
+  client = std::move(*patient);
+  return client.run(client.names());
 }
 
 // What all the passes of one dump share.
@@ -92,6 +141,7 @@ struct Pass {
       reading.from = cursor.from;
       // A walk that fails while it delivers has been outrun (H7), and would never end.
       got_on = outcome || (got_on && batch.empty());
+      was_outrun |= !outcome && !batch.empty();
       goes_on = outcome && reading.from && !only_entries;
     }
     has_got_on |= got_on;
@@ -143,6 +193,7 @@ struct Pass {
   std::vector<Reading*> failed{};
   bool may_be_clogged = false;
   bool has_got_on = false;
+  bool was_outrun = false;
 };
 
 // Whether every home is in reach, and none takes writes.
@@ -166,7 +217,7 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
   std::vector<Reading*> left;
   left.reserve(readings.size());
   for (Reading& reading : readings) left.push_back(&reading);
-  size_t at_once = partial ? kListsAtOnceIfPartial : kListsAtOnce;
+  size_t at_once = partial || haul.job.least_wait != 0 ? kListsAtOnceIfSlow : kListsAtOnce;
   std::vector<HomeId> out_of_reach;
   if (partial) out_of_reach = homes_out_of_reach(haul.job);
   for (bool is_first = true;; is_first = false) {
@@ -181,22 +232,32 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
     const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
     const bool narrows = pass.may_be_clogged && at_once > 1;
     const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
-    if (!left.empty() && !has_been_patient && out_of_reach.empty() &&
+    // A silent node makes the look for slow nodes take seconds, so it is not taken after every
+    // pass.
+    const bool is_stuck = !narrows && !pass.has_got_on;
+    const bool waits = !left.empty() && !pass.was_outrun && (is_first || is_stuck) &&
+                       begin_to_wait_for_votes(haul.job);
+    if (!waits && !left.empty() && !has_been_patient && out_of_reach.empty() &&
         only_last_copies_serve(cluster, options)) {
       options.deadline = kDeadlineOnTheLastMachine;
-    } else if (!narrows && (left.empty() || !pass.has_got_on)) {
+    } else if (!waits && !narrows && (left.empty() || !pass.has_got_on)) {
       return failed;
     }
 
     // The replies that are still on their way end with the old client's connections.
     std::ignore = AsyncClient(std::move(client));
-    Answer<AsyncClient> fresh = AsyncClient::connect(cluster, options);
+    Answer<AsyncClient> fresh = connect_client(haul.job);
     if (!fresh) return failed;
     client = std::move(*fresh);
     if (partial) {
       const std::vector<HomeId> waited_for =
           std::exchange(out_of_reach, homes_out_of_reach(haul.job));
       if (out_of_reach == waited_for) client.engine().memory().write_off(out_of_reach);
+    }
+
+    if (waits) {  // The link is not to blame.
+      at_once = kListsAtOnceIfSlow;
+      continue;
     }
 
     // This hardly loads the link, and puts most of those that really are out of reach at the end.
@@ -218,7 +279,7 @@ const DumpedList* Dump::find(const std::string& name) const {
 Answer<Dump> take_dump(AsyncClient client, DumpJob job) {
   constexpr std::string_view kAdvice =
       "Nothing was written; `dump --partial` saves the lists that are whole";
-  const Result<std::vector<std::string>> names = client.run(client.names());
+  const Result<std::vector<std::string>> names = read_names(client, job);
   if (!names)
     return failure("cannot read the names of the lists: {}. {}", explain(names.error()), kAdvice);
   std::vector<Reading> readings;
@@ -242,11 +303,13 @@ Answer<Dump> take_dump(AsyncClient client, DumpJob job) {
 Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job) {
   PartialDump partial;
   std::vector<Reading> readings;
-  if (const Result<std::vector<std::string>> names = client.run(client.names())) {
+  if (const Result<std::vector<std::string>> names = read_names(client, job)) {
     for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
   } else {
     partial.names_unreadable = names.error();
-    const auto survivors = find_surviving_lists(job.cluster, job.options.secret_file);
+    Answer<Observer> observer = connect_observer(job, job.least_wait);
+    FARLIST_TRY(observer);
+    const auto survivors = find_surviving_lists(*observer);
     FARLIST_TRY(survivors);
     if (!survivors->all_read) partial.names_unreadable = Error::kUnavailable;
     for (const auto& [name, head] : survivors->lists) {

@@ -77,6 +77,7 @@ class TcpTransport final : public DirectTransport {
   }
 
   void keep_to_ledgers() override { keeps_to_ledgers_ = true; }
+  void allow_silence(Nanos extra) override { extra_checks_ = extra / kSilenceCheckPeriod; }
   Answer<void> wake_on(const Descriptor& source) override {
     return poller_.watch(source, EPOLLIN, kWakeTag);
   }
@@ -261,8 +262,8 @@ class TcpTransport final : public DirectTransport {
       const bool in_handshake = connection.connected && !connection.channel.established();
       if (in_handshake || connection.channel.take_progress()) connection.fruitless_checks = 0;
       if (++connection.silent_checks >
-              (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed) ||
-          ++connection.fruitless_checks > kFruitlessChecksAllowed) {
+              (in_handshake ? kSilentChecksInHandshake : kSilentChecksAllowed) + extra_checks_ ||
+          ++connection.fruitless_checks > kFruitlessChecksAllowed + extra_checks_) {
         disconnect(node);
       }
     }
@@ -302,6 +303,7 @@ class TcpTransport final : public DirectTransport {
   Wave wave_;
   bool held_back_ = false;  // A flush has been put off until the wave ends.
   Nanos next_silence_check_ = 0;
+  int64_t extra_checks_ = 0;
   IdleStrategy idle_strategy_;
   bool keeps_to_ledgers_ = false;
   bool cold_ = false;
