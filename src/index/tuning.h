@@ -50,6 +50,6 @@ constexpr Nanos kSplitRoundTrips = 8;
 // Signposts. journal/signposts.md
 constexpr int kSizesOfSpans = 8;       // That a scout reads,
 constexpr int kSizesAboveAStride = 2;  // of which so many are wider than a round trip's keys.
-constexpr uint8_t kMostScouts = 12;    // Of one search.
+constexpr uint8_t kMostScouts = 48;    // Of one search.
 
 }  // namespace farlist::tuning
