@@ -67,7 +67,8 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [trains](trains.md) | Rushes into one list and mass cancels, and what each mend gained |
 | [spines](spines.md) | Why a slump feeds itself, what each cure gained, and the runs on 64 and 200 machines |
 | [slow-machines](slow-machines.md) | How one slow machine used up everybody's fans, and the whole floor on 200 machines |
-| [crowds](crowds.md) | Foreseeing crowds, the memory that fans need, and the latest runs on 64 and 200 machines |
+| [crowds](crowds.md) | Foreseeing crowds, the memory that fans need, and runs on 64 and 200 machines |
+| [signposts](signposts.md) | Hints for a crowd's small fans, and why a cold start still fails some calls |
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [one-machine-again](one-machine-again.md) | Two regressions, spinning for prompt replies, and two more kinds of shifts that were not shipped |

@@ -92,7 +92,7 @@ After a stall of one second the p99 of each second was 1,476, 671, 419 and 377 m
 [Letting cancels that wait together share one search](patches/shared-cancels.patch) ended the failed fills of the quick machines, of which one run had nine. But the same seeds then had 55, 36 and 11 errors, nearly all of the first two kinds,
 and a fill's median wait fell by only 3 to 9%. It was not kept, and never ran in the simulator.
 
-In those seconds one insert in a hundred takes over 22 round trips, and a slow machine has time for 20. So the limit needs far shorter searches there. Hints for fans in closed gaps are the next thing to try.
+In those seconds one insert in a hundred takes over 22 round trips, and a slow machine has time for 20. So the limit needs far shorter searches there. [Signposts](signposts.md) have since shortened them.
 
 The longest searches came while the lists were being filled. A wide fan had been lifted while 28 of its slices held more than the six entries that get hints, and one insert then took 205 round trips.
 

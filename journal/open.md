@@ -19,7 +19,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
 - Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
-- A last machine's `dump` [failed once](promise-checks.md#the-scenarios-of-shells) while etcd took over 100 ms for a request.
+- On the last machines a `dump` waits for an etcd that takes 250 ms for a request. At 500 ms it still fails, which is not explained.
+- `connect` fails if the council has not answered within 1.5 s, which [happened](signposts.md#machines) on machines that lost most of their cores. It does not try again.
 - Among three machines that share pids, a crash and then the loss of etcd now stop calls, as a silence always did. That rule was only read, and not tried, with a witness or with several nodes on a machine.
 - A flood of connections more than halves the rate of a client that shares a crowded core with the node.
 - A replacement machine without a lasting machine-id of its own [stays drained](bugs/retired-node-stays-drained.md) until `drain --undo`.
@@ -59,7 +60,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself).** `status --health` warns of it.
 - Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
 - At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
-- **From a cold start on a slow network, one to ten updates in 100,000 fail** on the busiest lists ([which](crowds.md#what-still-fails-from-a-cold-start)), and a warm p99 is 12 or 13 round trips ([crowds](crowds.md#the-program-in-the-tunnel)). No test holds those figures.
+- **From a cold start on a slow network, one to three updates in 100,000 usually fail** on the busiest lists, and in one run of sixteen about a hundred ([why](signposts.md#what-is-left)). A warm p99 is 12 or 13 round trips. No test holds those figures.
+- Signposts cost the busiest list 5% more messages, and their gain has been seen only in the tunnel. On 64 machines with a loaded round trip of 47 to 77 ms, 0.3 to 6% of the updates failed, with or without them.
 - **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost a sixth, and now and then one fails, which is not explained. Its updates have lost up to an eighth, and so have walks flat out.
   `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
 - Flat out, one machine did 0.91 times what 45e9a01 did in three runs, 1.02 in ten later ones, and 0.98 in [ten of a slightly earlier build](update-cost-again.md#the-rates). The figures of one machine below are older.
@@ -91,7 +93,7 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
 - `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about six in a hundred its rush uses up all fans, and the story then lets them come free once.
 - With a coarse clock at a busy price inserts can starve, and `Small/HotSpot*CoarseClock` fails with about one seed in 120.
-- `Small/HotSpot*OnePrice` and `KeyShapes*PriceOf1e8` each exceed their limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
+- `KeyShapes*PriceOf1e8` exceeds its limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
 - A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
 - What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
 
@@ -116,14 +118,12 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 ## Leads that testers had no time for
 
 - One run beside the spines ended with a leaked fan, which is not explained.
-- If the small one of three uneven machines is retired for good before its successor starts, the other two may make more homes than that can cover.
-- The log says that a home went to its new nodes even if its opening was refused.
 - Three batches of 8,000 inserts in ascending order ended with 2,791 `unavailable`, at their tails, with a round trip of 2 ms on a crowded host. That is probably the admission, and was not repeated on a quiet one.
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200.
 - A forked child keeps its parent's port for metrics, and its area of shared memory.
 - A node's host name is resolved for each connection, so a client whose connection is reset while DNS is away would be cut off.
 - A process that has seen one etcd cannot connect to a rebuilt one at the same address.
-- `restore` counts homes that take no writes as room, so it may stop midway rather than refuse.
+- `restore` may stop midway if a name belongs in a home that takes no writes. That was only read.
 - `check`, `dump` and `restore` keep about 600 bytes for each list, so a million lists take 600 MB. While a home is lost, `status` reads every entry.
 - The runs of `restore` are not in the simulator.
 - A dump that is killed by SIGKILL leaves its draft behind.
