@@ -334,7 +334,7 @@ Each is one run on the crowded host, except that the rates are medians of three.
 
 But for the long runs, the tester had four cores of a host with a load of 50 to 85. No answer was wrong. One change of that day [lost lists](#a-loss-that-was-committed-for-some-minutes), and was mended.
 
-### After the last change, at 12c1d15
+### Three long runs at 12c1d15
 
 These three ran side by side, on ten cores each. Each is `tests/outside/check.py --seconds 1230 --calls-per-s 9000` with the options shown, and each passed at its first try.
 
@@ -417,3 +417,28 @@ So this is probably [the known cost of a slow etcd](witnesses.md#what-is-left), 
 
 No promise has been added or reworded since fd1e5ee, and the judge and the faults are the same, so [that list](#after-the-last-change-at-fd1e5ee) still holds.
 The five promises of the brief are P1 to P13. Of those only P3, the mirror before the link, cannot be seen from outside except as P2.
+
+## 9 January 2027, at eb7e63d
+
+This is after [signposts](signposts.md), the dump that waits for etcd, and `restore`'s new count of room. The runs shared 10 to 16 cores of a host with a load of 50 to 120.
+Each ran once, and passed. No answer was wrong.
+
+| options of `tests/outside/check.py` | cluster | seed | seconds | faults | calls |
+| --- | --- | --- | --- | --- | --- |
+| `--namespaces --seconds 1230 --calls-per-s 5000` | TCP, etcd | 2596720996 | 1,260 | 86 | 8.0M |
+| `--transport tcp --latency-us 4000 --lose --seconds 480 --calls-per-s 9000` | TCP, embedded | 2080587375 | 511 | 49 | 3.0M |
+| `--transport tcp --latency-us 10000 --seconds 480 --calls-per-s 9000` | TCP, embedded | 1725395378 | 516 | 32 | 1.4M |
+
+Calls on the catalogue and on day books were judged too, but are not counted here.
+
+23 scenarios of shells ran with seed 717721 and 90 s of faults each: 1,518,187 calls, of which 186,995 were walks and 102 ended `unknown`. 61 promises held, and none broke.
+`two-machines` was among them. `superseded-of-2` [has been replaced](changed-tests.md), and was left out.
+
+Signposts need a crowd, TCP and a round trip of 3 ms, so `shm-slow` has none. For them `floor` offered 12,000 updates a second to two lists on five nodes, with 80% of the inserts at the best price.
+Each of 8 gateways had up to 256 calls open, and the busiest machine was killed or paused six times in 40 s. At 4 ms (seed 28299) and at 10 ms (seed 364) it judged 547,000 operations each,
+and had no wrong answer, failed update or leak. The longest waits were 0.5 and 1.4 s. At 10 ms the walks gave only 24,300 of the 50,000 entries a second that were asked for.
+Each run laid about 35,000 fans, but how often a search followed a signpost was not counted.
+
+The list of promises is as at 12c1d15. The documents' new statements on `dump` and `restore` fall under P57 and P76, and signposts bear only on speed.
+[The guide](../docs/deploy.md#how-many-machines-must-answer) also states a limit that the list does not spell out: among three machines, a death while another is stopped halts all calls until the dead one returns or is retired.
+That was not staged. Nor were a delayed etcd beside a dump, or a restore into homes that take no writes, which rest on `test_slow_etcd.py` and `test_dump.py`. The fault scripts did not run again.
