@@ -3,15 +3,19 @@
 #include <absl/strings/numbers.h>
 
 #include "cli/logging.h"
+#include "directory/binding.h"
+#include "directory/location.h"
 
 namespace farlist::cli {
 
 CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run) {
   CLI::App& command = *program.add_subcommand(help.name, help.summary);
   command.footer(fmt::format("Example:\n  farlist {} {}", help.name, help.example));
-  command.callback([name = help.name, logs = help.logs, run = std::move(run)] {
+  command.callback([name = help.name, is_server = help.is_server, run = std::move(run)] {
+    if (!is_server) bind_process_to_first_cluster();
     Answer<Exit> outcome =
-        log_to_stderr(name, logs ? std::optional(LogLevel::kInfo) : std::nullopt).and_then(run);
+        log_to_stderr(name, is_server ? std::optional(LogLevel::kInfo) : std::nullopt)
+            .and_then(run);
     flush_log();
     // Whoever reads only a part of a command's output must not take it for the whole.
     const bool printed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
@@ -20,6 +24,13 @@ CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<
     throw CLI::RuntimeError(static_cast<int>(outcome.value_or(Exit::kRefused)));
   });
   return command;
+}
+
+Answer<void> bind_now(const std::string& cluster, const std::string& secret_file) {
+  const auto directory = open_directory(cluster, secret_file);
+  FARLIST_TRY(directory);
+  FARLIST_TRY((*directory)->required_settings());
+  return {};
 }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster) {

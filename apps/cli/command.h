@@ -21,10 +21,10 @@ struct Help {
   std::string name;
   std::string summary;
   std::string example;  // What follows `farlist NAME`.
-  // Whether it logs to stderr unless $FARLIST_LOG says otherwise, as a server does.
-  // It is off for the other commands, whose stderr is for their own errors. Set FARLIST_LOG=info to
-  // see the suspicions and failovers of such a command too. No figure applies (journal/log.md).
-  bool logs = false;
+  // A server goes on to the next cluster of its name, and logs to stderr unless $FARLIST_LOG says
+  // otherwise. Any other command is bound to one cluster (directory/binding.h), and its stderr is
+  // for its own errors. Set FARLIST_LOG=info to see its suspicions and failovers too.
+  bool is_server = false;
 };
 
 // Adds a command, which runs once its options are parsed. An error is printed, and is kRefused.
@@ -34,6 +34,10 @@ CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<
 inline Answer<Exit> to_exit(const Answer<void>& outcome) {
   return outcome.map([] { return Exit::kOk; });
 }
+
+// Binds the command to the cluster that has this name now. It is for a command that reads a long
+// input before it connects.
+Answer<void> bind_now(const std::string& cluster, const std::string& secret_file);
 
 // --cluster, required. Call `required(false)` on the result where it is not.
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster);

@@ -47,6 +47,18 @@ Answer<void> check_can_save(const Arguments& arguments, const std::string& file)
       "--partial` saves the lists that are whole");
 }
 
+// For as long as the cluster stays closed, no file is newer than this dump. So a regular dump that
+// gets in between is only a reason to write again.
+Answer<void> write_final_dump(const Dump& dump, const std::string& file, Closure& closure) {
+  constexpr int kMostTries = 3;
+  for (int tries = 1;; ++tries) {
+    const WatchedPath destination(file);
+    FARLIST_TRY(closure.check_still_closed());
+    Answer<void> saved = save_dump(dump, destination, Progress(stderr));
+    if (saved || !destination.is_overtaken() || tries == kMostTries) return saved;
+  }
+}
+
 Answer<void> close_and_dump(const Arguments& arguments, const std::string& file, Closure& closure) {
   FARLIST_TRY(closure.close_homes());
   const Options options{.secret_file = arguments.secret_file, .passes_closure = true};
@@ -57,8 +69,7 @@ Answer<void> close_and_dump(const Arguments& arguments, const std::string& file,
   const Answer<Dump> dump =
       take_dump(std::move(*client), {arguments.cluster, options, *spool, Progress(stderr)});
   FARLIST_TRY(dump);
-  FARLIST_TRY(closure.check_still_closed());  // Or this could replace a later run's file.
-  FARLIST_TRY(save_dump(*dump, file, Progress(stderr)));
+  FARLIST_TRY(write_final_dump(*dump, file, closure));
   FARLIST_TRY(closure.mark_saved());
   fmt::print("Saved {} entries of {} lists to {}.\n", dump->entries(), dump->lists.size(), file);
   return {};
@@ -89,14 +100,25 @@ Answer<void> undo(const Arguments& arguments) {
   return {};
 }
 
+Answer<void> stop_in_folder(const Arguments& arguments) {
+  const Answer<Folder> folder = Folder::open(arguments.cluster);
+  FARLIST_TRY(folder);
+  if (arguments.file) {
+    FARLIST_TRY(bind_now(arguments.cluster, arguments.secret_file));
+    FARLIST_TRY(folder->check_no_successor());  // Or one cluster could be saved, and not stopped.
+    FARLIST_TRY(save_lists(arguments, *arguments.file));
+  }
+  return LocalCluster::stop(*folder);
+}
+
 Answer<void> down(const Arguments& arguments) {
   if (arguments.cluster.empty()) return failure("--cluster needs a folder or a URL");
   if (arguments.undo) return undo(arguments);
+  if (!arguments.has_url()) return stop_in_folder(arguments);
   std::optional<Phase> phase;
   if (arguments.file) {
     FARLIST_TRY(save_lists(arguments, *arguments.file).map([&](Phase saved) { phase = saved; }));
   }
-  if (!arguments.has_url()) return LocalCluster::stop(arguments.cluster);
   if (!phase && !arguments.give_up_data) {
     return failure("without --save FILE or --give-up-data, this command needs a folder");
   }

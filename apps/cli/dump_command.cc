@@ -19,23 +19,24 @@ struct Arguments {
   std::string fill_from;
 };
 
-Answer<void> save(const Dump& dump, const std::string& file) {
+Answer<void> save(const Dump& dump, const WatchedPath& file) {
   FARLIST_TRY(save_dump(dump, file, Progress(stderr)));
-  fmt::print("Dumped {} entries of {} lists to {}.\n", dump.entries(), dump.lists.size(), file);
+  fmt::print("Dumped {} entries of {} lists to {}.\n", dump.entries(), dump.lists.size(),
+             file.path().string());
   return {};
 }
 
-Answer<void> copy_to(const std::string& name, const EntryFile& original) {
+Answer<void> copy_to(const WatchedPath& copy, const EntryFile& original) {
   constexpr uint64_t kStep = 1 << 20;
   const auto fill = [&](int draft) -> Answer<void> {
     for (uint64_t at = 0; at < original.size(); at += kStep) {
       const Answer<std::string> bytes = original.read(at, std::min(kStep, original.size() - at));
       FARLIST_TRY(bytes);
-      FARLIST_TRY(write_all(draft, *bytes, name));
+      FARLIST_TRY(write_all(draft, *bytes, copy.path()));
     }
     return {};
   };
-  return fill_private_file(name, fill, Durability::kSynced);
+  return copy.replace(fill);
 }
 
 // The file that is about to be replaced may be the last record of the lists that are left out now.
@@ -47,12 +48,11 @@ Answer<void> keep_earlier_dump(const std::string& file, const PartialDump& parti
   FARLIST_TRY(opened);
   const Answer<Dump> earlier = decode_dump(*opened, Progress(stderr));
   if (earlier ? partial.only_in(*earlier).empty() : (*opened)->size() == 0) return {};
-  std::string kept = file + ".earlier";
-  for (int n = 2; exists(std::filesystem::symlink_status(kept, ignored)); ++n) {
-    kept = fmt::format("{}.earlier{}", file, n);
-  }
+  WatchedPath kept(file + ".earlier");
+  for (int n = 2; kept.was_taken(); ++n) kept = WatchedPath(fmt::format("{}.earlier{}", file, n));
   FARLIST_TRY(copy_to(kept, **opened));
-  fmt::print("What {} held is kept as {}, since this dump lacks some lists.\n", file, kept);
+  fmt::print("What {} held is kept as {}, since this dump lacks some lists.\n", file,
+             kept.path().string());
   return {};
 }
 
@@ -74,8 +74,8 @@ void report_gaps(const PartialDump& partial) {
   }
 }
 
-Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client,
-                                const DumpJob& job) {
+Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, const DumpJob& job,
+                                const WatchedPath& file) {
   const Answer<Dump> earlier =
       arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from, job.progress);
   FARLIST_TRY(earlier);
@@ -90,7 +90,7 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client,
     lists.push_back(std::move(list));
   }
   std::ranges::sort(lists, {}, &DumpedList::name);
-  FARLIST_TRY(save(partial->whole, arguments.file));
+  FARLIST_TRY(save(partial->whole, file));
   report_gaps(*partial);
   if (!old_names.empty()) {
     fmt::print("Lists that are saved as they were in {}: {}\n", arguments.fill_from,
@@ -105,15 +105,16 @@ Answer<Exit> write_dump(const Arguments& arguments) {
       exists(there) && !is_regular_file(there)) {
     return failure("{} is not a regular file, and a dump would replace it", arguments.file);
   }
+  const WatchedPath file(arguments.file);
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
   const auto spool = EntryFile::spool_beside(arguments.file);
   FARLIST_TRY(spool);
   const DumpJob job{arguments.cluster, arguments.options, *spool, Progress(stderr)};
-  if (arguments.partial) return write_partial_dump(arguments, std::move(*client), job);
+  if (arguments.partial) return write_partial_dump(arguments, std::move(*client), job, file);
   const Answer<Dump> dump = take_dump(std::move(*client), job);
   FARLIST_TRY(dump);
-  return to_exit(save(*dump, arguments.file));
+  return to_exit(save(*dump, file));
 }
 
 }  // namespace

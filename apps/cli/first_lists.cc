@@ -11,6 +11,7 @@ void FirstLists::add_option(CLI::App& command) {
 
 Answer<Phase> FirstLists::load() {
   if (!file_) return phase_;
+  as_loaded_.emplace(*file_);
   Answer<Dump> dump = load_dump(*file_, Progress(stderr));
   FARLIST_TRY(dump);
   dump_ = std::move(*dump);
@@ -28,6 +29,8 @@ Answer<void> FirstLists::restore_into(const std::string& cluster,
   const Answer<ClusterSettings> settings = (*directory)->required_settings();
   FARLIST_TRY(settings);
   if (settings->phase != phase_) return failure("another `init` has founded the cluster");
+  // While this command stalled before the founding, another cluster may have been saved there.
+  if (as_loaded_->is_overtaken()) return failure("{} has been replaced meanwhile", *file_);
   const Answer<Restored> restored = restore(*client, dump_, RestoreMode::kIntoEmptyLists);
   FARLIST_TRY(restored);
   if (!restored->lost.empty()) return failure("homes were lost while the lists were restored");

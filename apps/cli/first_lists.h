@@ -22,6 +22,7 @@ class FirstLists {
 
  private:
   std::optional<std::string> file_;
+  std::optional<WatchedPath> as_loaded_;
   Dump dump_;
   Phase phase_;
 };

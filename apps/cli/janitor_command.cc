@@ -35,7 +35,7 @@ void add_janitor(CLI::App& program) {
   CLI::App& command = add_command(
       program,
       {"janitor", "Do a cluster's upkeep, until stopped: reuse memory, repair, rebalance",
-       "--cluster etcd://10.0.0.1:2379/floor --secret-file secret", /*logs=*/true},
+       "--cluster etcd://10.0.0.1:2379/floor --secret-file secret", /*is_server=*/true},
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   // Off by default, like any client's Options::metrics_listen, which says why. Set it to watch this

@@ -158,7 +158,8 @@ void add_metrics(CLI::App& program) {
       {"metrics", "Serve a cluster's nodes, mirrors, repairs and memory to Prometheus",
        "--cluster /tmp/book --listen 127.0.0.1:9464\n\n"
        "Waits, retries and helping are known only to each client, which serves them itself if\n"
-       "it is given Options::metrics_listen."},
+       "it is given Options::metrics_listen.",
+       /*is_server=*/true},
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   command.add_option("--listen", arguments->listen, "HOST:PORT; port 0 takes any that is free")

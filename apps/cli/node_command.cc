@@ -97,7 +97,7 @@ void add_node(CLI::App& program) {
       program,
       {"node", "Lend this machine's memory to a cluster, until stopped",
        "--cluster etcd://10.0.0.1:2379/floor --listen 10.0.0.7:7400 --secret-file secret",
-       /*logs=*/true},
+       /*is_server=*/true},
       [options, &program] {
         return to_exit(serve(*options, program.get_subcommand("node")->count("--machine") != 0));
       });

@@ -52,8 +52,10 @@ Answer<void> require_room(const Arguments& arguments, const Dump& dump) {
 }
 
 Answer<Exit> restore_dump(const Arguments& arguments) {
+  const Answer<void> bound = bind_now(arguments.cluster, arguments.options.secret_file);
   const Answer<Dump> dump = load_dump(arguments.file, Progress(stderr));
   FARLIST_TRY(dump);
+  FARLIST_TRY(bound);
   // Merging into existing lists needs an amount of memory that is not known in advance.
   if (!arguments.merge) FARLIST_TRY(require_room(arguments, *dump));
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);

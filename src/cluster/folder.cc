@@ -124,9 +124,18 @@ Answer<void> Folder::exclusively(const std::function<Answer<void>()>& work) cons
 
 bool Folder::holds_cluster() const { return is_taken(path_ / kShmNameFile); }
 
+std::string Folder::occupant() const { return read_own_file(path_ / kShmNameFile).value_or(""); }
+
+Answer<void> Folder::check_no_successor() const {
+  if (const std::string now = occupant(); now.empty() || now == own_) return {};
+  return failure("another cluster has been started in {} meanwhile, and is left alone",
+                 path_.string());
+}
+
 Answer<std::string> Folder::shm_name() const {
   if (!holds_cluster()) return failure("there is no cluster in {}", path_.string());
   Answer<std::string> name = read_own_file(path_ / kShmNameFile);
+  FARLIST_TRY(check_no_successor());
   // `down` removes the files of this name, which must therefore stay within /dev/shm.
   if (name && (!name->starts_with("farlist-") || name->find('/') != std::string::npos)) {
     return failure("{} is damaged", (path_ / kShmNameFile).string());
@@ -141,12 +150,13 @@ Answer<std::string> Folder::identity() const {
   return fmt::format("{} {}", status.st_dev, status.st_ino);
 }
 
-Answer<void> Folder::initialize(const std::string& shm_name) const {
+Answer<void> Folder::initialize(const std::string& shm_name) {
   for (const std::string_view name : kClusterFiles) {
     if (is_taken(path_ / name)) {
       return failure("{} is in the way; choose another folder", (path_ / name).string());
     }
   }
+  own_ = shm_name;
   FARLIST_TRY(write_private_file(path_ / kShmNameFile, shm_name));
   FARLIST_TRY(trusted_folder(path_ / kProcesses, IfMissing::kCreate));
   FARLIST_TRY(trusted_folder(path_ / kLogs, IfMissing::kCreate));
@@ -197,6 +207,7 @@ Answer<Member> Folder::member(Role role, size_t index) const {
     found = read_process_file(path);
     return !found || found->has_value();
   });
+  FARLIST_TRY(check_no_successor());
   FARLIST_TRY(found);
   if (settled) return **found;
   return failure(

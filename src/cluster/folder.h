@@ -43,6 +43,8 @@ struct Member {
   ProcessIdentity named;  // What its file says, which is how the process saw itself.
 };
 
+// It stands for the cluster that the folder held when it was opened, or that `initialize` has
+// begun. It shows no member of a later one, so nobody can signal or restart those through it (Q8).
 class Folder {
  public:
   // Refuses a folder that another user could change (base/trust.h).
@@ -59,12 +61,14 @@ class Folder {
   Answer<void> exclusively(const std::function<Answer<void>()>& work) const;
 
   bool holds_cluster() const;
-  // Fails if the folder holds no cluster.
+  // Fails if a later cluster has the folder.
+  Answer<void> check_no_successor() const;
+  // Fails if the folder holds no cluster, or a later one.
   Answer<std::string> shm_name() const;
   // Something that a cluster's folder keeps when it is renamed, and that a copy of it lacks.
   Answer<std::string> identity() const;
   // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
-  Answer<void> initialize(const std::string& shm_name) const;
+  Answer<void> initialize(const std::string& shm_name);
   // Removes the cluster's files, except for the logs.
   void clear() const;
   // Whether `clear` would remove that file.
@@ -85,11 +89,14 @@ class Folder {
   Answer<std::vector<Member>> all_members() const;
 
  private:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)), own_(occupant()) {}
 
+  // The text of shm-name, which no two clusters share. Empty if there is none to read.
+  std::string occupant() const;
   std::filesystem::path process_file(Role role, size_t index) const;
 
   std::filesystem::path path_;
+  std::string own_;  // The occupant for which this object stands.
 };
 
 }  // namespace farlist

@@ -109,7 +109,7 @@ Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
   return {};
 }
 
-Answer<void> bring_up(const Folder& folder, const ClusterSpec& spec) {
+Answer<void> bring_up(Folder& folder, const ClusterSpec& spec) {
   const std::string shm_name = "farlist-" + random_digits(kShmNameDigits);
   FARLIST_TRY(folder.initialize(shm_name));
   const Answer<std::string> identity = folder.identity();
@@ -172,15 +172,16 @@ Answer<LocalCluster> LocalCluster::start(const std::filesystem::path& path,
   FARLIST_TRY(check_host(spec));
   const Answer<Folder> opened = Folder::open(path, IfMissing::kCreate);
   FARLIST_TRY(opened);
-  const Folder& folder = *opened;
-  FARLIST_TRY(folder.exclusively([&]() -> Answer<void> {
-    FARLIST_TRY(clear_dead_cluster(folder));
+  Answer<Folder> folder = opened;
+  FARLIST_TRY(opened->exclusively([&]() -> Answer<void> {
+    folder = Folder::open(opened->path());  // With whatever the lock's last holder has left in it.
+    FARLIST_TRY(folder.and_then(clear_dead_cluster));
     const StopSignals deferred_until_cleaned_up;
-    return bring_up(folder, spec).or_else([&](const std::string&) {
-      std::ignore = tear_down(folder);
+    return bring_up(*folder, spec).or_else([&](const std::string&) {
+      std::ignore = tear_down(*folder);
     });
   }));
-  return open(folder.path(), spec.lifetime);
+  return in_folder(*folder, spec.lifetime);
 }
 
 Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, ChildLifetime lifetime) {
@@ -188,15 +189,18 @@ Answer<LocalCluster> LocalCluster::open(const std::filesystem::path& path, Child
     return failure("there is no cluster in {}", path.string());
   }
   const Answer<Folder> folder = Folder::open(path);
-  Answer<ControlBlock> control = folder.and_then(&Folder::shm_name).and_then(ControlBlock::open);
-  FARLIST_TRY(control);
-  return LocalCluster(*folder, std::make_shared<ControlBlock>(std::move(*control)), lifetime);
+  FARLIST_TRY(folder);
+  return in_folder(*folder, lifetime);
 }
 
-Answer<void> LocalCluster::stop(const std::filesystem::path& path) {
-  const Answer<Folder> folder = Folder::open(path);
-  FARLIST_TRY(folder);
-  return folder->exclusively([&] { return tear_down(*folder); });
+Answer<LocalCluster> LocalCluster::in_folder(const Folder& folder, ChildLifetime lifetime) {
+  Answer<ControlBlock> control = folder.shm_name().and_then(ControlBlock::open);
+  FARLIST_TRY(control);
+  return LocalCluster(folder, std::make_shared<ControlBlock>(std::move(*control)), lifetime);
+}
+
+Answer<void> LocalCluster::stop(const Folder& folder) {
+  return folder.exclusively([&] { return tear_down(folder); });
 }
 
 // The pids come from the folder. Those in the directory may belong to another pid namespace, and

@@ -37,8 +37,9 @@ class LocalCluster {
 
   // Ends every process and frees the shared memory. Only the logs stay. Works whatever state the
   // cluster is in, unless some of its processes are hidden from this one.
-  static Answer<void> stop(const std::filesystem::path& path);
-  Answer<void> stop() const { return stop(folder_.path()); }
+  // Fails, and changes nothing, if a later cluster has the folder.
+  static Answer<void> stop(const Folder& folder);
+  Answer<void> stop() const { return stop(folder_); }
 
   // For AsyncClient::connect, StatusReader and --cluster.
   std::string address() const { return folder_.path(); }
@@ -63,6 +64,7 @@ class LocalCluster {
   void set_janitor_cut_off(size_t index, bool cut_off) const;
 
  private:
+  static Answer<LocalCluster> in_folder(const Folder& folder, ChildLifetime lifetime);
   LocalCluster(Folder folder, std::shared_ptr<ControlBlock> control, ChildLifetime lifetime)
       : folder_(std::move(folder)), control_(std::move(control)), lifetime_(lifetime) {}
 

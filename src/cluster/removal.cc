@@ -1,5 +1,6 @@
 #include "cluster/removal.h"
 
+#include "directory/binding.h"
 #include "directory/location.h"
 #include "directory/rebased_store.h"
 #include "directory/records.h"
@@ -26,6 +27,7 @@ Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& 
   if (held->version == 0) return failure("etcd holds no cluster of this name");
   const Answer<ClusterSettings> settings = records::decode_settings(without_base(*held));
   FARLIST_TRY(settings);
+  FARLIST_TRY(check_binding(settings->cluster_id));
   if (only_in && settings->phase != *only_in) return failure("another command has taken over");
   FARLIST_TRY((*store)->replace_all(*held, tombstone_key(settings->cluster_id)));
   if (Tombstone(url, settings->cluster_id).is_there()) return {};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/answer.h"
+#include "base/files.h"
 #include "base/progress.h"
 #include "dump/entry_file.h"
 #include "farlist/async_client.h"
@@ -64,7 +65,7 @@ struct PartialDump {
 Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job);
 
 // Replaces the file wholly or not at all, and syncs it.
-Answer<void> save_dump(const Dump& dump, const std::string& file, Progress progress);
+Answer<void> save_dump(const Dump& dump, const WatchedPath& file, Progress progress);
 // Reads the whole file, and refuses it unless it is whole and undamaged. Its entries stay there.
 Answer<Dump> decode_dump(const std::shared_ptr<EntryFile>& file, Progress progress);
 // Opens and decodes a file. The error names it.

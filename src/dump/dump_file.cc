@@ -153,9 +153,8 @@ Answer<Dump> decode_lists(Undecoded rest, uint32_t version) {
 
 }  // namespace
 
-Answer<void> save_dump(const Dump& dump, const std::string& file, Progress progress) {
-  const auto fill = [&](int draft) { return write_lists(dump, draft, file, progress); };
-  return fill_private_file(file, fill, Durability::kSynced);
+Answer<void> save_dump(const Dump& dump, const WatchedPath& file, Progress progress) {
+  return file.replace([&](int draft) { return write_lists(dump, draft, file.path(), progress); });
 }
 
 Answer<Dump> decode_dump(const std::shared_ptr<EntryFile>& file, Progress progress) {

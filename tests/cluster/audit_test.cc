@@ -109,7 +109,7 @@ class AuditTest : public testing::Test {
     const ClusterSpec spec{
         .nodes = 3, .transport = TransportKind::kTcp, .memory_mib = kMinMemoryMib};
     ASSERT_NE(mkdtemp(folder_.data()), nullptr);
-    const Folder folder = Folder::open(folder_).value();
+    Folder folder = Folder::open(folder_).value();
     const std::string store = folder.path() / "store";
     ASSERT_TRUE(folder.initialize(shm_name()) && ControlBlock::create(shm_name()) &&
                 create_embedded_store(store));

@@ -15,7 +15,8 @@ namespace farlist::floor {
 namespace {
 
 void remove_cluster(const std::filesystem::path& folder) {
-  if (const Answer<void> stopped = LocalCluster::stop(folder); !stopped) {
+  const auto stop = [](const Folder& opened) { return LocalCluster::stop(opened); };
+  if (const Answer<void> stopped = Folder::open(folder).and_then(stop); !stopped) {
     fmt::print(stderr, "The cluster in {} did not stop: {}\n", folder.string(), stopped.error());
     return;
   }

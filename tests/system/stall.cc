@@ -1,0 +1,72 @@
+// Preloaded into a command by stall.py. It stops the process, once, just before the call named by
+// $STALL_CALL on a file whose path contains $STALL_FILE. Of a rename that is the new name, with
+// a dollar sign at its end.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
+namespace {
+
+std::atomic<bool> has_stalled = false;
+
+bool is_awaited(const char* call) {
+  const char* const awaited = std::getenv("STALL_CALL");
+  return awaited != nullptr && std::strcmp(call, awaited) == 0;
+}
+
+void stall_at(const char* call, const char* path) {
+  if (!is_awaited(call) || std::strstr(path, std::getenv("STALL_FILE")) == nullptr) return;
+  if (!has_stalled.exchange(true)) std::raise(SIGSTOP);
+}
+
+void stall_at(const char* call, int file) {
+  if (!is_awaited(call)) return;
+  std::array<char, 4096> path{};
+  const std::string link = "/proc/self/fd/" + std::to_string(file);
+  if (readlink(link.c_str(), path.data(), path.size() - 1) > 0) stall_at(call, path.data());
+}
+
+// The nodes that `up` starts are not to stall.
+[[gnu::constructor]] void spare_children() { unsetenv("LD_PRELOAD"); }
+
+}  // namespace
+
+extern "C" {
+
+ssize_t read(int file, void* bytes, size_t count) {
+  stall_at("read", file);
+  return syscall(SYS_read, file, bytes, count);
+}
+
+ssize_t pread(int file, void* bytes, size_t count, off_t offset) {
+  stall_at("read", file);
+  return syscall(SYS_pread64, file, bytes, count, offset);
+}
+
+ssize_t write(int file, const void* bytes, size_t count) {
+  stall_at("write", file);
+  return syscall(SYS_write, file, bytes, count);
+}
+
+int fsync(int file) {
+  stall_at("fsync", file);
+  return static_cast<int>(syscall(SYS_fsync, file));
+}
+
+int flock(int file, int operation) noexcept {
+  stall_at("flock", file);
+  return static_cast<int>(syscall(SYS_flock, file, operation));
+}
+
+int renameat(int old_folder, const char* old_name, int new_folder, const char* new_name) noexcept {
+  stall_at("rename", (std::string(new_name) + '$').c_str());
+  return static_cast<int>(syscall(SYS_renameat, old_folder, old_name, new_folder, new_name));
+}
+
+}  // extern "C"
