@@ -249,6 +249,11 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
         "node {} is only paused or cut off: its process has not ended, and could serve again. "
         "Wake it, or end it first",
         process.id);
+  } else if (fate.kind != Fate::kEnded) {
+    return failure(
+        "node {} may only be paused or cut off: {} has no proof that its process has ended. Give "
+        "--cluster as the node was given it",
+        process.id, locks_.string());
   }
   FARLIST_TRY(directory_->declare_ended(process, for_good));
   stop_twins(process.id, fate);
