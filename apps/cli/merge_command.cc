@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "cli/outputs.h"
+#include "cli/validators.h"
 #include "floor/report/part_file.h"
 
 namespace farlist::cli {
@@ -36,7 +37,7 @@ void add_merge(CLI::App& program) {
       .add_option(
           "--clock-error-us", arguments->clock_error_us,
           "The most that two parts' clocks differed; by default, the bound that they measured")
-      ->check(CLI::Range(0.0, kMaxClockErrorUs));
+      ->check(real_between(0, kMaxClockErrorUs));
   arguments->outputs.add_options(command);
 }
 

@@ -1,7 +1,11 @@
+#include <algorithm>
 #include <memory>
+
+#include <absl/strings/ascii.h>
 
 #include "base/log.h"
 #include "cli/commands.h"
+#include "cli/validators.h"
 #include "cluster/bootstrap.h"
 #include "cluster/node.h"
 #include "cluster/stop_signals.h"
@@ -16,15 +20,35 @@ std::optional<bool> is_loopback(const std::string& endpoint) {
   return address ? std::optional(address->is_loopback()) : std::nullopt;
 }
 
-// If etcd is not on loopback, the cluster has other machines. They could not reach a node that
-// registered a loopback address. This comes before the node waits for its cluster, which may be
-// long.
+bool can_be_advertised(const std::string& text) {
+  const std::string host(without_brackets(text));
+  const auto address = fabric::tcp::SocketAddress::parse(fabric::tcp::make_endpoint(host, 1));
+  if (address) return is_host(host) && !address->is_wildcard();
+  return is_host(host) && host.find(':') == std::string::npos;
+}
+
+// No validator would see the default, which is the host's name.
+Answer<void> check_machine(const std::string& name) {
+  if (!name.empty() && name.size() <= 1024 && std::ranges::all_of(name, absl::ascii_isgraph)) {
+    return {};
+  }
+  return failure("--machine: '{}' is not 1 to 1,024 letters of printable ASCII without spaces",
+                 name);
+}
+
+// This comes before the node waits for its cluster, which may be long.
 Answer<void> check_reachable(const NodeOptions& options) {
   const Answer<Location> location = Location::resolve(options.cluster);
   FARLIST_TRY(location);
   const auto listen = fabric::tcp::SocketAddress::resolve(options.listen);
   if (!listen) return failure("--listen: {}", listen.error());
-  if (!options.advertised_host.empty() || !listen->is_loopback()) return {};
+  if (!options.advertised_host.empty()) return {};
+  if (listen->is_wildcard()) {
+    return failure("nobody can connect to {}; say with --advertise how this machine is reached",
+                   listen->host());
+  }
+  if (!listen->is_loopback()) return {};
+  // If etcd is not on loopback, the cluster has other machines, which could not reach this node.
   for (const std::string& member : location->etcd_members()) {
     if (is_loopback(member) != false) continue;
     return failure(
@@ -80,6 +104,7 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
 }
 
 Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
+  FARLIST_TRY(check_machine(options.machine));
   FARLIST_TRY(check_reachable(options));
   for (;;) {
     const Answer<Afterwards> next = serve_one_cluster(options, machine_is_given);
@@ -103,9 +128,11 @@ void add_node(CLI::App& program) {
       });
   add_cluster_option(command, options->cluster);
   command.add_option("--listen", options->listen, "HOST:PORT; beyond loopback it needs a secret")
+      ->check(host_and_port())
       ->capture_default_str();
-  command.add_option("--advertise", options->advertised_host,
-                     "The host for clients, if not that one");
+  command
+      .add_option("--advertise", options->advertised_host, "The host for clients, if not that one")
+      ->check(must_be("one host's name or address, without a port", can_be_advertised));
   command.add_option("--machine", options->machine, "What it fails together with")
       ->capture_default_str();
   add_number(command, "--memory-mib", options->memory_mib, "How much memory", kMinMemoryMib,

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/first_lists.h"
+#include "cli/validators.h"
 #include "cluster/local_cluster.h"
 #include "directory/location.h"
 
@@ -66,6 +67,7 @@ void add_up(CLI::App& program) {
   command
       .add_option("--latency-us", arguments->latency_us,
                   "Injected into each reply; on tcp, the first 2 are taken to be the kernel's own")
+      ->check(real_between(0, 1e6))
       ->capture_default_str();
   // Between 8 machines relays halved the packets, and cut the median wait from 12.2 to 8.0 ms
   // (journal/many-machines.md). Here they are off, since one machine has packets to spare and they

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "base/trust.h"
+#include "directory/checked_store.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
 
@@ -60,9 +61,10 @@ EtcdAccess Location::etcd_access() const {
 
 Answer<std::unique_ptr<Store>> Location::open_store(const std::string& secret_file,
                                                     Heed::Kind heed) const {
-  if (!on_etcd()) return open_embedded_store(store_address_);
+  if (!on_etcd()) return open_embedded_store(store_address_).map(refuse_unreadable);
   return open_etcd_store(store_address_, etcd_access(),
-                         {heed, read_secret(secret_file).value_or("")});
+                         {heed, read_secret(secret_file).value_or("")})
+      .map(refuse_unreadable);
 }
 
 Answer<std::unique_ptr<ClusterDirectory>> Location::open_directory(const std::string& secret_file,
