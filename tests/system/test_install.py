@@ -24,6 +24,14 @@ def prefix(tmp_path_factory):
     return prefix
 
 
+def test_programs_that_were_built_for_the_first_interface_do_not_load_this_library(prefix):
+    """Its types have changed since, so they would crash or answer wrongly."""
+    (library,) = prefix.glob("lib*/**/libfarlist.so")
+    soname = re.search(r"SONAME +(\S+)", run("objdump", "-p", library))[1]
+    assert soname != "libfarlist.so.0.1" and (library.parent / soname).exists()
+    assert not (library.parent / "libfarlist.so.0.1").exists()
+
+
 def build(project, built, prefix):
     options = [f"-DCMAKE_PREFIX_PATH={prefix}", "-DCMAKE_EXPORT_COMPILE_COMMANDS=ON"]
     run("cmake", "-G", "Ninja", "-S", project, "-B", built, *options)
