@@ -79,7 +79,7 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, 
   const Answer<Dump> earlier =
       arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from, job.progress);
   FARLIST_TRY(earlier);
-  Answer<PartialDump> partial = take_partial_dump(std::move(client), job);
+  Answer<PartialDump> partial = take_partial_dump(std::move(client), job, *earlier);
   FARLIST_TRY(partial);
   if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
 

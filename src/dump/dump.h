@@ -55,14 +55,16 @@ struct PartialDump {
   std::vector<DumpedList> only_in(const Dump& earlier) const;
 
   Dump whole;                               // The lists that were read to their ends.
-  std::map<std::string, Error> unreadable;  // The others.
+  std::map<std::string, Error> unreadable;  // Those that could not be.
+  std::set<std::string> dropped;            // Those that were looked for, and are known to be gone.
   // Why part of the catalogue could not be read. A list whose head is out of reach too is then in
-  // neither of the above.
+  // none of the above.
   std::optional<Error> names_unreadable;
 };
 
-// Like `take_dump`, but goes on past what it cannot read.
-Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job);
+// Like `take_dump`, but goes on past what it cannot read. If it cannot read all names, it also
+// looks for the lists of `earlier`.
+Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job, const Dump& earlier);
 
 // Replaces the file wholly or not at all, and syncs it.
 Answer<void> save_dump(const Dump& dump, const WatchedPath& file, Progress progress);
@@ -77,6 +79,7 @@ enum class RestoreMode : uint8_t {
   kIntoEmptyLists,
   // Adds what is missing, and never changes or removes an entry.
   kMerge,
+  kIntoNewCluster,  // Which has let no client in, and is given up after a failure.
 };
 
 struct Restored {

@@ -29,14 +29,15 @@ constexpr Nanos kWaitForAVote = Lease::kLength;
 
 // A list on its way into the dump.
 struct Reading {
-  bool is_whole() const { return !from; }
-  bool may_go_on() const { return from && error == Error::kUnavailable; }
+  bool is_whole() const { return is_dropped || has_outlasted_its_walk; }
+  bool may_go_on() const { return !is_whole() && error == Error::kUnavailable; }
 
   DumpedList dumped;
   std::optional<List> head{};            // If it is not known, the list is opened by its name.
   std::optional<Key> from = Key::min();  // What is left to read.
   Error error = Error::kUnavailable;     // Why that is left.
-  bool is_dropped = false;               // Since its name was read.
+  bool is_dropped = false;               // Or is being dropped.
+  bool has_outlasted_its_walk = false;
 };
 
 Answer<AsyncClient> connect_client(const DumpJob& job) {
@@ -121,6 +122,17 @@ struct Haul {
   Answer<void> spooled{};
 };
 
+// A drop dooms its list before it cancels any entry (X3). So a walk has missed none by a drop if
+// this succeeds afterwards.
+Task<Result<void>> check_not_doomed(Attempt attempt, List list) {
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  read_slot(round, head);
+  co_await round.run();
+  if (!head.heads(list) || head.is_doomed()) co_return tl::unexpected(Error::kNoSuchList);
+  co_return Result<void>();
+}
+
 // Takes some readings further, side by side.
 struct Pass {
   Task<Result<void>> read(Reading& reading) {
@@ -128,11 +140,12 @@ struct Pass {
     Nanos called_at = monotonic_now();
     Result<List> list = reading.head.value_or(List());
     if (!reading.head) list = co_await client.open(reading.dumped.name);
+    if (list) reading.head = *list;  // By the next pass, its name may be that of a new list.
     Result<void> outcome = list.map([](List) {});
     Cursor cursor{list.value_or(List()), reading.from};
     std::vector<Entry> batch;
     bool got_on = false;
-    for (bool goes_on = outcome.has_value(); goes_on;) {
+    for (bool goes_on = outcome && reading.from; goes_on;) {
       had_company = open > 1;
       called_at = monotonic_now();
       batch.clear();
@@ -144,10 +157,17 @@ struct Pass {
       was_outrun |= !outcome && !batch.empty();
       goes_on = outcome && reading.from && !only_entries;
     }
+    if (outcome && !reading.from) {
+      Memory& memory = client.engine().memory();
+      const auto check = [&](Attempt attempt) { return check_not_doomed(attempt, *list); };
+      called_at = monotonic_now();
+      outcome = co_await memory.retry(memory.begin(), check);
+      reading.has_outlasted_its_walk = outcome.has_value();
+      got_on |= outcome.has_value();
+    }
     has_got_on |= got_on;
     --open;
     reading.is_dropped = !outcome && outcome.error() == Error::kNoSuchList;
-    if (reading.is_dropped) reading.from.reset();
     if (outcome || reading.is_dropped) {
       ++succeeded;
       haul.whole += reading.is_whole() ? 1 : 0;
@@ -300,9 +320,10 @@ Answer<Dump> take_dump(AsyncClient client, DumpJob job) {
   return dump;
 }
 
-Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job) {
+Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job, const Dump& earlier) {
   PartialDump partial;
   std::vector<Reading> readings;
+  std::set<std::string> only_remembered;
   if (const Result<std::vector<std::string>> names = read_names(client, job)) {
     for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
   } else {
@@ -315,15 +336,24 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job) {
     for (const auto& [name, head] : survivors->lists) {
       readings.push_back({.dumped = {.name = name}, .head = head});
     }
+    // The rest of the catalogue may still know that these have been dropped.
+    for (const DumpedList& list : earlier.lists) {
+      if (survivors->lists.contains(list.name)) continue;
+      only_remembered.insert(list.name);
+      readings.push_back({.dumped = {.name = list.name}});
+    }
+    std::ranges::sort(readings, {},
+                      [](const Reading& one) { return std::string_view(one.dumped.name); });
   }
   Haul haul{std::move(job)};
   read_lists(std::move(client), haul, readings, Aim::kPartial);
   FARLIST_TRY(haul.spooled);
   for (Reading& reading : readings) {
-    if (reading.is_dropped) continue;
-    if (reading.is_whole()) {
+    if (reading.is_dropped) {
+      partial.dropped.insert(reading.dumped.name);
+    } else if (reading.is_whole()) {
       partial.whole.lists.push_back(std::move(reading.dumped));
-    } else {
+    } else if (!only_remembered.contains(reading.dumped.name)) {
       partial.unreadable[reading.dumped.name] = reading.error;
     }
   }
@@ -333,7 +363,8 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job) {
 std::vector<DumpedList> PartialDump::only_in(const Dump& earlier) const {
   std::vector<DumpedList> lists;
   for (const DumpedList& list : earlier.lists) {
-    const bool may_exist = names_unreadable || unreadable.contains(list.name);
+    const bool may_exist =
+        names_unreadable ? !dropped.contains(list.name) : unreadable.contains(list.name);
     if (may_exist && whole.find(list.name) == nullptr) lists.push_back(list);
   }
   return lists;
