@@ -31,7 +31,7 @@ Answer<void> FirstLists::restore_into(const std::string& cluster,
   if (settings->phase != phase_) return failure("another `init` has founded the cluster");
   // While this command stalled before the founding, another cluster may have been saved there.
   if (as_loaded_->is_overtaken()) return failure("{} has been replaced meanwhile", *file_);
-  const Answer<Restored> restored = restore(*client, dump_, RestoreMode::kIntoEmptyLists);
+  const Answer<Restored> restored = restore(*client, dump_, RestoreMode::kIntoNewCluster);
   FARLIST_TRY(restored);
   if (!restored->lost.empty()) return failure("homes were lost while the lists were restored");
   FARLIST_TRY((*directory)->end_phase(phase_));

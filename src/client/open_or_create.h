@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "base/errors.h"
+#include "client/resolved.h"
 #include "farlist/async_client.h"
 
 namespace farlist {
@@ -11,9 +11,11 @@ namespace farlist {
 inline Task<Result<List>> open_or_create(AsyncClient& client, std::string name) {
   constexpr int kAttempts = 3;
   for (int attempt = 1;; ++attempt) {
-    Result<List> list = co_await client.create(name);
+    Doubt doubt;
+    Result<List> list = co_await client.create(name, &doubt);
+    list = co_await resolved(client, list, doubt);
     if (!list && list.error() == Error::kExists) list = co_await client.open(name);
-    if (list || !is_retryable(list.error()) || attempt == kAttempts) co_return list;
+    if (list || list.error() != Error::kUnavailable || attempt == kAttempts) co_return list;
   }
 }
 

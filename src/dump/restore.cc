@@ -3,6 +3,7 @@
 
 #include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
+#include "client/resolved.h"
 #include "dump/dump.h"
 #include "dump/run_loader.h"
 
@@ -27,7 +28,7 @@ class Restorer {
       : client_(client),
         dump_(dump),
         progress_(progress),
-        loader_(client.engine()),
+        loader_(client),
         lists_(dump.lists.size()) {}
 
   Answer<void> require_empty_lists() {
@@ -41,7 +42,7 @@ class Restorer {
         nonempty_list_);
   }
 
-  Answer<Restored> write() {
+  Answer<Restored> write(std::string_view advice) {
     Result<void> written = for_each_concurrently(client_, lists_.size(), kInFlight,
                                                  [&](size_t i) { return open_list(i); });
     if (written) {
@@ -51,9 +52,9 @@ class Restorer {
     while (written && !left_over_.empty()) written = insert_some_left_over();
     client_.run(client_.settle());
     if (written) return restored_;
-    return failure("stopped at `{}`, with {} of {} entries inserted; --merge takes up the rest",
+    return failure("stopped at `{}`, with {} of {} entries inserted{}",
                    file_error_.value_or(std::string(code(written.error()))), restored_.inserted,
-                   total_);
+                   total_, advice);
   }
 
  private:
@@ -118,6 +119,8 @@ class Restorer {
       if (!run) co_return tl::unexpected(run.error());
       const Result<size_t> loaded =
           co_await loader_.load(lists_[index], *run, first < kEntriesBesideHead);
+      if (!loaded && loaded.error() == Error::kLost) restored_.lost.insert(dump_.lists[index].name);
+      if (!loaded && loaded.error() == Error::kUnknown) co_return tl::unexpected(loaded.error());
       if (loaded.value_or(0) == 0) {
         // The inserts find out what is wrong, if anything is.
         left_over_.push_back({index, first, run->size()});
@@ -165,7 +168,9 @@ class Restorer {
   Task<Result<void>> insert(List list, Entry entry) {
     for (int attempt = 1;; ++attempt) {
       const size_t done_before = done();
-      const Result<Handle> inserted = co_await client_.insert_entry(list, entry);
+      Doubt doubt;
+      Result<Handle> inserted = co_await client_.insert_entry(list, entry, nullptr, &doubt);
+      inserted = co_await resolved(client_, inserted, doubt);
       if (inserted) break;
       Error error = inserted.error();
       if (error == Error::kExists) {
@@ -174,7 +179,7 @@ class Restorer {
         error = compared.error();
       }
       if (done() != done_before) attempt = 0;
-      if (!is_retryable(error) || attempt == kAttempts) co_return tl::unexpected(error);
+      if (error != Error::kUnavailable || attempt == kAttempts) co_return tl::unexpected(error);
     }
     ++restored_.inserted;
     co_return Result<void>();
@@ -209,7 +214,7 @@ Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode
                          Progress progress) {
   Restorer restorer(client, dump, progress);
   if (mode == RestoreMode::kIntoEmptyLists) FARLIST_TRY(restorer.require_empty_lists());
-  return restorer.write();
+  return restorer.write(mode == RestoreMode::kIntoNewCluster ? "" : "; --merge takes up the rest");
 }
 
 }  // namespace farlist

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/resolved.h"
 #include "index/tuning.h"
 
 namespace farlist {
@@ -22,8 +23,9 @@ constexpr uint32_t kColumns = 8;
 
 }  // namespace
 
-RunLoader::RunLoader(Engine& engine) : engine_(engine), memory_(engine.memory()) {
-  engine.tree().leave_room(kRoomInALoadedLeaf);
+RunLoader::RunLoader(AsyncClient& client)
+    : client_(client), engine_(client.engine()), memory_(engine_.memory()) {
+  engine_.tree().leave_room(kRoomInALoadedLeaf);
 }
 
 size_t RunLoader::good_length(size_t runs_at_once) const {
@@ -37,7 +39,11 @@ Task<Result<size_t>> RunLoader::load(List list, std::span<const Entry> entries, 
   FARLIST_CHECK(!entries.empty() && entries.size() <= kLongestRun);
   Run run{list, entries, beside_head, {}};
   const auto link_run = [&](Attempt attempt) { return try_to_load(attempt, run); };
-  const Result<void> linked = co_await memory_.retry(memory_.begin(), link_run);
+  Doubt doubt;
+  Operation operation = memory_.begin();
+  operation.doubt = &doubt;
+  Result<void> linked = co_await memory_.retry<Operation&>(operation, link_run);
+  linked = co_await resolved(client_, linked, doubt);
   if (!linked) co_return tl::unexpected(linked.error());
 
   // Walks and searches restore whatever hints this does not come to.
@@ -48,13 +54,17 @@ Task<Result<size_t>> RunLoader::load(List list, std::span<const Entry> entries, 
 }
 
 Task<Result<void>> RunLoader::try_to_load(Attempt attempt, Run& run) {
-  const Step<CasResult::Outcome> outcome = co_await attempt.run(link(attempt, run));
-  if (outcome == CasResult::kWon) {
+  Step<Change> outcome = co_await attempt.run(link(attempt, run));
+  if (outcome == Change::kUnknown) {  // One CAS links them all, so the first entry tells (I1).
+    Outcomes& outcomes = engine_.calls().outcomes();
+    outcome = co_await attempt.run(outcomes.settle_link(attempt, run.slots.front(), *outcome));
+  }
+  if (outcome == Change::kDone) {
     set_linked_bits(attempt.era(), run.slots);
     if (setbacks_ != 0) --setbacks_;
     co_return Result<void>();
   }
-  if (outcome && *outcome != CasResult::kLost) co_return tl::unexpected(Error::kUnknown);
+  if (outcome == Change::kUnknown) co_return tl::unexpected(Error::kUnknown);
   for (const Slot& slot : run.slots) engine_.slots().retire(slot.held());  // M4
   run.slots.clear();
   if (!outcome) {
@@ -64,22 +74,22 @@ Task<Result<void>> RunLoader::try_to_load(Attempt attempt, Run& run) {
   co_return Result<void>();
 }
 
-// Gives kLost also if it has not come to the CAS.
-Task<CasResult::Outcome> RunLoader::link(Attempt attempt, Run& run) {
+// Gives kRefused if the CAS has lost, or if it has not come to that.
+Task<Change> RunLoader::link(Attempt attempt, Run& run) {
   Closer& closer = engine_.calls().closer();
   if (closer.may_be_closed(run.list)) co_await closer.fail_if_closed(attempt, run.list);  // H8
   Position at(run.list, run.entries.front().key, Position::Goal::kGap);
   const bool present = co_await engine_.list().find(attempt, at);
   const bool takes_entries =  // X3
       engine_.search().sightings().vouch_for(run.list, attempt.era(), Sightings::Use::kNewEntry);
-  if (present || !takes_entries) co_return CasResult::kLost;
+  if (present || !takes_entries) co_return Change::kRefused;
   const std::optional<Gap> gap = at.gap();
   const std::optional<HomeId> home = choose_home(run);
-  if (!gap || !home) co_return CasResult::kLost;
+  if (!gap || !home) co_return Change::kRefused;
   const auto fits = [&](const Entry& entry) { return !gap->before || entry.key < *gap->before; };
   const size_t wanted = std::ranges::partition_point(run.entries, fits) - run.entries.begin();
   co_await claim(attempt, *home, wanted, run);
-  if (run.slots.empty()) co_return CasResult::kLost;
+  if (run.slots.empty()) co_return Change::kRefused;
 
   Round round(attempt);
   for (size_t i = 0; i < run.slots.size(); ++i) {
@@ -93,7 +103,8 @@ Task<CasResult::Outcome> RunLoader::link(Attempt attempt, Run& run) {
   // The linearization point of the whole run, if it wins (I1).
   const Link desired = at.pred().link.pointing_to(run.slots.front().self);
   const CasResult cas = co_await engine_.list().cas_link(round, at.pred(), desired);
-  co_return cas.outcome;
+  if (cas.outcome == CasResult::kWon) co_return Change::kDone;
+  co_return cas.outcome == CasResult::kLost ? Change::kRefused : Change::kUnknown;
 }
 
 std::optional<HomeId> RunLoader::choose_home(const Run& run) {

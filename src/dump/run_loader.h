@@ -12,19 +12,21 @@
 #include <vector>
 
 #include "client/engine.h"
+#include "farlist/async_client.h"
 
 namespace farlist {
 
 class RunLoader {
  public:
-  explicit RunLoader(Engine& engine);
+  explicit RunLoader(AsyncClient& client);
 
   // How long a run should be, if so many are loaded at once. It shrinks while attempts fail, as
   // they do on a narrow link.
   size_t good_length(size_t runs_at_once) const;
   // Inserts a beginning of `entries`, which must rise strictly, and gives its length. That is zero
   // if the first key is present, if memory is nearly full, or after a lost race: ordinary inserts
-  // are then the way. After kUnknown some beginning may be in the list, or may yet get there.
+  // are then the way. After kUnknown or kLost some beginning may have been in the list, and the
+  // cluster cannot tell. After any other error nothing has changed.
   Task<Result<size_t>> load(List list, std::span<const Entry> entries, bool beside_head);
 
  private:
@@ -36,12 +38,13 @@ class RunLoader {
   };
 
   Task<Result<void>> try_to_load(Attempt attempt, Run& run);
-  Task<CasResult::Outcome> link(Attempt attempt, Run& run);
+  Task<Change> link(Attempt attempt, Run& run);
   std::optional<HomeId> choose_home(const Run& run);
   Task<> claim(Attempt attempt, HomeId home, size_t wanted, Run& run);
   void set_linked_bits(Era era, std::span<const Slot> slots);
   Task<Result<void>> store_hints(Attempt attempt, std::span<const Slot>& slots);
 
+  AsyncClient& client_;
   Engine& engine_;
   Memory& memory_;
   // By home: how many of its slots have been looked at. None is looked at twice.

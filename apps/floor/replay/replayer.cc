@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/resolved.h"
+
 namespace farlist::floor {
 namespace {
 
@@ -68,20 +70,17 @@ class Replayer {
     return true;
   }
 
-  // Sends a row until its outcome is known. Repeating it is harmless, because no other row of its
-  // key is under way.
+  // Sends a row again only if it has certainly not been done.
   Task<> run_row(DueRow due_row) {
     const Row& row = rows_[due_row.row];
     const Nanos give_up_at = monotonic_now() + kTimeout;
     Cost cost;
     Result<void> outcome;
-    for (bool in_doubt = false;;) {
+    for (;;) {
       outcome = co_await send(row, cost);
-      if (!outcome && in_doubt && outcome.error() == done_already(row.update)) outcome = {};
       if (outcome) break;
       ++state_.counters.answers.at(static_cast<size_t>(outcome.error()));
-      in_doubt |= outcome.error() == Error::kUnknown;
-      if (!is_retryable(outcome.error()) || monotonic_now() > give_up_at) break;
+      if (outcome.error() != Error::kUnavailable || monotonic_now() > give_up_at) break;
     }
     const bool acked =
         outcome || outcome.error() == Error::kExists || outcome.error() == Error::kAbsent;
@@ -91,22 +90,23 @@ class Replayer {
     --open_;
   }
 
-  static std::optional<Error> done_already(Update update) {
-    if (update == Update::kReplace) return std::nullopt;
-    return update == Update::kInsert ? Error::kExists : Error::kAbsent;
-  }
-
   Task<Result<void>> send(const Row& row, Cost& cost) {
     const List list = replay_.lists[row.list];
-    if (row.update == Update::kCancel) co_return co_await client_.cancel(list, row.key, &cost);
+    Doubt doubt;
+    if (row.update == Update::kCancel) {
+      const Result<void> cancelled = co_await client_.cancel(list, row.key, &cost, &doubt);
+      co_return co_await resolved(client_, cancelled, doubt);
+    }
     if (row.update == Update::kInsert) {
-      const Result<Handle> inserted = co_await client_.insert(list, row.key, row.value, &cost);
+      Result<Handle> inserted = co_await client_.insert(list, row.key, row.value, &cost, &doubt);
+      inserted = co_await resolved(client_, inserted, doubt);
       co_return inserted.map([](const Handle&) {});
     }
     // A trace does not give the old value. The key's previous row is a good guess.
     for (uint64_t expected = row.after == Row::kNone ? 0 : rows_[row.after].value;;) {
-      const Result<Replaced> replaced =
-          co_await client_.replace(list, row.key, expected, row.value, &cost);
+      Result<Replaced> replaced =
+          co_await client_.replace(list, row.key, expected, row.value, &cost, &doubt);
+      replaced = co_await resolved(client_, replaced, doubt);
       if (!replaced) co_return tl::unexpected(replaced.error());
       if (replaced->value == row.value) co_return Result<void>();
       expected = replaced->value;
