@@ -71,8 +71,6 @@ These ran under the racing shells of `tests/system/traffic.py`, whose record was
 
 ## What is left
 
-- The steps on memory do not run in the simulator, so paused openers are argued and not staged. Nothing ran with more than seven nodes.
+- Paused openers are argued and not staged.
 - A run that is killed between the two CASes of a step leaves that home stopped until the next run. At most eight homes are under way.
-- A repairer may pause after a roll call, and go on alone long after the node has answered. If etcd and the survivor then fail before the next snapshot, the fallback passes for current, without the survivor's half-done changes.
-- A lone copy keeps its fallback only if the snapshot names it, or its key does. After an interrupted run, neither may.
 - If a backup lacks only a write that one gateway has seen, and no node, `recover` finds it current. That gateway must be started again.

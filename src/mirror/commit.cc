@@ -41,8 +41,8 @@ Task<> prepare_region(Regions& regions, Copy spare, Draft& draft) {
 
 }  // namespace
 
-Task<Commit> commit_placement(Regions& regions, Route next, Donor donor) {
-  std::vector<Proposal> proposals(1, Proposal{next.home, next.at, {donor}});
+Task<Commit> commit_placement(Regions& regions, Route next, Donor donor, Absence absence) {
+  std::vector<Proposal> proposals(1, Proposal{next.home, next.at, {donor}, absence});
   const std::vector<Commit> outcomes = co_await commit_placements(regions, std::move(proposals));
   co_return outcomes.front();
 }

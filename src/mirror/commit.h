@@ -12,12 +12,12 @@ namespace farlist {
 enum class Commit : uint8_t {
   kAccepted,
   kOvertaken,  // A rival's placement has that epoch, or a later one.
-  kDeclined,   // A donor is unfit (R12), or a region was revoked (R3). Nothing has changed.
+  kDeclined,   // See Directory::advance_each. Nothing has changed.
   kUnknown,    // The directory has not answered, or has gone back in time. It may yet land.
 };
 
 // A site that is new to the home needs its `donor`.
-Task<Commit> commit_placement(Regions& regions, Route next, Donor donor = {});
+Task<Commit> commit_placement(Regions& regions, Route next, Donor donor = {}, Absence absence = {});
 // The same for a bundle, in order and in one visit (R10). A `founder` has a directory of its own,
 // which guards its writes (R19).
 Task<std::vector<Commit>> commit_placements(Regions& regions, std::vector<Proposal> proposals,

@@ -30,6 +30,25 @@ std::string name_homes(const std::vector<HomePlan>& plans, Outcome outcome) {
 
 }  // namespace
 
+bool transcripts_fit(const SalvagedHomes& homes) {
+  size_t bytes = 0;
+  for (const auto& [id, home] : homes) bytes += home.transcript.size();
+  return bytes <= Transcript::kMostBytes;
+}
+
+std::vector<Record> records_of(const SalvagedHomes& homes) {
+  std::vector<Record> wanted;
+  for (const auto& [id, home] : homes) {
+    const Placement& at = home.route.at;
+    if (at.fallback.exists()) {
+      const records::Transcript transcript{at.fallback.epoch, home.transcript};
+      wanted.push_back({records::transcript_key(id, at), records::encode(transcript)});
+    }
+    wanted.push_back({records::home_key(id), records::encode(at), at.epoch});
+  }
+  return wanted;
+}
+
 Answer<void> HomeRecovery::rehearse() {
   Answer<void> verdict;
   for (int looks = 0; looks < kLooksBeforeRefusing && !parts_.options.gives_up_data; ++looks) {
@@ -133,7 +152,8 @@ Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
   const Report& report = parts_.report;
   NodeFinding finding{.machine = node.machine,
                       .has_changed = true,
-                      .was_called = report.called.contains(node.id) || is_being_called(node)};
+                      .was_called = report.called.contains(node.id) || is_being_called(node),
+                      .has_heir = node.heir_since != 0};
   const auto record = report.snapshot.find(records::node_key(node.id));
   if (record == report.snapshot.end()) return finding;
   return records::decode_registration(record->second).map([&](const Registration& then) {
@@ -171,19 +191,31 @@ std::string HomeRecovery::silent_machines() const {
   return fmt::format("{}", fmt::join(machines, ", "));
 }
 
+Answer<void> HomeRecovery::give_up_fallbacks() {
+  if (!parts_.options.gives_up_data) {
+    return failure(
+        "the homes have too many entries to serve alone while these machines may only be paused: "
+        "{}. Wake or reconnect those, and run this again. If they are gone for good, "
+        "--give-up-data retires them",
+        silent_machines());
+  }
+  FARLIST_TRY(retire_the_silent());
+  for (auto& [id, home] : done_) {
+    Fallback& fallback = home.route.at.fallback;
+    if (std::ranges::count(silent_, fallback.site.node, &NodeInfo::id) != 0) fallback = {};
+  }
+  silent_.clear();
+  return {};
+}
+
 Answer<Summary> HomeRecovery::record() {
+  if (!silent_.empty() && !transcripts_fit(done_)) FARLIST_TRY(give_up_fallbacks());
+  std::vector<Record> wanted = records_of(done_);
   Draft& draft = parts_.draft;
   Summary summary{
       .result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
-  std::vector<Record> wanted;
-  for (auto& [id, home] : done_) {
-    Placement& at = home.route.at;
-    if (home.transcript.size() > Transcript::kMostBytes / done_.size()) at.fallback = {};
-    if (at.fallback.exists()) {
-      const records::Transcript transcript{at.fallback.epoch, std::move(home.transcript)};
-      wanted.push_back({records::transcript_key(id, at), records::encode(transcript)});
-    }
-    wanted.push_back({records::home_key(id), records::encode(at), at.epoch});
+  for (const auto& [id, home] : done_) {
+    const Placement& at = home.route.at;
     summary.lost += static_cast<size_t>(at.lost());
     summary.unproven += static_cast<size_t>(at.unproven);
     summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());

@@ -9,6 +9,14 @@
 
 namespace farlist::recovery {
 
+using SalvagedHomes = std::map<HomeId, Salvaged>;
+
+// A repairer knows only its own home's transcript, and keeps to an equal share of their room. Here
+// all are known, so the full homes may have what the others leave.
+bool transcripts_fit(const SalvagedHomes& homes);
+// Each transcript comes before the placement that needs it (R14).
+std::vector<Record> records_of(const SalvagedHomes& homes);
+
 class HomeRecovery {
  public:
   struct Parts {
@@ -37,12 +45,13 @@ class HomeRecovery {
   Answer<void> check_safe(const std::vector<HomePlan>& plans) const;
   Answer<void> retire_the_silent();
   std::string silent_machines() const;
+  Answer<void> give_up_fallbacks();
   Answer<Summary> record();
 
   const Parts parts_;
   Salvage salvage_;
   std::vector<NodeInfo> silent_;  // As of the last look.
-  std::map<HomeId, Salvaged> done_;
+  SalvagedHomes done_;
 };
 
 }  // namespace farlist::recovery

@@ -19,6 +19,11 @@ bool is_taken_standby(const RegionFinding& region) {
   return region.note == kBlank || StandbyNote::of(region.note).applied_to({}).at.standby == site;
 }
 
+// One that a repairer has ruled out (B7). It has the key of a sealed copy, and no word of one.
+bool is_sealed_blank(const RegionFinding& region) {
+  return region.note == kBlank && region.copy.key.stage() != Stage::kFilling;
+}
+
 class HomePlanner {
  public:
   HomePlanner(const Findings& findings, HomeId home, std::vector<RegionFinding> regions)
@@ -89,6 +94,7 @@ class HomePlanner {
   std::optional<HomePlan> by_itself(const Copy& copy, const Route& route) const {
     if (!route.mirrored()) {
       HomePlan plan = alone(Outcome::kAlone, copy);
+      plan.next.at.fallback = fallback_of(copy);
       plan.rivals.clear();
       return plan;
     }
@@ -104,15 +110,53 @@ class HomePlanner {
                     .other = standby};
   }
 
+  // Nothing if the copy was given its epoch's key as a fallback, by a rejoining or by an heir.
+  std::optional<PartnerNote> note_of(const Copy& copy) const {
+    const auto site_of = [](const RegionFinding& region) { return region.copy.site; };
+    const auto note = PartnerNote::of(std::ranges::find(regions_, copy.site, site_of)->partner);
+    const bool is_own =
+        note.home == home_ && note.epoch >= epoch_of(copy) && note.partner.site != copy.site;
+    return is_own ? std::optional(note) : std::nullopt;
+  }
+
+  // The partner of a current copy, unless that is known to be gone.
+  Fallback fallback_of(const Copy& copy) const {
+    PartnerNote note;  // Half of a filling pair is no copy by itself (R15).
+    if (copy.key.stage() != Stage::kFilling) note = note_of(copy).value_or(note);
+    const bool awaits_opening = record_.epoch > std::max(note.epoch, epoch_of(copy));
+    if (awaits_opening) note = PartnerNote::of({home_, record_}, copy.site);
+    const Placement alone{.epoch = fresh_epoch(), .fallback = note.partner};
+    const std::optional<Copy> found = copy_at(note.partner.site);
+    const bool may_hold =
+        found ? found->key.is_fallback_of(home_, alone) : node_of(note.partner.site).is_silent;
+    return note.partner.exists() && may_hold ? note.partner : Fallback();
+  }
+
+  // What is in sight of the other two regions of a failover: the standby, or else the replaced
+  // copy.
+  std::optional<Copy> left_beside(const Copy& joined) const {
+    std::optional<Copy> left;
+    for (const RegionFinding& region : regions_) {
+      const Copy& copy = region.copy;
+      if (copy.site == joined.site || !copy.key.is_copy_of(home_, joined.key.epoch())) continue;
+      if (!left || copy.site == joined.key.partner()) left = copy;
+    }
+    return left;
+  }
+
   // Of those that have every word. One that has joined the standby is newer than its epoch's other.
+  // So is one that was opened in an epoch for which a run has only sealed another.
   std::optional<RegionFinding> newest_copy() const {
     std::vector<RegionFinding> whole = regions_;
-    std::erase_if(whole, [](const auto& r) { return !is_copy(r.copy.key) || is_taken_standby(r); });
+    std::erase_if(whole, [](const RegionFinding& region) {
+      return !is_copy(region.copy.key) || is_taken_standby(region) || is_sealed_blank(region);
+    });
     if (whole.empty()) return std::nullopt;
     return std::ranges::max(whole, {}, [this](const RegionFinding& region) {
       const Copy& copy = region.copy;
-      return std::tuple(epoch_of(copy), copy.key.stage() == Stage::kFilling,
-                        copy.site != record_.fallback.site, !node_of(copy.site).was_called);
+      const bool was_opened = note_of(copy).value_or(PartnerNote()).epoch == epoch_of(copy);
+      return std::tuple(epoch_of(copy), copy.key.stage() == Stage::kFilling, !was_dropped(copy),
+                        was_opened, SIZE_MAX - count_dark(region));
     });
   }
 
@@ -125,15 +169,24 @@ class HomePlanner {
       return without_copy(Outcome::kNeedsSilent);
     }
     const Outcome outcome = is_current ? Outcome::kSurvivor : Outcome::kUnproven;
-    const std::optional<Copy> standby = standby_ahead_of(newest.copy);
-    if (standby) return alone(outcome, *standby, newest.copy);
-
-    HomePlan plan = alone(outcome, newest.copy);
-    const std::optional<Route> route = route_of(newest);
-    const Site partner = newest.copy.key.partner();
-    if (is_current && route && !route->filling() && node_of(partner).is_silent) {
-      plan.next.at.fallback = {partner, epoch, route->at.nonce};
+    if (const std::optional<Copy> standby = standby_ahead_of(newest.copy)) {
+      HomePlan plan = beside(outcome, *standby, newest.copy);
+      plan.fills = true;
+      return plan;
     }
+    return is_current ? with_second_copy(newest.copy) : alone(outcome, newest.copy);
+  }
+
+  // P5
+  HomePlan with_second_copy(const Copy& survivor) const {
+    const Fallback fallback = fallback_of(survivor);
+    const bool has_joined = !fallback.exists() && survivor.key.stage() == Stage::kFilling;
+    const std::optional<Copy> other = has_joined ? left_beside(survivor) : copy_at(fallback.site);
+    if (other && !node_of(fallback.site).has_heir) {
+      return beside(Outcome::kSurvivor, survivor, *other);
+    }
+    HomePlan plan = alone(Outcome::kSurvivor, survivor, fallback.site);
+    plan.next.at.fallback = fallback;
     return plan;
   }
 
@@ -153,6 +206,7 @@ class HomePlanner {
   bool was_dropped(const Copy& copy) const {
     const uint32_t epoch = epoch_of(copy);
     if (copy.key == FenceKey::recalled(home_, epoch)) return true;  // It may lack the transcript.
+    if (copy.key.stage() != Stage::kFilling && !note_of(copy)) return true;
     const bool is_named = copy.site == record_.primary || copy.site == record_.mirror;
     return record_.epoch >= epoch && (!is_named || record_.epoch > epoch + 1);
   }
@@ -173,10 +227,7 @@ class HomePlanner {
     for (const Site site : named) {
       if (site.exists() && !copy_at(site)) machines.insert(node_of(site).machine);
     }
-    if (!node_of(copy.site).was_called) return machines.size();
-    // A fallback that rejoins has the survivor's key, and either could then be the fallback.
-    const auto is_alike = [&](const RegionFinding& region) { return region.copy.key == copy.key; };
-    return machines.size() + std::ranges::count_if(regions_, is_alike);
+    return machines.size() + static_cast<size_t>(node_of(copy.site).was_called);
   }
 
   // A key can name a node that had only just joined, and that nobody remembers.
@@ -194,22 +245,28 @@ class HomePlanner {
 
   HomePlan without_copy(Outcome outcome) const {
     HomePlan plan{.outcome = outcome, .next = {home_, {fresh_epoch()}}};
-    for (const RegionFinding& region : regions_) plan.rivals.push_back(region.copy);
+    for (const RegionFinding& region : regions_) {
+      if (!is_sealed_blank(region)) plan.rivals.push_back(region.copy);
+    }
     return plan;
   }
 
-  HomePlan alone(Outcome outcome, const Copy& kept, std::optional<Copy> source = {}) const {
+  HomePlan alone(Outcome outcome, const Copy& kept, Site spared = {}) const {
     HomePlan plan = without_copy(outcome);
     plan.kept = kept;
-    plan.other = source;
     plan.next.at.primary = kept.site;
     plan.next.at.unproven = outcome == Outcome::kUnproven;
-    if (record_.primary == kept.site && record_.epoch == epoch_of(kept) && !plan.next.at.unproven) {
-      plan.next.at.fallback = record_.fallback;
-    }
     std::erase_if(plan.rivals, [&](const Copy& rival) {
-      return plan.next.at.names(rival.site) || (source && rival.site == source->site);
+      return rival.site == kept.site || rival.site == spared;
     });
+    return plan;
+  }
+
+  // The survivor becomes the mirror, as in a failover (V5).
+  HomePlan beside(Outcome outcome, const Copy& kept, const Copy& other) const {
+    HomePlan plan = alone(outcome, kept, other.site);
+    plan.other = other;
+    if (!plan.next.at.unproven) plan.next.at = {plan.next.at.epoch, other.site, kept.site};
     return plan;
   }
 

@@ -13,6 +13,11 @@
 //     alone, and the transcript of that is gone (R14).
 //
 // Without any of them the home waits for the silent machines. If there are none, it is unproven.
+//
+// P5: A home keeps its second copy. A survivor's partner becomes its fallback if it is silent
+// (R14),
+//     and is made equal to the survivor if it answers. So is the copy that a failover has replaced,
+//     if half of the filling pair is out of sight (B7, R15, R24).
 #pragma once
 
 #include <map>
@@ -30,13 +35,15 @@ struct NodeFinding {
   bool is_silent = false;    // Its process may live, and has not shown its fence keys.
   bool has_changed = false;  // It may have lost a process since.
   bool was_called = false;   // It may have been absent from the roll call since.
+  bool has_heir = false;     // Another process waits for its id, and may have its fallbacks (R11).
 };
 
-// A region that is not spare. Its header is read only if it is a copy.
+// A region that is not spare. Its notes and its era are read only if it is a copy.
 struct RegionFinding {
   Copy copy;
   uint64_t note = 0;  // A StandbyNote, or blank.
   uint64_t era_word = 0;
+  PartnerNote::Words partner{};
 };
 
 struct Findings {
@@ -49,7 +56,7 @@ enum class Outcome : uint8_t {
   kPair,      // P1
   kFailOver,  // P2. The pair is then `kept` and its standby.
   kAlone,     // P3
-  kSurvivor,  // P4. It goes on alone, until a repair gives it a mirror.
+  kSurvivor,  // P4
   kEmpty,     // A new home that was never opened. Its record may have been accepted, so it is made.
   kUnproven,
   kLost,         // As the directory had it.
@@ -66,9 +73,10 @@ struct HomePlan {
   // whoever has paused with a placement from there can neither open it nor have it accepted.
   Route next;
   Copy kept;  // With the fence key that it was found with, like the rest.
-  // Of a pair: the mirror, if `kept` is the primary. Of a failover: the standby. Of a copy that is
-  // a standby: the one from which its blanks are filled (B7).
+  // Of a pair: the mirror, if `kept` is the primary. Of a failover: the standby. Of a survivor: the
+  // region that is made equal to it (P5).
   std::optional<Copy> other;
+  bool fills = false;  // `kept` is a standby, whose blanks are first filled from `other` (B7).
   // These are freed first, since a paused opener could make a pair of one and a silent copy.
   std::vector<Copy> rivals;
 };

@@ -1,19 +1,30 @@
 #include "recovery/salvage.h"
 
 #include "base/check.h"
-#include "mirror/era_word.h"
-#include "mirror/transcript.h"
 
 namespace farlist::recovery {
 namespace {
 
 constexpr size_t kHomesAtOnce = 8;
 
-// The key that a lone copy has when its plan is done.
+// The key that a copy which does not serve in a pair has when its plan is done.
 FenceKey last_key_of(const HomePlan& plan) {
   const Route& next = plan.next;
   if (plan.outcome == Outcome::kAlone) return next.primary().key;
   return FenceKey::sealed(next.home, next.at.epoch - 1);
+}
+
+// The key under which a region is overwritten. It shuts out those who have paused in a merge, and
+// does not let a standby or a reservation pass for a whole copy.
+FenceKey key_to_overwrite(FenceKey key) {
+  if (key.state() == FenceKey::kReserved) return key;
+  if (key.stage() == Stage::kFilling) return key.as_sealed();
+  return FenceKey::taken_back(key.home(), key.epoch());
+}
+
+Fallback as_fallback(const Copy& copy, const Route& next) {
+  const bool is_reserved = copy.key.state() == FenceKey::kReserved;
+  return {copy.site, copy.key.epoch().near(next.at.epoch), is_reserved ? copy.key.nonce() : 0};
 }
 
 }  // namespace
@@ -30,9 +41,13 @@ Task<Salvage::Sight> Salvage::look(std::vector<NodeInfo> nodes) {
   }
   Batch batch(memory_.batcher());
   static_assert(offsetof(RegionFinding, era_word) == offsetof(RegionFinding, note) + kWordBytes);
+  static_assert(offsetof(RegionFinding, partner) == offsetof(RegionFinding, era_word) + kWordBytes);
   for (RegionFinding& region : sight.regions) {
     if (region.copy.key.state() <= FenceKey::kStandby) continue;
-    batch.add(region.copy, kTimeless, &region.note).read(header::kStandby).read(header::kEra);
+    batch.add(region.copy, kTimeless, &region.note)
+        .read(header::kStandby)
+        .read(header::kEra)
+        .read(regions_.geometry().partner_note(), Geometry::kPartnerNoteWords);
   }
   if (batch.size() == 0) co_return sight;
   const bool served = co_await batch.run();
@@ -67,7 +82,7 @@ Task<bool> Salvage::move_on(const HomePlan& plan) {
   }
   if (plan.next.at.lost()) co_return true;
   if (plan.outcome == Outcome::kFailOver) co_return co_await fail_over(plan);
-  if (plan.outcome != Outcome::kPair) co_return co_await move_lone_copy(plan);
+  if (plan.outcome != Outcome::kPair) co_return co_await move_survivor(plan);
   FARLIST_CHECK(plan.other.has_value());
   co_return co_await move_pair(plan.next, plan.kept, *plan.other);
 }
@@ -108,16 +123,18 @@ Task<bool> Salvage::rekey_pair(Copy& primary, Copy& mirror, Route to) {
   Batch batch(memory_.batcher());
   for (Copy* copy : std::array{&primary, &mirror}) {
     const Copy next = copy == &primary ? to.primary() : to.mirror();
-    Chain chain = batch.add(*copy, kTimeless);
-    if (to.stage == Stage::kRecorded) chain.write(header::kStandby, StandbyNote(to.at).word());
-    chain.cas(header::kFenceKey, copy->key.word(), next.key.word());
+    if (copy->key.is_copy_of(to.home, to.at.epoch)) {  // Its notes hold for the whole epoch.
+      batch.add(*copy, kTimeless).cas(header::kFenceKey, copy->key.word(), next.key.word());
+    } else {
+      regions_.add_rekeying(batch, *copy, next.key, to.at, PartnerNote::of(to, copy->site));
+    }
     *copy = next;
   }
   const bool served = co_await batch.run();
   co_return served;
 }
 
-Task<bool> Salvage::move_lone_copy(const HomePlan& plan) {
+Task<bool> Salvage::move_survivor(const HomePlan& plan) {
   Copy kept = plan.kept;
   if (plan.outcome == Outcome::kEmpty) {
     // Under another nonce, since the home's maker may still be writing blanks.
@@ -127,40 +144,33 @@ Task<bool> Salvage::move_lone_copy(const HomePlan& plan) {
     kept.key = own;
     if (const bool cleared = co_await regions_.clear(kept, 0); !cleared) co_return false;
   }
-  if (plan.other) {  // As in Repair::merge.
-    Copy older = *plan.other;
-    for (Copy* copy : std::array{&kept, &older}) {
-      const bool sealed = co_await regions_.rekey(*copy, copy->key.as_sealed());
-      if (!sealed) co_return false;
-      copy->key = copy->key.as_sealed();
-    }
-    if (const bool full = co_await filler_.fill(kept, older); !full) co_return false;
+  Copy other = plan.other.value_or(Copy());
+  if (plan.other) {
+    if (const bool sealed = co_await rekey(kept, kept.key.as_sealed()); !sealed) co_return false;
+    const bool taken = co_await rekey(other, key_to_overwrite(other.key));
+    if (!taken) co_return false;
   }
-  if (plan.next.at.unproven) co_return co_await keep_eras(kept, plan.next);
-  co_return co_await give_key(kept, last_key_of(plan));
+  if (plan.fills) {
+    if (const bool full = co_await filler_.fill(kept, other); !full) co_return false;
+  }
+  if (plan.next.at.unproven) co_return co_await regions_.keep_eras(kept, plan.next);
+  if (!plan.other) co_return co_await give_last_key(plan, kept, plan.next.at.fallback);
+
+  if (const bool copied = co_await regions_.copy(other, kept); !copied) co_return false;
+  const bool given = co_await give_last_key(plan, kept, as_fallback(other, plan.next));
+  if (!given) co_return false;
+  co_return co_await give_last_key(plan, other, as_fallback(kept, plan.next));
 }
 
-// For a copy that then has no standby.
-Task<bool> Salvage::give_key(Copy copy, FenceKey key) {
-  Batch batch(memory_.batcher());
-  batch.add(copy, kTimeless)
-      .write(header::kStandby, StandbyNote(Placement()).word())
-      .cas(header::kFenceKey, copy.key.word(), key.word());
-  const bool served = co_await batch.run();
-  co_return served;
+Task<bool> Salvage::rekey(Copy& copy, FenceKey next) {
+  return regions_.rekey({copy.site, std::exchange(copy.key, next)}, next);
 }
 
-// The copy gets the key of B12 at once. If it were only sealed, the next run could take it for
-// current. Its era word may be out of date, and so leaps (E7).
-Task<bool> Salvage::keep_eras(Copy last, Route unproven) {
-  EraWord seen{unproven.home};
+// The copy is told of its `partner`, in case this run ends before the home is recorded.
+Task<bool> Salvage::give_last_key(const HomePlan& plan, Copy copy, Fallback partner) {
+  const auto& [home, at, stage] = plan.next;
   Batch batch(memory_.batcher());
-  batch.add(last, kTimeless, &seen.word).read(header::kEra);
-  if (const bool served = co_await batch.run(); !served) co_return false;
-  batch.clear();
-  batch.add(last, kTimeless)
-      .cas(header::kEra, seen.word, seen.after_leap().word)
-      .cas(header::kFenceKey, last.key.word(), unproven.unproven_copy().key.word());
+  regions_.add_rekeying(batch, copy, last_key_of(plan), at, {home, at.epoch, partner});
   const bool served = co_await batch.run();
   co_return served;
 }
@@ -169,12 +179,10 @@ Task<bool> Salvage::keep_eras(Copy last, Route unproven) {
 Task<bool> Salvage::transcribe(const HomePlan& plan, Salvaged& home) {
   Fallback& fallback = home.route.at.fallback;
   if (!fallback.exists()) co_return true;
-  std::vector<uint64_t> words;
   const Copy kept{plan.kept.site, last_key_of(plan)};
-  if (const bool read = co_await regions_.read_all_but_pages(kept, words); !read) co_return false;
-  fallback.era_word = words[header::kEra / kWordBytes];
-  home.transcript = Transcript::of(regions_.geometry(), words);
-  co_return true;
+  std::optional<std::string> transcript = co_await regions_.transcribe(kept, fallback);
+  if (transcript) home.transcript = std::move(*transcript);
+  co_return transcript.has_value();
 }
 
 }  // namespace farlist::recovery

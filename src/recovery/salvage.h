@@ -5,8 +5,9 @@
 //
 // A pair serves throughout. It stays (B8), stays in the next epoch, and is opened in the one after
 // that. The lost directory can have accepted only the same pair for the next epoch, so a paused
-// opener does no harm. A copy that newly goes on alone is only sealed. It is opened like any other,
-// once the directory names it, since nothing but the directory keeps two lone copies apart.
+// opener does no harm. A survivor is only sealed, and so is the second copy that is made of it.
+// They are opened like any others, once the directory names them, since nothing but the directory
+// keeps two survivors apart.
 #pragma once
 
 #include <set>
@@ -44,9 +45,9 @@ class Salvage {
   Task<bool> fail_over(const HomePlan& plan);
   Task<bool> move_pair(Route next, Copy primary, Copy mirror);
   Task<bool> rekey_pair(Copy& primary, Copy& mirror, Route to);
-  Task<bool> move_lone_copy(const HomePlan& plan);
-  Task<bool> give_key(Copy copy, FenceKey key);
-  Task<bool> keep_eras(Copy last, Route unproven);
+  Task<bool> move_survivor(const HomePlan& plan);
+  Task<bool> rekey(Copy& copy, FenceKey next);
+  Task<bool> give_last_key(const HomePlan& plan, Copy copy, Fallback partner);
   Task<bool> transcribe(const HomePlan& plan, Salvaged& home);
 
   Memory& memory_;

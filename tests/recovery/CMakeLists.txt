@@ -1,1 +1,3 @@
-farlist_test(recovery_test SOURCES plan_test.cc reports_test.cc LIBRARIES farlist_recovery)
+farlist_test(recovery_test
+  SOURCES home_recovery_test.cc plan_test.cc reports_test.cc
+  LIBRARIES farlist_recovery)

@@ -24,10 +24,13 @@ class Plan : public testing::Test {
     findings_.remembered = {kRoute.at};
   }
 
-  // The note is that of the placement under which the region was opened.
+  // The notes are those of the placement under which the region was opened.
   void find(std::initializer_list<Copy> copies, const Placement& noted = kRoute.at) {
     for (const Copy& copy : copies) {
-      findings_.regions.push_back({copy.as_it_is(), StandbyNote(noted).word()});
+      findings_.regions.push_back(
+          {.copy = copy.as_it_is(),
+           .note = StandbyNote(noted).word(),
+           .partner = PartnerNote::of({copy.key.home(), noted}, copy.site).words()});
     }
   }
   void count_homes(size_t homes) {
@@ -94,7 +97,8 @@ TEST_F(Plan, AFailoverThatIsHalfDoneIsCompleted) {
 TEST_F(Plan, AStandbyThatWasTakenForTheSilentCopyIsMergedWithTheDroppedOne) {
   find({kRoute.primary(), kFilling.primary()});
   node(kB).is_silent = true;
-  expect(Outcome::kSurvivor, kC);
+  expect(Outcome::kSurvivor, kA, kC);
+  EXPECT_TRUE(plan().fills);
   EXPECT_EQ(plan().other.value_or(Copy()).site, kA);
   EXPECT_TRUE(plan().rivals.empty());
 }
@@ -107,12 +111,31 @@ TEST_F(Plan, ASealedStandbyIsNotTakenForAWholeCopy) {
   EXPECT_EQ(plan().outcome, Outcome::kNeedsSilent);
 }
 
-TEST_F(Plan, ACopyThatHasJoinedASilentStandbyGoesOnWithoutAFallback) {
+TEST_F(Plan, ACopyThatHasJoinedASilentStandbyTakesBackTheOneThatItReplaced) {
   find({kRoute.primary(), kFilling.mirror()});
   node(kC).is_silent = true;
-  expect(Outcome::kSurvivor, kB);
+  expect(Outcome::kSurvivor, kA, kB);
+  EXPECT_EQ(plan().kept.site, kB);
   EXPECT_FALSE(plan().next.at.fallback.exists());
-  EXPECT_EQ(plan().rivals.size(), 1U);
+  EXPECT_TRUE(plan().rivals.empty());
+}
+
+TEST_F(Plan, AStandbyThatWasSealedBlankIsNoCopy) {
+  find({sealed(kRoute.standby())});
+  findings_.regions[0].note = kBlank;
+  EXPECT_EQ(plan().outcome, Outcome::kLeftNoCopy);
+  find({sealed(kRoute.mirror())});
+  node(kA).is_silent = true;
+  expect(Outcome::kSurvivor, kB);
+  EXPECT_EQ(plan().next.at.fallback.site, kA);
+}
+
+TEST_F(Plan, AFallbackThatAnHeirMayHaveInheritedDoesNotRejoin) {
+  find({sealed(kRoute.mirror()), sealed(kRoute.primary())});
+  node(kA).has_heir = true;
+  expect(Outcome::kSurvivor, kB);
+  EXPECT_EQ(plan().next.at.fallback.site, kA);
+  EXPECT_TRUE(plan().rivals.empty());
 }
 
 TEST_F(Plan, ASilentPartnerBecomesTheFallback) {
@@ -158,8 +181,12 @@ TEST_F(Plan, ALoneCopyKeepsItsFallback) {
 
 TEST_F(Plan, AFallbackThatRejoinsIsNotTakenForTheSurvivor) {
   findings_.remembered = {{.epoch = kEpoch + 1, .primary = kB, .fallback = {kA, kEpoch}}};
-  find({{kA, FenceKey::sealed(0, kEpoch + 1)}, {kB, FenceKey::sealed(0, kEpoch + 1)}});
-  expect(Outcome::kSurvivor, kB);
+  find({{kA, FenceKey::sealed(0, kEpoch + 1)}});
+  find({{kB, FenceKey::sealed(0, kEpoch + 1)}}, findings_.remembered[0]);
+  expect(Outcome::kSurvivor, kA, kB);
+  EXPECT_EQ(plan().kept.site, kB);
+  findings_.remembered = {};
+  EXPECT_EQ(plan().kept.site, kB);
 }
 
 TEST_F(Plan, WhatAPausedOpenerCouldPairWithASilentCopyIsFreed) {
