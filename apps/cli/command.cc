@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/remark.h"
 #include "cli/logging.h"
 #include "directory/binding.h"
 #include "directory/location.h"
@@ -20,7 +21,10 @@ CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<
     // Whoever reads only a part of a command's output must not take it for the whole.
     const bool printed = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
     if (!printed && outcome == Exit::kOk) outcome = failure("cannot write all of the output");
-    if (!outcome) fmt::print(stderr, "farlist {}: {}\n", name, outcome.error());
+    if (!outcome) {
+      write_or_drop(STDERR_FILENO, fmt::format("farlist {}: {}\n", name, outcome.error()),
+                    5 * kSecond);
+    }
     throw CLI::RuntimeError(static_cast<int>(outcome.value_or(Exit::kRefused)));
   });
   return command;

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "base/files.h"
+#include "base/remark.h"
 #include "cli/commands.h"
 #include "cluster/closure.h"
 #include "cluster/local_cluster.h"
@@ -59,7 +60,14 @@ Answer<void> write_final_dump(const Dump& dump, const std::string& file, Closure
   }
 }
 
-Answer<void> close_and_dump(const Arguments& arguments, const std::string& file, Closure& closure) {
+struct Saved {
+  Phase phase;  // In which that has left the cluster.
+  size_t entries = 0;
+  size_t lists = 0;
+};
+
+Answer<Saved> close_and_dump(const Arguments& arguments, const std::string& file,
+                             Closure& closure) {
   FARLIST_TRY(closure.close_homes());
   const Options options{.secret_file = arguments.secret_file, .passes_closure = true};
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, options);
@@ -71,25 +79,35 @@ Answer<void> close_and_dump(const Arguments& arguments, const std::string& file,
   FARLIST_TRY(dump);
   FARLIST_TRY(write_final_dump(*dump, file, closure));
   FARLIST_TRY(closure.mark_saved());
-  fmt::print("Saved {} entries of {} lists to {}.\n", dump->entries(), dump->lists.size(), file);
-  return {};
+  return Saved{closure.saved(), dump->entries(), dump->lists.size()};
 }
 
-// Gives the phase in which that leaves the cluster.
-Answer<Phase> save_lists(const Arguments& arguments, const std::string& file) {
+Answer<Saved> save_lists(const Arguments& arguments, const std::string& file) {
   if (const Answer<void> possible = check_can_save(arguments, file); !possible) {
     return failure("{}. Nothing changed", possible.error());
   }
   Answer<Closure> closure = Closure::connect(arguments.cluster, arguments.secret_file);
   FARLIST_TRY(closure);
   FARLIST_TRY(closure->announce());
-  fmt::print(stderr, "Trading stops. If this is cut short, run it again, or `down --undo`.\n");
-  const Answer<void> saved = close_and_dump(arguments, file, *closure);
-  if (saved) return closure->saved();
+  remark("Trading stops. If this is cut short, run it again, or `down --undo`.\n");
+  Answer<Saved> saved = close_and_dump(arguments, file, *closure);
+  if (saved) return saved;
   const Answer<void> reopened = closure->reopen(Closure::Whose::kOwn);
   if (reopened) return failure("{}. The cluster serves again", saved.error());
   return failure("{}. This run has stopped no node, and could not reopen the cluster: {}",
                  saved.error(), reopened.error());
+}
+
+// Nothing is printed between the two steps, since that could fail or wait.
+Answer<void> save_and_then(const Arguments& arguments, const std::string& file,
+                           const std::function<Answer<void>(const Phase&)>& end_cluster) {
+  const Answer<Saved> saved = save_lists(arguments, file);
+  FARLIST_TRY(saved);
+  if (const Answer<void> ended = end_cluster(saved->phase); !ended) {
+    return failure("the lists were saved to {}, but {}", file, ended.error());
+  }
+  fmt::print("Saved {} entries of {} lists to {}.\n", saved->entries, saved->lists, file);
+  return {};
 }
 
 Answer<void> undo(const Arguments& arguments) {
@@ -103,30 +121,32 @@ Answer<void> undo(const Arguments& arguments) {
 Answer<void> stop_in_folder(const Arguments& arguments) {
   const Answer<Folder> folder = Folder::open(arguments.cluster);
   FARLIST_TRY(folder);
-  if (arguments.file) {
-    FARLIST_TRY(bind_now(arguments.cluster, arguments.secret_file));
-    FARLIST_TRY(folder->check_no_successor());  // Or one cluster could be saved, and not stopped.
-    FARLIST_TRY(save_lists(arguments, *arguments.file));
+  if (!arguments.file) return LocalCluster::stop(*folder);
+  FARLIST_TRY(bind_now(arguments.cluster, arguments.secret_file));
+  FARLIST_TRY(folder->check_no_successor());  // Or one cluster could be saved, and not stopped.
+  return save_and_then(arguments, *arguments.file,
+                       [&](const Phase&) { return LocalCluster::stop(*folder); });
+}
+
+Answer<void> remove_from_etcd(const Arguments& arguments) {
+  const auto remove = [&](const std::optional<Phase>& only_in) {
+    return remove_cluster(arguments.cluster, only_in);
+  };
+  if (!arguments.file && !arguments.give_up_data) {
+    return failure("without --save FILE or --give-up-data, this command needs a folder");
   }
-  return LocalCluster::stop(*folder);
+  FARLIST_TRY(arguments.file ? save_and_then(arguments, *arguments.file, remove)
+                             : remove(std::nullopt));
+  fmt::print(
+      "The cluster is shut down. Its nodes free their memory, and they and the janitors wait for "
+      "`farlist init`. They may be stopped.\n");
+  return {};
 }
 
 Answer<void> down(const Arguments& arguments) {
   if (arguments.cluster.empty()) return failure("--cluster needs a folder or a URL");
   if (arguments.undo) return undo(arguments);
-  if (!arguments.has_url()) return stop_in_folder(arguments);
-  std::optional<Phase> phase;
-  if (arguments.file) {
-    FARLIST_TRY(save_lists(arguments, *arguments.file).map([&](Phase saved) { phase = saved; }));
-  }
-  if (!phase && !arguments.give_up_data) {
-    return failure("without --save FILE or --give-up-data, this command needs a folder");
-  }
-  FARLIST_TRY(remove_cluster(arguments.cluster, phase));
-  fmt::print(
-      "The cluster is shut down. Its nodes free their memory, and they and the janitors wait for "
-      "`farlist init`. They may be stopped.\n");
-  return {};
+  return arguments.has_url() ? remove_from_etcd(arguments) : stop_in_folder(arguments);
 }
 
 }  // namespace

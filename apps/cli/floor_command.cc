@@ -1,5 +1,6 @@
 #include <sstream>
 
+#include "base/remark.h"
 #include "cli/commands.h"
 #include "cli/outputs.h"
 #include "floor/report/part_file.h"
@@ -58,7 +59,7 @@ Answer<Exit> run_and_check(const Arguments& arguments, const floor::Workload& wo
   Answer<floor::Results> results = floor::run_floor(workload, options, evidence);
   FARLIST_TRY(results);
   if (!arguments.part.empty()) return deliver_part(arguments, std::move(*results), evidence);
-  fmt::print(stderr, "Checking the history.\n");
+  remark("Checking the history.\n");
   results->check(0);
   if (results->check_result.violations() != 0) {
     evidence.add_violations("report.json", floor::to_text(floor::make_report(*results)));

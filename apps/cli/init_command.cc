@@ -2,6 +2,7 @@
 #include <memory>
 #include <set>
 
+#include "base/remark.h"
 #include "base/wait_until.h"
 #include "cli/commands.h"
 #include "cli/first_lists.h"
@@ -80,7 +81,7 @@ Answer<void> agree_on_settings(ClusterDirectory& directory, const Arguments& arg
         "another name",
         earlier, fmt::join(at_odds, " and "));
   }
-  fmt::print(stderr, "Keeping what an earlier `init` has fixed: {}.\n", earlier);
+  remark("Keeping what an earlier `init` has fixed: {}.\n", earlier);
   return {};
 }
 
@@ -91,7 +92,7 @@ Answer<void> report_silent_nodes(const Arguments& arguments) {
   FARLIST_TRY(observer->refresh());
   for (const auto& [node, process, installation] : observer->nodes()) {
     if (observer->answers(node.id)) continue;
-    fmt::print(stderr, "Node {} at {} has joined, but does not answer.\n", node.id, node.endpoint);
+    remark("Node {} at {} has joined, but does not answer.\n", node.id, node.endpoint);
   }
   return {};
 }
@@ -125,7 +126,7 @@ Answer<void> init(Arguments arguments) {
   FARLIST_TRY(directory);
   await_directory(**directory, arguments);
   FARLIST_TRY(agree_on_settings(**directory, arguments));
-  fmt::print(stderr, "Waiting for {} nodes to join.\n", arguments.spec.nodes);
+  remark("Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
   FARLIST_TRY(set_first_phase(**directory, arguments.spec.phase));
   FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file));

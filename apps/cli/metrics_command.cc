@@ -1,6 +1,8 @@
 #include <map>
 #include <memory>
 
+#include "base/log.h"
+#include "base/remark.h"
 #include "cli/commands.h"
 #include "client/exporter.h"
 #include "cluster/health.h"
@@ -128,7 +130,7 @@ Metrics collect(const Arguments& arguments) {
     add_outages(metrics, *status);
     add_janitors(metrics, status->janitors);
   } else {
-    fmt::print(stderr, "farlist metrics: {}\n", status.error());
+    log::warn("The cluster cannot be surveyed: {}.", status.error());
   }
   return metrics;
 }
@@ -143,8 +145,8 @@ Answer<void> serve(const Arguments& arguments) {
       Exporter::listen(arguments.listen, [&] { return collect(arguments); });
   FARLIST_TRY(exporter);
   const std::string host = arguments.listen.substr(0, arguments.listen.rfind(':'));
-  fmt::print("Serving http://{}:{}/metrics\n", host, exporter->port());
-  std::fflush(stdout);
+  write_or_drop(STDOUT_FILENO,
+                fmt::format("Serving http://{}:{}/metrics\n", host, exporter->port()));
   signals.take();
   return {};
 }

@@ -1,6 +1,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/remark.h"
 #include "cli/commands.h"
 #include "cli/outputs.h"
 #include "floor/replay/replay.h"
@@ -22,7 +23,7 @@ Answer<void> check_last_row(const floor::Trace& trace, const std::string& path) 
       fmt::format("{}, {}, so it may have been cut off", path, *trace.open_end);
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(path, ignored)) return failure("{}", doubt);
-  fmt::print(stderr, "{}. It is taken as it stands.\n", doubt);
+  remark("{}. It is taken as it stands.\n", doubt);
   return {};
 }
 

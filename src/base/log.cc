@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include <condition_variable>
-#include <cstdio>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -12,6 +11,7 @@
 
 #include <fmt/format.h>
 
+#include "base/remark.h"
 #include "base/thread.h"
 
 namespace farlist {
@@ -135,7 +135,7 @@ void caution(const std::string& text) {
   const bool logged = enabled(LogLevel::kWarning);
   if (!(logged || cautions_are_shown) || !LogQueue::instance().note_caution(text)) return;
   if (logged) return warn("{}", text);
-  std::fprintf(stderr, "farlist: warning: %s\n", text.c_str());
+  remark("farlist: warning: {}\n", text);
 }
 
 void show_cautions() { cautions_are_shown = true; }

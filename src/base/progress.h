@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "base/remark.h"
 #include "base/time.h"
 
 namespace farlist {
@@ -19,9 +20,8 @@ class Progress {
   void tell(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (stream_ == nullptr || monotonic_now() - told_at_ < kPeriod) return;
     told_at_ = monotonic_now();
-    // Unlike fmt::print, this does not end the job if the stream is full.
     const std::string line = fmt::format(format, std::forward<Arguments>(arguments)...) + '\n';
-    std::fputs(line.c_str(), stream_);
+    write_or_drop(fileno(stream_), line);
   }
 
  private:

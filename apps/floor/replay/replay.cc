@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/for_each_concurrently.h"
+#include "base/remark.h"
 #include "client/open_or_create.h"
 #include "floor/replay/replayer.h"
 #include "floor/run/fixture.h"
@@ -28,8 +29,8 @@ class ProgressBar {
     if (!is_last && now - shown_at_ < (terminal_ ? kSecond / 10 : 2 * kSecond)) return;
     shown_at_ = now;
     const size_t loaded = rows_ == 0 ? kWidth : done * kWidth / rows_;
-    fmt::print(stderr, "[{:<{}}] {} of {} rows{}", std::string(loaded, '#'), kWidth, done, rows_,
-               terminal_ && !is_last ? '\r' : '\n');
+    remark("[{:<{}}] {} of {} rows{}", std::string(loaded, '#'), kWidth, done, rows_,
+           terminal_ && !is_last ? '\r' : '\n');
   }
 
  private:

@@ -6,11 +6,12 @@
 #include <tuple>
 
 #include "base/files.h"
+#include "base/remark.h"
 
 namespace farlist::floor {
 
 Evidence::~Evidence() {
-  if (!empty()) std::fprintf(stderr, "The files of this run are kept in %s\n", folder_.c_str());
+  if (!empty()) remark("The files of this run are kept in {}\n", folder_.string());
 }
 
 bool Evidence::make_folder() {

@@ -8,6 +8,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/remark.h"
 #include "floor/run/worker.h"
 
 namespace farlist::floor {
@@ -70,7 +71,7 @@ Answer<std::vector<Record>> Rendezvous::await_arrivals(std::string_view step) {
 
 Answer<uint64_t> Rendezvous::join(const std::string& canonical_text) {
   if (part_.count == 1) return 0;
-  fmt::print(stderr, "Waiting for all {} parts.\n", part_.count);
+  remark("Waiting for all {} parts.\n", part_.count);
   const std::string digest =
       fmt::format("{} {}", part_.count, std::hash<std::string>()(canonical_text));
   FARLIST_TRY(part_.index == 0 ? open_run(digest) : enter_run(digest));

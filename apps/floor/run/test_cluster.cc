@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/files.h"
+#include "base/remark.h"
 #include "client/connect.h"
 #include "cluster/host_limits.h"
 #include "directory/location.h"
@@ -17,7 +18,7 @@ namespace {
 void remove_cluster(const std::filesystem::path& folder) {
   const auto stop = [](const Folder& opened) { return LocalCluster::stop(opened); };
   if (const Answer<void> stopped = Folder::open(folder).and_then(stop); !stopped) {
-    fmt::print(stderr, "The cluster in {} did not stop: {}\n", folder.string(), stopped.error());
+    remark("The cluster in {} did not stop: {}\n", folder.string(), stopped.error());
     return;
   }
   std::error_code ignored;
