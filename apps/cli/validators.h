@@ -38,7 +38,9 @@ inline void refuse_empty_values(CLI::App& program) {
   for (CLI::App* command : program.get_subcommands({})) {
     for (CLI::Option* option : command->get_options()) {
       if (option->get_items_expected_min() == 0) continue;
-      option->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
+      option->check([](const std::string& text) {
+        return text.empty() ? "it is empty. Nothing changed" : "";
+      });
     }
   }
 }
