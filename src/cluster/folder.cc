@@ -17,7 +17,7 @@
 namespace farlist {
 namespace {
 
-constexpr std::string_view kShmNameFile = "shm-name";
+constexpr std::string_view kShmNameFile = Location::kShmNameFile;
 constexpr std::string_view kProcesses = Location::kProcessesFolder;
 constexpr std::string_view kEtcdData = "etcd";
 constexpr std::string_view kLogs = "logs";

@@ -24,12 +24,6 @@ constexpr size_t kSecretDigits = 64;
 // How long `restart` waits for the old process, which was often killed only a moment before.
 constexpr Nanos kExitGrace = 2 * kSecond;
 
-// The store is kept in memory, so that no repair waits for a disk. It need not survive a reboot,
-// since the nodes of this machine do not either.
-std::string embedded_store_path(const std::string& shm_name) {
-  return "/dev/shm/" + shm_name + ".directory";
-}
-
 // It holds the identity of the folder to which the files of that name belong.
 std::string owner_path(const std::string& shm_name) { return "/dev/shm/" + shm_name + ".owner"; }
 
@@ -95,12 +89,14 @@ Answer<void> clear_dead_cluster(const Folder& folder) {
 
 Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
                               const std::string& shm_name) {
-  Answer<std::string> address = embedded_store_path(shm_name);
+  const std::string file = embedded_store_path(shm_name);
+  const bool on_shm = spec.transport == TransportKind::kShm;  // See directory/host_copy.h.
+  if (on_shm || spec.directory == DirectoryKind::kEmbedded)
+    FARLIST_TRY(create_embedded_store(file));
+  Answer<std::string> address = file;
   if (spec.directory == DirectoryKind::kEtcd) {
     address = Launcher(folder, spec.lifetime).start_etcd();
     FARLIST_TRY(address);
-  } else {
-    FARLIST_TRY(create_embedded_store(*address));
   }
   FARLIST_TRY(write_private_file(folder.path() / Location::kStoreAddressFile, *address));
   const auto directory = open_directory(folder.path());

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 #include <span>
+#include "directory/etcd_store.h"
 
 namespace farlist {
 namespace {
@@ -50,7 +51,7 @@ Answer<EtcdPlan> plan_local_etcd(const std::filesystem::path& folder, size_t mem
   for (size_t i = 0; i < members; ++i)
     initial_cluster.push_back(fmt::format("e{}=http://{}", i, peers[i]));
 
-  EtcdPlan plan{.url = fmt::format("etcd://{}/local", fmt::join(clients, ","))};
+  EtcdPlan plan{.url = fmt::format("etcd://{}/{}", fmt::join(clients, ","), kLocalName)};
   for (size_t i = 0; i < members; ++i) {
     plan.commands.push_back({
         "etcd",

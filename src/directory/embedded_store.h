@@ -23,6 +23,12 @@
 
 namespace farlist {
 
+// The store is kept in memory, so that no repair waits for a disk. It need not survive a reboot,
+// since the nodes of this machine do not either.
+inline std::string embedded_store_path(const std::string& shm_name) {
+  return "/dev/shm/" + shm_name + ".directory";
+}
+
 // Makes an empty store, in place of any file at `path`.
 Answer<void> create_embedded_store(const std::filesystem::path& path);
 Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path);

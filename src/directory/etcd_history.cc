@@ -33,10 +33,11 @@ std::string Sighting::head() const {
 }
 
 Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count, uint64_t new_origin) const {
-  return {.origin = is_empty() ? new_origin : origin,
-          .written_in = etcd_id,
-          .trace = own_trace,
-          .count = own_count};
+  return {
+      .origin = is_empty() ? new_origin : origin,
+      .written_in = is_empty() || generation_of(own_count) != generation() ? etcd_id : written_in,
+      .trace = own_trace,
+      .count = own_count};
 }
 
 uint64_t next_count(uint64_t own, const Sighting& seen, const Record& first) {

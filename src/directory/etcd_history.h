@@ -12,7 +12,8 @@
 //     A state that has lost the write can get such a trace only from a writer that has drawn the
 //     same N by chance: the one that wrote it has sighted it, or has drawn another.
 //     A store tests its own latest sighting too, if that is another than its process's.
-// J3: No answer is taken from an etcd with another id than the sighting's.
+// J3: No answer is taken from an etcd with another id than the sighting's. A state that was
+//     copied into another etcd shows as such, whatever is written to it, until it is rebuilt (J5).
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
 // J5: A count's upper bits are its *generation*, which history/generation holds unless it is zero.
@@ -53,7 +54,7 @@ struct Sighting {
   uint64_t etcd_id = 0;     // Of the etcd that has answered.
   uint64_t revision = 0;    // Of the head. Zero: there is none, and so none of the rest.
   uint64_t origin = 0;      // Drawn by the first write. It differs if a name is used again.
-  uint64_t written_in = 0;  // The id of the etcd that took the latest write.
+  uint64_t written_in = 0;  // The id of the etcd in which its generation began.
   uint32_t trace = 0;
   uint64_t count = 0;
 

@@ -11,6 +11,8 @@
 namespace farlist {
 
 constexpr std::string_view kEtcdScheme = "etcd://";
+// Of every cluster that `up` starts. No other can be on shared memory.
+constexpr std::string_view kLocalName = "local";
 
 // What goes before each key of the cluster at `url`.
 std::string etcd_root_of(std::string_view url);

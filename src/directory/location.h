@@ -15,10 +15,11 @@ struct EtcdAccess;
 // URL, or the folder of a cluster on this machine.
 class Location {
  public:
-  // The names of two files in a cluster's folder. The first holds an etcd:// URL, or the path of
+  // The names of some files in a cluster's folder. The first holds an etcd:// URL, or the path of
   // the embedded store.
   static constexpr std::string_view kStoreAddressFile = "directory";
   static constexpr std::string_view kSecretFile = "secret";
+  static constexpr std::string_view kShmNameFile = "shm-name";
   static constexpr std::string_view kProcessesFolder = "processes";
 
   // Refuses a folder that another user could change (base/trust.h).

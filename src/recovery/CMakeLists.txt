@@ -5,6 +5,7 @@ target_link_libraries(farlist_salvage PUBLIC farlist_mirror)
 add_library(farlist_recovery STATIC
   chronicle.cc
   draft.cc
+  from_host.cc
   home_recovery.cc
   members.cc
   recovery.cc

@@ -6,6 +6,7 @@
 #include "directory/records.h"
 #include "directory/runners.h"
 #include "fabric/connect.h"
+#include "recovery/from_host.h"
 #include "recovery/home_recovery.h"
 
 namespace farlist::recovery {
@@ -139,6 +140,9 @@ Answer<Summary> recover(const Options& options) {
   FARLIST_TRY(generation);
   const Answer<void> believed = check_believed(*location, options);
   const bool seems_whole = believed && !etcd::is_being_rebuilt(*generation);
+  if (std::optional<HostCopy> host = find_host_copy(*location, *draft)) {
+    return seems_whole ? Summary() : with_note(rebuild_from(*host, *draft), kHalfDone);
+  }
 
   const Answer<Report> report =
       gather(*draft, seems_whole ? kTimeBetweenReports : kTimeForFirstReport);
