@@ -27,7 +27,7 @@ A first `recover` read the fence keys and wrote what it found. It passed with al
 | Allow it if no process has ended since the backup. | There may be no backup, and the first half of a run overwrites it. A backup also takes writes that nobody believed, such as "lost" from a client that found the copies moved. |
 | **Allow it if no process has ended since a snapshot that some nodes keep.** | Chosen. It is always fresh, and holds only answers that counted. It also tells of lost homes, fallbacks and whole epochs. |
 
-The snapshot and the roster are the *chronicle*. It costs at most ten nodes three requests to etcd twice a second, and a listing of the homes after each change of a node.
+The snapshot and the roster are the *chronicle*. It costs at most ten nodes three requests to etcd twice a second, and a listing of the homes after each change of a node. Every node also looks for a request once a second.
 
 ## The order of the steps
 

@@ -8,7 +8,7 @@ namespace {
 
 void print(const recovery::Summary& summary) {
   if (summary.result == recovery::Summary::Result::kWasCurrent) {
-    fmt::print("etcd is current, and no node finds a write missing. Nothing changed.\n");
+    fmt::print("etcd is current, as every node that answers has confirmed. Nothing changed.\n");
     return;
   }
   fmt::print("The directory is rebuilt, with {} homes. The janitors will give them standbys.\n",
@@ -40,8 +40,8 @@ void add_recover(CLI::App& program) {
       [options] { return to_exit(recovery::recover(*options).map(print)); });
   add_cluster_option(command, options->cluster);
   command.add_flag("--give-up-data", options->gives_up_data,
-                   "If some home may have its current copy only on silent machines, retire them. "
-                   "Homes without a copy are then lost");
+                   "If some home may have its current copy only on silent machines, or too few "
+                   "answer, retire those. Homes without a copy are then lost");
   add_secret_option(command, options->secret_file);
 }
 

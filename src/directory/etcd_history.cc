@@ -71,6 +71,7 @@ Sightings::Sightings(const Sightings& other) {
   const std::scoped_lock lock(other.mutex_);
   by_origin_ = other.by_origin_;
   origins_ = other.origins_;
+  clusters_ = other.clusters_;
 }
 
 Sighting& Sightings::entry_for(const std::string& url, const Sighting& sighting) {
@@ -109,6 +110,19 @@ std::optional<Sighting> Sightings::recall(const std::string& url) {
   const auto origin = origins_.find(url);
   if (origin == origins_.end()) return std::nullopt;
   return by_origin_[origin->second];
+}
+
+void Sightings::note_cluster(uint64_t origin, uint64_t cluster) {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  if (cluster != 0) clusters_[origin] = cluster;
+}
+
+uint64_t Sightings::cluster_of(uint64_t origin) {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  const auto known = clusters_.find(origin);
+  return known == clusters_.end() ? 0 : known->second;
 }
 
 }  // namespace farlist::etcd

@@ -20,6 +20,7 @@
 //     A directory that is rebuilt from the nodes gets a later one (recovery/recovery.h). It then
 //     stands for every write of the earlier ones, whichever etcd it is in. An odd generation is
 //     *being rebuilt*: it has the nodes and their leases, and gives no answer about a home.
+//     A later generation of another cluster, as in a very old backup, stands for nothing.
 #pragma once
 
 #include <cstdint>
@@ -99,6 +100,9 @@ class Sightings {
   void adopt(const std::string& url, const Sighting& sighting);
   // The latest sighting of the latest history that this process has found at `url`.
   std::optional<Sighting> recall(const std::string& url);
+  // Which cluster the council of a history is of. Zero if this process has not read it.
+  void note_cluster(uint64_t origin, uint64_t cluster);
+  uint64_t cluster_of(uint64_t origin);
 
  private:
   Sighting& entry_for(const std::string& url, const Sighting& sighting);
@@ -106,6 +110,7 @@ class Sightings {
   mutable std::mutex mutex_;
   std::map<uint64_t, Sighting> by_origin_;
   std::map<std::string, uint64_t> origins_;  // By URL.
+  std::map<uint64_t, uint64_t> clusters_;    // By origin.
 };
 
 }  // namespace farlist::etcd

@@ -18,6 +18,8 @@ constexpr Nanos kPausePerRecord = kMillisecond;
 // called, since its homes may then go on alone at any time.
 constexpr Nanos kSnapshotPauseInTrouble = 2 * kSecond;
 constexpr Nanos kLongestSnapshotPause = 64 * kSecond;
+// Between two looks for a request of `recover`, while the directory seems sound.
+constexpr Nanos kRequestPause = 900 * kMillisecond;
 
 Nanos pause_after(const Records& records) {
   return static_cast<Nanos>(records.size()) * kPausePerRecord;
@@ -35,15 +37,24 @@ Nanos Chronicle::pause() {
 
 void Chronicle::keep(ClusterDirectory& directory, const Answer<NodeInfo>& record,
                      const LeaseRecord& lease) {
+  Store& store = directory.store();
+  if (record) std::ignore = read(store, *record);
   // A process without a beat may have joined an old state, of which it must tell nothing.
   if (lease.beat == Beat()) return;
-  if (record) std::ignore = read(directory.store(), *record);
-  const Store::Condition condition = directory.store().condition();
-  if (condition == Store::Condition::kSound) return;
+  const bool seems_sound = store.condition() == Store::Condition::kSound;
+  if (seems_sound && !(record && is_asked_in(store))) return;
   static log::RateLimit limit;
-  if (const Answer<void> sent = report_if_asked(condition, lease); !sent) {
+  if (const Answer<void> sent = report_if_asked(store.condition(), lease); !sent) {
     log::warn(limit, "Node {} could not look for a request of `recover`: {}.", self_, sent.error());
   }
+}
+
+// To find the request there shows that this node believes the state which `recover` has before it.
+bool Chronicle::is_asked_in(Store& heeding) {
+  if (monotonic_now() < looked_for_request_at_ + kRequestPause) return false;
+  looked_for_request_at_ = monotonic_now();
+  const Answer<Record> request = heeding.get(kRequestKey);
+  return request && is_due(*request);
 }
 
 Answer<void> Chronicle::read(Store& store, const NodeInfo& self) {
@@ -115,7 +126,7 @@ Answer<void> Chronicle::take_snapshot(Store& store, const std::vector<Record>& n
 Answer<void> Chronicle::report_if_asked(Store::Condition condition, const LeaseRecord& lease) {
   const Answer<Record> request = unheeding_->get(kRequestKey);
   FARLIST_TRY(request);
-  if (request->version == 0 || *request == answered_) return {};
+  if (!is_due(*request)) return {};
   memory_.objects = condition == Store::Condition::kGoneBack;
   memory_.own_leases[self_] = lease;
   FARLIST_TRY(send_report(*unheeding_, *request, self_, memory_));

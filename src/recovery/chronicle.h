@@ -1,5 +1,5 @@
 // What a node remembers of the directory, in case that is lost. It reports this when `recover`
-// asks.
+// asks, even if it finds nothing amiss, since it may know more than those that do.
 //
 // Each node remembers its own records. A few are *chroniclers*: those of the council, and the first
 // ones. They also follow the records of all nodes and leases, so a machine that is down is known
@@ -32,6 +32,10 @@ class Chronicle {
   void keep(ClusterDirectory& directory, const Answer<NodeInfo>& record, const LeaseRecord& lease);
 
  private:
+  bool is_due(const Record& request) const {
+    return !request.value.empty() && request != answered_;
+  }
+  bool is_asked_in(Store& heeding);
   Answer<void> read(Store& store, const NodeInfo& self);
   Answer<void> read_all(Store& store);
   Answer<void> take_snapshot(Store& store, const std::vector<Record>& nodes);
@@ -43,6 +47,7 @@ class Chronicle {
   Record answered_;  // The latest request.
   Nanos pause_ = 0;
   Nanos read_at_ = 0;
+  Nanos looked_for_request_at_ = 0;
   Nanos snapshot_taken_at_ = 0;
   Nanos snapshot_pause_ = 0;
 };

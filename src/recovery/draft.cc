@@ -23,6 +23,23 @@ Answer<Draft> Draft::begin(std::unique_ptr<Store> unheeding) {
   return Draft(std::move(unheeding), std::move(*request));
 }
 
+void Draft::end() { std::ignore = store_->put(kRequestKey, "", request_.version); }
+
+Answer<void> Draft::clear() {
+  FARLIST_TRY(store_->replace_all(request_, fmt::format("{}replaced", Store::kLastingPrefix)));
+  // The store fails once for want of the history that it has seen, and then forgets that.
+  const Answer<Record> held = store_->get(kRequestKey).or_else([this](const std::string& /*why*/) {
+    return store_->get(kRequestKey);
+  });
+  FARLIST_TRY(held);
+  if (held->version != 0) return overtaken();
+  const Answer<Record> again = store_->put(kRequestKey, request_.value, 0);
+  FARLIST_TRY(again);
+  if (again->value != request_.value) return overtaken();
+  request_ = *again;
+  return {};
+}
+
 Answer<void> Draft::check_not_overtaken() {
   const Answer<Record> request = store_->get(kRequestKey);
   FARLIST_TRY(request);
@@ -66,7 +83,11 @@ Answer<void> Draft::put_bundle(std::span<const Record> wanted) {
       puts.push_back(rebase((*held)[i], due[i]));
     }
     held = store_->put_each(puts, {&request_, 1});
-    if (held && held->empty()) return overtaken();
+    if (held && held->empty()) {
+      // A put of the generation also fails its tests if it is repeated because its reply was lost.
+      FARLIST_TRY(check_not_overtaken());
+      held = store_->get_each(keys);
+    }
     if (held && std::ranges::equal(*held, due, {}, without_base)) return {};
   }
   return failure("the directory's records keep changing");

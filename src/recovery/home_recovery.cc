@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/check.h"
 #include "directory/records.h"
 #include "membership/fate.h"
 #include "mirror/transcript.h"
@@ -62,6 +63,7 @@ Answer<void> HomeRecovery::rehearse() {
 }
 
 Answer<Summary> HomeRecovery::run() {
+  if (!parts_.members.carry_the_council()) FARLIST_TRY(retire_the_silent());
   int refusals = 0;
   std::string obstacle;  // What ended the last try.
   for (Nanos until = monotonic_now() + kPatience; monotonic_now() < until + kPatience;
@@ -80,9 +82,10 @@ Answer<Summary> HomeRecovery::run() {
     if (const Answer<void> safe = check_safe(plans); !safe) {
       obstacle = safe.error();
       if (++refusals < kLooksBeforeRefusing) continue;
-      if (!parts_.options.gives_up_data) return tl::unexpected(safe.error());
+      if (!parts_.options.gives_up_data || has_retired_) return tl::unexpected(safe.error());
       FARLIST_TRY(retire_the_silent());
-      until = std::max(until, monotonic_now());
+      refusals = 0;
+      until = monotonic_now() + kPatience;  // Some may have lacked their leases for want of this.
       continue;
     }
     const size_t due = plans.size();
@@ -176,10 +179,14 @@ Answer<void> HomeRecovery::check_safe(const std::vector<HomePlan>& plans) const 
   return failure("no node has a copy of the homes {}. --give-up-data records them as lost", homes);
 }
 
+// A node whose ledger answers is spared, even if it shows no keys. It may only lack its lease.
 Answer<void> HomeRecovery::retire_the_silent() {
+  FARLIST_CHECK(parts_.options.gives_up_data);
+  if (std::exchange(has_retired_, true)) return {};
   Answer<Coroner> coroner = Coroner::open(parts_.options.cluster, parts_.options.secret_file);
   FARLIST_TRY(coroner);
-  for (const NodeInfo& node : silent_) {
+  for (const NodeInfo& node : parts_.members.silent()) {
+    if (node.is_witness() && parts_.members.carry_the_council()) continue;
     FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false));
   }
   return {};
@@ -202,8 +209,9 @@ Answer<void> HomeRecovery::give_up_fallbacks() {
   FARLIST_TRY(retire_the_silent());
   for (auto& [id, home] : done_) {
     Fallback& fallback = home.route.at.fallback;
-    if (std::ranges::count(silent_, fallback.site.node, &NodeInfo::id) != 0) fallback = {};
+    if (!parts_.members.answers(fallback.site.node)) fallback = {};
   }
+  if (!transcripts_fit(done_)) return failure("{} must show their copies first", silent_machines());
   silent_.clear();
   return {};
 }

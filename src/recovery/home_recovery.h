@@ -52,6 +52,7 @@ class HomeRecovery {
   Salvage salvage_;
   std::vector<NodeInfo> silent_;  // As of the last look.
   SalvagedHomes done_;
+  bool has_retired_ = false;
 };
 
 }  // namespace farlist::recovery

@@ -20,6 +20,8 @@ Record record_in(const Records& records, const std::string& key) {
   return found == records.end() ? Record{key} : found->second;
 }
 
+uint64_t term_of(Beat beat) { return Beat::Term::of(beat.word); }
+
 }  // namespace
 
 Answer<std::vector<Registration>> registrations_in(const Records& records) {
@@ -34,76 +36,161 @@ Answer<std::vector<Registration>> registrations_in(const Records& records) {
   return all;
 }
 
-Answer<Members> Members::find(const Report& report, Ledgers& ledgers) {
-  const Answer<std::vector<Registration>> nodes = registrations_in(report.latest);
+Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset) {
+  Ledgers::Words words;
+  for (size_t first = 0; first < seats.size(); first += kLedgersAtOnce) {
+    const auto some =
+        std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
+    words.merge(ledgers.read_all({some.begin(), some.end()}, offset, kTimeToAnswer));
+  }
+  return words;
+}
+
+Answer<void> Members::call_roll() {
+  const Answer<std::vector<Registration>> nodes = registrations_in(report_.latest);
   const Answer<Council> council =
-      Council::decode(record_in(report.latest, std::string(kCouncilKey)));
+      Council::decode(record_in(report_.latest, std::string(kCouncilKey)));
   FARLIST_TRY(nodes);
   FARLIST_TRY(council);
-  Members members(report, ledgers);
-  members.nodes_ = *nodes;
-  members.council_ = *council;
+  nodes_ = *nodes;
+  council_ = *council;
+  council_.cluster = ledgers_.cluster();  // J5 needs it, even if no council is remembered.
+  answering_.clear();
   Seats living;
-  for (const auto& [node, process, installation] : *nodes) {
-    if (!node.ended && node.ledger != 0) living.push_back(Seat::of(node));
-  }
-  const Ledgers::Words answered = members.read_all(living, ledger::kMark);
+  for (const NodeInfo& node : silent()) living.push_back(Seat::of(node));
+  const Ledgers::Words answered = read_in_turns(ledgers_, living, ledger::kMark);
   for (const Seat& seat : living) {
-    const auto own = report.own_leases.find(seat.node);
     if (answered.contains(seat.ledger)) {
-      members.answering_.push_back(seat);
-    } else if (own != report.own_leases.end() && own->second.incarnation == seat.peer.incarnation) {
+      answering_.push_back(seat);
+    } else if (report_.is_from(seat.node, seat.peer.incarnation)) {
       return failure(
           "node {} has reported through etcd, but does not answer this host at {}. Check the "
           "secret and the network",
           seat.node, seat.peer.endpoint);
     }
   }
-  FARLIST_TRY(members.check_enough(answered));
-  return members;
+  return {};
 }
 
 bool Members::answers(NodeId node) const {
   return std::ranges::count(answering_, node, &Seat::node) != 0;
 }
 
-Ledgers::Words Members::read_all(const Seats& seats, uint32_t offset) {
-  Ledgers::Words words;
-  for (size_t first = 0; first < seats.size(); first += kLedgersAtOnce) {
-    const auto some =
-        std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
-    words.merge(ledgers_.read_all({some.begin(), some.end()}, offset, kTimeToAnswer));
+std::vector<NodeId> Members::unreported() const {
+  std::vector<NodeId> ids;
+  for (const Seat& seat : answering_) {
+    if (!report_.own_leases.contains(seat.node)) ids.push_back(seat.node);
   }
-  return words;
+  return ids;
+}
+
+std::vector<NodeInfo> Members::silent() const {
+  std::vector<NodeInfo> found;
+  for (const Registration& one : nodes_) {
+    if (!one.node.ended && one.node.ledger != 0 && !answers(one.node.id)) found.push_back(one.node);
+  }
+  return found;
+}
+
+Answer<void> Members::rehearse() {
+  FARLIST_TRY(learn_of_later_processes());
+  return check_enough(answering_);
+}
+
+Seats Members::ended_among(const Seats& seats) const {
+  std::vector<NodeInfo> records;
+  for (const Registration& one : nodes_) records.push_back(one.node);
+  return SeatNews::of(seats, records).ended;
+}
+
+bool Members::carry_the_council(const Seats& present) const {
+  return council_.is_carried_by(present, ended_among(council_.members()));
+}
+
+// L4
+bool Members::can_fence_the_silent(const Seats& present) const {
+  return std::ranges::all_of(silent(), [&](const NodeInfo& node) {
+    const Seats witnesses = remembered_lease(node).witnesses;
+    return is_quorum(witnesses, present, /*has_record=*/true, ended_among(witnesses));
+  });
 }
 
 // Otherwise the silent ones could go on believing another state, or make one with another run.
-Answer<void> Members::check_enough(const Ledgers::Words& answered) const {
-  std::vector<NodeInfo> records;
-  for (const Registration& one : nodes_) records.push_back(one.node);
-  const Seats ended = SeatNews::of(council_.members(), records).ended;
-  Seats present;
-  std::set<std::string> silent;
+Answer<void> Members::check_enough(const Seats& present) const {
+  if (carry_the_council(present)) return {};
+  const bool can_retire = can_fence_the_silent(present) && present.size() == answering_.size();
+  if (can_retire && gives_up_data_) return {};
+  const Seats accounted_for = either_of(present, ended_among(council_.members()));
+  std::set<std::string> machines;
   for (const Seat& seat : council_.members()) {
-    if (answered.contains(seat.ledger)) {
-      present.push_back(seat);
-    } else if (!includes(ended, seat.ledger)) {
-      silent.insert(seat.peer.machine);
-    }
+    if (!includes(accounted_for, seat.ledger)) machines.insert(seat.peer.machine);
   }
-  if (council_.is_carried_by(present, ended)) return {};
-  return failure("too few machines answer. Wake or reconnect {}", fmt::join(silent, ", "));
+  return failure("too few machines answer. Wake or reconnect {}{}", fmt::join(machines, ", "),
+                 can_retire ? ". If they are gone for good, --give-up-data retires them" : "");
+}
+
+// The reports may be out of date, and a process exits once its record names another.
+Answer<void> Members::learn_of_later_processes() {
+  Records held;
+  for (const std::string_view prefix : {records::kNodePrefix, records::kLeasePrefix}) {
+    const Answer<std::vector<Record>> listed = draft_.list(prefix);
+    FARLIST_TRY(listed);
+    for (const Record& record : *listed) held[record.key] = record;
+  }
+  bool has_learned = false;
+  for (const Registration& one : nodes_) {
+    const Answer<bool> learned = learn_of_later_process(one.node, held);
+    FARLIST_TRY(learned);
+    has_learned |= *learned;
+  }
+  return has_learned ? call_roll() : Answer<void>();
+}
+
+// A process that has served has left beats of its term with its witnesses. One that has only joined
+// an old state has not. So what etcd holds of a later process is believed if they bear it out.
+Answer<bool> Members::learn_of_later_process(const NodeInfo& node, const Records& held) {
+  const std::array keys{records::node_key(node.id), LeaseRecord::key(node.id)};
+  const LeaseRecord known = remembered_lease(node);
+  const Answer<Registration> named = records::decode_registration(record_in(held, keys[0]));
+  const LeaseRecord lease = LeaseRecord::decode(record_in(held, keys[1])).value_or(LeaseRecord());
+  const bool names_a_later = named && named->node.incarnation != node.incarnation &&
+                             term_of(lease.beat) > term_of(known.beat);
+  if (!names_a_later && report_.is_from(node.id, node.incarnation)) return false;
+
+  Seats witnesses = answering_;
+  std::erase_if(witnesses, [&](const Seat& one) { return !includes(known.witnesses, one.ledger); });
+  if (names_a_later) witnesses = either_of(std::move(witnesses), lease.witnesses);
+  uint64_t term = 0;
+  for (const auto& [ledger, word] : read_in_turns(ledgers_, witnesses, ledger::beat_of(node.id))) {
+    term = std::max(term, term_of({word}));
+  }
+  if (term <= term_of(known.beat)) return false;
+  if (names_a_later && term == term_of(lease.beat) &&
+      lease.incarnation == named->node.incarnation) {
+    for (const std::string& key : keys) {
+      const Record& later = held.at(key);
+      report_.latest[key] = {key, later.value,
+                             std::max(later.version, record_in(report_.latest, key).version)};
+    }
+    return true;
+  }
+  // A process that was remembered before it had a lease has made those beats itself.
+  if (known.incarnation != node.incarnation || gives_up_data_) return false;
+  return failure(
+      "node {} has had a later process than the others remember, which may hold copies. Wake or "
+      "reconnect {}, and run this again. If that is gone for good, add --give-up-data",
+      node.id, node.machine);
 }
 
 // Gives every ledger a mark that no state has: the last count of the generation before the new one,
 // which this gives. The request is checked after the marks were read, so a run that has been
 // overtaken chooses no generation above that of its successor, and cannot void that.
-Answer<uint64_t> Members::void_marks(Draft& draft) {
+Answer<uint64_t> Members::void_marks() {
   for (int tries = 0; tries < kMostAttempts; ++tries) {
-    Ledgers::Words marks = read_all(answering_, ledger::kMark);
-    const Answer<uint64_t> held = draft.generation();
+    Ledgers::Words marks = read_in_turns(ledgers_, answering_, ledger::kMark);
+    const Answer<uint64_t> held = draft_.generation();
     FARLIST_TRY(held);
-    FARLIST_TRY(draft.check_not_overtaken());
+    FARLIST_TRY(draft_.check_not_overtaken());
     uint64_t latest = *held;
     for (const auto& [ledger, word] : marks) {
       latest = std::max(latest, etcd::generation_of(Mark{word}.count() + 1));
@@ -122,11 +209,19 @@ Answer<uint64_t> Members::void_marks(Draft& draft) {
         mark = marks.find(seat.ledger);
       }
     }
-    FARLIST_TRY(check_enough(marks));
+    Seats present = answering_;
+    std::erase_if(present, [&](const Seat& seat) { return !marks.contains(seat.ledger); });
+    FARLIST_TRY(check_enough(present));
     const auto is_own = [&](const auto& mark) { return mark.second == own.word; };
     if (std::ranges::all_of(marks, is_own)) return generation;
   }
   return failure("another `recover` is running, on another etcd");
+}
+
+LeaseRecord Members::remembered_lease(const NodeInfo& node) const {
+  if (report_.is_from(node.id, node.incarnation)) return report_.own_leases.at(node.id);
+  return LeaseRecord::decode(record_in(report_.latest, LeaseRecord::key(node.id)))
+      .value_or(LeaseRecord());
 }
 
 // A fence (L4) counts on the record, so the record must have its last beat again.
@@ -136,15 +231,11 @@ Answer<LeaseRecord> Members::lease_of(const NodeInfo& node) {
   FARLIST_TRY(lease);
   const Beat last = lease->beat.last_of_term();
   bool is_fenced = lease->incarnation == node.incarnation && (node.ended || lease->beat == last);
-  const auto own = report_.own_leases.find(node.id);
-  if (!is_fenced && own != report_.own_leases.end() &&
-      own->second.incarnation == node.incarnation) {
-    lease = own->second;
-  }
+  if (!is_fenced) lease = remembered_lease(node);
   Seats witnesses = answering_;
   std::erase_if(witnesses,
                 [&](const Seat& one) { return !includes(lease->witnesses, one.ledger); });
-  for (const auto& [ledger, word] : read_all(witnesses, ledger::beat_of(node.id))) {
+  for (const auto& [ledger, word] : read_in_turns(ledgers_, witnesses, ledger::beat_of(node.id))) {
     is_fenced |= word == lease->beat.last_of_term().word;
   }
   if (is_fenced) lease->beat = lease->beat.last_of_term();
@@ -156,9 +247,11 @@ uint64_t Members::fresh_version(const std::string& key) const {
 }
 
 // The settings come last, since nodes that wait for them would take ids that are still free.
-Answer<void> Members::restore(Draft& draft) {
-  const Answer<uint64_t> generation = void_marks(draft);
+Answer<void> Members::restore() {
+  const Answer<uint64_t> generation = void_marks();
   FARLIST_TRY(generation);
+  // Again, since this run may have stalled, and only now can no process begin to serve.
+  FARLIST_TRY(learn_of_later_processes());
   std::vector<Record> wanted;
   const auto add = [&](const std::string& key, const std::string& value) {
     wanted.push_back({key, value, fresh_version(key)});
@@ -177,8 +270,8 @@ Answer<void> Members::restore(Draft& draft) {
   }
   const Record settings = record_in(report_.latest, std::string(records::kSettingsKey));
   add(settings.key, settings.value);
-  FARLIST_TRY(draft.put(wanted));
-  return draft.begin_generation(*generation);
+  FARLIST_TRY(draft_.put(wanted));
+  return draft_.begin_generation(*generation);
 }
 
 }  // namespace farlist::recovery

@@ -8,30 +8,46 @@ namespace farlist::recovery {
 
 // Ascending by id. It leaves out the other kinds of record.
 Answer<std::vector<Registration>> registrations_in(const Records& records);
+// Ledgers::read_all for any number of seats.
+Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset);
 
 // The nodes as they remember each other, and which of their ledgers answer this host.
 class Members {
  public:
-  // Only reads. It fails unless those that answer can carry the council.
-  static Answer<Members> find(const Report& report, Ledgers& ledgers);
+  Members(Report& report, Ledgers& ledgers, Draft& draft, bool gives_up_data)
+      : report_(report), ledgers_(ledgers), draft_(draft), gives_up_data_(gives_up_data) {}
 
+  // Asks the ledgers of the nodes that the report has. To be called before all else.
+  Answer<void> call_roll();
   bool answers(NodeId node) const;
+  // Those that answer, and whose reports are missing.
+  std::vector<NodeId> unreported() const;
+  // Those that may live, and do not answer. Witnesses are among them.
+  std::vector<NodeInfo> silent() const;
+  bool carry_the_council() const { return carry_the_council(answering_); }
 
+  // Only reads, and fails if `restore` would refuse.
+  Answer<void> rehearse();
   // Sees to it that no earlier state of etcd is believed any more, and then writes the records
   // under a generation that is being rebuilt (J5).
-  Answer<void> restore(Draft& draft);
+  Answer<void> restore();
 
  private:
-  Members(const Report& report, Ledgers& ledgers) : report_(report), ledgers_(ledgers) {}
-
-  Ledgers::Words read_all(const Seats& seats, uint32_t offset);
-  Answer<void> check_enough(const Ledgers::Words& answered) const;
-  Answer<uint64_t> void_marks(Draft& draft);
+  Seats ended_among(const Seats& seats) const;
+  bool carry_the_council(const Seats& present) const;
+  bool can_fence_the_silent(const Seats& present) const;
+  Answer<void> check_enough(const Seats& present) const;
+  Answer<void> learn_of_later_processes();
+  Answer<bool> learn_of_later_process(const NodeInfo& node, const Records& held);
+  Answer<uint64_t> void_marks();
+  LeaseRecord remembered_lease(const NodeInfo& node) const;
   Answer<LeaseRecord> lease_of(const NodeInfo& node);
   uint64_t fresh_version(const std::string& key) const;
 
-  const Report& report_;
+  Report& report_;
   Ledgers& ledgers_;
+  Draft& draft_;
+  const bool gives_up_data_;
   std::vector<Registration> nodes_;
   Council council_;
   Seats answering_;

@@ -13,21 +13,23 @@ namespace farlist::recovery {
 namespace {
 
 constexpr Nanos kRetryPause = 50 * kMillisecond;
-// A node looks for the request twice a second. A member of etcd that is silent, or a login, can
-// keep it for much longer, so the first report is given more time if etcd is known to be wrong.
+// A node looks for the request every second. A member of etcd that is silent, or a login, can keep
+// it for much longer, so a node that is known to run is given more time.
 constexpr Nanos kTimeBetweenReports = 3 * kSecond;
-constexpr Nanos kTimeForFirstReport = 15 * kSecond;
+constexpr Nanos kTimeToReport = 15 * kSecond;
 
 void pause() { std::this_thread::sleep_for(std::chrono::nanoseconds(kRetryPause)); }
 
-// Whether the council believes etcd as it is, and if not, why.
-Answer<void> check_believed(const Location& location, const Options& options) {
+// Whether the council believes etcd as it is, and if not, why. Its objection counts as a node's.
+Answer<void> check_believed(const Location& location, const Options& options, Report& report) {
   const auto directory = location.open_directory(options.secret_file);
   FARLIST_TRY(directory);
   const Answer<std::optional<ClusterSettings>> settings = (*directory)->settings();
   FARLIST_TRY(settings);
   if (!*settings) return failure("etcd holds no cluster of this name");
-  FARLIST_TRY((*directory)->store().get(kCouncilKey));
+  const Answer<Record> heard = (*directory)->store().get(kCouncilKey);
+  report.objects |= (*directory)->store().condition() == Store::Condition::kGoneBack;
+  FARLIST_TRY(heard);
   return {};
 }
 
@@ -40,15 +42,15 @@ bool lacks_nobody(const Report& report) {
 }
 
 // Step 1.
-Answer<Report> gather(Draft& draft, Nanos time_for_first) {
+Answer<Report> gather(Draft& draft) {
   Report all;
-  for (Nanos until = monotonic_now() + time_for_first; !lacks_nobody(all); pause()) {
+  for (Nanos until = monotonic_now() + kTimeToReport; !lacks_nobody(all); pause()) {
     const bool is_last_look = monotonic_now() > until;
     const size_t before = all.own_leases.size();
     FARLIST_TRY(draft.check_not_overtaken());
     FARLIST_TRY(draft.collect_reports(all));
     if (all.own_leases.size() != before) {
-      until = monotonic_now() + (all.snapshot.empty() ? kTimeForFirstReport : kTimeBetweenReports);
+      until = monotonic_now() + (all.snapshot.empty() ? kTimeToReport : kTimeBetweenReports);
     } else if (is_last_look) {
       break;
     }
@@ -56,7 +58,18 @@ Answer<Report> gather(Draft& draft, Nanos time_for_first) {
   return all;
 }
 
-Answer<ClusterSettings> settings_of(const Report& report, Draft& draft) {
+Answer<void> gather_from_stragglers(Draft& draft, Report& all, Members& members) {
+  FARLIST_TRY(members.call_roll());
+  const size_t before = all.own_leases.size();
+  for (const Nanos until = monotonic_now() + kTimeToReport;
+       !members.unreported().empty() && monotonic_now() < until; pause()) {
+    FARLIST_TRY(draft.check_not_overtaken());
+    FARLIST_TRY(draft.collect_reports(all));
+  }
+  return all.own_leases.size() == before ? Answer<void>() : members.call_roll();
+}
+
+Answer<ClusterSettings> settings_of(const Report& report) {
   const auto record = report.latest.find(std::string(records::kSettingsKey));
   if (record == report.latest.end() || report.snapshot.empty()) {
     return failure(
@@ -64,16 +77,29 @@ Answer<ClusterSettings> settings_of(const Report& report, Draft& draft) {
   }
   Answer<ClusterSettings> settings = records::decode_settings(record->second);
   FARLIST_TRY(settings.and_then(check_versions));
+  return settings;
+}
+
+// etcd holds another cluster if its backup is older than the last `init`, or if `init` was run by
+// mistake after the loss. Those records are removed, unless some node of theirs is running.
+Answer<void> remove_other_cluster(Draft& draft, fabric::ClusterId own, const std::string& secret) {
   const Answer<Record> held = draft.get(records::kSettingsKey);
   FARLIST_TRY(held);
   const Answer<ClusterSettings> other = records::decode_settings(*held);
-  if (held->version != 0 && other && other->cluster_id != settings->cluster_id) {
-    return failure(
-        "etcd holds another cluster of this name than the nodes have joined. If `init` was run by "
-        "mistake, delete the keys under /farlist/NAME/ and run this again. Otherwise stop the old "
-        "nodes");
+  if (held->version == 0 || !other || other->cluster_id == own) return {};
+  const Answer<std::vector<Record>> listed = draft.list(records::kNodePrefix);
+  const auto ledgers = Ledgers::over_tcp(other->cluster_id, secret);
+  FARLIST_TRY(listed);
+  FARLIST_TRY(ledgers);
+  Seats seats;
+  for (const Record& record : *listed) {
+    const Answer<Registration> one = records::decode_registration(record);
+    if (one && !one->node.ended && one->node.ledger != 0) seats.push_back(Seat::of(one->node));
   }
-  return settings;
+  if (read_in_turns(**ledgers, seats, ledger::kMark).empty()) return draft.clear();
+  return failure(
+      "etcd holds another cluster of this name, and both have running nodes. `farlist down --save` "
+      "saves and ends that one, and leaves the others running. Then run this again");
 }
 
 // A client that knows no homes, and never visits its directory.
@@ -104,25 +130,67 @@ constexpr std::string_view kUnchanged = "Nothing changed";
 constexpr std::string_view kHalfDone =
     "Connected clients go on, but no home is repaired until a run of `recover` has finished";
 
-// Steps 2 to 4. An earlier run has done step 2 if the directory `is_half_built`.
-Answer<Summary> rebuild(const Options& options, const Location& location, const Report& report,
-                        Draft& draft, bool is_half_built) {
+// What one run has to work with, once the nodes have reported.
+struct Run {
+  const Options& options;
+  const Location& location;
+  const std::string& secret;
+  const ClusterSettings& settings;
+  Draft& draft;
+  Report& report;
+  Members& members;
+};
+
+Answer<Summary> confirm_current(const Members& members) {
+  const std::vector<NodeId> unreported = members.unreported();
+  if (unreported.empty()) return Summary{.result = Summary::Result::kWasCurrent};
+  return failure(
+      "the nodes {} are running, but have not confirmed that they believe this etcd. Check that "
+      "they reach it, and run this again. {}",
+      fmt::join(unreported, ", "), kUnchanged);
+}
+
+// Steps 2 to 4, as far as they are needed.
+Answer<Summary> rebuild_unless_current(const Run& run) {
+  // After the request, since no earlier run can change it then.
+  const Answer<uint64_t> generation = run.draft.generation();
+  FARLIST_TRY(generation);
+  const Answer<void> believed = check_believed(run.location, run.options, run.report);
+  if (!run.report.objects && !etcd::is_being_rebuilt(*generation)) {
+    if (believed) return confirm_current(run.members);
+    if (run.members.carry_the_council()) FARLIST_TRY(with_note(believed, kUnchanged));
+  }
+  const auto engine = make_engine(run.location, run.settings, run.secret);
+  FARLIST_TRY(engine);
+  FARLIST_TRY(remove_other_cluster(run.draft, run.settings.cluster_id, run.secret));
+  FARLIST_TRY(with_note(run.members.rehearse(), kUnchanged));
+  HomeRecovery homes({run.options, run.report, run.members, run.draft, **engine});
+  if (!believed || run.report.objects) {  // Otherwise an earlier run has done step 2.
+    FARLIST_TRY(with_note(homes.rehearse(), kUnchanged));
+    FARLIST_TRY(with_note(run.members.restore(), kHalfDone));
+  }
+  return with_note(homes.run(), kHalfDone);
+}
+
+Answer<Summary> recover_from_nodes(const Options& options, const Location& location, Draft& draft) {
+  Answer<Report> report = gather(draft);
+  FARLIST_TRY(report);
+  if (report->own_leases.empty()) {
+    const Answer<void> believed = check_believed(location, options, *report);
+    return failure(
+        "no node has reported to this etcd under this name{}. Check the URL and the secret. The "
+        "nodes must be running, on TCP, with the same URL. {}",
+        believed ? "" : ", and " + believed.error(), kUnchanged);
+  }
   const Answer<std::string> secret = location.read_secret(options.secret_file);
-  const Answer<ClusterSettings> settings = with_note(settings_of(report, draft), kUnchanged);
+  const Answer<ClusterSettings> settings = with_note(settings_of(*report), kUnchanged);
   FARLIST_TRY(secret);
   FARLIST_TRY(settings);
   const auto ledgers = Ledgers::over_tcp(settings->cluster_id, *secret);
-  const auto engine = make_engine(location, *settings, *secret);
   FARLIST_TRY(ledgers);
-  FARLIST_TRY(engine);
-  Answer<Members> members = with_note(Members::find(report, **ledgers), kUnchanged);
-  FARLIST_TRY(members);
-  HomeRecovery homes({options, report, *members, draft, **engine});
-  if (!is_half_built) {
-    FARLIST_TRY(with_note(homes.rehearse(), kUnchanged));
-    FARLIST_TRY(with_note(members->restore(draft), kHalfDone));
-  }
-  return with_note(homes.run(), kHalfDone);
+  Members members(*report, **ledgers, draft, options.gives_up_data);
+  FARLIST_TRY(with_note(gather_from_stragglers(draft, *report, members), kUnchanged));
+  return rebuild_unless_current({options, location, *secret, *settings, draft, *report, members});
 }
 
 }  // namespace
@@ -135,26 +203,18 @@ Answer<Summary> recover(const Options& options) {
   Answer<Draft> draft =
       location->open_store(options.secret_file, Heed::kNothing).and_then(Draft::begin);
   FARLIST_TRY(draft);
-  // After the request, since no earlier run can change it then.
-  const Answer<uint64_t> generation = draft->generation();
-  FARLIST_TRY(generation);
-  const Answer<void> believed = check_believed(*location, options);
-  const bool seems_whole = believed && !etcd::is_being_rebuilt(*generation);
   if (std::optional<HostCopy> host = find_host_copy(*location, *draft)) {
-    return seems_whole ? Summary() : with_note(rebuild_from(*host, *draft), kHalfDone);
+    const Answer<uint64_t> generation = draft->generation();
+    FARLIST_TRY(generation);
+    Report none;
+    if (check_believed(*location, options, none) && !etcd::is_being_rebuilt(*generation)) {
+      return Summary();
+    }
+    return with_note(rebuild_from(*host, *draft), kHalfDone);
   }
-
-  const Answer<Report> report =
-      gather(*draft, seems_whole ? kTimeBetweenReports : kTimeForFirstReport);
-  FARLIST_TRY(report);
-  if (seems_whole && !report->objects) return Summary{.result = Summary::Result::kWasCurrent};
-  if (report->own_leases.empty()) {
-    return failure(
-        "no node has reported to this etcd under this name{}. Check the URL and the secret. The "
-        "nodes must be running, on TCP, with the same URL. {}",
-        believed ? "" : ", and " + believed.error(), kUnchanged);
-  }
-  return rebuild(options, *location, *report, *draft, believed && !report->objects);
+  Answer<Summary> summary = recover_from_nodes(options, *location, *draft);
+  draft->end();
+  return summary;
 }
 
 }  // namespace farlist::recovery

@@ -2,7 +2,7 @@
 // its data. Connected clients trade on meanwhile.
 //
 // Nobody has acted on the old state (council.h), so the fence keys are all of one history. Nothing
-// that the old state holds is believed.
+// that the old state holds is believed, unless the nodes' ledgers bear it out.
 //
 //   1. The nodes report what they remember (chronicle.h).
 //   2. The marks are voided, so that no earlier state is believed again, and the records of the

@@ -124,8 +124,9 @@ Answer<void> collect_reports(Store& store, const Record& request, Report& all) {
     FARLIST_TRY(report);
     if (!all.latest.empty() && !report->latest.empty() && cluster_of(all) != cluster_of(*report)) {
       return failure(
-          "node {} is of another cluster than some others that use this name. Stop the nodes that "
-          "are left over",
+          "node {} is of another cluster than some others that use this name, and each may have "
+          "the only copy of its lists. `farlist down --save` saves and ends the one that etcd "
+          "holds",
           node);
     }
     all.merge(std::move(*report));

@@ -1,7 +1,7 @@
 // How `recover` learns what the nodes remember (chronicle.h). They talk through whatever state etcd
 // has, since its address is all that they have in common.
 //
-//   recovery/request      a number that the latest `recover` has drawn
+//   recovery/request      a number that the latest `recover` has drawn, until that has ended
 //   recovery/reports/ID   the request that the node has answered, and the count of its pages
 //   recovery/pages/ID/N   its report, with a line for each record
 #pragma once
@@ -30,6 +30,10 @@ struct Report {
   // As each reporter has last put it. A listing could be older than a change of its witnesses.
   std::map<NodeId, LeaseRecord> own_leases;
 
+  bool is_from(NodeId node, fabric::Incarnation process) const {
+    const auto own = own_leases.find(node);
+    return own != own_leases.end() && own->second.incarnation == process;
+  }
   std::string encode() const;
   static Answer<Report> decode(const std::string& text);
   // Keeps the later of each record, and the later snapshot.

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/etcd_history.h"
 #include "directory/rebased_store.h"
 #include "directory/records.h"
 #include "recovery/draft.h"
@@ -14,7 +15,9 @@ namespace {
 // A raw store, whose records several of these can share.
 class MapStore final : public Store {
  public:
-  explicit MapStore(Records& records) : records_(records) {}
+  // With `repeats`, each put of the generation is made twice, as if its first reply had been lost.
+  explicit MapStore(Records& records, bool repeats = false)
+      : records_(records), repeats_(repeats) {}
 
   Answer<Record> get(std::string_view key) override { return at(std::string(key)); }
   Answer<std::vector<Record>> list(std::string_view prefix) override {
@@ -34,6 +37,7 @@ class MapStore final : public Store {
       if (at(key).version == version) records_[key] = {key, value, version + 1};
       held.push_back(at(key));
     }
+    if (repeats_ && records.front().key == etcd::kGenerationKey) held.clear();  // J5
     return held;
   }
 
@@ -43,6 +47,7 @@ class MapStore final : public Store {
   }
 
   Records& records_;
+  bool repeats_;
 };
 
 class Rebuilding : public testing::Test {
@@ -91,6 +96,12 @@ TEST_F(Rebuilding, ARunThatWasOvertakenWritesNothing) {
   EXPECT_FALSE(first.begin_generation(1));
   EXPECT_FALSE(first.check_not_overtaken());
   EXPECT_EQ(second.generation(), 0U);
+}
+
+TEST_F(Rebuilding, ALostReplyIsNotTakenForALaterRun) {
+  Draft draft = Draft::begin(std::make_unique<MapStore>(records_, /*repeats=*/true)).value();
+  EXPECT_TRUE(draft.begin_generation(1));
+  EXPECT_EQ(draft.generation(), 1U);
 }
 
 TEST_F(Rebuilding, ReportsOfManyPagesAreMergedByVersion) {
