@@ -338,6 +338,7 @@ class GuardedMember {
   std::atomic<Nanos> time_of_a_listing = 0;
   std::atomic<bool> freezes_in_a_login = false;
   std::atomic<bool> loses_a_login = false;
+  std::atomic<bool> ignores_token = false;       // Until the next login.
   std::atomic<bool> explains_a_refusal = false;  // Of a password. Otherwise it hangs up.
   std::atomic<int> status = 200;                 // Of all but logins. If zero, it hangs up instead.
 
@@ -356,7 +357,9 @@ class GuardedMember {
     }
     const bool is_login = absl::StrContains(request, "/v3/auth/authenticate");
     if (is_login && freezes_in_a_login) is_frozen_ = true;
-    const bool is_silent = is_frozen_ || (is_login && loses_a_login.exchange(false));
+    if (is_login) ignores_token = false;
+    const bool is_ignored = ignores_token && absl::StrContains(request, "Authorization");
+    const bool is_silent = is_frozen_ || is_ignored || (is_login && loses_a_login.exchange(false));
     while (is_silent && recv(caller.get(), bytes.data(), bytes.size(), 0) > 0) continue;
     if (is_silent) return;
     if (is_login) {
@@ -433,6 +436,43 @@ TEST_F(EtcdLogin, IsRepeatedOnlyIfEtcdRefusesTheToken) {
   member_.status = 200;
   EXPECT_TRUE(ask(client));
   EXPECT_EQ(member_.logins, 2);
+}
+
+// So does an etcd that was restored from a snapshot.
+TEST_F(EtcdLogin, IsRepeatedWithinTheCallIfOnlyTheTokenGetsNoAnswer) {
+  EtcdClient client = connect({member_.address()});
+  EXPECT_TRUE(ask(client));
+  member_.ignores_token = true;
+  EXPECT_TRUE(client.call(request(kSecond)));
+  EXPECT_EQ(member_.logins, 2);
+}
+
+TEST_F(EtcdLogin, IsRepeatedAfterOneListingWhoseTokenGetsNoAnswer) {
+  EtcdClient client = connect({member_.address()});
+  EXPECT_TRUE(ask(client));
+  member_.ignores_token = true;
+  EtcdClient::Request listing = request(kSecond);
+  listing.is_dear = true;
+  EXPECT_FALSE(client.call_once(listing));
+  EXPECT_TRUE(ask(client));
+}
+
+TEST_F(EtcdLogin, IsNotBegunAtAMemberThatHasJustFailedAnotherClientOfTheProcess) {
+  GuardedMember failed;
+  failed.status = 0;
+  EtcdClient first = connect({failed.address()});
+  EXPECT_FALSE(ask(first));
+  const auto beginners_at_it = [&] {
+    int count = 0;
+    for (int i = 0; i < 64; ++i) {
+      count += static_cast<int>(connect({failed.address(), member_.address()}).member() == 0);
+    }
+    return count;
+  };
+  EXPECT_EQ(beginners_at_it(), 0);
+  failed.status = 200;
+  EXPECT_TRUE(ask(first));
+  EXPECT_GT(beginners_at_it(), 0);
 }
 
 // All the clients of a member that has failed come to the next with tokens that have expired there.
