@@ -63,8 +63,13 @@ bool is_recent(UnixTime sign) {
   return std::max(sign, now) - std::min(sign, now) <= kOldestSignOfLife;
 }
 
+// What shows that a janitor is up. One that has just died still has a recent sign, which must not
+// keep its successor from its place.
+enum class ProofOfLife : uint8_t { kRecentSign, kChangingSign };
+
 // A sign that looks old may come from a clock that is wrong, so it is watched for a while.
-void judge_by_signs(std::vector<Enrolled>& all, Ledgers& ledgers, const Seats& council) {
+void judge_by_signs(std::vector<Enrolled>& all, Ledgers& ledgers, const Seats& council,
+                    ProofOfLife proof) {
   const Seats seats = ledgers.answering(council, kTimeForALedger);
   const auto signs_of = [&](const JanitorStatus& janitor) {
     return ledgers.read_all(seats, ledger::sign_of_janitor(janitor.id), kTimeForALedger);
@@ -75,10 +80,12 @@ void judge_by_signs(std::vector<Enrolled>& all, Ledgers& ledgers, const Seats& c
     const Ledgers::Words signs = signs_of(janitor);
     UnixTime latest = 0;
     for (const auto& [ledger, sign] : signs) latest = std::max<UnixTime>(latest, sign);
-    janitor.up = is_recent(std::max(latest, enrolled_at));
+    const bool may_be_trusted = proof == ProofOfLife::kRecentSign || signs.empty();
+    janitor.up = may_be_trusted && is_recent(std::max(latest, enrolled_at));
     if (janitor.up) continue;
     if (latest >= enrolled_at) janitor.down_since = latest;
-    if (janitor.process.state() == ProcessIdentity::State::kUnknown ||
+    if (proof == ProofOfLife::kChangingSign ||
+        janitor.process.state() == ProcessIdentity::State::kUnknown ||
         janitor.process.state() == ProcessIdentity::State::kRunning) {
       doubtful.emplace_back(&janitor, signs);
     }
@@ -93,7 +100,8 @@ void judge_by_signs(std::vector<Enrolled>& all, Ledgers& ledgers, const Seats& c
   }
 }
 
-Answer<std::vector<Enrolled>> survey_enrolled(Store& store, Ledgers* ledgers) {
+Answer<std::vector<Enrolled>> survey_enrolled(Store& store, Ledgers* ledgers,
+                                              ProofOfLife proof = ProofOfLife::kRecentSign) {
   const Answer<std::vector<Record>> listed = store.list(kJanitorPrefix);
   FARLIST_TRY(listed);
   std::vector<Enrolled> all;
@@ -109,7 +117,7 @@ Answer<std::vector<Enrolled>> survey_enrolled(Store& store, Ledgers* ledgers) {
   if (ledgers == nullptr || all.empty()) return all;
   const Answer<Seats> council = council_of(store);
   FARLIST_TRY(council);
-  judge_by_signs(all, *ledgers, *council);
+  judge_by_signs(all, *ledgers, *council, proof);
   return all;
 }
 
@@ -139,11 +147,13 @@ struct Attendant {
       if (held->value == own->record.value) return {};
       own.reset();
     }
-    const Answer<std::vector<Enrolled>> all = survey_enrolled(store, ledgers.get());
+    const Answer<std::vector<Enrolled>> all =
+        survey_enrolled(store, ledgers.get(), ProofOfLife::kChangingSign);
     FARLIST_TRY(all);
     const Record place = choose_place(*all);
     const std::string value =
         fmt::format("{}\t{}\t{}", host, ProcessIdentity::of(getpid()).to_string(), unix_now());
+    FARLIST_TRY(decode_janitor({place.key, value}));
     const auto held = store.put(place.key, value, place.version).and_then(decode_janitor);
     FARLIST_TRY(held);
     if (held->record.value == value) own = *held;
