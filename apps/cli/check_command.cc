@@ -25,6 +25,13 @@ Answer<Exit> check(const Arguments& arguments) {
         report->lists, report->entries);
     return Exit::kOk;
   }
+  if (report->awaits_upkeep) {
+    fmt::print(
+        "{} lists with {} entries are in order and on two machines. {} blocks await an upkeep that "
+        "is absent or slow, so leaks cannot be told. Check again with a janitor, and at rest.\n",
+        report->lists, report->entries, report->flaws.size());
+    return Exit::kFoundRisk;
+  }
   size_t shown = 0;
   for (const std::string& flaw : report->flaws) {
     if (shown++ < kFlawsShown) fmt::print("{}\n", flaw);

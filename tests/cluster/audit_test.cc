@@ -87,6 +87,9 @@ class AuditTest : public testing::Test {
     EXPECT_TRUE(engine_->run(engine_->memory().try_once(Urgency::kNow, block.claim.era(), body)));
     damage(pred, Slot::kLinkWord, Link(first).word());
   }
+  void set_safe_era(Era era) {
+    engine_->run(write(engine_->memory().homes().route(0).primary(), {0, header::kSafeEra}, era));
+  }
   CheckReport audit_as_if_large() const {
     return audit(folder_, "", 0, {Progress(), /*slots_kept_whole=*/0}).value();
   }
@@ -249,6 +252,21 @@ TEST_F(AuditTest, FollowsLinksThroughAFanAndFindsOnlyThatItStays) {
   lay_fan(entries_[2], entries_[3], 2);
   EXPECT_THAT(new_flaws(), ElementsAre(HasSubstr("nobody lifts it")));
   EXPECT_EQ(entries(), 5U);
+}
+
+TEST_F(AuditTest, AFanIsLeakedOnlyOnceErasHavePassed) {
+  lay_fan(entries_[2], entries_[3], 2);
+  EXPECT_TRUE(audit(folder(), "", kSecond).value().awaits_upkeep);
+  auto report = std::async(std::launch::async, [this] { return audit(folder(), "", 2 * kSecond); });
+  for (Era era = 1; report.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready;) {
+    set_safe_era(era += 8);
+  }
+  EXPECT_FALSE(report.get().value().awaits_upkeep);
+}
+
+TEST_F(AuditTest, DamageIsNotLeftToTheUpkeep) {
+  damage(entries_[1], Slot::kLinkWord, Link(entries_[3]).word());
+  EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
 }
 
 // A busy list has such a break in nearly every image.
