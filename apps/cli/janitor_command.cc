@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cli/commands.h"
+#include "cli/validators.h"
 #include "cluster/attendance.h"
 #include "cluster/bootstrap.h"
 #include "cluster/control_block.h"
@@ -40,8 +41,10 @@ void add_janitor(CLI::App& program) {
   add_cluster_option(command, arguments->cluster);
   // Off by default, like any client's Options::metrics_listen, which says why. Set it to watch this
   // janitor's own repairs and suspicions. No gain was measured (journal/library.md).
-  command.add_option("--metrics-listen", arguments->options.metrics_listen,
-                     "HOST:PORT on which to tell Prometheus of its own repairs and sweeps");
+  command
+      .add_option("--metrics-listen", arguments->options.metrics_listen,
+                  "HOST:PORT on which to tell Prometheus of its own repairs and sweeps")
+      ->check(host_and_port());
   add_secret_option(command, arguments->options.secret_file);
   add_number(command, "--forget", arguments->to_forget,
              "Only tell `status` that the janitor with this id is not coming back", 0,

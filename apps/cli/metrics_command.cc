@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/remark.h"
 #include "cli/commands.h"
+#include "cli/validators.h"
 #include "client/exporter.h"
 #include "cluster/health.h"
 #include "cluster/stop_signals.h"
@@ -165,6 +166,7 @@ void add_metrics(CLI::App& program) {
       [arguments] { return to_exit(serve(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   command.add_option("--listen", arguments->listen, "HOST:PORT; port 0 takes any that is free")
+      ->check(host_and_port())
       ->capture_default_str();
   add_number(command, "--timeout-s", arguments->timeout_s,
              "After which a scrape is told farlist_up 0; keep it below scrape_timeout", 1, 3600)

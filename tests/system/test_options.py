@@ -16,6 +16,8 @@ BAD_OPTIONS = [
     ("node", "--listen", "127.0.0.1 :0"),
     ("node", "--machine", "rack 1"),
     ("node", "--machine", ""),
+    ("janitor", "--metrics-listen", "9464"),
+    ("metrics", "--listen", "9464"),
     ("init --nodes 3", "--restore", ""),
     ("merge none.part", "--clock-error-us", "nan"),
     ("up --nodes 2", "--latency-us", "nan"),
