@@ -1,6 +1,7 @@
 #include "cluster/census.h"
 
 #include <algorithm>
+#include <array>
 
 #include "slots/block_scan.h"
 
@@ -57,17 +58,12 @@ Task<std::optional<Census::Plan>> Census::plan(HomeId home) {
   // Without them it would pay for a fiftieth of the homes at most, which betters no estimate.
   const size_t bytes_of_notes = size_t{geometry.stripes()} * kWordBytes;
   if (bytes_of_notes * observer_.homes().count() > kCensusAllowance / 2) allowance_ = 0;
-  if (allowance_ > 0 && has_all_notes(home)) {
+  if (allowance_ > 0) {
     allowance_ -= static_cast<int64_t>(bytes_of_notes);
-    co_await enter_window(bytes_of_notes);
     std::vector<Era> notes(geometry.stripes());
-    Batch batch(observer_.batcher());
-    for (uint32_t done = 0; done < geometry.stripes(); done += kReadsInChain) {
-      batch.add(*observer_.copies(home).mirror, kTimeless, &notes[done])
-          .read(geometry.note_of_stripe(done), std::min(kReadsInChain, geometry.stripes() - done));
-    }
-    const bool served = co_await batch.run();
-    leave_window(bytes_of_notes);
+    Task<bool> reading =
+        has_all_notes(home) ? read_notes(home, notes) : infer_notes(home, exact, notes);
+    const bool served = co_await std::move(reading);
     if (!served) co_return std::nullopt;
     exact.slots.runs.clear();
     for (uint32_t stripe = 0; stripe < geometry.stripe_of_fans(); ++stripe) {
@@ -87,6 +83,42 @@ Task<std::optional<Census::Plan>> Census::plan(HomeId home) {
   }
   allowance_ -= cost;
   co_return exact;
+}
+
+Task<bool> Census::read_notes(HomeId home, std::vector<Era>& notes) {
+  const Geometry& geometry = observer_.geometry();
+  const size_t bytes = notes.size() * kWordBytes;
+  co_await enter_window(bytes);
+  Batch batch(observer_.batcher());
+  for (uint32_t done = 0; done < geometry.stripes(); done += kReadsInChain) {
+    batch.add(*observer_.copies(home).mirror, kTimeless, &notes[done])
+        .read(geometry.note_of_stripe(done), std::min(kReadsInChain, geometry.stripes() - done));
+  }
+  const bool served = co_await batch.run();
+  leave_window(bytes);
+  co_return served;
+}
+
+Task<bool> Census::infer_notes(HomeId home, const Plan& whole, std::vector<Era>& notes) {
+  const Copies copies = observer_.copies(home);
+  const Copy copy = copies.primary ? *copies.primary : *copies.mirror;
+  const size_t bytes = whole.size() * kBytesOfAClaim;
+  co_await enter_window(bytes);
+  if (slots_.estimated) {  // Other homes have spent the allowance meanwhile.
+    std::ranges::fill(notes, 1);
+    leave_window(bytes);
+    co_return true;
+  }
+  bool served = true;
+  const std::array kinds{&whole.slots, &whole.pages, &whole.fans};
+  for (const Selection* blocks : kinds) {
+    const std::optional<Claims> claims = co_await read_claims(copy, *blocks);
+    served = claims.has_value();
+    if (!claims) break;
+    for (const uint32_t stripe : claims->stripes) notes[stripe] = 1;
+  }
+  leave_window(bytes);
+  co_return served;
 }
 
 // Claims are noted on the mirror alone, so that must be the one that the home was made with (E9).
@@ -162,7 +194,11 @@ Task<std::optional<Census::Claims>> Census::read_claims(Copy copy, const Selecti
         found.held.push_back({Pointer(copy.key.home(), index, claim.generation()), claim});
       } else if (!claim.released().free(era_for_reuse(batch.min_era(), safe_era))) {
         ++found.retired;
+      } else {
+        continue;
       }
+      const uint32_t stripe = observer_.geometry().stripe_at(index * run.stride);
+      if (found.stripes.empty() || found.stripes.back() != stripe) found.stripes.push_back(stripe);
     }
   }
   co_return found;
@@ -197,7 +233,7 @@ void Census::count(const Held& slot, State state, NodeId node, uint32_t weight) 
   if (is_entry) {
     count_live(node, weight);
   } else {
-    heads_and_names_ += weight;
+    slots_.heads_and_names += weight;
   }
 }
 
@@ -215,7 +251,7 @@ void Census::finish() {
     }
   }
   // A sample of a full cluster may come out at more than there is.
-  const uint64_t in_use = slots_.live + slots_.awaiting_reuse + heads_and_names_;
+  const uint64_t in_use = slots_.live + slots_.awaiting_reuse + slots_.heads_and_names;
   slots_.free = slots_visited_ - std::min(slots_visited_, in_use);
   slots_.total = slots_.live + slots_.awaiting_reuse + slots_.free;
   pages_.in_use = std::min(pages_.in_use, pages_.total);

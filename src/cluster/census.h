@@ -1,6 +1,7 @@
 // Counts the slots, index pages and fans of a cluster, for its status. Nodes keep no counts, so
 // this reads claims. Its cost is bounded in two ways. It skips the stripes in which nothing was
 // ever claimed (E8). And once its allowance of bytes is spent, it only samples the remaining homes.
+// A home that may have lost its notes has all its claims read instead, outside the allowance.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,7 +21,7 @@ class Census {
 
   Census(Observer& observer, StatusDepth depth);
 
-  // An Observer::Visit, of at most five round trips.
+  // An Observer::Visit, of at most seven round trips.
   Task<bool> visit(HomeId home);
   // Call it after the last visit, and before the getters.
   void finish();
@@ -49,6 +50,7 @@ class Census {
   struct Claims {
     std::vector<Held> held;
     uint32_t retired = 0;
+    std::vector<uint32_t> stripes;  // Of the blocks that are either.
   };
   // The first words of a slot.
   struct State {
@@ -63,6 +65,9 @@ class Census {
   };
 
   Task<std::optional<Plan>> plan(HomeId home);
+  // Both leave a note zero only if its stripe has no block in use.
+  Task<bool> read_notes(HomeId home, std::vector<Era>& notes);
+  Task<bool> infer_notes(HomeId home, const Plan& whole, std::vector<Era>& notes);
   bool has_all_notes(HomeId home) const;
   Selection sample_of(const BlockRange& blocks, StatusDepth depth) const;
   Task<std::optional<Claims>> read_claims(Copy copy, const Selection& blocks);
@@ -84,7 +89,6 @@ class Census {
   PageCounts pages_;
   FanCounts fans_;
   uint64_t slots_visited_ = 0;
-  uint64_t heads_and_names_ = 0;
   std::vector<uint64_t> live_by_node_;
   absl::flat_hash_map<uint32_t, Candidate> candidates_;  // By block.
   std::vector<uint32_t> targets_;  // The blocks to which the links of live slots lead.

@@ -21,6 +21,7 @@ class Diagnosis {
     }
     const ClusterStatus& status = *vitals.cluster;
     if (status.phase != Phase()) add(kFailing, "closed", "Calls fail: {}", status.phase.explain());
+    judge_views_of_etcd(status);
     judge_homes(status);
     if (status.quorums) judge_quorums(*status.quorums);
     for (const NodeStatus& node : status.nodes) judge_node(node);
@@ -52,8 +53,11 @@ class Diagnosis {
           "may not outlast the next failure");
     count(status.homes_without_standby, kAtRisk, "homes_without_standby", "have no standby");
     constexpr uint64_t kFullPercent = 90;
-    if (const SlotCounts& slots = status.slots; 100 * slots.live > kFullPercent * slots.total) {
-      add(kAtRisk, "memory_low", "Entries take {}% of all slots", 100 * slots.live / slots.total);
+    const uint64_t taken = status.slots.live + status.slots.heads_and_names;
+    const uint64_t all = status.slots.total + status.slots.heads_and_names;
+    if (100 * taken > kFullPercent * all) {
+      add(kAtRisk, "memory_low", "Lists and their entries take {}% of all slots",
+          100 * taken / all);
     }
     // Clients spare fans once half are in use, and inserts fail from about 90% (journal/health.md).
     constexpr uint64_t kFansPercent = 65;
@@ -62,6 +66,22 @@ class Diagnosis {
           "{}% of the memory for fans is in use, and busy lists slump when it runs out",
           100 * fans.in_use / fans.total);
     }
+  }
+
+  void judge_views_of_etcd(const ClusterStatus& status) {
+    const auto name = [&](const std::vector<NodeId>& nodes, Health level, const char* code,
+                          const char* what) {
+      if (!nodes.empty()) add(level, code, "Nodes {} {}", fmt::join(nodes, ", "), what);
+    };
+    name(status.nodes_refusing_etcd, kFailing, "etcd_behind",
+         "refuse etcd, which is not as they last saw it. Leave them running, and run `farlist "
+         "recover`");
+    name(status.nodes_ahead_of_etcd(), kFailing, "etcd_behind",
+         "have other processes at their addresses than etcd knows of. If etcd was restored, those "
+         "may have the only copies: leave them running, and run `farlist recover`. Otherwise their "
+         "logs say what they wait for");
+    name(status.nodes_without_etcd, kAtRisk, "etcd_out_of_reach",
+         "get no answer from etcd. Their logs say why");
   }
 
   void judge_quorums(const Quorums& quorums) {

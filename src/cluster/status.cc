@@ -5,6 +5,7 @@
 
 #include "base/wait_until.h"
 #include "cluster/census.h"
+#include "cluster/etcd_view.h"
 #include "cluster/memory_image.h"
 
 namespace farlist {
@@ -68,6 +69,18 @@ class StatusBuilder {
 
 }  // namespace
 
+std::vector<NodeId> ClusterStatus::nodes_ahead_of_etcd() const {
+  std::vector<NodeId> ahead;
+  if (!quorums || quorums->has_council) return ahead;
+  for (const NodeStatus& one : nodes) {
+    const bool is_other = one.refusal == fabric::Refusal::kOtherIncarnation ||
+                          one.refusal == fabric::Refusal::kOtherNode ||
+                          one.refusal == fabric::Refusal::kOtherCluster;
+    if (is_other) ahead.push_back(one.registration.node.id);
+  }
+  return ahead;
+}
+
 StatusReader::StatusReader(std::unique_ptr<Observer> observer) : observer_(std::move(observer)) {}
 StatusReader::StatusReader(StatusReader&&) noexcept = default;
 StatusReader::~StatusReader() = default;
@@ -95,6 +108,14 @@ Answer<void> StatusReader::add_quorums(ClusterStatus& status) {
   FARLIST_TRY(quorums);
   for (const Registration& one : observer_->witnesses()) {
     status.witnesses.push_back({one, includes(quorums->answering, one.node.ledger)});
+  }
+  Seats asked = quorums->council;
+  std::erase_if(asked,
+                [&](const Seat& seat) { return !includes(quorums->answering, seat.ledger); });
+  Ledgers::Words views = observer_->ledgers()->read_all(asked, EtcdView::kOffset, kSecond);
+  for (const Seat& seat : asked) {
+    if (views[seat.ledger] == EtcdView::kRefused) status.nodes_refusing_etcd.push_back(seat.node);
+    if (views[seat.ledger] == EtcdView::kOutOfReach) status.nodes_without_etcd.push_back(seat.node);
   }
   status.quorums = std::move(*quorums);
   return {};

@@ -17,11 +17,12 @@ namespace farlist {
 // unless they are `estimated`.
 struct SlotCounts {
   uint64_t total = 0;
-  uint64_t live = 0;  // Entries of lists. The lists' own heads and names are not counted anywhere.
+  uint64_t live = 0;            // Entries of lists.
   uint64_t awaiting_reuse = 0;  // Also those that a client has claimed and not yet used.
   uint64_t free = 0;
   // Of those that are not live: no insert can have them until some home gets a second copy.
   uint64_t read_only = 0;
+  uint64_t heads_and_names = 0;  // The lists' own slots, which are in none of the other counts.
   bool estimated = false;  // Some homes were only sampled. That holds for all other counts too.
 };
 
@@ -55,12 +56,19 @@ struct NodeStatus {
 struct ClusterStatus {
   // Whether any one machine may fail now, and calls would go on by themselves where two are left.
   bool survives_next_failure() const {
-    return homes_without_mirror == 0 && (!quorums || quorums->survive_a_failure);
+    return homes_without_mirror == 0 && (!quorums || quorums->survive_a_failure) &&
+           nodes_refusing_etcd.empty() && nodes_without_etcd.empty();
   }
+  // Without a council nobody can say whether etcd is current. These nodes suggest that it is not:
+  // other processes answer at their addresses than etcd knows of.
+  std::vector<NodeId> nodes_ahead_of_etcd() const;
 
   std::vector<NodeStatus> nodes;
   std::vector<NodeStatus> witnesses;  // The nodes that hold no lists.
   std::optional<Quorums> quorums;     // In a cluster with leases.
+  // By their own word. Only the nodes of the council are asked.
+  std::vector<NodeId> nodes_refusing_etcd;
+  std::vector<NodeId> nodes_without_etcd;
   uint32_t homes = 0;
   // Each of these three includes the next. Lost homes are in none: see Protection in observer.h.
   // Operators wait for the second to be zero before the next machine may fail. So if only the
@@ -86,7 +94,7 @@ struct ClusterStatus {
 
 enum class StatusDepth : uint8_t {
   kFull,     // Reads every slot.
-  kBounded,  // Counts exactly as far as 64 MB go, and samples the rest.
+  kBounded,  // Counts exactly as far as 64 MB of slots in use go, and samples the rest.
   kSampled,  // Reads some thousands and scales up, so that it can run beside a measurement.
 };
 

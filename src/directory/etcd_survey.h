@@ -14,7 +14,8 @@ namespace farlist {
 struct EtcdStatus {
   struct Member {
     std::string address;
-    Answer<void> serves;  // Whether it has answered a read, for which it needs a majority.
+    // Whether it has answered a read, for which it needs a majority, and as one etcd with the rest.
+    Answer<void> serves;
   };
 
   bool is_down() const {

@@ -1,0 +1,31 @@
+// How a node fares with etcd. It keeps that in its own ledger, where `status` can read it without
+// etcd. Nothing else goes by it.
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "base/time.h"
+#include "directory/store.h"
+
+namespace farlist {
+
+class EtcdView {
+ public:
+  static constexpr uint32_t kOffset = 56;  // Beside the words of directory/ledgers.h.
+  enum Word : uint64_t { kInUse, kRefused, kOutOfReach };
+
+  // To be called after each of the node's regular readings of its record.
+  void note(bool was_answered, Store::Condition condition, std::span<uint64_t> ledger) {
+    constexpr Nanos kLongestHitch = 5 * kSecond;  // Longer than an election of etcd's.
+    if (was_answered) answered_at_ = monotonic_now();
+    Word word = monotonic_now() - answered_at_ > kLongestHitch ? kOutOfReach : kInUse;
+    if (condition == Store::Condition::kGoneBack) word = kRefused;
+    std::atomic_ref(ledger[kOffset / sizeof(uint64_t)]).store(word);
+  }
+
+ private:
+  Nanos answered_at_ = monotonic_now();
+};
+
+}  // namespace farlist
