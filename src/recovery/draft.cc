@@ -56,15 +56,20 @@ Answer<std::vector<Record>> Draft::list(std::string_view prefix) {
   });
 }
 
+// What the keys held before may be too long for one reply, so a bundle that fails is made smaller.
 Answer<void> Draft::put(std::span<const Record> wanted) {
-  while (!wanted.empty()) {
+  for (size_t most = Directory::kLargestBundle; !wanted.empty();) {
     size_t count = 1;
-    for (size_t bytes = wanted[0].value.size();
-         count < std::min(Directory::kLargestBundle, wanted.size()); ++count) {
+    for (size_t bytes = wanted[0].value.size(); count < std::min(most, wanted.size()); ++count) {
       if (bytes += wanted[count].value.size(); bytes > kMostBundleBytes) break;
     }
-    FARLIST_TRY(put_bundle(wanted.first(count)));
-    wanted = wanted.subspan(count);
+    const Answer<void> put = put_bundle(wanted.first(count));
+    if (count == 1) FARLIST_TRY(put);
+    if (put) {
+      wanted = wanted.subspan(count);
+    } else {
+      most = std::max<size_t>(1, count / 8);
+    }
   }
   return {};
 }

@@ -20,6 +20,12 @@ class MapStore final : public Store {
       : records_(records), repeats_(repeats) {}
 
   Answer<Record> get(std::string_view key) override { return at(std::string(key)); }
+  Answer<std::vector<Record>> get_each(std::span<const std::string> keys) override {
+    size_t bytes = 0;
+    for (const std::string& key : keys) bytes += at(key).value.size();
+    if (bytes > size_t{1} << 20) return failure("the reply is too long");
+    return Store::get_each(keys);
+  }
   Answer<std::vector<Record>> list(std::string_view prefix) override {
     std::vector<Record> found;
     for (const auto& [key, record] : records_) {
@@ -102,6 +108,16 @@ TEST_F(Rebuilding, ALostReplyIsNotTakenForALaterRun) {
   Draft draft = Draft::begin(std::make_unique<MapStore>(records_, /*repeats=*/true)).value();
   EXPECT_TRUE(draft.begin_generation(1));
   EXPECT_EQ(draft.generation(), 1U);
+}
+
+TEST_F(Rebuilding, ShortRecordsReplaceManyLongOnes) {
+  std::vector<Record> wanted;
+  for (int home = 0; home < 20; ++home) {
+    wanted.push_back({fmt::format("transcript/{}/0", home), "short"});
+    ASSERT_TRUE(raw_.put(wanted.back().key, std::string(600'000, 'x'), 0));
+  }
+  EXPECT_TRUE(begin().put(wanted));
+  for (const Record& record : wanted) EXPECT_TRUE(records_[record.key].value == record.value);
 }
 
 TEST_F(Rebuilding, ReportsOfManyPagesAreMergedByVersion) {

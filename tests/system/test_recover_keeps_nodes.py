@@ -34,9 +34,11 @@ def test_a_node_that_starts_after_the_reports_is_not_replaced_by_its_predecessor
 
     cluster.signal(signal.SIGKILL, 2)
     cluster.nodes[2].wait()
-    cluster.etcdctl(0, "del", "/farlist/floor/recovery/reports/2").check_returncode()
     cluster.start_node(2)
     cluster.await_share(2)
+    # Without its report, only the witnesses can tell that it has served.
+    eventually(lambda: "has told `recover`" in cluster.log_of(2))
+    cluster.etcdctl(0, "del", "/farlist/floor/recovery/reports/2").check_returncode()
     recovering.send_signal(signal.SIGCONT)
     said = recovering.stdout.read()
     assert "is rebuilt" in said and "silent" not in said
