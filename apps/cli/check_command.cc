@@ -28,7 +28,7 @@ Answer<Exit> check(const Arguments& arguments) {
   if (report->awaits_upkeep) {
     fmt::print(
         "{} lists with {} entries are in order and on two machines. {} blocks await an upkeep that "
-        "is absent or slow, so leaks cannot be told. Check again with a janitor, and at rest.\n",
+        "stands still, so leaks cannot be told. Check again with a janitor.\n",
         report->lists, report->entries, report->flaws.size());
     return Exit::kFoundRisk;
   }

@@ -6,7 +6,7 @@
 
 **Cause.** `check` waited by the clock, while no era passed and nobody swept.
 
-**Fix.** If all flaws are of the kinds that a dead client leaves, and too few eras have passed for a sweep, `check` says that it cannot tell, and exits with 3.
+**Fix.** If all flaws are of the kinds that a dead client leaves, and too few eras have passed for a sweep, `check` waits for more. If they stand still, it says that it cannot tell, and exits with 3.
 A sweep that lags under overload while the eras keep their pace can still be taken for a leak.
 
 **Cost.** Without a janitor, a real leak gives 3 too, and so does a link that differs between its copies.
