@@ -10,9 +10,10 @@ With a pause and a restart in between, every answer was stale.
 **Fix.** All processes of such a cluster share a host, so the mark is kept in a file there, which no restart or retirement touches (C7).
 The file also has each record that any process has been given, and `recover` puts those back (C8). The nodes could not have told it, since they have no chronicle.
 
-**The embedded directory** has no such mark. It has no disk and no backup either: it is mapped memory, which goes back only with its host and all the nodes, unless somebody overwrites it.
+**The embedded directory** had the same hole: once an old copy was written over its file, sound lists answered `lost`. It now has a mark in a second file, and an old copy is refused (S4 of `embedded_store.h`).
+Nothing rebuilds it, so the true file must be put back.
 
 **Cost.** On shared memory and etcd, a read that meets another's new write takes up to three more requests. The file grows as an embedded directory does, and has its limits.
-Each store of a cluster of `up` on etcd reads the settings once more.
+Each store of a cluster of `up` on etcd reads the settings once more. An embedded store takes a second descriptor.
 
-**Test.** `test_an_old_etcd_is_refused_until_it_is_recovered` in `tests/system/test_local_etcd.py`.
+**Test.** `test_an_old_etcd_is_refused_until_it_is_recovered` and `test_an_old_copy_of_the_embedded_directory_is_refused` in `tests/system/test_local_etcd.py`.

@@ -41,7 +41,7 @@ void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
   }
   fabric::remove_shm_segment(shm_name);
   ControlBlock::remove(shm_name);
-  unlink(embedded_store_path(shm_name).c_str());
+  remove_embedded_store(embedded_store_path(shm_name));
   unlink(record.c_str());
 }
 
@@ -91,8 +91,7 @@ Answer<void> set_up_directory(const Folder& folder, const ClusterSpec& spec,
                               const std::string& shm_name) {
   const std::string file = embedded_store_path(shm_name);
   const bool on_shm = spec.transport == TransportKind::kShm;  // See directory/host_copy.h.
-  if (on_shm || spec.directory == DirectoryKind::kEmbedded)
-    FARLIST_TRY(create_embedded_store(file));
+  if (on_shm || spec.directory == DirectoryKind::kEmbedded) FARLIST_TRY(create_marked_store(file));
   Answer<std::string> address = file;
   if (spec.directory == DirectoryKind::kEtcd) {
     address = Launcher(folder, spec.lifetime).start_etcd();

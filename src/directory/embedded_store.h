@@ -10,6 +10,8 @@
 // S3: A put takes effect by a CAS of `latest`, and so only if no other has since its guards were
 //     read. Every call begins by giving the latest record its cell, so all earlier ones have had
 //     theirs.
+// S4: A store may have a *mark* in a second file, which is the highest `end` that it has had. While
+//     its own is lower, an old copy has taken its place, and every call fails.
 //
 // So a put takes effect in one instruction, and a process that stops or dies anywhere costs at most
 // the space of one record. The price is that the file only grows, by 56 bytes or so for each repair
@@ -31,6 +33,9 @@ inline std::string embedded_store_path(const std::string& shm_name) {
 
 // Makes an empty store, in place of any file at `path`.
 Answer<void> create_embedded_store(const std::filesystem::path& path);
+// The same, with a mark.
+Answer<void> create_marked_store(const std::filesystem::path& path);
+void remove_embedded_store(const std::filesystem::path& path);
 Answer<std::unique_ptr<Store>> open_embedded_store(const std::filesystem::path& path);
 
 }  // namespace farlist

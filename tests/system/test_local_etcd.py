@@ -1,4 +1,4 @@
-"""Clusters of `up --directory etcd` on shared memory, which have neither leases nor a council."""
+"""The directories of clusters on shared memory, which have neither leases nor a council."""
 
 import shutil
 import signal
@@ -74,3 +74,19 @@ def test_an_old_etcd_is_refused_until_it_is_recovered(up, tmp_path, disks):
 
     etcd.restart_from(etcd.disks)
     assert "gone back" in cluster.run("status", exits=2)
+
+
+def test_an_old_copy_of_the_embedded_directory_is_refused(up):
+    cluster = up()
+    cluster.perform(["create book"])
+    file = Path((Path(cluster.address) / "directory").read_text())
+    old, true = file.with_suffix(".old"), file.with_suffix(".true")
+    subprocess.run(["cp", file, old], check=True)
+    cluster.run("drain", "--node", 0)
+    file.rename(true)
+    old.rename(file)
+    try:
+        assert "gone back" in cluster.run("shell", stdin=b"count book\n", exits=2)
+    finally:
+        true.rename(file)
+    assert cluster.script(["count book"]) == ["ok 0"]
