@@ -87,5 +87,38 @@ TEST(Trace, WhatIsAmbiguousIsRefusedWithItsCause) {
   }
 }
 
+TEST(Trace, NoRowIsPassedOverOrShifted) {
+  const std::string head = "at_ns,gateway,list,op,price,time,id,value";
+  const std::string row = "0,2,a,insert,995,1,7,10";
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {head + ",note\n" + row + ",\"iceberg\" order\n" + row + ",\n", "line 2: a quoted cell"},
+           {head + "\n# 16:00, \"closing\" auction\n" + row, "line 2: a quoted cell"},
+           {head + ",note\n" + row + ",\"\n" + row + ",\"\n", "takes in the row on line 3"},
+           {"\"Big\" orders\n" + head + "\n" + row + "\n", "line 1: a quoted cell"},
+           {"Title\n" + row + "\n" + head + "\n", "line 2: a row stands above the header"},
+           {"0;2;a;CANCEL;995;1;7;\n" + head + "\n", "line 1: a row stands above the header"},
+           {head + ",note\n0,1,a,insert,995,1,7,1,500,\n", "line 2: has 10 columns, not 9"},
+           {head + "\n" + row + "\n1,1,a,cancel,1,500,1,7,\n", "line 3: has 9 columns, not 8"},
+           {head + "\n1,1,a,cancel,99,5,1,7,\n" + row + "\n", "line 2: has 9 columns, not 8"},
+           {head + ",note\n" + row + "\n" + row + ",500\n", "line 3: has 9 columns, not 8"},
+       }) {
+    const Answer<Trace> trace = parse_file(text);
+    EXPECT_THAT(trace ? "taken" : trace.error(), testing::HasSubstr(cause)) << text;
+  }
+}
+
+TEST(Trace, RowsNeedNotBeAsWideAsTheHeader) {
+  const std::string head = "at_ns,gateway,list,op,price,time,id,value";
+  for (const std::string& text : {
+           head + "\n0,2,a,insert,995,1,7,100,\n0,2,a,cancel,995,1,7,,\n",
+           head + ",note\n0,2,a,insert,995,1,7,100,a 5\" disk\n0,2,a,cancel,995,1,7,\n",
+       }) {
+    const Answer<Trace> trace = parse_file(text);
+    ASSERT_TRUE(trace) << trace.error();
+    ASSERT_EQ(trace->rows.size(), 2U);
+    EXPECT_EQ(trace->rows.front().value, 100U);
+  }
+}
+
 }  // namespace
 }  // namespace farlist::floor

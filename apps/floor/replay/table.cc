@@ -39,10 +39,13 @@ class Records {
   std::vector<std::string> cells;
   size_t line = 0;  // Where the row begins.
   bool has_newline = false;
+  bool has_open_quote = false;          // It has taken in the rest of the text.
+  std::vector<std::string_view> lines;  // As the text has them.
 
  private:
   void read_record() {
     cells.clear();
+    lines.clear();
     line = lines_read_ + 1;
     has_newline = false;
     // A quoted cell may have several lines.
@@ -50,9 +53,11 @@ class Records {
       const size_t end = std::min(rest_.find_first_of("\r\n"), rest_.size() - 1);
       const size_t size = end + (rest_.substr(end, 2) == "\r\n" ? 2 : 1);
       csv_parse(&parser_, rest_.data(), size, add_cell, end_row, this);
+      lines.push_back(rest_.substr(0, size));
       rest_.remove_prefix(size);
       ++lines_read_;
     }
+    has_open_quote = !has_newline && lines.back().find_first_of("\r\n") != std::string_view::npos;
     if (!has_newline) csv_fini(&parser_, add_cell, nullptr, this);
   }
 
@@ -123,9 +128,80 @@ bool is_remark(const std::vector<std::string>& cells, size_t columns) {
   return cells.front().starts_with('#') && filled <= columns / 2;
 }
 
+bool hides_a_row(std::string_view line, RowTest is_like_a_row) {
+  std::string unquoted(line);
+  std::erase(unquoted, '"');
+  return std::ranges::any_of(kSeparators, [&](char separator) {
+    Records alone(unquoted, separator);
+    return alone.next() && is_like_a_row(alone.cells);
+  });
+}
+
+Answer<void> check_quotes(const Records& record, RowTest is_like_a_row) {
+  constexpr std::string_view kRemedy = "put the whole cell in quotes, and double those within it";
+  if (record.has_open_quote) {
+    return failure("line {}: a quoted cell never ends; {}", record.line, kRemedy);
+  }
+  for (size_t i = 1; i < record.lines.size(); ++i) {
+    if (hides_a_row(record.lines[i], is_like_a_row)) {
+      return failure("line {}: a quoted cell takes in the row on line {}; {}", record.line,
+                     record.line + i, kRemedy);
+    }
+  }
+  return {};
+}
+
+// Finds a number such as 1,500 that lacks its quotes, and so has pushed the later cells aside. If
+// the last of those is empty or not wanted, only the widths of the other rows give that away.
+class SplitNumbers {
+ public:
+  // The wanted columns are among the first `needed`.
+  SplitNumbers(size_t header_width, size_t needed) : header_width_(header_width), needed_(needed) {}
+
+  void add(const Records& row) {
+    const std::vector<std::string>& cells = row.cells;
+    narrowest_ = std::min(narrowest_, cells.size());
+    all_may_be_split_ =
+        all_may_be_split_ && std::ranges::adjacent_find(cells, may_be_one_number) != cells.end();
+    if (cells.size() > std::max(needed_, suspect_width_) && has_only_digits(cells[needed_])) {
+      suspect_width_ = cells.size();
+      suspect_line_ = row.line;
+    }
+  }
+
+  // Some programs end every row but the header with a comma. One row without a split shows that.
+  Answer<void> check() const {
+    const size_t usual = all_may_be_split_ ? std::min(narrowest_, header_width_) : narrowest_;
+    if (suspect_width_ <= usual) return {};
+    return failure(
+        "line {}: has {} columns, not {}, so a number may have a comma; save numbers without "
+        "separators, and every row with the header's columns",
+        suspect_line_, suspect_width_, usual);
+  }
+
+ private:
+  static bool has_only_digits(std::string_view cell) {
+    return cell.find_first_not_of("+-.0123456789") == std::string_view::npos;
+  }
+  static bool may_be_one_number(std::string_view left, std::string_view right) {
+    if (left.starts_with('-') || left.starts_with('+')) left.remove_prefix(1);
+    return !left.empty() && left.size() <= 3 && has_only_digits(left) && has_only_digits(right) &&
+           right.substr(0, right.find('.')).size() == 3;
+  }
+
+  size_t header_width_;
+  size_t needed_;
+  size_t narrowest_ = SIZE_MAX;
+  bool all_may_be_split_ = true;
+  // Of the widest row in which a number or an empty cell follows the wanted ones.
+  size_t suspect_width_ = 0;
+  size_t suspect_line_ = 0;
+};
+
 }  // namespace
 
 Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
+                        RowTest is_like_a_row,
                         const std::function<Answer<void>(const TableRow&)>& visit) {
   if (text.find('\0') != std::string_view::npos) {
     return failure("line 1: the file is not UTF-8 text; save it as `CSV UTF-8`");
@@ -134,11 +210,26 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
   const std::string clean = absl::StrReplaceAll({text.data(), text.size()}, {{"\ufeff", ""}});
   const Header header = find_header(clean, columns);
   const Answer<std::vector<size_t>> places = places_of(header, columns);
+  if (header.names.empty()) {  // A title's quote may have taken it in.
+    for (Records records(clean, header.separator); records.next();) {
+      if (find_header(absl::StrReplaceAll(records.cells.back(), {{"\"", ""}}), columns)
+              .missing.empty()) {
+        FARLIST_TRY(check_quotes(records, is_like_a_row));
+      }
+      if (records.line > kLastLineOfAHeader) break;
+    }
+  }
   FARLIST_TRY(places);
   const size_t needed = std::ranges::max(*places) + 1;
 
   std::vector<std::string_view> wanted(columns.size());
+  SplitNumbers split_numbers(header.names.size(), needed);
   for (Records records(clean, header.separator); records.next();) {
+    FARLIST_TRY(check_quotes(records, is_like_a_row));
+    if (records.line < header.line && hides_a_row(records.lines.front(), is_like_a_row)) {
+      return failure("line {}: a row stands above the header, which is on line {}", records.line,
+                     header.line);
+    }
     const std::vector<std::string>& cells = records.cells;
     if (records.line <= header.line || is_remark(cells, columns.size())) continue;
     const auto surplus = std::span(cells).subspan(std::min(cells.size(), header.names.size()));
@@ -151,11 +242,13 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       wanted[i] = cells[(*places)[i]];
       if (!records.has_newline && (*places)[i] + 1 == cells.size()) row.open_column = i;
     }
-    if (const Answer<void> taken = visit(row); !taken && plain_names(cells) != header.names) {
+    if (const Answer<void> taken = visit(row)) {
+      if (header.separator == ',') split_numbers.add(records);
+    } else if (plain_names(cells) != header.names) {
       return failure("line {}: {}", records.line, taken.error());
     }
   }
-  return {};
+  return split_numbers.check();
 }
 
 }  // namespace farlist::floor

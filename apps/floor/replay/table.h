@@ -18,9 +18,16 @@ struct TableRow {
   std::optional<size_t> open_column;
 };
 
+// It is given all the cells of a line, whose columns are not known.
+using RowTest = bool (*)(std::span<const std::string> cells);
+
 // The header is the first row that has all the `columns`, in any order and letter case. Others are
 // ignored. An error, the visitor's too, begins with its line.
+//
+// No line for which `is_like_a_row` holds is passed over: above the header, or within the quotes of
+// an earlier line, it is an error. Some errors show only after the last visit.
 Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
+                        RowTest is_like_a_row,
                         const std::function<Answer<void>(const TableRow&)>& visit);
 
 }  // namespace farlist::floor

@@ -50,6 +50,19 @@ Answer<void> read_number(Cells cells, Column column, T& into) {
                  is_formatted ? "; save it with all its digits, and no separator or fraction" : "");
 }
 
+// Every row has an op and five numbers or more. One that is damaged may have fewer.
+bool is_like_a_row(std::span<const std::string> cells) {
+  constexpr int kLeastNumbers = 3;
+  const auto is_op = [](const std::string& cell) {
+    return std::ranges::count(kOps, absl::AsciiStrToLower(cell)) != 0;
+  };
+  const auto is_number = [](const std::string& cell) {
+    return !cell.empty() && cell.find_first_not_of("+-.,E0123456789") == std::string::npos;
+  };
+  return std::ranges::any_of(cells, is_op) &&
+         std::ranges::count_if(cells, is_number) >= kLeastNumbers;
+}
+
 class Parser {
  public:
   explicit Parser(Trace& trace) : trace_(trace) {}
@@ -118,8 +131,8 @@ Answer<Trace> parse_trace(std::istream& text, const std::string& file_name) {
   if (text.bad()) return failure("cannot read all of {}", file_name);
   Trace trace = {.name = std::filesystem::path(file_name).filename()};
   Parser parser(trace);
-  const Answer<void> read =
-      read_table(all, kColumns, [&](const TableRow& row) { return parser.add(row); });
+  const Answer<void> read = read_table(all, kColumns, is_like_a_row,
+                                       [&](const TableRow& row) { return parser.add(row); });
   if (!read) return failure("{}, {}", file_name, read.error());
   return trace;
 }
