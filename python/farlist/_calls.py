@@ -29,6 +29,8 @@ from ._values import (
     Taken,
     checked,
     checked_key,
+    in_order,
+    rows_of,
 )
 from .errors import Differs, Error, Incomplete, Invalid, OwnEntry, Unknown, from_code
 
@@ -51,7 +53,8 @@ _SETTLE, _REMOVE, _REMOVE_IF, _TAKE, _TAKE_FOR, _RESOLVE = range(11, 17)
 _ADVANCE = 19
 _LOCATE, _COUNT, _RANGE, _DEPTH, _CLEAR, _CLEAR_ACCOUNT, _DROP = range(20, 27)
 EVERY_LIST = UNSIGNED[-1]
-_OK, _EXISTS, _ABSENT, _INVALID, _UNKNOWN, _DIFFERS, _SELF = 0, 1, 2, 3, 7, 64, 65
+_OK, _EXISTS, _ABSENT, _INVALID, _NO_SUCH_LIST = range(5)
+_UNAVAILABLE, _UNKNOWN, _DIFFERS, _SELF = 6, 7, 64, 65
 _ON_A_KEY = {_INSERT, _CANCEL, _REPLACE, _FIND, _REMOVE, _REMOVE_IF}
 _NAME = struct.Struct("40s")
 _ENTRY = struct.Struct("=qQQQI4x")
@@ -92,6 +95,11 @@ def keys_of(requests: bytes) -> set[bytes]:
     return {key for call, key in _CALL_AND_KEY.iter_unpack(requests) if call in _ON_A_KEY}
 
 
+def refusals(requests: bytes) -> list[Reply]:
+    """The replies to requests that could not begin in time."""
+    return [(_UNAVAILABLE, 0, 0, 0, 0, 0, 0, b"", 0, 0, 0, 0)] * (len(requests) // _REQUEST.size)
+
+
 def _error(reply: Reply) -> Error:
     status = reply[_STATUS]
     if status == _DIFFERS:
@@ -123,8 +131,12 @@ def _updates(requests: Iterable[bytes]) -> Steps[None]:
 
 
 def create(name: str, exist_ok: bool) -> Steps[int]:
-    reply = yield from _one(_named(_CREATE, name), _EXISTS if exist_ok else _OK)
-    return reply[_LIST] if reply[_STATUS] == _OK else (yield from open_list(name))
+    while True:
+        reply = yield from _one(_named(_CREATE, name), _EXISTS if exist_ok else _OK)
+        if reply[_STATUS] == _EXISTS:  # Another client may drop it before it is opened.
+            reply = yield from _one(_named(_OPEN, name), _NO_SUCH_LIST)
+        if reply[_STATUS] == _OK:
+            return reply[_LIST]
 
 
 def open_list(name: str) -> Steps[int]:
@@ -157,7 +169,8 @@ def _insertion(of: int, key: AnyKey, value: int, account: int) -> bytes:
 
 
 def _insertion_of(of: int, entry: AnyEntry) -> bytes:
-    price, time, order, value, account = entry if len(entry) == 5 else (*entry, getattr(entry, "account", 0))
+    row = in_order(entry)
+    price, time, order, value, account = row if len(row) == 5 else (*row, getattr(entry, "account", 0))
     return _insertion(of, (price, time, order), value, account)
 
 
@@ -166,7 +179,7 @@ def insert(of: int, key: AnyKey, value: int, account: int) -> Steps[None]:
 
 
 def insert_many(of: int, entries: Iterable[AnyEntry] | Array) -> Steps[None]:
-    rows = entries.tolist() if isinstance(entries, np.ndarray) else entries
+    rows = rows_of(entries) if isinstance(entries, np.ndarray) else entries
     return _updates(_insertion_of(of, row) for row in rows)
 
 

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import operator
 import os
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -55,6 +57,13 @@ class Entry(_Numbers):
             entry.account = account
         return entry
 
+    def _replace(self, /, **changes: int) -> Entry:
+        account = changes.pop("account", self.account)
+        price, time, order, value = super()._replace(**changes)
+        return self.of(price, time, order, value, account)
+
+    __replace__ = _replace  # For copy.replace.
+
     @property
     def key(self) -> Key:
         return Key(self.price, self.time, self.id)
@@ -88,8 +97,40 @@ def checked(name: str, number: int, allowed: range = UNSIGNED) -> int:
     return number
 
 
+@functools.lru_cache
+def _places(names: tuple[str, ...], is_tuple: bool) -> Sequence[int]:
+    """Where price, time and so on stand among fields of these names."""
+    given = [name.lower() for name in names]
+    ours = [*Entry._fields, "account"]
+    wanted = ours[: len(given)]
+    if sorted(given) == sorted(wanted):
+        return [given.index(name) for name in wanted]
+    if is_tuple:  # Its order counts, whatever it calls its fields, unless a name contradicts that.
+        is_clear = all(name == meant or name not in ours for name, meant in zip(given, wanted))
+    else:  # These are numpy's names for fields that have none.
+        is_clear = given == [f"f{place}" for place in range(len(given))]
+    if not is_clear:
+        raise Invalid(f"the fields must be {', '.join(wanted)}, not {', '.join(names)}")
+    return range(len(given))
+
+
+def in_order(row: Any) -> Any:
+    """The numbers of a key or an entry. Those of a named tuple, or of an array's row, go by their names."""
+    if type(row) in (tuple, Key, Entry):
+        return row
+    names = row.dtype.names if isinstance(row, np.void) else getattr(row, "_fields", None)
+    return row if names is None else [row[place] for place in _places(names, isinstance(row, tuple))]
+
+
+def rows_of(array: Array) -> Any:
+    """The same for a whole array."""
+    if names := array.dtype.names:
+        array = array[[names[place] for place in _places(names, False)]]
+    return array.tolist()
+
+
 def checked_key(key: AnyKey) -> AnyKey:
-    price, time, order = key
+    price, time, order = in_order(key)
     return checked("price", price, SIGNED), checked("time", time), checked("id", order)
 
 

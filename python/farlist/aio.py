@@ -13,6 +13,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import os
+import threading
 from collections.abc import AsyncIterator, Iterable
 from typing import TypeVar
 
@@ -24,6 +25,9 @@ from .errors import Unknown
 __all__ = ["Client", "List", "connect"]
 
 T = TypeVar("T")
+
+_WAITING_SHARE = 0.75  # Of its deadline, for which a call may wait to begin, as in the library.
+_CLOSING_POLL_S = 0.001
 
 
 class List(BaseList["Client"]):
@@ -95,13 +99,13 @@ class List(BaseList["Client"]):
 class Client:
     """From `connect`. It belongs to that event loop, and lasts until it is closed."""
 
-    def __init__(self, connection: _native.LoopConnection) -> None:
+    def __init__(self, connection: _native.LoopConnection, deadline_s: float) -> None:
         self._connection = connection
+        self._longest_wait_s = _WAITING_SHARE * min(deadline_s, threading.TIMEOUT_MAX)
         self._loop = asyncio.get_running_loop()
         self._descriptor = connection.descriptor()
         self._open: dict[int, asyncio.Future[list[_calls.Reply]]] = {}
         self._last_for_key: dict[bytes, asyncio.Future[None]] = {}  # The ends that `_call` awaits.
-        self._some_ended = asyncio.Event()
         self._running = 0  # Calls, of which some take several requests in turn.
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._descriptor, self._poll)
@@ -163,7 +167,6 @@ class Client:
             return result
         finally:
             self._running -= 1
-            self._some_ended.set()
 
     async def _call(self, requests: bytes) -> list[_calls.Reply]:
         """The library orders a key's calls as they begin (O1), and most of a long batch begins late.
@@ -188,7 +191,9 @@ class Client:
 
         try:
             if ahead:
-                await asyncio.wait(ahead)
+                _, unfinished = await asyncio.wait(ahead, timeout=self._longest_wait_s)
+                if unfinished:
+                    return _calls.refusals(requests)
             return await self._submit(requests)
         finally:  # If it was cancelled, those behind it must still wait for those ahead.
             asyncio.gather(*ahead).add_done_callback(release)
@@ -205,18 +210,26 @@ class Client:
             raise
 
     def _poll(self) -> None:
-        for number, replies in self._connection.poll():
-            future = self._open.pop(number)
-            if not future.cancelled():
-                future.set_result(replies)
-        if not self._open:
-            self._some_ended.set()
+        """A signal's handler may raise between any two steps, so each can be repeated until `forget`."""
+        try:
+            for number in self._connection.poll():
+                future = self._open.get(number)
+                if future is not None and not future.done():
+                    future.set_result(self._connection.replies(number))
+                self._open.pop(number, None)
+                self._connection.forget(number)
+        except BaseException:
+            self._loop.call_soon(self._poll_again)
+            raise
+
+    def _poll_again(self) -> None:
+        if not self._connection.is_idle():
+            self._poll()
 
     async def _close(self) -> None:
         try:
-            while self._running or self._open:
-                self._some_ended.clear()
-                await self._some_ended.wait()
+            while self._running or not self._connection.is_idle():
+                await asyncio.sleep(_CLOSING_POLL_S)
             await self._call(_calls.SETTLE)
         finally:
             self._loop.remove_reader(self._descriptor)
@@ -234,4 +247,4 @@ async def connect(
     """Takes what `farlist.connect` does."""
     options = _values.options(deadline_s, cache_bytes, secret_file, metrics_listen)
     path = os.fspath(cluster)
-    return Client(await asyncio.to_thread(_native.LoopConnection, path, options))
+    return Client(await asyncio.to_thread(_native.LoopConnection, path, options), deadline_s)

@@ -36,7 +36,7 @@ class List(BaseList["Client"]):
 
     def __contains__(self, wanted: AnyKey | AnyEntry) -> bool:
         """Whether the list has this key or, given an entry, its key with its value."""
-        price, time, order, *values = wanted
+        price, time, order, *values = _values.in_order(wanted)
         if len(values) > 1:
             raise ValueError("this is neither a key nor an entry")
         values = [_values.checked("value", value) for value in values]
@@ -51,7 +51,7 @@ class List(BaseList["Client"]):
         self._client._run(_calls.insert(self._id, key, value, account))
 
     def insert_many(self, entries: Iterable[AnyEntry] | Array) -> None:
-        """Takes tuples of price, time, id and value, or an array as of `to_numpy`."""
+        """Takes tuples of price, time, id and value, or an array as of `to_numpy`. Named fields go by their names."""
         self._client._run(_calls.insert_many(self._id, entries))
 
     def cancel(self, key: AnyKey) -> None:
@@ -168,6 +168,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        """Another thread's batch begins no more calls, and raises `Incomplete` if any were left."""
         self._connection.close()
 
     def create(self, name: str, *, exist_ok: bool = False) -> List:

@@ -1,0 +1,71 @@
+"""No wait of the client for asyncio goes on for ever."""
+
+import asyncio
+import importlib
+import signal
+
+import pytest
+
+from harness import PATIENCE_S, send
+
+
+@pytest.fixture
+def aio(farlist):
+    return importlib.import_module("farlist.aio")
+
+
+class Interrupted:
+    """A native connection of which one call raises as it returns, which is where a signal's handler runs."""
+
+    def __init__(self, connection, name):
+        self.connection, self.name = connection, name
+
+    def __getattr__(self, name):
+        def call(*arguments):
+            result = getattr(self.connection, name)(*arguments)
+            if result and name == self.name:
+                self.name = None
+                raise InterruptedError
+            return result
+
+        return call
+
+
+@pytest.mark.parametrize("where, failures", [("poll", 0), ("submit", 1)])
+def test_an_exception_from_a_signal_loses_no_other_reply_and_lets_the_client_close(aio, up, where, failures):
+    async def story():
+        client = await aio.connect(up().address, deadline_s=PATIENCE_S)
+        book = await client.create("a")
+        client._connection = Interrupted(client._connection, where)
+        ends = await asyncio.gather(*(book.insert((n, 0, 0), 1) for n in range(16)), return_exceptions=True)
+        assert ends.count(None) == 16 - failures and client._connection.name is None
+        await client.close()
+
+    asyncio.run(asyncio.wait_for(story(), PATIENCE_S))
+
+
+def test_the_wait_behind_a_batch_counts_towards_a_deadline(farlist, aio, up):
+    cluster, keys = up(), [(995, n, n) for n in range(65)]
+    cluster.perform(["create a"])
+    nodes = cluster.status()["nodes"]
+
+    async def outcome(call):
+        try:
+            return await call
+        except farlist.Error as error:
+            return type(error)
+
+    async def story():
+        async with await aio.connect(cluster.address, deadline_s=0.3) as client:
+            while (book := await outcome(client.open("a"))) is farlist.Unavailable:
+                pass
+            send(signal.SIGSTOP, nodes)
+            calls = [book.find_many(keys), *(book.insert(keys[0], n) for n in range(30))]
+            tasks = [asyncio.create_task(outcome(call)) for call in calls]
+            for _ in range(5):  # Deadlines, as the library counts them.
+                await outcome(book.find((1, 2, 3)))
+            ends = [task.result() if task.done() else None for task in tasks[1:]]
+            send(signal.SIGCONT, nodes)
+        assert ends == [farlist.Unavailable] * 30
+
+    asyncio.run(asyncio.wait_for(story(), PATIENCE_S))
