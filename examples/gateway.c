@@ -23,6 +23,7 @@ static void submit(farlist_client* client, uint64_t asks, uint32_t call, uint64_
 static int trade(farlist_client* client, uint64_t asks, int epoll) {
   int open = 0;
   int failed = 0;
+  uint64_t doubts[ORDERS] = {0};  // Of the orders whose update is being resolved.
   for (uint64_t next = 0; next < ORDERS || open > 0;) {
     for (; next < ORDERS && open < MOST_OPEN; ++open) submit(client, asks, FARLIST_INSERT, next++);
     struct epoll_event event;
@@ -32,7 +33,15 @@ static int trade(farlist_client* client, uint64_t asks, int epoll) {
     const size_t count = farlist_poll(client, replies, MOST_OPEN);
     for (const farlist_reply* reply = replies; reply < replies + count; ++reply) {
       const unsigned long long id = reply->tag / 2;
-      if (reply->status != FARLIST_OK) {  // Nothing changed, unless it is FARLIST_UNKNOWN.
+      // To repeat an insert instead could bring back an order that has been filled meanwhile.
+      if (reply->status != FARLIST_UNAVAILABLE) doubts[id] = reply->doubt;
+      if (doubts[id] != 0) {
+        const farlist_request ask = {
+            .tag = reply->tag, .call = FARLIST_RESOLVE, .value = doubts[id]};
+        farlist_submit(client, &ask, 1);
+        continue;
+      }
+      if (reply->status != FARLIST_OK) {  // Nothing changed, unless the resolve could not tell.
         fprintf(stderr, "order %llu: %s\n", id, farlist_explain(reply->status));
         ++failed;
       } else if (reply->tag % 2 == 0 && id % 2 == 1) {
@@ -56,11 +65,12 @@ int main(int argc, char** argv) {
   farlist_client* client = farlist_connect(argv[1], NULL, error, sizeof error);
   if (client == NULL) return fail(error);
 
-  farlist_request request = {.call = FARLIST_CREATE, .name = "ACME.asks"};
+  const farlist_request create = {.call = FARLIST_CREATE, .name = "ACME.asks"};
+  const farlist_request open = {.call = FARLIST_OPEN, .name = "ACME.asks"};
   farlist_reply asks;
-  if (farlist_call(client, &request, &asks) == FARLIST_EXISTS) {
-    request.call = FARLIST_OPEN;
-    farlist_call(client, &request, &asks);
+  while (farlist_call(client, &create, &asks) == FARLIST_EXISTS) {
+    // Another client may drop the list between the two calls.
+    if (farlist_call(client, &open, &asks) != FARLIST_NO_SUCH_LIST) break;
   }
   if (asks.status != FARLIST_OK) return fail(farlist_explain(asks.status));
 

@@ -12,20 +12,43 @@ struct Tally {
   int failed = 0;
 };
 
+// Finds out what became of an update that ended kUnknown. To repeat an insert instead could bring
+// back an order that has been filled meanwhile.
+Task<Result<void>> resolve(AsyncClient& client, Doubt doubt) {
+  Result<Resolution> told = co_await client.resolve(doubt);
+  while (!told && told.error() == Error::kUnavailable) told = co_await client.resolve(doubt);
+  if (!told || told->verdict == Resolution::kForgotten) co_return tl::unexpected(Error::kUnknown);
+  if (told->verdict == Resolution::kNotDone) co_return tl::unexpected(Error::kUnavailable);
+  co_return Result<void>();
+}
+
 // Takes its arguments by value or from `main`, since it outlives the statement that starts it.
 Task<> trade(AsyncClient& client, List asks, Key key, uint64_t quantity, Tally& tally) {
   ++tally.open;
-  const Result<Handle> order = co_await client.insert(asks, key, quantity);
+  Doubt doubt;
+  const Result<Handle> order = co_await client.insert(asks, key, quantity, nullptr, &doubt);
   Result<void> outcome = order.map([](const Handle&) {});
-  if (order && key.id % 2 == 1) {
+  if (!outcome && outcome.error() == Error::kUnknown) outcome = co_await resolve(client, doubt);
+  if (outcome && key.id % 2 == 1) {
+    const Handle handle = order.value_or(Handle{.list = asks, .key = key});
     co_await client.sleep(std::chrono::milliseconds(1));
-    outcome = co_await client.cancel(*order);
+    outcome = co_await client.cancel(handle, nullptr, &doubt);
+    if (!outcome && outcome.error() == Error::kUnknown) outcome = co_await resolve(client, doubt);
   }
-  if (!outcome) {  // Nothing changed, unless it is kUnknown. Repeating the call settles that.
+  if (!outcome) {  // Nothing changed, unless it is still kUnknown.
     std::cerr << "order " << key.id << ": " << explain(outcome.error()) << '\n';
     ++tally.failed;
   }
   --tally.open;
+}
+
+Result<List> create_or_open(AsyncClient& client, std::string_view name) {
+  for (;;) {  // Another client may drop the list between the two calls.
+    Result<List> list = client.run(client.create(name));
+    if (list || list.error() != Error::kExists) return list;
+    list = client.run(client.open(name));
+    if (list || list.error() != Error::kNoSuchList) return list;
+  }
 }
 
 int fail(std::string_view why) {
@@ -37,8 +60,7 @@ int main(int argc, char** argv) {
   if (argc != 2) return fail("usage: gateway CLUSTER");
   auto client = AsyncClient::connect(argv[1]);
   if (!client) return fail(client.error());
-  Result<List> asks = client->run(client->create("ACME.asks"));
-  if (!asks && asks.error() == Error::kExists) asks = client->run(client->open("ACME.asks"));
+  const Result<List> asks = create_or_open(*client, "ACME.asks");
   if (!asks) return fail(explain(asks.error()));
 
   constexpr int kOrders = 1000;

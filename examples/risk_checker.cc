@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   for (const std::string& name : *names) {
     const Result<Exposure> exposure =
         client->open(name).and_then([&](List list) { return measure(*client, list); });
+    if (!exposure && exposure.error() == Error::kNoSuchList) continue;  // Dropped meanwhile.
     if (!exposure) return fail(explain(exposure.error()));
     std::cout << name << ": " << exposure->orders << " orders worth " << exposure->notional << '\n';
   }

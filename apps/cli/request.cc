@@ -174,8 +174,8 @@ bool is_word(std::string_view text, std::string_view word) {
   return absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
 }
 
+// Not even two reads of a list may: beside a writer, the later one could show the older state.
 bool may_overlap(const Request& a, const Request& b) {
-  if (a.form->only_reads && b.form->only_reads) return true;
   if (a.reach() == Reach::kEveryList || b.reach() == Reach::kEveryList) return false;
   // The client itself keeps the calls for one key in order.
   return a.list != b.list || (a.form->reach == Reach::kKey && b.form->reach == Reach::kKey);

@@ -15,7 +15,8 @@ inline Task<Result<List>> open_or_create(AsyncClient& client, std::string name) 
     Result<List> list = co_await client.create(name, &doubt);
     list = co_await resolved(client, list, doubt);
     if (!list && list.error() == Error::kExists) list = co_await client.open(name);
-    if (list || list.error() != Error::kUnavailable || attempt == kAttempts) co_return list;
+    if (!list && list.error() == Error::kNoSuchList) continue;  // Dropped in between.
+    if (list || list.error() != Error::kUnavailable || attempt >= kAttempts) co_return list;
   }
 }
 

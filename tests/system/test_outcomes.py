@@ -1,0 +1,137 @@
+"""The shell, Python and the tutorial tell their callers what took effect, and in the right order."""
+
+import contextlib
+import itertools
+import random
+import re
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import PATIENCE_S, eventually, inserts, send
+
+
+@contextlib.contextmanager
+def rival(cluster, lines, pause_s):
+    """Another client, which gives these commands until the block ends."""
+    shell, over = cluster.shell(), threading.Event()
+
+    def work():
+        while not over.wait(pause_s):
+            assert shell.ask(next(lines)) == "ok"
+
+    with ThreadPoolExecutor(1) as pool:
+        working = pool.submit(work)
+        try:
+            yield
+        finally:
+            over.set()
+        working.result()
+
+
+def ask_all(shell, lines):
+    shell.tell("\n".join(lines))
+    return [shell.hear() for _ in lines]
+
+
+def test_the_tutorial_gives_the_fills_that_came_before_an_error(farlist, up):
+    page, code = (Path(__file__).parents[2] / "docs/tutorial.md").read_text(), {}
+    for block in re.findall("```python\n(.*?)```", page, re.DOTALL):
+        if "farlist.connect" not in block:
+            exec(block, code)
+    with farlist.connect(up().address, deadline_s=PATIENCE_S) as client:
+        book = code["book_of"](client)
+        code["submit"](client, book, 1, code["SELL"], 995, 10)
+        client.drop("ACME.bids")
+        with pytest.raises(farlist.NoSuchList) as raised:
+            code["submit"](client, book, 2, code["BUY"], 995, 25)
+    assert raised.value.fills == [(995, 10)]
+
+
+def test_the_shell_resolves_each_of_several_doubts(up):
+    cluster = up(transport="tcp", latency_us=5000)
+    cluster.perform(["create asks", "insert asks 995 1 7 100000"])
+    nodes, taker, answers, doubts = cluster.status()["nodes"], cluster.shell(deadline_ms=400), [], []
+
+    def take_during_a_pause():
+        eventually(lambda: taker.ask("find asks 995 1 7").startswith("ok"))
+        taker.tell("take asks 995 1")
+        time.sleep(random.uniform(0.005, 0.03))
+        send(signal.SIGSTOP, nodes)
+        answer = taker.hear()
+        send(signal.SIGCONT, nodes)
+        (doubts if answer.startswith("error unknown") else answers).append(answer)
+        return len(doubts) == 2
+
+    eventually(take_during_a_pause)
+    told = [eventually(lambda: taker.ask("resolve"), lambda one: "error unavailable" not in one) for _ in doubts]
+    # On a crowded host the earlier one may be over a minute old.
+    assert all(answer.startswith(("ok", "not_done", "error forgotten")) for answer in told), told
+    taken = 100000 - int(cluster.script(["find asks 995 1 7"])[0].split()[1])
+    untold = taken - sum(answer.startswith("ok") for answer in answers + told)
+    assert 0 <= untold <= sum(answer.startswith("error") for answer in told)
+
+
+def test_a_batch_whose_client_is_closed_tells_what_took_effect(farlist, up):
+    cluster, orders = up(memory_mib=16, latency_us=5000), [(n % 1000, n, n, 1) for n in range(30_000)]
+    with farlist.connect(cluster.address, deadline_s=PATIENCE_S) as observer, ThreadPoolExecutor(1) as pool:
+        seen = observer.create("a")
+        with farlist.connect(cluster.address, deadline_s=PATIENCE_S) as client:
+            batch = pool.submit(client.open("a").insert_many, orders)
+            eventually(seen.first)
+        try:
+            failed = batch.result() or {}
+        except farlist.Incomplete as error:
+            failed = error.errors
+        assert {entry.id for entry in seen} == set(range(len(orders))) - set(failed)
+
+
+def test_create_gives_a_list_though_the_one_that_existed_is_dropped_before_it_is_opened(farlist, up):
+    cluster = up()
+    cluster.perform(["create a", "insert a 1 2 3 4"])
+    with farlist.connect(cluster.address, deadline_s=PATIENCE_S) as client:
+        connection, drops = client._connection, [["drop a"]]
+
+        class DropsAfterOneCall:
+            close = connection.close
+
+            def call(self, requests):
+                replies = connection.call(requests)
+                if drops:
+                    cluster.perform(drops.pop())
+                return replies
+
+        client._connection = DropsAfterOneCall()
+        assert client.create("a", exist_ok=True).count() == 0
+
+
+def test_the_shell_keeps_a_keys_order_while_its_list_is_dropped_and_made_anew(up):
+    cluster = up(latency_us=200)
+    cluster.perform(["create a"])
+    shell, dropper = cluster.shell(in_flight=256), cluster.shell()
+    for turn in range(60):
+        assert set(ask_all(shell, inserts("a", range(200)))) <= {"ok", "exists"}
+        dropper.tell("drop a\ncreate a")
+        keys = [f"a {n * 7919 % 1000} {turn} {n + 1}" for n in range(100)]
+        said = ask_all(shell, [line for key in keys for line in (f"insert {key} 5", f"find {key}", f"cancel {key}")])
+        assert [dropper.hear(), dropper.hear()] == ["ok", "ok"]
+        assert ("ok", "absent", "ok") not in zip(said[0::3], said[1::3], said[2::3])
+        for cancelled, found in zip(said[2::3], ask_all(shell, [f"find {key}" for key in keys])):
+            assert found == "absent" or cancelled.startswith("error no_such_list")
+
+
+def test_the_shell_makes_the_reads_of_one_list_in_turn(up):
+    """Otherwise a later one could show an older state."""
+    cluster = up(memory_mib=16, latency_us=2000)
+    shell, last = cluster.shell(in_flight=64), "a 9999 0 0"
+    assert set(ask_all(shell, ["create a", *inserts("a", range(2000)), f"insert {last} 0"])) == {"ok"}
+    with rival(cluster, (f"replace {last} {n} {n + 1}" for n in itertools.count()), 0.01):
+        values = []
+        for _ in range(10):
+            shell.tell(f"walk a\nfind {last}")
+            values += [shell.hear_walk()[0][-1][3], int(shell.hear().split()[1])]
+    assert values == sorted(values)
