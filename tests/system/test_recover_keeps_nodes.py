@@ -8,7 +8,23 @@ import time
 import pytest
 from harness import Cluster, eventually, free_address, walk_lines
 from test_etcd_disks import PRICES
+from test_known_issues import StillThere, known_issue
 from test_recover import CHRONICLE_S, cluster  # noqa: F401
+
+
+def found_with_a_witness_behind_a_gateway(floor):
+    """Gives the gateway, without which the witness cannot reach etcd."""
+    floor.start_etcd(1)
+    floor.found(nodes=2)
+    way = free_address()
+    line = f"etcd gateway start --endpoints={floor.members[0]} --listen-addr={way}"
+    floor.children.append(gateway := subprocess.Popen(line.split(), stderr=subprocess.DEVNULL))
+    eventually(lambda: subprocess.run(["etcdctl", f"--endpoints={way}", "get", "any"]).returncode == 0)
+    detour = Cluster(f"etcd://{way}/floor")
+    floor.children.append(detour.start("node", "--witness", "--id", 2, "--machine", "w", "--listen", free_address()))
+    floor.await_status(lambda status: status["witnesses"] and status["survives_next_failure"])
+    time.sleep(CHRONICLE_S)
+    return gateway
 
 
 def await_reports(floor, count):
@@ -48,14 +64,7 @@ def test_a_node_that_starts_after_the_reports_is_not_replaced_by_its_predecessor
 
 @pytest.mark.long
 def test_etcd_is_not_called_current_while_a_running_node_has_not_confirmed_it(cluster):  # noqa: F811
-    cluster.start_etcd(1)
-    cluster.found(nodes=2)
-    way = free_address()
-    line = f"etcd gateway start --endpoints={cluster.members[0]} --listen-addr={way}"
-    cluster.children.append(gateway := subprocess.Popen(line.split(), stderr=subprocess.DEVNULL))
-    detour = Cluster(f"etcd://{way}/floor")
-    cluster.children.append(detour.start("node", "--witness", "--id", 2, "--machine", "w", "--listen", free_address()))
-    cluster.await_status(lambda status: status["witnesses"] and status["survives_next_failure"])
+    gateway = found_with_a_witness_behind_a_gateway(cluster)
     assert "etcd is current" in cluster.run("recover")
     gateway.kill()
     assert "the nodes 2 are running, but have not confirmed" in cluster.run("recover", exits=2)
@@ -102,3 +111,18 @@ def test_the_last_machine_gives_up_the_others_and_keeps_every_entry(cluster):  #
     for process in others:
         process.send_signal(signal.SIGCONT)
         assert process.wait() == 2
+
+
+@known_issue
+@pytest.mark.long
+def test_a_fallback_is_not_taken_for_current_though_no_node_saw_its_roll_call(cluster):  # noqa: F811
+    found_with_a_witness_behind_a_gateway(cluster).kill()
+    cluster.signal(signal.SIGSTOP, 1)
+    eventually(lambda: cluster.fallbacks() == cluster.status()["homes"])
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+    cluster.signal(signal.SIGKILL, 0)
+    cluster.come_back(0, "empty")
+    cluster.signal(signal.SIGCONT, 1)
+    if "have one copy" in (said := cluster.start_recovering().stdout.read()):
+        raise StillThere("the fallbacks serve without the half-done changes that the other copies may have shown")
+    assert "may be on machines that do not answer" in said
