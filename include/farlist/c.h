@@ -18,7 +18,7 @@ extern "C" {
 // NOLINTBEGIN(modernize-use-using)
 
 // Only FARLIST_UNKNOWN and FARLIST_FORGOTTEN leave any doubt. After the others but FARLIST_OK,
-// nothing has changed, except that a clear may have done a part before a loss or a drop ended it.
+// nothing has changed.
 enum farlist_status {
   FARLIST_OK = 0,
   FARLIST_EXISTS = 1,        // The key, or the list's name, is taken.

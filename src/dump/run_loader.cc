@@ -76,12 +76,13 @@ Task<Result<void>> RunLoader::try_to_load(Attempt attempt, Run& run) {
 
 // Gives kRefused if the CAS has lost, or if it has not come to that.
 Task<Change> RunLoader::link(Attempt attempt, Run& run) {
+  attempt.operation().passes_doom = false;
   Closer& closer = engine_.calls().closer();
   if (closer.may_be_closed(run.list)) co_await closer.fail_if_closed(attempt, run.list);  // H8
   Position at(run.list, run.entries.front().key, Position::Goal::kGap);
   const bool present = co_await engine_.list().find(attempt, at);
   const bool takes_entries =  // X3
-      engine_.search().sightings().vouch_for(run.list, attempt.era(), Sightings::Use::kNewEntry);
+      engine_.search().sightings().vouch_for(run.list, attempt);
   if (present || !takes_entries) co_return Change::kRefused;
   const std::optional<Gap> gap = at.gap();
   const std::optional<HomeId> home = choose_home(run);

@@ -10,7 +10,7 @@ constexpr size_t kMostSightings = 1 << 17;
 
 }  // namespace
 
-bool Sightings::vouch_with_care(List list, Era era, Use use) {
+bool Sightings::vouch_for(List list, Attempt attempt) {
   if (list.birth == 0) return true;
   if (const Era now = memory_.homes().era(); now >= next_reading_) {
     // A client that makes only a few calls never needs the count.
@@ -20,11 +20,10 @@ bool Sightings::vouch_with_care(List list, Era era, Use use) {
                                 [this](Attempt attempt) { return read_count(attempt); });
     }
   }
-  if (is_count_fresh(era) && count_ == 0) return true;
   const auto found = lists_.find(list.id);
   if (found == lists_.end() || found->second.birth != list.birth) return false;
-  if (found->second.is_doomed && use == Use::kNewEntry) return false;
-  return lasts_until(found->second, era);
+  if (found->second.is_doomed && !attempt.operation().passes_doom) return false;
+  return lasts_until(found->second, attempt.era());
 }
 
 bool Sightings::rule_out_release(List list, Era era) const {
@@ -34,10 +33,12 @@ bool Sightings::rule_out_release(List list, Era era) const {
 }
 
 bool Sightings::lasts_until(const Sighting& sighting, Era era) const {
-  return era <= sighting.era + kEras || (is_count_fresh(era) && sighting.era > changed_in_);
+  return era <= sighting.era + kEras ||
+         (is_count_fresh(era) && (count_ == 0 || sighting.era > changed_in_));
 }
 
-void Sightings::record(List list, Era era, bool is_doomed) {
+void Sightings::note(List list, Era era, bool is_doomed) {
+  if (list.birth == 0) return;
   if (lists_.size() >= kMostSightings) lists_.clear();
   Sighting& sighting = lists_[list.id];
   if (sighting.birth != list.birth) sighting = {.birth = list.birth};
@@ -51,7 +52,6 @@ Task<> Sightings::read_count(Attempt attempt) {
   if (era < counted_in_) co_return;  // A later reading has overtaken it.
   if (std::exchange(count_, count) != count) changed_in_ = memory_.homes().era();
   counted_in_ = era;
-  carefree_until_ = count == 0 ? era + kErasBetweenCounts : 0;
 }
 
 }  // namespace farlist

@@ -7,7 +7,8 @@
 //
 // A read of each list's head so often would be dear. So the cluster has a *count of drops*, which
 // rises before any quarantine begins. While that stands still, one read of it renews all sightings.
-// Nobody waits for that read: without it a search begins at the head.
+// Nobody waits for that read: without it a search begins at the head. Each list needs a first
+// sighting even if none was ever dropped, since it may be of another cluster.
 //
 // I1: A list is vouched for in an era only if its head was not in quarantine `kEras` earlier.
 #pragma once
@@ -26,22 +27,17 @@ constexpr Address kCountOfDrops = slot_word(Pointer(0, Geometry::kCatalogueSlot,
 class Sightings {
  public:
   static constexpr Era kEras = 16;
-  enum class Use : uint8_t { kNewEntry, kOther };
 
   explicit Sightings(Memory& memory) : memory_(memory) {}
 
-  // Whether an attempt in `era` may take for the list's whatever has its id. A doomed list is not
-  // vouched for to one who would add to it (X3).
-  bool vouch_for(List list, Era era, Use use = Use::kOther) {
-    return era < carefree_until_ || vouch_with_care(list, era, use);
-  }
+  // Whether the attempt may take for the list's whatever has its id. A list that is known to be
+  // doomed is vouched for only to an operation that passes dooms (X3).
+  bool vouch_for(List list, Attempt attempt);
   // Whether no quarantine of the list that has this id can end before the safe era has passed
   // `era`. It is for background work, which knows no birth.
   bool rule_out_release(List list, Era era) const;
   // An attempt in `era` has read the list's head, which was unmarked.
-  void note(List list, Era era, bool is_doomed) {
-    if (list.birth != 0 && (era >= carefree_until_ || is_doomed)) record(list, era, is_doomed);
-  }
+  void note(List list, Era era, bool is_doomed);
 
  private:
   struct Sighting {
@@ -50,15 +46,11 @@ class Sightings {
     bool is_doomed = false;
   };
 
-  bool vouch_with_care(List list, Era era, Use use);
   bool is_count_fresh(Era era) const { return count_ && era <= counted_in_ + kEras; }
   bool lasts_until(const Sighting& sighting, Era era) const;
-  void record(List list, Era era, bool is_doomed);
   Task<> read_count(Attempt attempt);
 
   Memory& memory_;
-  // Before this era no list can have been dropped, and the count need not be read again.
-  Era carefree_until_ = 0;
   Era next_reading_ = 0;
   std::optional<uint64_t> count_;
   Era counted_in_ = 0;  // The client's era before the latest reading.

@@ -64,7 +64,7 @@ HomeId Catalogue::first_home_for(Name name) {
 Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) {
   const Slot head{.owner = Owner({block.pointer.block()}, Owner::kHead, block.claim),
                   .key = name.key,
-                  .value = name.part,
+                  .value = Slot::Part::put(name.part) | Slot::Salt::put(salt_),
                   .claim = block.claim,
                   .self = block.pointer};
   const List list = head.headed_list();

@@ -15,8 +15,14 @@ namespace farlist {
 
 class Catalogue {
  public:
-  Catalogue(Memory& memory, Allocator& slots, Calls& calls, Walker& walker, Dropper& dropper)
-      : memory_(memory), slots_(slots), calls_(calls), walker_(walker), dropper_(dropper) {}
+  Catalogue(Memory& memory, Allocator& slots, Calls& calls, Walker& walker, Dropper& dropper,
+            uint64_t cluster_id)
+      : memory_(memory),
+        slots_(slots),
+        calls_(calls),
+        walker_(walker),
+        dropper_(dropper),
+        salt_(mix(cluster_id) & Slot::Salt::kMax) {}
 
   // These two are one attempt each.
   Task<Result<List>> create(Attempt attempt, Name name);
@@ -39,6 +45,7 @@ class Catalogue {
   Calls& calls_;
   Walker& walker_;
   Dropper& dropper_;
+  const uint64_t salt_;
   std::optional<HomeId> last_home_;  // Of the last list that this client made.
 };
 

@@ -44,9 +44,17 @@ Task<> block_head(Attempt attempt, List list, Blockage blockage) {
 
 }  // namespace
 
+// Background work has no birth, and speaks of whichever list has the id.
+Closer::Knowledge& Closer::knowledge_of(List list) {
+  Knowledge& known = lists_[list.id];
+  if (list.birth != 0 && known.birth != list.birth)
+    known = {.birth = list.birth, .closing = known.closing};
+  return known;
+}
+
 void Closer::close_if_broken(List list, const Key& key) {
   if (is_catalogue(list) || !could_be_list(memory_, list)) return;
-  Knowledge& known = lists_[list.id];
+  Knowledge& known = knowledge_of(list);
   const bool has_told = known.closed || known.blockage != Blockage();
   if (known.closing || (has_told && known.told_in == memory_.homes().era())) return;
   known.closing = true;
@@ -75,7 +83,7 @@ Task<> Closer::close(List list, Key key) {
 }
 
 Task<Result<void>> Closer::block(Attempt attempt, List list, Blockage blockage) {
-  lists_[list.id].blockage = blockage;
+  knowledge_of(list).blockage = blockage;
   co_await block_head(attempt, list, blockage);
   co_return Result<void>();
 }
@@ -99,7 +107,7 @@ Task<Result<void>> Closer::try_to_close(Attempt attempt, List list, Key key, Blo
     co_await attempt.interrupt(found.error());
   }
   if (memory_.homes().news() != news) co_await attempt.interrupt();
-  lists_[list.id].closed = true;
+  knowledge_of(list).closed = true;
   co_await close_head(attempt, list);
   co_return Result<void>();
 }
@@ -113,31 +121,33 @@ void Closer::glance_at(List list) {
 }
 
 Task<> Closer::fail_if_closed(Attempt attempt, List list) {
-  Knowledge& known = lists_[list.id];
-  if (!known.closed && known.updates_until_look-- == 0) {
+  Knowledge& known = knowledge_of(list);
+  // A list that is known to refuse updates may have been dropped since.
+  const bool refuses = known.closed || known.blockage != Blockage();
+  if ((refuses && attempt.operation().cost.round_trips == 0) || known.updates_until_look-- == 0) {
     known.updates_until_look = tuning::kUpdatesBetweenLooksAtAHead;
     // The map may move `known` meanwhile.
-    const Step<Slot> head = co_await attempt.run(read_head(attempt, list));
+    const Step<Slot> head = co_await attempt.run(search_.sight(attempt, list));
     // The next attempt does without the head only if that is out of reach.
-    if (!head && head.error().home_count == 0) lists_[list.id].updates_until_look = 0;
+    if (!head && head.error().home_count == 0) knowledge_of(list).updates_until_look = 0;
     if (!head) co_await attempt.interrupt(head.error());
-    if (head->heads(list) && head->is_closed()) lists_[list.id].closed = true;
+    if (head->is_closed()) knowledge_of(list).closed = true;
     const Blockage noted(head->value);
-    if (head->heads(list) && noted != Blockage()) lists_[list.id].blockage = noted;
+    if (noted != Blockage()) knowledge_of(list).blockage = noted;
   }
-  if (lists_[list.id].closed) co_await attempt.fail(Error::kLost);
-  if (lists_[list.id].blockage != Blockage()) co_await await_blocking_home(attempt, list);
+  if (knowledge_of(list).closed) co_await attempt.fail(Error::kLost);
+  if (knowledge_of(list).blockage != Blockage()) co_await await_blocking_home(attempt, list);
 }
 
 // Reads a word of that home, which interrupts the attempt unless the home serves again. So the
 // client learns of the operator's decision just as it would if it needed the home.
 Task<> Closer::await_blocking_home(Attempt attempt, List list) {
-  const Blockage blockage = lists_[list.id].blockage;
+  const Blockage blockage = knowledge_of(list).blockage;
   const HomeId home = blockage.home();
   if (!memory_.homes().lost(home) && blockage.may_hold_in(memory_.homes().route(home).at.epoch)) {
     co_await memory_.read(attempt, {home, header::kSafeEra});
   }
-  lists_[list.id].blockage = Blockage();
+  knowledge_of(list).blockage = Blockage();
 }
 
 }  // namespace farlist

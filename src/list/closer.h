@@ -47,13 +47,15 @@ class Closer {
 
  private:
   struct Knowledge {
+    uint32_t birth = 0;
     bool closed = false;
     bool closing = false;
-    Blockage blockage;
+    Blockage blockage = Blockage();
     Era told_in = 0;  // When this client last set out to change the head.
     uint32_t updates_until_look = 0;
   };
 
+  Knowledge& knowledge_of(List list);
   Task<> close(List list, Key key);
   Task<Result<void>> try_to_close(Attempt attempt, List list, Key key, Blockage& met);
   Task<Result<void>> block(Attempt attempt, List list, Blockage blockage);

@@ -5,11 +5,13 @@
 namespace farlist {
 
 Task<Result<void>> Dropper::drop(List list) {
-  // A list that has lost a part could never be emptied, and is better left as it is.
-  if (memory_.homes().some_may_be_lost()) {
-    const Result<void> whole = co_await emptier_.check_whole(list);
-    if (!whole && whole.error() != Error::kNoSuchList) co_return whole;
-  }
+  // A list that has lost a part could never be emptied, and is better left as it is. This client
+  // need not have heard of the loss. But inserts that outrun the walk must not prevent the drop
+  // (X3).
+  const Result<void> whole = co_await emptier_.check_whole(list);
+  const bool may_be_broken = !whole && whole.error() != Error::kNoSuchList &&
+                             (whole.error() == Error::kLost || memory_.homes().some_may_be_lost());
+  if (may_be_broken) co_return whole;
   bool has_begun = false;
   const Result<void> done = co_await drop(list, has_begun);
   co_return done || !has_begun ? done : tl::unexpected(Error::kUnknown);
@@ -56,11 +58,15 @@ Task<Result<void>> Dropper::drop(List list, bool& has_begun) {
     if (later_turns) {
       if (memory_.late(*later_turns)) co_return tl::unexpected(Error::kUnavailable);
       co_await memory_.pause(*later_turns, memory_.rtt().round_trip());
-    } else {
+    } else if (stage == Stage::kDoomed) {
       // If this fails, those who insert hear of the doom only as they come to the head.
       memory_.scheduler().spawn_background(quarantine_.announce_drop());
     }
     const Result<void> emptied = co_await empty(list);
+    if (!emptied && emptied.error() == Error::kLost) {
+      if (stage == Stage::kAbandoned) co_return Result<void>();
+      co_return co_await abandon(list);
+    }
     if (!emptied && emptied.error() != Error::kNoSuchList) co_return emptied;
     if (!later_turns) later_turns = memory_.begin();
   }
@@ -70,6 +76,7 @@ Task<Result<void>> Dropper::drop(List list, bool& has_begun) {
 Task<Result<Dropper::Stage>> Dropper::advance(Attempt attempt, List list, bool& has_begun) {
   Slot head{.self = head_of(list)};
   Round round(attempt);
+  const bool had_begun = has_begun;
   for (bool must_read = true; must_read || !head.link.marked();) {
     if (std::exchange(must_read, false)) {
       read_slot(round, head);
@@ -83,7 +90,10 @@ Task<Result<Dropper::Stage>> Dropper::advance(Attempt attempt, List list, bool& 
     // A home's last copy takes no CAS, and so must not take the doom either.
     const bool dooms = first && memory_.homes().writable(head.self.home());
     has_begun |= dooms || head.is_doomed();
-    if (first && head.is_doomed()) co_return Stage::kDoomed;
+    if (first && head.is_doomed()) {
+      const bool is_abandoned = had_begun && co_await has_lost_its_name(attempt, head);
+      co_return is_abandoned ? Stage::kAbandoned : Stage::kDoomed;
+    }
 
     const uint64_t doomed = head.owner.as_doomed().word();
     if (dooms) round.write(head.address(), std::span(&doomed, 1));
@@ -98,19 +108,48 @@ Task<Result<Dropper::Stage>> Dropper::advance(Attempt attempt, List list, bool& 
   }
 
   has_begun = true;
-  const Name name = Name::of_head(head);
-  const Emptier::Condition names_it = [list](const Slot& entry) {
-    return entry.value == list.number();
-  };
-  Emptier::Job job;
-  std::ignore = co_await emptier_.cancel_if(attempt, name.catalogue(), name.key, names_it, job);
+  co_await cancel_name(attempt, head);
   head.self = Pointer::to_block(list.id, head.claim.generation());
   quarantine_.admit(head);
   co_return Stage::kGone;
 }
 
-Task<Result<void>> Dropper::empty(List list) {
+Task<> Dropper::cancel_name(Attempt attempt, const Slot& head) {
+  const Name name = Name::of_head(head);
+  const Emptier::Condition names_it = [list = head.headed_list()](const Slot& entry) {
+    return entry.value == list.number();
+  };
   Emptier::Job job;
+  std::ignore = co_await emptier_.cancel_if(attempt, name.catalogue(), name.key, names_it, job);
+}
+
+// False also if the catalogue cannot tell.
+Task<bool> Dropper::has_lost_its_name(Attempt attempt, const Slot& head) {
+  const Name name = Name::of_head(head);
+  Position at(name.catalogue(), name.key, Position::Goal::kEntry);
+  const Step<bool> present = co_await attempt.run(list_.find(attempt, at));
+  co_return present.has_value() && (!*present || at.found()->value != head.headed_list().number());
+}
+
+// For a doomed list that can never be emptied (X7).
+Task<Result<void>> Dropper::abandon(List list) {
+  const Result<void> is_known_to_all = co_await quarantine_.outlast_sightings();  // I2
+  if (!is_known_to_all) co_return is_known_to_all;
+  const auto body = [&](Attempt attempt) { return free_name(attempt, list); };
+  co_return co_await memory_.retry(memory_.begin(), body);
+}
+
+Task<Result<void>> Dropper::free_name(Attempt attempt, List list) {
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  read_slot(round, head);
+  co_await round.run();
+  if (head.heads(list)) co_await cancel_name(attempt, head);
+  co_return Result<void>();
+}
+
+Task<Result<void>> Dropper::empty(List list) {
+  Emptier::Job job{.is_of_a_drop = true};
   Result<void> done = co_await emptier_.clear(list, job);
   const auto body = [&](Attempt attempt) { return find_last_fan(attempt, list); };
   for (const Operation whole = memory_.begin(); done && !memory_.late(whole);) {

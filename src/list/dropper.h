@@ -1,17 +1,21 @@
 // Takes a list out of existence. The head shows how far that has come, so anybody can go on from
 // there: another `drop`, a `create` of the name, or the sweep.
 //
-//   1. *Doom* the head. Inserts and replaces that hear of it fail, so the list can only shrink.
+//   1. *Doom* the head. Every call that hears of it fails, so the list can only shrink.
 //   2. Cancel its entries, and lift its fans, as anybody might.
 //   3. Mark the head's link, once that leads nowhere. This *ends* the list. An empty one begins
 //   here.
 //   4. Cancel its name.
 //   5. Hand the head to the quarantine, which frees it and its index.
 //
+// A doomed list that loses a part cannot be emptied, and is *abandoned*: its name is cancelled, and
+// its head stays doomed, so that its id does not pass on (X7). The sweep goes on trying to empty
+// it.
+//
 // I1: A list ends by one CAS, and only while it is empty (X4). So every call that comes later finds
 //     the marked head, and no slot or fan is freed by any other rule than in a living list.
-// I2: The name stays until the list has ended. So nothing is acknowledged in a list whose name has
-//     passed to another.
+// I2: The name stays until the list has ended, or no call can miss its doom. So nothing is
+//     acknowledged in a list whose name has passed to another.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -41,11 +45,15 @@ class Dropper {
   Task<> help_if_dropped(Attempt attempt, List list);
 
  private:
-  enum class Stage : uint8_t { kDoomed, kGone };
+  enum class Stage : uint8_t { kDoomed, kAbandoned, kGone };
 
   Task<> finish(List list);
   Task<Result<void>> drop(List list, bool& has_begun);
   Task<Result<Stage>> advance(Attempt attempt, List list, bool& has_begun);
+  Task<> cancel_name(Attempt attempt, const Slot& head);
+  Task<bool> has_lost_its_name(Attempt attempt, const Slot& head);
+  Task<Result<void>> abandon(List list);
+  Task<Result<void>> free_name(Attempt attempt, List list);
   Task<Result<void>> empty(List list);
   Task<Result<std::optional<Held>>> find_last_fan(Attempt attempt, List list);
 

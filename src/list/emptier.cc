@@ -15,11 +15,14 @@ constexpr size_t kListsAtOnce = 32;
 }  // namespace
 
 Result<uint64_t> Emptier::Job::answer(const Result<void>& outcome) const {
-  // To repeat it would not help with these two.
-  const bool is_final = !outcome && outcome.error() != Error::kUnavailable;
-  if (!is_final && (is_in_doubt || (!outcome && cancelled != 0)))
-    return tl::unexpected(Error::kUnknown);
+  if (is_in_doubt || (!outcome && cancelled != 0)) return tl::unexpected(Error::kUnknown);
   return outcome.map([this] { return cancelled; });
+}
+
+Operation Emptier::begin(const Job& job) {
+  Operation operation = memory_.begin();
+  operation.passes_doom = job.is_of_a_drop;
+  return operation;
 }
 
 Task<Result<void>> Emptier::clear(List list, Job& job) {
@@ -28,7 +31,7 @@ Task<Result<void>> Emptier::clear(List list, Job& job) {
   if (!outcome && outcome.error() != Error::kNoSuchList) outcome = Result<void>();
   std::vector<Entry> entries;
   for (Cursor cursor{list}; outcome && cursor.from;) {
-    const Result<void> walked = co_await advance(cursor, entries);
+    const Result<void> walked = co_await advance(cursor, entries, job);
     std::erase_if(entries, [&](const Entry& entry) { return !job.takes(entry.account); });
     Group group(memory_.scheduler());
     for (size_t i = std::min(entries.size(), kCancelsAtOnce); i != 0; --i) {
@@ -63,16 +66,17 @@ Task<> Emptier::clear_some(Progress& progress, Job& job) {
 }
 
 Task<Result<void>> Emptier::check_whole(List list) {
+  const Job job;
   std::vector<Entry> entries;
   Result<void> walked;
   for (Cursor cursor{list}; walked && cursor.from; entries.clear()) {
-    walked = co_await advance(cursor, entries);
+    walked = co_await advance(cursor, entries, job);
   }
   co_return walked;
 }
 
-Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries) {
-  return memory_.retry(memory_.begin(), [this, &cursor, &entries](Attempt attempt) {
+Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job) {
+  return memory_.retry(begin(job), [this, &cursor, &entries](Attempt attempt) {
     return walker_.advance(attempt, cursor, SIZE_MAX, entries);
   });
 }
@@ -84,7 +88,7 @@ Task<Result<void>> Emptier::cancel_hinted(List list, Job& job) {
     const auto list_hints = [&](Attempt attempt) {
       return read_hints(attempt, list, *from, slots);
     };
-    const Result<std::optional<Key>> low = co_await memory_.retry(memory_.begin(), list_hints);
+    const Result<std::optional<Key>> low = co_await memory_.retry(begin(job), list_hints);
     if (!low) co_return tl::unexpected(low.error());
     from = *low < from ? *low : std::nullopt;  // A page may be garbage.
     std::span<const Pointer> rest = slots;
@@ -93,7 +97,7 @@ Task<Result<void>> Emptier::cancel_hinted(List list, Job& job) {
       rest = rest.subspan(stretch.hinted.size());
       stretch.is_at_front = rest.empty() && !from;
       const auto body = [&](Attempt attempt) { return run_round(attempt, stretch, job); };
-      const Result<void> done = co_await memory_.retry(memory_.begin(), body);
+      const Result<void> done = co_await memory_.retry(begin(job), body);
       if (!done) co_return done;
     } while (!rest.empty());
   }
@@ -103,7 +107,7 @@ Task<Result<void>> Emptier::cancel_hinted(List list, Job& job) {
 // Gives the slots of one branch by falling key, and the key with which to go on.
 Task<Result<std::optional<Key>>> Emptier::read_hints(Attempt attempt, List list, Key key,
                                                      std::vector<Pointer>& slots) {
-  if (!search_.sightings().vouch_for(list, attempt.era()) || !index_.tree().root(list).page()) {
+  if (!search_.sightings().vouch_for(list, attempt) || !index_.tree().root(list).page()) {
     co_await search_.sight(attempt, list);
   }
   const Root root = index_.tree().root(list);
@@ -149,7 +153,7 @@ Task<Result<void>> Emptier::run_round(Attempt attempt, Stretch& stretch, Job& jo
 Task<> Emptier::read_hinted_nodes(Attempt attempt, const Stretch& stretch,
                                   std::vector<Slot>& nodes) {
   const List list = stretch.list;
-  if (!search_.sightings().vouch_for(list, attempt.era())) co_await search_.sight(attempt, list);
+  if (!search_.sightings().vouch_for(list, attempt)) co_await search_.sight(attempt, list);
   // In this order they share chains, and a slot that has two hints is marked once.
   std::vector<Pointer> slots(stretch.hinted.begin(), stretch.hinted.end());
   std::ranges::sort(slots, {}, &Pointer::bits);
@@ -195,7 +199,7 @@ Task<> Emptier::follow_links(Attempt attempt, const Stretch& stretch, std::vecto
 
 // If it fails, the walk comes to the entry.
 Task<> Emptier::mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job) {
-  Operation operation = memory_.begin();
+  Operation operation = begin(job);
   const Attempt attempt(operation, era);
   const Step<Change> change =
       co_await attempt.run(list_.mark(attempt, entry, Link::kAnonymous, nullptr));
@@ -212,7 +216,7 @@ Task<> Emptier::cancel_all(List list, std::vector<Entry>& entries, Job& job,
   while (outcome && !entries.empty()) {
     const Key key = entries.back().key;
     entries.pop_back();
-    Operation operation = memory_.begin();
+    Operation operation = begin(job);
     const auto body = [&](Attempt attempt) { return cancel_if(attempt, list, key, is_taken, job); };
     const Result<void> done = co_await memory_.retry<Operation&>(operation, body);
     if (!done) outcome = done;

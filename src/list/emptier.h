@@ -25,11 +25,12 @@ class Emptier {
   // One call, which may be on many lists.
   struct Job {
     std::optional<uint32_t> account;
+    bool is_of_a_drop = false;
     uint64_t cancelled = 0;
     bool is_in_doubt = false;  // Some entry is gone, and perhaps by this call.
 
     bool takes(uint32_t owner) const { return account.value_or(owner) == owner; }
-    // What the call answers. It is `unavailable` only if nothing has changed.
+    // What the call answers. Any error but `unknown` means that nothing has changed.
     Result<uint64_t> answer(const Result<void>& outcome) const;
   };
   using Condition = std::function<bool(const Slot&)>;
@@ -68,6 +69,7 @@ class Emptier {
     Result<void> outcome;
   };
 
+  Operation begin(const Job& job);
   Task<> clear_some(Progress& progress, Job& job);
   Task<Result<void>> cancel_hinted(List list, Job& job);
   Task<Result<std::optional<Key>>> read_hints(Attempt attempt, List list, Key key,
@@ -76,7 +78,7 @@ class Emptier {
   Task<> read_hinted_nodes(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job);
-  Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries);
+  Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job);
   Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
 
   Memory& memory_;

@@ -29,7 +29,6 @@ Task<> Front::begin(const Hints& hints, NewEntry* entry) {
   co_await round.run();
   if (entry != nullptr) entry->absorb();
   co_await search_.take_head(round, of_, head);
-  if (head.is_doomed()) co_await attempt_.fail(Error::kNoSuchList);  // X3
 
   for (size_t i = 0; i < seen_.size(); ++i) check_hinted(seen_[i], hints.slots[i].claim);
   fans_.remove_if([&](const Fan& fan) {  // S2, S3

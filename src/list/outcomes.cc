@@ -50,6 +50,16 @@ Task<Result<Resolution>> Outcomes::resolve(Attempt attempt, Doubt doubt) {
 }
 
 Task<Result<bool>> Outcomes::decide(Attempt attempt, Question question) {
+  // A CAS can still land in a doomed list, so the searches must not take that for one that has
+  // ended.
+  const bool passed = std::exchange(attempt.operation().passes_doom, true);
+  const Step<Result<bool>> is_done = co_await attempt.run(shut_out_and_find_out(attempt, question));
+  attempt.operation().passes_doom = passed;
+  if (!is_done) co_await attempt.interrupt(is_done.error());
+  co_return *is_done;
+}
+
+Task<Result<bool>> Outcomes::shut_out_and_find_out(Attempt attempt, Question question) {
   if (question.may_land) {  // K1
     const Step<void> shut =
         co_await attempt.run(shut_out_late_changes(attempt, question.list, question.key));

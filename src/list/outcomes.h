@@ -58,6 +58,7 @@ class Outcomes {
   void add(Operation& operation, const Question& question);
   // Whether the CAS won, or kUnknown if the memory no longer tells.
   Task<Result<bool>> decide(Attempt attempt, Question question);
+  Task<Result<bool>> shut_out_and_find_out(Attempt attempt, Question question);
   // Requires that the CAS can land no more, and is not half done.
   Task<std::optional<bool>> find_out(Attempt attempt, Question question);
   static Task<Use> look_at(Attempt attempt, Held block, Era era, Slot& slot);

@@ -6,6 +6,7 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kTimeBetweenCohorts = 50 * kMillisecond;
+constexpr Nanos kLongestStandstill = 2 * kSecond;  // Of the safe era, while all is well.
 constexpr size_t kHeadsReadAtOnce = 512;
 constexpr size_t kHomesSearchedAtOnce = 16;
 constexpr int kMostScansOfAHome = 4;
@@ -52,6 +53,24 @@ Task<> Quarantine::run() {
 
 Task<Result<void>> Quarantine::announce_drop() {
   return memory_.retry(memory_.begin(), [this](Attempt attempt) { return raise_count(attempt); });
+}
+
+Task<Result<void>> Quarantine::outlast_sightings() {
+  const Result<void> announced = co_await announce_drop();
+  if (!announced) co_return announced;
+  Scheduler& scheduler = memory_.scheduler();
+  const auto read_era = [this](Attempt attempt) { return eras_.read(attempt); };
+  Era until = kTimeless;
+  Era safe = eras_.safe_era();
+  for (Nanos rose_at = scheduler.active_time(); safe <= until;) {
+    if (scheduler.active_time() - rose_at > kLongestStandstill)
+      co_return tl::unexpected(Error::kUnavailable);
+    co_await scheduler.sleep(kTimeBetweenCohorts);
+    const Step<EraWord> now = co_await memory_.try_once(Urgency::kNow, kTimeless, read_era);
+    if (now) until = std::min(until, now->era() + Sightings::kEras);
+    if (std::exchange(safe, eras_.safe_era()) < eras_.safe_era()) rose_at = scheduler.active_time();
+  }
+  co_return Result<void>();
 }
 
 // Once the count is lost, it renews nobody's sightings.

@@ -30,6 +30,9 @@ class Quarantine {
 
   // Raises the count of drops, so that every client soon looks at the heads of its lists.
   Task<Result<void>> announce_drop();
+  // Ends once no call is served by a sighting from before this began. Fails if the safe era stands
+  // still.
+  Task<Result<void>> outlast_sightings();
 
  private:
   using Heads = std::vector<Slot>;

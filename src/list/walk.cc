@@ -117,7 +117,7 @@ Task<> Walk::open_window(Attempt attempt, Need need) {
       for (const auto& found : std::span(patch.found).last(last)) ways_back_.push_back(found.slot);
       if (patch.stone) ways_back_.push_back(patch.stone);
     }
-    if (!search_.sightings().vouch_for(list_, era_)) {  // X2
+    if (!search_.sightings().vouch_for(list_, attempt.in_era(era_))) {  // X2
       co_await search_.sight(attempt.in_era(era_), list_);
     }
   }

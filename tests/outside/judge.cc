@@ -172,8 +172,7 @@ class ListJudge {
   // throughout.
   void begin_clear(Event event) {
     const Call& call = *event.call;
-    const bool was_cut_short = call.answer == Answer::kNoSuchList || call.answer == Answer::kLost;
-    if (!claim_of(call) && !was_cut_short) return;
+    if (!claim_of(call)) return;
     begin_census(event);
     for (event.key = 0; event.key < keys_.size(); ++event.key) {
       if (call.customer != 0 && call.customer != customer_of(event.key)) continue;

@@ -412,7 +412,7 @@ TEST_F(Drop, DoomedListTakesNoEntry) {
   story_.forge(head.address(), head.owner.as_doomed().word());
   story_.forge(kCountOfDrops, 1);
   Caller& late = story_.new_puppet();
-  EXPECT_EQ(ask(late, of(late).find(list, at(90))), "ok");
+  EXPECT_EQ(ask(late, of(late).find(list, at(90))), "no_such_list");
   EXPECT_EQ(ask(late, of(late).insert(list, at(500), 1)), "no_such_list");
 }
 

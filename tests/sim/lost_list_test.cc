@@ -238,5 +238,46 @@ TEST_F(LostList, H8_ListStaysOpenWhileEveryCancelledSlotComesBack) {
   }
 }
 
+TEST_F(LostList, DropByAClientFromBeforeTheLossChangesNothing) {
+  EXPECT_EQ(answer(run(*veteran_, veteran_->client().drop("queue"))), "lost");
+  Process& client = new_client();
+  EXPECT_EQ(answer(run(client, client.client().find(queue_, at(kLength - 1)))), "ok");
+  EXPECT_EQ(answer(run(client, client.client().create("queue"))), "exists");
+}
+
+// As if the loss had come in the midst of a drop.
+TEST_F(LostList, X7_DoomedListGivesUpItsName) {
+  const Slot head = *world_.on_mirror(head_of(queue_));
+  world_.forge(slot_word(head_of(queue_), Slot::kOwnerWord), head.owner.as_doomed().word());
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  Process& client = new_client();
+  ASSERT_EQ(answer(run(client, client.client().create("queue"))), "ok");
+  EXPECT_EQ(insert(*veteran_), "no_such_list");
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_TRUE(world_.on_mirror(head_of(queue_))->claim.held());
+  const List heir = run(client, client.client().open("queue")).value();
+  EXPECT_EQ(run(client, client.client().count(heir)), 0U);
+}
+
+TEST_F(LostList, H8_NextListWithTheIdOfAClosedOneIsOpen) {
+  Process& client = new_client();
+  const Pointer head = head_of(other_);
+  Slot slot = *world_.on_mirror(head);
+  world_.forge(slot_word(head, Slot::kValueWord), slot.value | Slot::kClosed);
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_EQ(answer(run(client, client.client().insert(other_, at(0), 0))), "lost");
+  }
+  // As if it had been dropped, and its head reused.
+  slot.claim = slot.claim.taken_in(slot.claim.era());
+  slot.owner = Owner(other_, Owner::kHead, slot.claim).as_linked();
+  world_.forge(slot_word(head, Slot::kClaimWord), slot.claim.word());
+  world_.forge(slot_word(head, Slot::kOwnerWord), slot.owner.word());
+  world_.forge(slot_word(head, Slot::kValueWord), slot.value);
+  EXPECT_EQ(answer(run(client, client.client().insert(other_, at(0), 0))), "no_such_list");
+  EXPECT_EQ(answer(run(client, client.client().insert(slot.headed_list(), at(0), 0))), "ok");
+}
+
 }  // namespace
 }  // namespace farlist::sim
