@@ -39,7 +39,8 @@ class Admission {
   // A call's operation, with all that its admission needs. Its deadline tells when it was made.
   struct Ticket : Operation, KeyOrder::Place {
     Ticket(Memory& memory, CallKind kind) : Operation(memory, 0, Urgency::kNow), kind(kind) {}
-    bool has_key() const { return access != KeyOrder::Access::kNone; }
+    bool has_convoy() const { return access != KeyOrder::Access::kNone; }
+    bool has_key() const { return has_convoy() && access != KeyOrder::Access::kTake; }
     bool is_insert() const { return kind == CallKind::kInsert; }
 
     CallKind kind;
@@ -63,7 +64,7 @@ class Admission {
     // Even a call that need not wait lets others run first. Those that begin together then share
     // the wait for their prefetches.
     void await_suspend(TaskFrame waiter) const {
-      if (ticket.has_key()) admission.order_.join(ticket);
+      if (ticket.has_convoy()) admission.order_.join(ticket);
       if (ticket.held || admission.must_queue(ticket)) return admission.enqueue(waiter, ticket);
       admission.begin(waiter);
     }
@@ -76,8 +77,8 @@ class Admission {
       --begun_;
       awaits_turn_ = true;
     }
-    if (!ticket.has_key()) return;
-    order_.leave(ticket, [this](KeyOrder::Place& next) { release(static_cast<Ticket&>(next)); });
+    if (!ticket.has_convoy()) return;
+    if (KeyOrder::Place* const next = order_.leave(ticket)) release(static_cast<Ticket&>(*next));
   }
 
   // Wakes the calls that begin or fail in this turn, whose replies must have been taken in.

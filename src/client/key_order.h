@@ -1,8 +1,8 @@
 // Keeps a client's calls for one key in the order in which they were made (O1).
 //
-// The open calls for a key stand in a *convoy*. A call is *held* until all before it have left, but
-// finds that stand together go on together. Convoys are linked through the calls' own frames, so a
-// call allocates nothing, and joins and leaves in constant time.
+// The open calls for a key stand in a *convoy*. A call is *held* until all before it have left.
+// The takes of one list form a convoy too (O3). Convoys are linked through the calls' own frames,
+// so a call allocates nothing, and joins and leaves in constant time.
 #pragma once
 
 #include <utility>
@@ -16,12 +16,11 @@ namespace farlist {
 class KeyOrder {
  public:
   // What a call does with its key. One that has none stands in no convoy.
-  enum class Access : uint8_t { kNone, kFind, kUpdate };
+  enum class Access : uint8_t { kNone, kFind, kUpdate, kTake };
 
   // One call's place in its convoy. It must stay where it is from `join` until `leave`.
   struct Place {
     Key key;
-    Place* ahead = nullptr;
     Place* behind = nullptr;
     Place* next_in_bucket = nullptr;  // Of the last in a convoy: the last of another convoy.
     List list;
@@ -39,24 +38,21 @@ class KeyOrder {
       if (++convoys_ * kBucketsForAConvoy > buckets_.size()) grow();
       return;
     }
-    place.ahead = std::exchange(*link, &place);
-    place.ahead->behind = &place;
-    place.next_in_bucket = place.ahead->next_in_bucket;
-    place.held = must_wait(place);
+    Place* const ahead = std::exchange(*link, &place);
+    ahead->behind = &place;
+    place.next_in_bucket = ahead->next_in_bucket;
+    place.held = true;
   }
 
-  // Takes out a call that is not held, and calls `release` for each that is no longer held now.
-  template <typename Release>
-  void leave(Place& place, const Release& release) {
-    if (place.ahead != nullptr) place.ahead->behind = place.behind;
-    if (place.behind == nullptr) [[likely]]
-      return remove_last(place);
-    place.behind->ahead = place.ahead;
-    for (Place* next = place.behind; next != nullptr && next->held && !must_wait(*next);
-         next = next->behind) {
-      next->held = false;
-      release(*next);
+  // Takes out a call that is not held. Gives the next of its convoy, which is no longer held, or
+  // null.
+  Place* leave(Place& place) {
+    if (place.behind == nullptr) [[likely]] {
+      remove_last(place);
+    } else {
+      place.behind->held = false;
     }
+    return place.behind;
   }
 
  private:
@@ -64,16 +60,15 @@ class KeyOrder {
   static constexpr size_t kBucketsForAConvoy = 8;
   static constexpr size_t kFirstBuckets = 64;
 
-  static bool must_wait(const Place& place) {
-    const Place* const ahead = place.ahead;
-    if (ahead == nullptr) return false;
-    return place.access == Access::kUpdate || ahead->access == Access::kUpdate || ahead->held;
+  static bool share_a_convoy(const Place& a, const Place& b) {
+    return a.key == b.key && a.list == b.list &&
+           (a.access == Access::kTake) == (b.access == Access::kTake);
   }
   Place** bucket_of(const Place& place) { return &buckets_[place.hash & (buckets_.size() - 1)]; }
   // The pointer to the last call for this place's key, or else the null one that ends its bucket.
   Place** link_to_last(const Place& place) {
     Place** link = bucket_of(place);
-    while (*link != nullptr && ((*link)->key != place.key || (*link)->list != place.list)) {
+    while (*link != nullptr && !share_a_convoy(**link, place)) {
       link = &(*link)->next_in_bucket;
     }
     return link;
@@ -81,13 +76,8 @@ class KeyOrder {
   void remove_last(Place& place) {
     Place** link = bucket_of(place);
     while (*link != &place) link = &(*link)->next_in_bucket;
-    if (place.ahead != nullptr) {
-      place.ahead->next_in_bucket = place.next_in_bucket;
-      *link = place.ahead;
-    } else {
-      *link = place.next_in_bucket;
-      --convoys_;
-    }
+    *link = place.next_in_bucket;
+    --convoys_;
   }
   // Each field has a factor of its own. Otherwise keys whose price falls as their time rises would
   // all share a bucket.

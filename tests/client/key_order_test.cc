@@ -15,7 +15,7 @@ using Calls = std::list<KeyOrder::Place>;  // Oldest first.
 bool follows_a_conflict(const Calls& calls, Calls::const_iterator call) {
   return std::any_of(calls.begin(), call, [&](const KeyOrder::Place& earlier) {
     return earlier.list == call->list && earlier.key == call->key &&
-           (earlier.access == Access::kUpdate || call->access == Access::kUpdate);
+           (earlier.access == Access::kTake) == (call->access == Access::kTake);
   });
 }
 
@@ -32,13 +32,15 @@ TEST(KeyOrder, O1_HoldsJustTheCallsThatFollowAConflict) {
       if (calls.empty() || random.one_in(4) != is_filling) {
         calls.push_back({.key = {static_cast<int64_t>(random.below(prices)), 0, random.below(2)},
                          .list = {static_cast<uint32_t>(random.below(2))},
-                         .access = random.one_in(3) ? Access::kUpdate : Access::kFind});
+                         .access = static_cast<Access>(1 + random.below(3))});
         order.join(calls.back());
         if (calls.back().held) waiting.insert(&calls.back());
       } else {
         auto call = std::next(calls.begin(), static_cast<int64_t>(random.below(calls.size())));
         while (call->held) --call;
-        order.leave(*call, [&](KeyOrder::Place& next) { EXPECT_EQ(waiting.erase(&next), 1U); });
+        if (const KeyOrder::Place* const next = order.leave(*call)) {
+          EXPECT_EQ(waiting.erase(next), 1U);
+        }
         calls.erase(call);
       }
       for (auto call = calls.cbegin(); call != calls.cend(); ++call) {

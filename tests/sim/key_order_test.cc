@@ -117,6 +117,44 @@ TEST_F(InOrder, O1_EveryKindOfCallSeesJustThoseBeforeIt) {
               ElementsAre("10", "ok", "11", "11", "differs", "ok", "absent", "ok", "exists", "10"));
 }
 
+// The first find loses a message, and would read only after the second had ended.
+TEST_F(InOrder, O1_FindsDoNotGoBackInTime) {
+  story_.befall(caller_, Story::read_of(story_.slot_of(10)), Fate::kLost);
+  const auto first = story_.start(caller_, caller_.find(list_, at(10)));
+  story_.await_cues();
+  const auto second = story_.start(caller_, caller_.find(list_, at(10)));
+  const uint64_t later = story_.finish(second).value();
+  Caller& rival = story_.new_puppet();
+  ASSERT_TRUE(story_.run(rival, rival.replace(list_, at(10), 10, 11)));
+  EXPECT_LE(story_.finish(first).value(), later);
+}
+
+TEST_F(InOrder, O1_FindDoesNotRideOnASearchThatBeganBeforeItWasMade) {
+  story_.pause_before(caller_, Story::read_of(story_.slot_of(10)));
+  find(10);
+  story_.await_cues();
+  process_.resume();
+  timeline_.run_for(Story::kLatency / 4);
+  process_.pause();
+  timeline_.run_for(10 * Story::kLatency);
+  Caller& rival = story_.new_puppet();
+  ASSERT_TRUE(story_.run(rival, rival.replace(list_, at(10), 10, 11)));
+  find(10);
+  process_.resume();
+  EXPECT_THAT(answers(), ElementsAre("10", "11"));
+}
+
+// These are too many for the history.
+TEST_F(InOrder, O3_ThousandTakesAtOnceDoNotRace) {
+  constexpr uint64_t kTakes = 1000;
+  const List list = story_.run(caller_, client_.create("asks")).value();
+  ASSERT_TRUE(story_.run(caller_, client_.insert(list, at(1), kTakes)));
+  Cost cost;
+  for (uint64_t i = 0; i < kTakes; ++i) note(client_.take(list, 1, 1, std::nullopt, &cost));
+  EXPECT_THAT(answers(), Each("ok"));
+  EXPECT_EQ(cost.failed_cas, 0U);
+}
+
 TEST_F(InOrder, O1_CallIsMadeWhenItsTaskIsStarted) {
   Task<Result<void>> cancelling = caller_.cancel(list_, at(20));
   std::ignore = client_.insert(list_, at(20), 1);  // Never made, and so in nobody's way.
