@@ -45,9 +45,11 @@ Task<Change> Amender::run_with_a_slot(Attempt attempt, List list, Key key, Body 
     operation.slot_source = kStock;
     block = slots_.take_at_once();
     if (!block) co_return Change::kNoSlot;
-  } else if (operation.slot_source != kNearTheEntry) {
+  } else if (operation.slot_source == kStock) {
+    block = co_await slots_.take_soon(operation);
+    if (!block) co_return Change::kNoSlot;
+  } else if (operation.slot_source == kStockOrFail) {
     const Result<Held> taken = co_await slots_.take(operation);
-    if (!taken && operation.slot_source == kStock) co_return Change::kNoSlot;
     if (!taken) co_await attempt.fail(taken.error());
     block = *taken;
   }

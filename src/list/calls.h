@@ -28,8 +28,9 @@ class Calls {
         outcomes_(memory, list),
         amender_(slots, locality, index, list, closer_, unlinker_, outcomes_) {}
 
-  // No chain that links the entry is newer than `latest`.
-  Task<Result<Handle>> insert(Attempt attempt, List list, Entry entry, Era latest = kTimeless);
+  // If it is given a `claimed` slot, it takes that over, and no chain is newer than the attempt.
+  Task<Result<Handle>> insert(Attempt attempt, List list, Entry entry,
+                              std::optional<Held>* claimed = nullptr);
   // The handle's slot, if it is not null, says where the entry was put.
   Task<Result<void>> cancel(Attempt attempt, const Handle& handle);
   Task<Result<Removed>> remove(Attempt attempt, List list, const Key& key,
@@ -50,7 +51,7 @@ class Calls {
   }
 
  private:
-  bool takes_from_stock(List list);
+  bool takes_from_stock();
   bool is_shortage(const Operation& operation, Error error) const;
   Task<Result<uint64_t>> find_when_full(Operation& operation, List list, const Key& key);
   Task<Change> conclude(Attempt attempt, NewEntry& entry, Step<Change> step);

@@ -23,28 +23,32 @@ Task<Result<List>> Catalogue::create(Attempt attempt, Name name) {
   const Result<List> before = co_await open(attempt, name);
   if (before) co_await dropper_.help_if_dropped(attempt, *before);
   if (before) co_return tl::unexpected(Error::kExists);
-  Task<Result<Held>> taking = hurries ? slots_.take(attempt.operation()) : take_head(attempt, name);
-  const Result<Held> block = co_await taking;
-  if (!block) co_return tl::unexpected(block.error());
-  const Attempt as_claimed = attempt.in_era(block->claim.era());  // E3
-  const Step<Result<List>> list = co_await attempt.run(create_in(as_claimed, name, *block));
-  if (!list || (!*list && list->error() != Error::kUnknown)) slots_.retire(*block);
+  // The slots of the head and of the name are taken together. Creates that each held one and waited
+  // for the other would share out the last slots, and all fail.
+  Slots slots;
+  const Result<Held> taken = co_await slots_.take(attempt.operation(), &slots.name);
+  if (!taken) co_return tl::unexpected(taken.error());
+  slots.head = *taken;
+  const Step<Result<List>> list = co_await attempt.run(create_in(attempt, name, slots, hurries));
+  if (slots.name) slots_.put_back(*slots.name);
+  if (!list || (!*list && list->error() != Error::kUnknown)) slots_.retire(slots.head);
   if (!list) co_await attempt.interrupt(list.error());
   co_return *list;
 }
 
 // A small list lives in the home of its head. The stock's slots are all in a few homes, so heads
 // take the homes in turn, and come from the stock only if their home is nearly full.
-Task<Result<Held>> Catalogue::take_head(Attempt attempt, Name name) {
+Task<> Catalogue::move_head(Attempt attempt, Name name, Held& head) {
   last_home_ = last_home_ ? (*last_home_ + 1) % memory_.homes().count() : first_home_for(name);
   const HomeId home = *last_home_;
   // The first try may lose its slot to another claim, even to a refill of this client's own stock.
   for (int tries = 0; tries < 2; ++tries) {
     const std::optional<Held> block =
         co_await slots_.take_in(attempt, home, Allocator::Need::kOptional);
-    if (block) co_return *block;
+    if (!block) continue;
+    slots_.put_back(std::exchange(head, *block));
+    break;
   }
-  co_return co_await slots_.take(attempt.operation());
 }
 
 // Lists that are made by a process each cannot take turns. Their names are often numbered, so those
@@ -61,7 +65,12 @@ HomeId Catalogue::first_home_for(Name name) {
 }
 
 // The catalogue entry is to the head what a link is to an entry, so the same rules apply to it.
-Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) {
+Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Slots& slots, bool hurries) {
+  // It may have waited long for the slots, and needs nothing that it read before.
+  attempt = attempt.in_era(memory_.homes().era());
+  if (!hurries) co_await move_head(attempt, name, slots.head);
+  const Held block = slots.head;
+  attempt = attempt.in_era(block.claim.era());  // E3
   const Slot head{.owner = Owner({block.pointer.block()}, Owner::kHead, block.claim),
                   .key = name.key,
                   .value = Slot::Part::put(name.part) | Slot::Salt::put(salt_),
@@ -74,7 +83,7 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Held block) 
 
   const Entry entry{name.key, list.number()};
   const Result<Handle> entered =
-      co_await calls_.insert(attempt, name.catalogue(), entry, attempt.era());
+      co_await calls_.insert(attempt, name.catalogue(), entry, &slots.name);
   if (!entered && entered.error() == Error::kUnknown) {
     calls_.outcomes().set_answer(attempt.operation(), list);
   }

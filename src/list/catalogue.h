@@ -33,12 +33,16 @@ class Catalogue {
 
  private:
   using Listing = std::vector<std::pair<Name, List>>;
+  struct Slots {
+    Held head;
+    std::optional<Held> name;  // Until its insert takes it over.
+  };
 
   Task<Result<Listing>> read_all();
   Task<> add_names(uint32_t part, Result<Listing>& names);
-  Task<Result<Held>> take_head(Attempt attempt, Name name);
+  Task<> move_head(Attempt attempt, Name name, Held& head);
   HomeId first_home_for(Name name);
-  Task<Result<List>> create_in(Attempt attempt, Name name, Held block);
+  Task<Result<List>> create_in(Attempt attempt, Name name, Slots& slots, bool hurries);
 
   Memory& memory_;
   Allocator& slots_;

@@ -19,6 +19,8 @@ constexpr size_t kLargestBatch = 256;  // Blocks.
 constexpr int kSamplesBeforeFullScan = 6;
 constexpr size_t kRetiredInAWideSample = 4;  // With so many, the next sample is no wider.
 constexpr double kScarceShare = 0.5;         // Of the blocks that are sampled. journal/crowds.md
+constexpr size_t kMostHomesSampled = 64;     // At once, for a receipt.
+constexpr uint32_t kBlocksInAShortRun = 32;
 constexpr size_t kHomesScannedAtOnce = 8;
 constexpr Nanos kShortageLasts = 100 * kMillisecond;
 

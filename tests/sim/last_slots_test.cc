@@ -1,0 +1,85 @@
+// Memory is full, or has its last free slots in a few places.
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+class LastSlots : public testing::Test {
+ protected:
+  // No era passes unless a story says so, and so the hoard stays.
+  explicit LastSlots(const Shape& shape = {.slots_per_home = 1000, .pages_per_home = 0})
+      : story_({10, 20}, shape) {
+    story_.run(hoarder_, hoard_all());
+  }
+
+  Task<> hoard_all() {
+    for (;;) {
+      Operation operation = engine_.memory().begin();
+      const Result<Held> slot = co_await engine_.slots().take(operation);
+      if (!slot) break;
+      hoard_.push_back(*slot);
+    }
+  }
+  void give_back(const std::function<bool(Pointer)>& is_chosen, bool keep = false) {
+    for (const Held& slot : hoard_) {
+      if (is_chosen(slot.pointer)) engine_.slots().retire(slot, keep);
+    }
+    story_.run(hoarder_, engine_.settle());
+    story_.pass_eras(2 * kLag);
+  }
+
+  Story story_;
+  Caller& hoarder_ = story_.new_puppet();
+  Engine& engine_ = hoarder_.process().engine();
+  std::vector<Held> hoard_;
+};
+
+TEST_F(LastSlots, RemovalsDoNotWaitForASearchOfAllMemory) {
+  Caller& client = story_.new_puppet();
+  const Nanos began = story_.world().timeline().now();
+  EXPECT_EQ(answer(story_.run(client, client.remove(story_.list(), at(20)))), "ok");
+  EXPECT_EQ(answer(story_.run(client, client.take(story_.list(), 10, 10))), "ok");
+  EXPECT_LT(story_.world().timeline().now() - began, 200 * Story::kLatency);
+}
+
+TEST_F(LastSlots, RacingCreatesUseThem) {
+  size_t free = 0;
+  give_back([&](Pointer slot) { return slot.index() % 100 == 0 && ++free != 0; });
+  Caller& client = story_.new_puppet();
+  std::deque<Story::Outcome<Result<List>>> creates;
+  for (int i = 0; i < 256; ++i) {
+    creates.push_back(
+        story_.start(client, client.process().client().create(fmt::format("new{}", i))));
+  }
+  size_t created = 0;
+  for (const auto& create : creates) created += story_.finish(create) ? 1 : 0;
+  EXPECT_EQ(created, free / 2);
+}
+
+class RoomInOneHome : public LastSlots {
+ protected:
+  RoomInOneHome() : LastSlots({.slots_per_home = 200, .pages_per_home = 0, .regions = 60}) {
+    give_back([](Pointer slot) { return slot.home() == 1; });
+  }
+};
+
+TEST_F(RoomInOneHome, K5_NoKeptSlotIsReleased) {
+  const auto is_kept = [](Pointer slot) { return slot.home() != 1 && slot.index() == 100; };
+  give_back(is_kept, /*keep=*/true);
+  for (int64_t price = 100; price < 120; ++price)
+    ASSERT_EQ(story_.insert(story_.new_puppet(), price), "ok");
+  for (const Held& slot : hoard_) {
+    ASSERT_EQ(story_.on_primary(slot.pointer).claim.kept(), is_kept(slot.pointer));
+  }
+}
+
+TEST_F(RoomInOneHome, K2_RemovalsFindSlotsForTheirReceipts) {
+  for (const int64_t price : {10, 20}) {
+    Caller& client = story_.new_puppet();
+    ASSERT_TRUE(story_.run(client, client.remove(story_.list(), at(price))));
+    EXPECT_EQ(story_.on_primary(story_.slot_of(price)).link.mark(), Link::kSigned);
+  }
+}
+
+}  // namespace
+}  // namespace farlist::sim
