@@ -1,5 +1,7 @@
 #include "list/outcomes.h"
 
+#include "mirror/cas_wait.h"
+
 namespace farlist {
 
 Task<Change> Outcomes::settle_link(Attempt attempt, const Slot& entry, Change change) {
@@ -28,7 +30,10 @@ Task<Change> Outcomes::settle(Attempt attempt, Question question) {
   Operation& operation = attempt.operation();
   if (!memory_.late(operation)) {
     const auto body = [&](Attempt next) { return decide(next, question); };
+    const Nanos deadline = operation.deadline;
+    operation.deadline = std::min(deadline, memory_.scheduler().active_time() + kLongestDoubt);
     const Result<bool> is_done = co_await memory_.retry<Operation&>(operation, body);
+    operation.deadline = deadline;
     if (is_done && *is_done) co_return Change::kDone;
     if (is_done) co_await attempt.interrupt();
   }

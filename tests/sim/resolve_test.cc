@@ -247,6 +247,25 @@ TEST_F(Doubting, K6_OutcomeIsKnownUntilItsTimeIsOverAndThenForgotten) {
   EXPECT_EQ(verdict(rival_), "forgotten");
 }
 
+TEST_F(Doubting, K4_LongDeadlineLeavesTheCallerItsMinute) {
+  Caller& patient = story_.new_client({.latency = Story::kLatency, .deadline = 600 * kSecond});
+  patient.ask_for_doubts();
+  const auto taken = start_in_doubt(patient, patient.take(list_, kAnyPrice, 10), Fate::kUnanswered,
+                                    Fate::kUnanswered);
+  patient.process().mute.set();
+  patient.process().cut_from_directory = true;
+  Timeline& timeline = story_.world().timeline();
+  const Nanos began = timeline.now();
+  ASSERT_TRUE(timeline.run_until([&] { return taken->has_value(); }, 100 * kSecond));
+  ASSERT_EQ(answer(**taken), "unknown");
+  patient.process().pause();
+  story_.pass_eras((timeline.now() - began + 60 * kSecond) / EraLength::kShortest);
+  patient.process().mute.reset();
+  patient.process().cut_from_directory = false;
+  patient.process().resume();
+  EXPECT_EQ(verdict(patient), "done");
+}
+
 TEST_F(Doubting, K6_CancelInFullMemoryWorksWithoutAReceiptAndClaimsNoMark) {
   Caller& filler = story_.new_client();
   for (int64_t price = 100; story_.insert(filler, price) != "full";) ++price;
