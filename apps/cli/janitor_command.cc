@@ -7,6 +7,7 @@
 #include "cluster/bootstrap.h"
 #include "cluster/control_block.h"
 #include "cluster/janitor.h"
+#include "directory/location.h"
 
 namespace farlist::cli {
 namespace {
@@ -21,6 +22,9 @@ struct Arguments {
 Answer<void> serve(const Arguments& arguments) {
   const auto& [cluster, options, index, to_forget] = arguments;
   if (to_forget) return forget_janitor(cluster, options.secret_file, *to_forget);
+  const Answer<Location> location = Location::resolve(cluster);
+  FARLIST_TRY(location);
+  FARLIST_TRY(location->read_secret(options.secret_file));  // Before the wait, which may be long.
   for (;;) {
     const Answer<ClusterSettings> settings = await_bootstrap(cluster, BootstrapStage::kDone);
     FARLIST_TRY(settings);

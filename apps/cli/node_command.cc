@@ -40,6 +40,7 @@ Answer<void> check_machine(const std::string& name) {
 Answer<void> check_reachable(const NodeOptions& options) {
   const Answer<Location> location = Location::resolve(options.cluster);
   FARLIST_TRY(location);
+  FARLIST_TRY(location->read_secret(options.secret_file));
   const auto listen = fabric::tcp::SocketAddress::resolve(options.listen);
   if (!listen) return failure("--listen: {}", listen.error());
   if (!options.advertised_host.empty()) return {};

@@ -40,3 +40,9 @@ def test_a_bad_value_is_refused_by_its_options_name(tmp_path, command, option, v
 
 def test_a_node_on_all_addresses_is_asked_at_once_what_to_advertise():
     assert "--advertise" in complaint_of("node", "--cluster", f"etcd://{free_address()}/floor", "--listen", "0.0.0.0:0")
+
+
+@pytest.mark.parametrize("command", ["node", "janitor"])
+def test_a_server_misses_its_secret_before_it_waits(tmp_path, command):
+    file = str(tmp_path / "missing")
+    assert file in complaint_of(command, "--cluster", f"etcd://{free_address()}/floor", "--secret-file", file)
