@@ -7,6 +7,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/removal.h"
 #include "cluster/status.h"
+#include "directory/etcd_survey.h"
 #include "dump/dump.h"
 
 namespace farlist::cli {
@@ -24,6 +25,16 @@ struct Arguments {
   bool has_url() const { return cluster.find("://") != std::string::npos; }
 };
 
+// A full etcd may let the cluster be closed and saved, and then refuse to remove it.
+Answer<void> check_etcd_has_room(const Location& location) {
+  if (!location.folder().empty()) return {};
+  const EtcdStatus etcd = survey_etcd(location);
+  if (!etcd.alarms || !etcd.alarms->contains("NOSPACE")) return {};
+  return failure(
+      "etcd has the alarm NOSPACE, and could not remove the cluster. docs/deploy.md says how to "
+      "make room");
+}
+
 // Trading is not stopped for a dump that is bound to fail.
 Answer<void> check_can_save(const Arguments& arguments, const std::string& file) {
   std::error_code ignored;
@@ -37,6 +48,7 @@ Answer<void> check_can_save(const Arguments& arguments, const std::string& file)
   if (const Answer<Folder> folder = Folder::open(arguments.cluster); folder && folder->owns(file)) {
     return failure("{} would be removed with the cluster", file);
   }
+  FARLIST_TRY(Location::resolve(arguments.cluster).and_then(check_etcd_has_room));
   const Answer<ClusterStatus> status =
       StatusReader::connect(arguments.cluster, arguments.secret_file).and_then([](auto reader) {
         return reader.read(StatusDepth::kSampled);
@@ -88,7 +100,11 @@ Answer<Saved> save_lists(const Arguments& arguments, const std::string& file) {
   }
   Answer<Closure> closure = Closure::connect(arguments.cluster, arguments.secret_file);
   FARLIST_TRY(closure);
-  FARLIST_TRY(closure->announce());
+  if (const Answer<void> announced = closure->announce(); !announced) {
+    // The directory may have taken it, and only its answer be lost.
+    const bool reopened = closure->reopen(Closure::Whose::kOwn).has_value();
+    return failure("{}{}", announced.error(), reopened ? ". The cluster serves again" : "");
+  }
   remark("Trading stops. If this is cut short, run it again, or `down --undo`.\n");
   Answer<Saved> saved = close_and_dump(arguments, file, *closure);
   if (saved) return saved;

@@ -97,14 +97,6 @@ Answer<void> report_silent_nodes(const Arguments& arguments) {
   return {};
 }
 
-// An earlier attempt may have had another dump, or none.
-Answer<void> set_first_phase(ClusterDirectory& directory, const Phase& phase) {
-  return directory.change_phase([&](const ClusterSettings& held) -> Answer<Phase> {
-    if (!held.bootstrapped || held.phase == phase) return phase;
-    return failure("another `init` has founded the cluster");
-  });
-}
-
 // No client has been let into a cluster that lacks some of its lists, so nothing is lost with it.
 Answer<void> restore_or_remove(const Arguments& arguments) {
   const Answer<void> restored =
@@ -128,8 +120,7 @@ Answer<void> init(Arguments arguments) {
   FARLIST_TRY(agree_on_settings(**directory, arguments));
   remark("Waiting for {} nodes to join.\n", arguments.spec.nodes);
   FARLIST_TRY(await_nodes(**directory, arguments));
-  FARLIST_TRY(set_first_phase(**directory, arguments.spec.phase));
-  FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file));
+  FARLIST_TRY(bootstrap_cluster(arguments.cluster, arguments.secret_file, arguments.spec.phase));
   FARLIST_TRY(restore_or_remove(arguments));
   FARLIST_TRY(report_silent_nodes(arguments));
   fmt::print("The cluster is serving. Run `farlist janitor` on two or three machines.\n");

@@ -2,6 +2,7 @@
 // to cut their memory into regions, and the first homes need the nodes.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cluster/cluster_spec.h"
@@ -19,7 +20,11 @@ Answer<ClusterSettings> propose_settings(ClusterDirectory& directory,
 // The second step. Makes the first homes on the nodes that have joined, and lets clients in. Fails
 // if a node has another secret. May be repeated, and then remakes the homes that have suffered
 // since. Of two that run at once, the later goes on.
-Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file);
+//
+// `first_phase` replaces the one that was proposed, perhaps by an attempt with another dump. Fails
+// if somebody else has founded the cluster in another.
+Answer<void> bootstrap_cluster(const std::string& cluster, const std::string& secret_file,
+                               std::optional<Phase> first_phase = std::nullopt);
 
 enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };
 

@@ -37,9 +37,14 @@ Answer<Closure> Closure::connect(const std::string& cluster, const std::string& 
 
 Answer<void> Closure::announce() {
   return directory_->change_phase([this](const ClusterSettings& held) -> Answer<Phase> {
+    if (held.phase.kind == Phase::kSaved) {
+      is_saved_already_ = true;
+      run_ = held.phase.run;
+      return held.phase;
+    }
     FARLIST_TRY(check_may_leave(held.phase));
     if (held.phase.kind == Phase::kReopening) return failure("{}", held.phase.explain());  // Q3
-    return Phase{Phase::kClosing, run_};
+    return closed();
   });
 }
 
@@ -52,7 +57,7 @@ Answer<void> Closure::check_phase(const Phase& own) {
 
 // A new home is open.
 Answer<void> Closure::check_still_closed() {
-  FARLIST_TRY(check_phase({Phase::kClosing, run_}));
+  FARLIST_TRY(check_phase(closed()));
   changes_ = 0;
   FARLIST_TRY(close_homes());
   if (changes_ != 0) return failure("a home was open while the lists were read");
@@ -90,9 +95,8 @@ Answer<void> Closure::set_homes(Door door, const Phase& own) {
     for (; done < homes.count(); ++done) {
       if (!homes.lost(done)) pass.due.push_back(done);
     }
-    if (pass.due.empty()) return {};
-    const size_t failed = engine_->run(set_all(pass));
-    if (failed != 0) return failure("{} homes do not answer; see `farlist status`", failed);
+    if (pass.due.empty()) break;
+    engine_->run(set_all(pass));
     // Q6: a door that was seen while the phase was still this run's is that of an earlier run.
     if (!pass.strangers.empty()) FARLIST_TRY(check_phase(own));
     for (const auto& [home, stranger] : std::exchange(pass.strangers, {})) {
@@ -100,13 +104,14 @@ Answer<void> Closure::set_homes(Door door, const Phase& own) {
       if (std::ranges::count(pass.replaced, stranger) == 0) pass.replaced.push_back(stranger);
     }
   }
+  if (pass.failed != 0) return failure("{} homes do not answer; see `farlist status`", pass.failed);
+  return {};
 }
 
-Task<size_t> Closure::set_all(Pass& pass) {
+Task<> Closure::set_all(Pass& pass) {
   Group group(engine_->scheduler());
   for (size_t i = 0; i < kDoorsAtOnce; ++i) group.spawn(set_some(pass));
   co_await group.join();
-  co_return pass.failed;
 }
 
 Task<> Closure::set_some(Pass& pass) {

@@ -15,10 +15,12 @@ class Closure {
  public:
   static Answer<Closure> connect(const std::string& cluster, const std::string& secret_file);
 
-  // Keeps new clients out. After a failure, no home has been closed by this run.
+  // Keeps new clients out. After a failure, no home has been closed by this run, but clients may be
+  // kept out until `reopen`. If an earlier run has saved the cluster, this one goes on under that
+  // run's name and in its phase, since that run may yet stop the cluster.
   Answer<void> announce();
   // Once this has succeeded, only clients with Options::passes_closure are served.
-  Answer<void> close_homes() { return set_homes(door_closed_by(run_), {Phase::kClosing, run_}); }
+  Answer<void> close_homes() { return set_homes(door_closed_by(run_), closed()); }
   // Fails unless the cluster has been closed ever since.
   Answer<void> check_still_closed();
   // Likewise, and then begins the phase `saved`, in which the cluster cannot be reopened.
@@ -41,14 +43,16 @@ class Closure {
     size_t failed = 0;
   };
 
+  Phase closed() const { return {is_saved_already_ ? Phase::kSaved : Phase::kClosing, run_}; }
   Answer<void> set_homes(Door door, const Phase& own);
   Answer<void> check_phase(const Phase& own);
-  Task<size_t> set_all(Pass& pass);  // Gives how many have failed.
+  Task<> set_all(Pass& pass);
   Task<> set_some(Pass& pass);
 
   std::unique_ptr<ClusterDirectory> directory_;
   std::unique_ptr<Engine> engine_;
   uint64_t run_ = fabric::draw_id();
+  bool is_saved_already_ = false;
   size_t changes_ = 0;  // How often a copy was not found as it was wanted.
 };
 

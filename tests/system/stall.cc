@@ -1,6 +1,6 @@
 // Preloaded into a command by stall.py. It stops the process, once, just before the call named by
 // $STALL_CALL on a file whose path contains $STALL_FILE. Of a rename that is the new name, with
-// a dollar sign at its end.
+// a dollar sign at its end. Of a send it is the text that is sent.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -52,6 +52,11 @@ ssize_t pread(int file, void* bytes, size_t count, off_t offset) {
 ssize_t write(int file, const void* bytes, size_t count) {
   stall_at("write", file);
   return syscall(SYS_write, file, bytes, count);
+}
+
+ssize_t send(int socket, const void* bytes, size_t count, int flags) {
+  stall_at("send", std::string(static_cast<const char*>(bytes), count).c_str());
+  return syscall(SYS_sendto, socket, bytes, count, flags, nullptr, 0);
 }
 
 int fsync(int file) {
