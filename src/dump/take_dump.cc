@@ -122,17 +122,6 @@ struct Haul {
   Answer<void> spooled{};
 };
 
-// A drop dooms its list before it cancels any entry (X3). So a walk has missed none by a drop if
-// this succeeds afterwards.
-Task<Result<void>> check_not_doomed(Attempt attempt, List list) {
-  Slot head{.self = head_of(list)};
-  Round round(attempt);
-  read_slot(round, head);
-  co_await round.run();
-  if (!head.heads(list) || head.is_doomed()) co_return tl::unexpected(Error::kNoSuchList);
-  co_return Result<void>();
-}
-
 // Takes some readings further, side by side.
 struct Pass {
   Task<Result<void>> read(Reading& reading) {
@@ -157,11 +146,10 @@ struct Pass {
       was_outrun |= !outcome && !batch.empty();
       goes_on = outcome && reading.from && !only_entries;
     }
+    // This reads the head again. A drop dooms that before it cancels any entry (X3).
     if (outcome && !reading.from) {
-      Memory& memory = client.engine().memory();
-      const auto check = [&](Attempt attempt) { return check_not_doomed(attempt, *list); };
       called_at = monotonic_now();
-      outcome = co_await memory.retry(memory.begin(), check);
+      outcome = co_await client.advance(cursor, 0, batch);
       reading.has_outlasted_its_walk = outcome.has_value();
       got_on |= outcome.has_value();
     }
