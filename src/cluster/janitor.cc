@@ -8,6 +8,7 @@
 #include "cluster/attendance.h"
 #include "cluster/control_block.h"
 #include "cluster/folder.h"
+#include "cluster/retirement.h"
 #include "directory/location.h"
 #include "directory/records.h"
 #include "membership/fate.h"
@@ -84,7 +85,7 @@ Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings&
   std::atomic<bool> is_removed = false;
   Answer<std::jthread> attendant;
   if (index) {
-    Answer<Coroner> coroner = Coroner::open(cluster, options.secret_file);
+    Answer<Coroner> coroner = open_coroner(cluster, options.secret_file);
     FARLIST_TRY(coroner);
     (*engine)->scheduler().spawn(
         supervise((*engine)->memory(), std::make_shared<Coroner>(std::move(*coroner))));

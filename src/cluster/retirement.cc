@@ -1,12 +1,13 @@
 #include "cluster/retirement.h"
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "client/connect.h"
 #include "cluster/observer.h"
 #include "directory/etcd_client.h"
-#include "membership/fate.h"
+#include "directory/records.h"
 
 namespace farlist {
 namespace {
@@ -52,37 +53,7 @@ bool has_current_copy(const Sighting& seen) {
   return (copies.primary || copies.mirror) && seen.protection() != Protection::kUnproven;
 }
 
-// That a home's other nodes answer is not enough, since one that has been started again has
-// nothing. They are probed past their gates: they may lack their leases for want of this very node.
-Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
-  const Answer<std::vector<Placement>> placements = directory.placements();
-  FARLIST_TRY(placements);
-  const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
-  FARLIST_TRY(nodes);
-  std::map<NodeId, Seat> others;
-  for (const NodeInfo& node : *nodes) {
-    if (node.id != id && !node.ended) others[node.id] = Seat::of(node);
-  }
-  const auto key_at = [&](Site site) {
-    const auto other = others.find(site.node);
-    if (other == others.end()) return FenceKey();
-    const std::optional<uint64_t> word = ledgers.probe(other->second, site.region, kSecond);
-    if (!word) others.erase(other);
-    return FenceKey(word.value_or(0));
-  };
-  size_t homes = 0;
-  for (size_t home = 0; home < placements->size(); ++home) {
-    const Route record{static_cast<HomeId>(home), (*placements)[home]};
-    if (record.at.needs(id) && !has_current_copy({record, record, key_at})) ++homes;
-  }
-  if (homes == 0) return {};
-  return failure(
-      "node {} may have the last current copy of {} homes. If it is only paused or cut off, wake "
-      "or reconnect it. Nothing changed. To lose those homes' entries, add --give-up-data",
-      id, homes);
-}
-
-// For a node that cannot be fenced, as when its witnesses have all been restarted since it died. If
+// For a node that cannot be fenced, as when most of its witnesses have died since it did. If
 // no home needs it, it can do no more harm than a superseded one, and is given up in the same steps
 // (R11). Only the whole council's word will do for that.
 Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, bool for_good) {
@@ -103,24 +74,75 @@ Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, 
 
 }  // namespace
 
+// That a home's other nodes answer is not enough, since one that has been started again has
+// nothing. They are probed past their gates: they may lack their leases for want of this very node.
+Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
+  const Answer<std::vector<Placement>> placements = directory.placements();
+  FARLIST_TRY(placements);
+  const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
+  FARLIST_TRY(nodes);
+  const Answer<std::vector<Record>> leases = directory.store().list(records::kLeasePrefix);
+  FARLIST_TRY(leases);
+  std::set<fabric::Incarnation> fenced;
+  for (const Record& record : *leases) {
+    const Answer<LeaseRecord> lease = LeaseRecord::decode(record);
+    if (lease && lease->is_fenced()) fenced.insert(lease->incarnation);
+  }
+  std::map<NodeId, Seat> others;
+  for (const NodeInfo& node : *nodes) {
+    if (node.id != id && !node.ended && !fenced.contains(node.incarnation))
+      others[node.id] = Seat::of(node);
+  }
+  const auto key_at = [&](Site site) {
+    const auto other = others.find(site.node);
+    if (other == others.end()) return FenceKey();
+    const std::optional<uint64_t> word = ledgers.probe(other->second, site.region, kSecond);
+    if (!word) others.erase(other);
+    return FenceKey(word.value_or(0));
+  };
+  size_t homes = 0;
+  for (size_t home = 0; home < placements->size(); ++home) {
+    const Route record{static_cast<HomeId>(home), (*placements)[home]};
+    if (record.at.needs(id) && !has_current_copy({record, record, key_at})) ++homes;
+  }
+  if (homes == 0) return {};
+  return failure(
+      "node {} may have the last current copy of {} homes. If it is only paused or cut off, wake "
+      "or reconnect it. Nothing changed. To lose those homes' entries, add --give-up-data",
+      id, homes);
+}
+
+Answer<Coroner> open_coroner(const std::string& cluster, const std::string& secret_file) {
+  Answer<Coroner> coroner = Coroner::open(cluster, secret_file);
+  if (coroner) coroner->spare_waits_by(require_dispensable);
+  return coroner;
+}
+
 // The record is read first, so that a process that starts meanwhile is not the one retired.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
                          bool for_good, bool gives_up_data) {
-  Answer<Coroner> coroner = Coroner::open(cluster, secret_file);
+  Answer<Coroner> coroner = open_coroner(cluster, secret_file);
   FARLIST_TRY(coroner);
   ClusterDirectory& directory = coroner->directory();
   FARLIST_TRY(compatible_settings(directory));
   const Answer<std::optional<Registration>> found = directory.registration(id);
   FARLIST_TRY(found);
   if (!*found) return failure("there is no node {}", id);
-  const NodeInfo& node = (*found)->node;
-  if (!node.is_reservation() && coroner->fate_of(node).kind == Fate::kEnded) {
-    return coroner->bring_to_an_end(node, for_good);  // Nothing is left to give up.
+  return retire_process(*coroner, cluster, secret_file, (*found)->node, {for_good, gives_up_data});
+}
+
+Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
+                            const std::string& secret_file, const NodeInfo& node, Retirement how) {
+  const auto [for_good, gives_up_data] = how;
+  const NodeId id = node.id;
+  ClusterDirectory& directory = coroner.directory();
+  if (!node.is_reservation() && coroner.fate_of(node).kind == Fate::kEnded) {
+    return coroner.bring_to_an_end(node, for_good);  // Nothing is left to give up.
   }
 
   Answer<Observer> observer = Observer::connect(cluster, secret_file);
   FARLIST_TRY(observer);
-  Ledgers* const ledgers = coroner->ledgers();
+  Ledgers* const ledgers = coroner.ledgers();
   const auto require_silence = [&]() -> Answer<void> {
     FARLIST_TRY(observer->refresh());
     const bool votes = ledgers != nullptr && node.ledger != 0 &&
@@ -131,12 +153,12 @@ Answer<void> retire_node(const std::string& cluster, const std::string& secret_f
   FARLIST_TRY(require_silence());
   FARLIST_TRY(require_absence(directory, node));
   FARLIST_TRY(require_silence());
-  FARLIST_TRY(coroner->check_not_beating(node));
+  FARLIST_TRY(coroner.check_not_beating(node));
   // A process that had only just been killed has let go of its lock by now.
-  if (ledgers != nullptr && !gives_up_data && coroner->fate_of(node).kind != Fate::kEnded) {
+  if (ledgers != nullptr && !gives_up_data && coroner.fate_of(node).kind != Fate::kEnded) {
     FARLIST_TRY(require_dispensable(directory, *ledgers, id));
   }
-  Answer<void> ended = coroner->bring_to_an_end(node, for_good);
+  Answer<void> ended = coroner.bring_to_an_end(node, for_good);
   if (ended || ledgers == nullptr) return ended;
   const auto strict = open_directory(cluster, secret_file);
   FARLIST_TRY(strict);

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/answer.h"
-#include "directory/directory.h"
+#include "membership/fate.h"
 
 namespace farlist {
 
@@ -17,5 +17,18 @@ namespace farlist {
 // Without `gives_up_data` it refuses a node that a home may not be able to do without.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
                          bool for_good, bool gives_up_data);
+
+struct Retirement {
+  bool for_good = false;
+  bool gives_up_data = false;
+};
+
+// The same for one process of a node. It fails if the node has another by then.
+Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
+                            const std::string& secret_file, const NodeInfo& node, Retirement how);
+
+// A Coroner::CheckDispensable, and a coroner that has it.
+Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id);
+Answer<Coroner> open_coroner(const std::string& cluster, const std::string& secret_file);
 
 }  // namespace farlist

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/host_port.h"
 #include "base/log.h"
 #include "base/wait_until.h"
 #include "cluster/observer.h"
+#include "cluster/retirement.h"
 #include "cluster/stop_signals.h"
 #include "fabric/connect.h"
+#include "membership/quorums.h"
 #include "mirror/roll_call.h"
 
 namespace farlist {
@@ -23,6 +26,10 @@ constexpr Nanos kTimeToObject = 4 * RollCall::kAnswerPeriod;
 Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
   return directory.registration(id).map(
       [](const std::optional<Registration>& last) { return last ? last->node : NodeInfo(); });
+}
+
+std::string host_of(const NodeInfo& node) {
+  return HostPort::parse(node.endpoint).value_or(HostPort()).host;
 }
 
 tl::unexpected<std::string> has_answered(const NodeInfo& node) {
@@ -71,9 +78,13 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       }
       if (last && !last->ended) {
         if (monotonic_now() - claimed_at < kTimeToObject) continue;
-        last = check_not_needed(*last).map([&] { return *last; });
+        const Answer<void> unneeded = check_not_needed(*last);
+        if (!unneeded && fate.kind == Fate::kUnknown && fate.doubt.empty())
+          retire_if_missed(*last, self.node);
+        last = unneeded.map([&] { return *last; });
       }
     }
+    if (last) last = parts_.coroner.stop_twins(*last, fate).map([&] { return *last; });
     if (!last) {
       if (parts_.tombstone.explains(parts_.directory.store())) return failure("{}", last.error());
       log::warn(limit, "Waiting: {}.", last.error());
@@ -84,7 +95,8 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     if (!registered) parts_.lock.leave();  // The record may name this process all the same.
     FARLIST_TRY(registered);
     if (!*registered) continue;
-    parts_.coroner.stop_twins(id, fate);
+    if (parts_.gate != nullptr && self.node.ledger == last->ledger)
+      parts_.gate->succeed(last->incarnation);
     if (last->incarnation != self.node.incarnation) parts_.lock.remove(last->incarnation);
     return self.node.ledger;
   }
@@ -103,8 +115,8 @@ Fate Succession::fate_of(const NodeInfo& last, bool is_absent) {
 
 // Gives the ledger the last process's words, if it has left them, and otherwise empties it.
 LedgerId Succession::take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh) {
-  if (parts_.ledger == nullptr) return 0;
-  const std::span<uint64_t> words = parts_.ledger->region(0);
+  if (parts_.gate == nullptr) return 0;
+  const std::span<uint64_t> words = parts_.gate->ledger().region(0);
   std::ranges::fill(words, 0);
   if (fate.ledger.size() != words.size() || last.ledger == 0) return fresh;
   std::ranges::copy(fate.ledger, words.begin());
@@ -135,7 +147,7 @@ Answer<void> Succession::check_silent(const NodeInfo& last) {
 // An heir drains even a living node, until that objects. Where no witnesses can show that it lives,
 // it is called first. That is a courtesy on which R11 does not rest, so errors are passed over.
 Answer<void> Succession::check_misses_a_call(const NodeInfo& last) {
-  if (parts_.ledger != nullptr || last.heir_since != 0) return {};
+  if (parts_.gate != nullptr || last.heir_since != 0) return {};
   Answer<NodeInfo> now = parts_.directory.call(last);
   if (!now || now->missed_calls == 0) return {};
   const auto is_the_same = [&] {
@@ -171,6 +183,25 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
       "it. A janitor moves them away, unless a second machine is silent too. In that case wake or "
       "reconnect the process. Only if you know that it has ended, run `farlist retire --node {0}`",
       last.id, last.endpoint, homes);
+}
+
+// With less than half of the council, those that are left may be stale beside an old etcd. That is
+// left to an operator, and so is a machine that has been replaced, and may only be cut off.
+void Succession::retire_if_missed(const NodeInfo& last, const NodeInfo& self) {
+  Coroner& coroner = parts_.coroner;
+  if (coroner.ledgers() == nullptr || host_of(last) != host_of(self)) return;
+  const Answer<Quorums> quorums = Quorums::survey(coroner.directory(), *coroner.ledgers());
+  if (!quorums || quorums->are_whole() || !coroner.half_the_council_vouches() ||
+      !require_dispensable(coroner.directory(), *coroner.ledgers(), last.id)) {
+    return;
+  }
+  const Answer<void> retired =
+      retire_process(coroner, parts_.options.cluster, parts_.options.secret_file, last, {});
+  if (retired) {
+    log::warn("The last process of node {} is retired, since its vote was missed.", last.id);
+  } else {
+    log::warn("The last process of node {} could not be retired: {}.", last.id, retired.error());
+  }
 }
 
 // Gives the number of homes whose fallbacks it could not inherit. A lone copy takes no writes, so

@@ -7,6 +7,9 @@
 //
 // A home that is alone may have no other place for its mirror than the heir, so its fallback (R14)
 // cannot be drained. The heir *inherits* that: it copies the home into the fallback's region first.
+//
+// A reboot leaves no proof of the end. If the others cannot go on without that process's vote, they
+// never stop needing it either. The heir then retires it, as an operator would (retirement.h).
 #pragma once
 
 #include <string>
@@ -29,7 +32,7 @@ class Succession {
     Tombstone& tombstone;
     // Nobody reaches these two before the id has passed.
     fabric::NodeMemory& memory;
-    fabric::NodeMemory* ledger;  // Null in a cluster without leases.
+    fabric::Gate* gate;  // Null in a cluster without leases.
   };
 
   explicit Succession(const Parts& parts) : parts_(parts) {}
@@ -47,6 +50,7 @@ class Succession {
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_misses_a_call(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
+  void retire_if_missed(const NodeInfo& last, const NodeInfo& self);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
   void disown_fallbacks();
 

@@ -1,6 +1,7 @@
 #include "directory/council.h"
 
 #include <algorithm>
+#include <array>
 
 #include <absl/strings/str_split.h>
 
@@ -35,12 +36,24 @@ std::string Council::encode() const {
 }
 
 bool Council::is_carried_by(const Seats& in_favour, const Seats& ended) const {
-  const Seats accounted_for = either_of(in_favour, ended);
   const auto carries = [&](const Seats& some) {
-    return 2 * count_among(in_favour, some) > some.size() ||
-           count_among(accounted_for, some) == some.size();
+    return have_quorum(some, in_favour, ended, /*casting_vote=*/false);
   };
   return carries(seats) && carries(outgoing);
+}
+
+Answer<bool> Mark::is_in(Store& store) const {
+  const std::array keys{std::string(etcd::kGenerationKey), etcd::trace_key(trace())};
+  return store.get_each(keys).map([this](const std::vector<Record>& held) {
+    uint64_t generation = 0;
+    return is_in(parse_decimal(held.front().value, generation) ? generation : 0, held.back().value);
+  });
+}
+
+// C5
+bool Hearing::Count::carries(const Council& council) const {
+  const bool is_unopposed = against.empty() && unweighed.empty();
+  return !in_favour.empty() && council.is_carried_by(in_favour, is_unopposed ? ended : Seats());
 }
 
 Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sighting& write) {
@@ -59,7 +72,7 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
   Count count;
   bool has_looked_up = false;
   int weighings = 0;
-  for (Nanos waited = 0; !council.is_carried_by(count.in_favour, count.ended);) {
+  for (Nanos waited = 0; !count.carries(council);) {
     const bool is_slow = !ledgers_->awaits_reply() || waited >= kPatience;
     Seats hoped = count.in_favour;
     for (const Ledgers::Reply& reply : count.unweighed) hoped.push_back(reply.seat);
@@ -110,15 +123,14 @@ Answer<void> Hearing::weigh(Mark own, Count& count) {
     const Mark mark{strange[i].found.value_or(0)};
     const etcd::Stored& trace = state->records[i];
     const std::string wanted = etcd::trace_value(mark.count());
-    const bool is_superseded =
-        mark.word == 0 || etcd::generation_of(mark.count()) < state->head.generation();
+    const uint64_t generation = state->head.generation();
     const bool is_later =
         mark.trace() == own.trace()
             ? mark.count() >= own.count()
             : trace.value == wanted && trace.revision > state->records.back().revision;
-    if (!is_superseded && trace.value < wanted) {
+    if (!mark.is_in(generation, trace.value)) {
       count.against.push_back(strange[i].seat);
-    } else if (!is_superseded && is_later) {
+    } else if (!mark.is_superseded_in(generation) && is_later) {
       count.in_favour.push_back(strange[i].seat);
       guesses_[strange[i].seat.ledger] = mark.word;
     } else {

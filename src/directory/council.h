@@ -8,9 +8,12 @@
 //     all code above the store, a directory that has gone back is one that does not answer.
 // C4: The council changes in two writes. Between them it takes a majority of both councils.
 // C5: If so many of its ledgers are known to be gone that no majority is left, it takes all that
-//     are left. Nobody else could remember.
+//     are left, and no objection. Forgetting is not consent, so it always takes one.
 // C6: If the marks were looked up in a later state than the answer's, the question is asked once
 //     more. Otherwise an old disk could give the answer, and the true one, just back, the proof.
+// C7: A process that finds a state without a write which has counted *disowns* that state, by a
+//     record in it. No answer counts there any more, whoever vouches for it, until it is rebuilt.
+//     So one living node is enough, even if the old state has never heard of it.
 #pragma once
 
 #include <functional>
@@ -21,6 +24,8 @@
 namespace farlist {
 
 constexpr std::string_view kCouncilKey = "council";
+// C7. It holds the generation that is disowned. One read of a prefix gives both keys.
+constexpr std::string_view kDisownedKey = "council-disowned";
 
 struct Council {
   static constexpr size_t kSeats = 5;
@@ -45,6 +50,16 @@ struct Mark {
   static Mark of(const etcd::Sighting& write) { return {write.count << 16 | write.trace}; }
   uint64_t count() const { return word >> 16; }
   uint32_t trace() const { return word & 0xFFFF; }
+
+  // Every state of that generation stands for it (J5).
+  bool is_superseded_in(uint64_t generation) const {
+    return word == 0 || etcd::generation_of(count()) < generation;
+  }
+  // Whether a state has the write, given its generation and what it holds of this trace.
+  bool is_in(uint64_t generation, const std::string& trace_value) const {
+    return is_superseded_in(generation) || trace_value >= etcd::trace_value(count());
+  }
+  Answer<bool> is_in(Store& store) const;
 };
 
 // One store's dealings with the council.
@@ -74,6 +89,8 @@ class Hearing {
     std::vector<Ledgers::Reply> unweighed;  // Those with a mark that this store has not met.
     Seats broken;
     Seats ended;
+
+    bool carries(const Council& council) const;
   };
 
   static void hear(Ledgers::Reply reply, Mark own, Count& count);

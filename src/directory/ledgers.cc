@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kLinksKept = 16;
 
+static_assert(ledger::sign_of_janitor(ledger::kJanitors) <=
+              fabric::kLedgerBytes - fabric::kForebears * sizeof(uint64_t));
+
 struct [[gnu::packed]] Request {
   uint32_t id;
   uint32_t reply_bytes = 64;

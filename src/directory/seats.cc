@@ -51,6 +51,17 @@ Seats either_of(Seats some, const Seats& others) {
   return some;
 }
 
+Seats without(Seats some, const Seats& others) {
+  std::erase_if(some, [&](const Seat& seat) { return includes(others, seat.ledger); });
+  return some;
+}
+
+bool have_quorum(const Seats& seats, const Seats& in_favour, const Seats& ended,
+                 bool casting_vote) {
+  return 2 * count_among(in_favour, seats) + (casting_vote ? 1 : 0) > seats.size() ||
+         count_among(either_of(in_favour, ended), seats) == seats.size();
+}
+
 SeatNews SeatNews::of(const Seats& seats, std::span<const NodeInfo> records) {
   SeatNews news;
   for (const Seat& seat : seats) {
@@ -58,6 +69,8 @@ SeatNews SeatNews::of(const Seats& seats, std::span<const NodeInfo> records) {
     if (record == records.end()) continue;
     if (record->ended || record->ledger != seat.ledger) {
       news.ended.push_back(seat);
+      if (record->ledger == seat.ledger && record->has_bequeathed())
+        news.bequeathed.push_back(seat);
     } else if (record->peer() != seat.peer) {
       news.moved.push_back(Seat::of(*record));
     }

@@ -1,8 +1,8 @@
 // Who has a vote, on the council (council.h) or as a node's witness (membership/lease.h).
 //
 // A *seat* belongs to a ledger (fabric/gate.h), since a vote is worth only what its voter
-// remembers. A process that follows a crashed one on the same kernel takes over its ledger, and so
-// its seats. Any other has a new ledger, and no vote until it is given one.
+// remembers. A process that follows a crashed or stopped one on the same kernel takes over its
+// ledger, and so its seats. Any other has a new ledger, and no vote until it is given one.
 #pragma once
 
 #include <optional>
@@ -34,11 +34,18 @@ std::optional<Seats> decode_seats(std::string_view text);
 bool includes(const Seats& seats, LedgerId ledger);
 size_t count_among(const Seats& some, const Seats& seats);
 Seats either_of(Seats some, const Seats& others);
+Seats without(Seats some, const Seats& others);
+
+// The one count of votes: more than half of the `seats` are in favour, or all that have not ended.
+// With a `casting_vote`, half are enough.
+bool have_quorum(const Seats& seats, const Seats& in_favour, const Seats& ended, bool casting_vote);
 
 // What the nodes' records say has become of some seats.
 struct SeatNews {
-  Seats ended;  // Their ledgers are gone for good.
-  Seats moved;  // With the processes that now serve their ledgers.
+  Seats ended;  // Nobody serves their ledgers.
+  Seats
+      bequeathed;  // Those of the ended whose ledgers await an heir. The others are gone for good.
+  Seats moved;     // With the processes that now serve their ledgers.
 
   // Requires that the nodes' records are no older than the one that names the seats.
   static SeatNews of(const Seats& seats, std::span<const NodeInfo> records);

@@ -9,11 +9,15 @@
 // G4: The *ledger* is outside the gate. It is one more region, in which others keep a few words
 //     about themselves, by the same verbs. The node does not know what they mean.
 // G5: So are probes that say so. They show fence keys that may be stale, and only `retire` asks.
+// G6: A ledger also answers those who ask for an earlier process that served it. Whoever goes by an
+//     old directory knows no other name, and must hear what the ledger remembers.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/time.h"
+#include "fabric/identity.h"
 #include "fabric/memory.h"
 
 namespace farlist::fabric {
@@ -23,6 +27,7 @@ constexpr RegionId kToTheLedger = 0xFFFE;
 // A message whose first chain names this one passes the gate, and must have no verbs.
 constexpr RegionId kOnlyProbes = 0xFFFD;
 constexpr size_t kLedgerBytes = size_t{64} << 10;
+constexpr size_t kForebears = 64;
 
 // The clock and the waking are left to host_gate.h, or to the simulator.
 class Gate {
@@ -56,7 +61,20 @@ class Gate {
   }
   void shut() { open_until_ = 0; }
 
+  // G6. To be called at most once, when this process has the id and the ledger of `last`.
+  void succeed(Incarnation last) {
+    std::shift_right(forebears().begin(), forebears().end(), 1);
+    forebears().front() = last;
+    is_heir_ = true;
+  }
+  bool has_ledger_of(Incarnation earlier) const {
+    return is_heir_ && earlier != 0 && std::ranges::count(forebears(), earlier) != 0;
+  }
+
  private:
+  // The ledger's last words name the latest processes that have served it.
+  std::span<uint64_t> forebears() const { return ledger_.region(0).last(kForebears); }
+
   virtual void wake_keeper() = 0;
   virtual void wake_server() = 0;
 
@@ -64,13 +82,17 @@ class Gate {
   std::atomic<Ticket> asked_ = 0;
   std::atomic<Ticket> answered_ = 0;
   std::atomic<Nanos> open_until_ = 0;
+  std::atomic<bool> is_heir_ = false;
 };
 
 // One connection's way through the gate, if the node has one.
 class Pass {
  public:
-  explicit Pass(Gate* gate = nullptr) : gate_(gate) {}
+  enum class Reach : uint8_t { kAll, kLedger };  // G6
 
+  explicit Pass(Gate* gate = nullptr, Reach reach = Reach::kAll) : gate_(gate), reach_(reach) {}
+
+  bool reaches(RegionId first) const { return reach_ == Reach::kAll || first == kToTheLedger; }
   void challenge() {
     if (gate_ != nullptr) ticket_ = gate_->challenge();
   }
@@ -79,6 +101,7 @@ class Pass {
 
  private:
   Gate* gate_;
+  Reach reach_;
   Gate::Ticket ticket_ = 0;
 };
 

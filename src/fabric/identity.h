@@ -2,7 +2,7 @@
 // tomorrow.
 //
 // F4: A message runs in the process whose identity its sender was given, or nowhere. To the sender,
-//     any other process is a broken connection.
+//     any other process is a broken connection. Only a ledger outlives its process (G6 of gate.h).
 #pragma once
 
 #include <cstdint>

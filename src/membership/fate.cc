@@ -14,37 +14,22 @@ namespace {
 
 constexpr Nanos kTimeToTestify = kSecond;
 
-// With the processes that now serve their ledgers.
-struct Witnesses {
-  Seats seats;
-  Seats ended;
+// For a lease to run out, with a tenth more for a clock that runs slow.
+constexpr Nanos kTimeToExpire = Lease::kLength + Lease::kLength / 10;
 
-  static Answer<Witnesses> of(ClusterDirectory& directory, const LeaseRecord& record) {
-    return look_up(directory, record.witnesses).map([&](const SeatNews& news) {
-      Witnesses witnesses{record.witnesses, news.ended};
-      news.apply_to(witnesses.seats);
-      return witnesses;
-    });
-  }
-};
-
-// With the record, so many meet every quorum (L1).
-size_t half_of(const Seats& witnesses) { return (witnesses.size() + 1) / 2; }
-
-// Puts the last beat of the record's term into its witnesses' ledgers. Gives how many have it, and
-// waits for no more than half of them.
-size_t end_term(Ledgers& ledgers, NodeId node, const LeaseRecord& record) {
+// Puts the last beat of the term into its witnesses' ledgers, until a quorum has it. Gives those.
+Seats end_term(Ledgers& ledgers, NodeId node, const Term& term) {
   const uint32_t offset = ledger::beat_of(node);
-  const uint64_t last = record.beat.last_of_term().word;
+  const uint64_t last = term.record.beat.last_of_term().word;
   const uint32_t round = ledgers.begin_round();
-  for (const Seat& witness : record.witnesses) ledgers.cas(witness, offset, 0, last);
-  size_t fenced = 0;
+  for (const Seat& witness : term.witnesses) ledgers.cas(witness, offset, 0, last);
+  Seats fenced;
   const Nanos until = ledgers.now() + 2 * kTimeToTestify;
-  while (fenced < half_of(record.witnesses) && ledgers.awaits_reply() && ledgers.now() < until) {
+  while (!term.is_quorum(fenced) && ledgers.awaits_reply() && ledgers.now() < until) {
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
       if (reply.round != round || !reply.found) continue;
       if (*reply.found >= last || reply.found == reply.expected) {
-        ++fenced;
+        fenced.push_back(reply.seat);
       } else {
         ledgers.cas(reply.seat, offset, *reply.found, last);
       }
@@ -53,16 +38,40 @@ size_t end_term(Ledgers& ledgers, NodeId node, const LeaseRecord& record) {
   return fenced;
 }
 
+tl::unexpected<std::string> too_few(NodeId node, const Term& term, const Seats& answering) {
+  std::vector<NodeId> missing;
+  for (const Seat& witness : term.missing_from(answering)) missing.push_back(witness.node);
+  return failure(
+      "node {} cannot be stopped from here: only {} of its {} witnesses answer, so it may be "
+      "serving beside the others. Wake, start or retire nodes {}",
+      node, answering.size(), term.witnesses.size(), fmt::join(missing, ", "));
+}
+
 }  // namespace
 
+Answer<Term> Term::of(ClusterDirectory& directory, const NodeInfo& process) {
+  const Answer<Enrolment> held = Enrolment::of(directory, process);
+  FARLIST_TRY(held);
+  return look_up(directory, held->record.witnesses).map([&](const SeatNews& news) {
+    Term term{held->record, held->record.witnesses, news.ended, news.bequeathed};
+    news.apply_to(term.witnesses);
+    return term;
+  });
+}
+
+bool Term::is_quorum(const Seats& in_favour) const {
+  return have_quorum(witnesses, in_favour, excused, /*casting_vote=*/true);
+}
+
+Seats Term::missing_from(const Seats& in_favour) const {
+  return without(witnesses, either_of(in_favour, excused));
+}
+
 bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
-  const Answer<Witnesses> witnesses =
-      Enrolment::of(directory, process).and_then([&](const Enrolment& held) {
-        return Witnesses::of(directory, held.record);
-      });
-  if (!witnesses || witnesses->seats.empty()) return false;
+  const Answer<Term> term = Term::of(directory, process);
+  if (!term || term->witnesses.empty()) return false;
   const auto read = [&] {
-    return ledgers.read_all(witnesses->seats, ledger::beat_of(process.id), 2 * Lease::kBeatPeriod);
+    return ledgers.read_all(term->witnesses, ledger::beat_of(process.id), 2 * Lease::kBeatPeriod);
   };
   const Ledgers::Words before = read();
   if (before.empty()) return false;
@@ -74,32 +83,30 @@ bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeIn
   });
 }
 
-Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
-                                 const NodeInfo& process, Beat beat, Testimonies* testimonies) {
-  const Answer<Enrolment> held = Enrolment::of(directory, process);
-  FARLIST_TRY(held);
-  if (held->is_new) return held->record;
+Answer<Term> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                          Beat beat, Testimonies* testimonies) {
+  Answer<Term> term = Term::of(directory, process);
+  FARLIST_TRY(term);
+  LeaseRecord& record = term->record;
   const auto outrun = failure("it was retired, or a copy of it on another machine has outlived it");
-  beat.word = std::max(beat.word, held->record.beat.first_of_term().word);
-  if (beat.is_outrun_by(held->record.beat.word)) return outrun;
+  beat.word = std::max(beat.word, record.beat.first_of_term().word);
+  // A fence that was begun on the word of this very beat does not spoil that word.
+  if (std::exchange(record.dying_beat, beat) == beat) beat = beat.last_of_term();
+  if (beat.is_outrun_by(record.beat.word)) return outrun;
 
-  const Answer<Witnesses> found = Witnesses::of(directory, held->record);
-  FARLIST_TRY(found);
-  const auto& [witnesses, ended] = *found;
   const uint32_t round = ledgers.begin_round();
-  for (const Seat& witness : witnesses) ledgers.read(witness, ledger::beat_of(process.id));
+  for (const Seat& witness : term->witnesses) ledgers.read(witness, ledger::beat_of(process.id));
   Seats in_favour;
   const Nanos until = ledgers.now() + kTimeToTestify;
-  while (!is_quorum(witnesses, in_favour, /*has_record=*/true, ended)) {
+  while (!term->is_quorum(in_favour)) {
     if (!ledgers.awaits_reply() || ledgers.now() >= until) {
-      Seats silent = witnesses;
-      const Seats accounted_for = either_of(in_favour, ended);
-      std::erase_if(silent, [&](const Seat& one) { return includes(accounted_for, one.ledger); });
+      const Seats silent = term->missing_from(in_favour);
       const auto beats = testimonies != nullptr
                              ? testimonies->read(directory.store(), silent, process.id)
                              : std::nullopt;
       if (!beats) return failure("too few of the witnesses of node {} answer", process.id);
       if (std::ranges::any_of(*beats, std::bind_front(&Beat::is_outrun_by, beat))) return outrun;
+      term->excused = either_of(term->excused, silent);
       break;
     }
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
@@ -108,33 +115,28 @@ Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
       in_favour.push_back(reply.seat);
     }
   }
-  return LeaseRecord{process.incarnation, held->record.beat, witnesses};
+  return term;
 }
 
 // The record comes first, since the process could otherwise change its witnesses.
-Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
-  Answer<Enrolment> held = Enrolment::of(directory, process);
-  FARLIST_TRY(held);
-  LeaseRecord& record = held->record;
-  const Answer<Witnesses> found = Witnesses::of(directory, record);
-  FARLIST_TRY(found);
-  const Seats& witnesses = found->seats;
-  const size_t needed = half_of(witnesses);
-  const auto too_few = [&](size_t count) {
-    return failure(
-        "node {} cannot be stopped from here: only {} of its {} witnesses answer, so it may be "
-        "serving beside the others",
-        process.id, count, witnesses.size());
-  };
-  const size_t answering = ledgers.answering(witnesses, kTimeToTestify).size();
-  if (answering < needed) return too_few(answering);
+Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term term) {
+  if (!term.record.is_fenced()) {
+    term.record.beat = term.record.beat.last_of_term();
+    FARLIST_TRY(term.record.put(store, node));
+  }
+  const Seats fenced = end_term(ledgers, node, term);
+  if (!term.is_quorum(fenced)) return too_few(node, term, fenced);
+  return {};
+}
 
-  record.beat = record.beat.last_of_term();
-  FARLIST_TRY(record.put(directory.store(), process.id));
-  record.witnesses = witnesses;
-  const size_t fenced = end_term(ledgers, process.id, record);
-  if (fenced < needed) return too_few(fenced);
-  ledgers.pause(Lease::kLength + Lease::kLength / 10);  // A tenth more, for a clock that runs slow.
+Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
+  Answer<Term> term = Term::of(directory, process);
+  FARLIST_TRY(term);
+  term->excused = without(term->excused, term->bequeathed);  // Their heirs would vote for it.
+  const Seats answering = ledgers.answering(term->witnesses, kTimeToTestify);
+  if (!term->is_quorum(answering)) return too_few(process.id, *term, answering);
+  FARLIST_TRY(stop_renewals(directory.store(), ledgers, process.id, *term));
+  ledgers.pause(kTimeToExpire);
   return {};
 }
 
@@ -160,24 +162,71 @@ Fate Coroner::fate_of(const NodeInfo& process) { return examine(process, nullptr
 Fate Coroner::fate_of_absentee(const NodeInfo& process) { return examine(process, &testimonies_); }
 
 Fate Coroner::examine(const NodeInfo& process, Testimonies* testimonies) {
-  if (process.ended || process.is_reservation()) return {Fate::kEnded};
   Remains remains = Remains::of(locks_, process.incarnation);
+  if (process.has_bequeathed() && remains.last_beat.word == process.bequest) {
+    return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
+  }
+  if (process.ended || process.is_reservation()) return {Fate::kEnded};
   if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
   if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
-  const Answer<LeaseRecord> lease = check_not_a_twin(process, remains.last_beat, testimonies);
-  if (!lease) {
-    if (testimonies != nullptr && !remains.ledger.empty()) {
-      std::ignore =
-          testimonies->give(directory_->store(), process, remains.ledger, ledgers_->now());
-    }
-    return {Fate::kUnknown, lease.error()};
+  if (!may_have_twins()) return {Fate::kEnded};
+
+  const Answer<Term> term =
+      check_latest(*directory_, *ledgers_, process, remains.last_beat, testimonies);
+  // Others may need the testimony until the heir serves the ledger, which takes more than this
+  // proof.
+  if (testimonies != nullptr && !remains.ledger.empty()) {
+    std::ignore = testimonies->give(directory_->store(), process, remains.ledger, ledgers_->now());
   }
-  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger), .lease = *lease};
+  if (!term) return {Fate::kUnknown, term.error()};
+  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger), .term = *term};
 }
 
-// Before the end is recorded, this would spoil the proof for a second try.
-void Coroner::stop_twins(NodeId node, const Fate& fate) {
-  if (!fate.lease.witnesses.empty()) end_term(*ledgers_, node, fate.lease);
+// A twin can serve a home only together with its partner. So its lease need not be waited out if
+// each home has a current copy on a node that is not being fenced too. That is asked after the
+// fence, so that of two who end the partners at once, at least one waits.
+Answer<void> Coroner::stop_twins(const NodeInfo& process, const Fate& fate) {
+  if (!fate.term) return {};
+  if (!silent_from_.contains(process.incarnation)) {
+    FARLIST_TRY(stop_renewals(directory_->store(), *ledgers_, process.id, *fate.term));
+    const Nanos expiry = ledgers_->now() + kTimeToExpire;
+    const bool is_spare =
+        check_dispensable_ && check_dispensable_(*directory_, *ledgers_, process.id);
+    silent_from_[process.incarnation] = is_spare ? ledgers_->now() : expiry;
+  }
+  if (ledgers_->now() >= silent_from_[process.incarnation]) return {};
+  return failure("the lease of the last process of node {} has yet to run out", process.id);
+}
+
+bool Coroner::half_the_council_vouches() {
+  Store& store = directory_->store();
+  const Answer<Council> council = store.get(kCouncilKey).and_then(Council::decode);
+  if (!council) return false;
+  const Seats members = council->members();
+  const Ledgers::Words marks = ledgers_->read_all(members, ledger::kMark, kTimeToTestify);
+  Seats in_favour;
+  for (const Seat& seat : members) {
+    const auto mark = marks.find(seat.ledger);
+    if (mark == marks.end()) continue;
+    if (!Mark{mark->second}.is_in(store).value_or(false)) return false;
+    in_favour.push_back(seat);
+  }
+  return have_quorum(council->seats, in_favour, {}, /*casting_vote=*/true) &&
+         have_quorum(council->outgoing, in_favour, {}, /*casting_vote=*/true);
+}
+
+// To record an end is to give up the ledger, which may be the last to know that etcd is old.
+Answer<void> Coroner::check_ledger_consents(const NodeInfo& process) {
+  const Remains remains = Remains::of(locks_, process.incarnation);
+  if (!ledgers_ || remains.ledger.empty()) return {};
+  const Answer<bool> consents =
+      Mark{remains.ledger[ledger::kMark / sizeof(uint64_t)]}.is_in(directory_->store());
+  FARLIST_TRY(consents);
+  if (*consents || half_the_council_vouches()) return {};
+  return failure(
+      "etcd has gone back in time, and lacks a write that node {} has heard of. Put its true disks "
+      "back, or rebuild the directory with `farlist recover`",
+      process.id);
 }
 
 Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
@@ -190,16 +239,16 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
 
 // Its witnesses may be stopping in the same instant. So each serves its ledger until it has had its
 // own answer, and one that has gone gets a moment to record that.
-Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last,
+Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last, bool bequeaths,
                                      const std::function<void()>& stop_serving) {
-  Answer<LeaseRecord> is_the_node;
+  Answer<Term> is_the_node;
   std::ignore = wait_until(kTimeToTestify, [&] {
-    is_the_node = check_not_a_twin(self, last);
+    if (may_have_twins()) is_the_node = check_latest(*directory_, *ledgers_, self, last);
     return is_the_node.has_value();
   });
   stop_serving();
   FARLIST_TRY(is_the_node);
-  return directory_->declare_ended(self);
+  return directory_->declare_ended(self, /*for_good=*/false, bequeaths ? last.word : 0);
 }
 
 // A process in another pid namespace stands for one on another machine, and is left to the roll
@@ -234,13 +283,14 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   if (!last || last->node.ended || last->node.incarnation != process) return;
   if (!sees_the_end_of(*last) || has_the_third_vote(last->node)) return;
   const Fate fate = fate_of(last->node);
+  if (fate.kind != Fate::kEnded || !check_ledger_consents(last->node)) return;
   // The last step changes nothing if a new process has registered meanwhile.
-  if (fate.kind != Fate::kEnded || !directory_->declare_ended(last->node)) return;
-  stop_twins(node, fate);
+  if (!stop_twins(last->node, fate) || !directory_->declare_ended(last->node)) return;
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
 Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
+  FARLIST_TRY(check_ledger_consents(process));
   const Fate fate = fate_of(process);
   if (fate.kind != Fate::kEnded && ledgers_) {
     FARLIST_TRY(fence(*directory_, *ledgers_, process));
@@ -255,17 +305,11 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
         "--cluster as the node was given it",
         process.id, locks_.string());
   }
-  FARLIST_TRY(directory_->declare_ended(process, for_good));
-  stop_twins(process.id, fate);
-  return {};
-}
-
-// The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
-// node.
-Answer<LeaseRecord> Coroner::check_not_a_twin(const NodeInfo& process, Beat last,
-                                              Testimonies* testimonies) {
-  if (!ledgers_ || is_on_one_host_) return LeaseRecord();
-  return check_latest(*directory_, *ledgers_, process, last, testimonies);
+  if (Answer<void> stopped = stop_twins(process, fate); !stopped) {
+    if (!silent_from_.contains(process.incarnation)) return stopped;
+    ledgers_->pause(silent_from_[process.incarnation] - ledgers_->now());
+  }
+  return directory_->declare_ended(process, for_good);
 }
 
 }  // namespace farlist

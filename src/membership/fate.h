@@ -8,8 +8,8 @@
 //
 // A machine that is cloned while a node runs has a *twin* of that process, whose word or lock must
 // not pass for the node's. Nothing on the machine tells the two apart, but the witnesses do: the
-// node is the one that has made the latest beat. A twin that is paused may have made that one too.
-// So whoever records an end on the word of a lock then has the witnesses stop any twin that wakes.
+// node is the one that has made the latest beat. A twin that is paused or cut off may have made
+// that one too. So an end on the word of a lock is recorded only once every twin has been fenced.
 #pragma once
 
 #include "directory/ledgers.h"
@@ -19,13 +19,26 @@
 
 namespace farlist {
 
+// A process's lease, and those who vote on it beside the record.
+struct Term {
+  LeaseRecord record;
+  Seats witnesses;   // With the processes that now serve their ledgers.
+  Seats excused;     // Those that have ended (L6), or have testified.
+  Seats bequeathed;  // As in SeatNews.
+
+  static Answer<Term> of(ClusterDirectory& directory, const NodeInfo& process);
+  bool is_quorum(const Seats& in_favour) const;  // Together with the record.
+  Seats missing_from(const Seats& in_favour) const;
+};
+
 // Watches its witnesses for most of a second. False proves nothing.
 bool is_seen_beating(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 // Fails unless a quorum shows that no copy of the process has got beyond `beat`. Failing a
-// quorum, it goes by the `testimonies`, if it is given any. Gives the process's term and witnesses.
-Answer<LeaseRecord> check_latest(ClusterDirectory& directory, Ledgers& ledgers,
-                                 const NodeInfo& process, Beat beat,
-                                 Testimonies* testimonies = nullptr);
+// quorum, it goes by the `testimonies`, if it is given any.
+Answer<Term> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                          Beat beat, Testimonies* testimonies = nullptr);
+// L4 without its wait. It can be repeated from any point.
+Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term term);
 // L4. It changes nothing unless enough witnesses answer.
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 
@@ -40,23 +53,33 @@ struct Fate {
   std::string doubt;  // Why its released lock does not count, if so.
   // The words of its ledger, if it has ended and the next process may take over its seats.
   std::vector<uint64_t> ledger;
-  LeaseRecord lease;  // It has witnesses only if the end rests on the lock.
+  std::optional<Term> term;  // If the end rests on the lock, and a twin may live on.
 };
 
 // Its calls block. It works while the council lacks a majority, since it is ends that mend that.
 class Coroner {
  public:
+  // Fails unless every home has a current copy on another node than this, which is not fenced.
+  using CheckDispensable = std::function<Answer<void>(ClusterDirectory&, Ledgers&, NodeId)>;
+
   static Answer<Coroner> open(const std::string& cluster, const std::string& secret_file);
 
   Fate fate_of(const NodeInfo& process);
   // For the heir of a process that has missed its roll call. It gives and takes testimonies (T3).
   Fate fate_of_absentee(const NodeInfo& process);
-  // To be called once the directory has this end, or the node's next process.
-  void stop_twins(NodeId node, const Fate& fate);
+  // Must succeed before the directory gets this end, or the node's next process. It fails, and does
+  // not wait, while a twin's lease may last.
+  Answer<void> stop_twins(const NodeInfo& process, const Fate& fate);
+  // Without this, every such lease is waited out.
+  void spare_waits_by(CheckDispensable check) { check_dispensable_ = std::move(check); }
+  // So many meet every majority, and so etcd has every write that one has heard of. Requires
+  // leases.
+  bool half_the_council_vouches();
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
-  Answer<void> record_own_end(const NodeInfo& self, Beat last,
+  // It `bequeaths` if its ledger lies in its lock's file.
+  Answer<void> record_own_end(const NodeInfo& self, Beat last, bool bequeaths,
                               const std::function<void()>& stop_serving);
   // For any neighbour on the same kernel. It asks nobody unless the process's lock is released.
   // It leaves the third of three machines to its next process, which inherits the vote.
@@ -75,13 +98,17 @@ class Coroner {
   bool sees_the_end_of(const Registration& one) const;
   bool has_the_third_vote(const NodeInfo& process);
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
-  Answer<LeaseRecord> check_not_a_twin(const NodeInfo& process, Beat last,
-                                       Testimonies* testimonies = nullptr);
+  Answer<void> check_ledger_consents(const NodeInfo& process);
+  // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
+  // node.
+  bool may_have_twins() const { return ledgers_ && !is_on_one_host_; }
 
   std::filesystem::path locks_;
   std::unique_ptr<ClusterDirectory> directory_;
   std::unique_ptr<Ledgers> ledgers_;
   Testimonies testimonies_;
+  CheckDispensable check_dispensable_;
+  std::map<fabric::Incarnation, Nanos> silent_from_;  // When no twin can do harm any more.
   bool is_on_one_host_ = false;
 };
 

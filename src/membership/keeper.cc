@@ -48,6 +48,8 @@ Answer<std::unique_ptr<Keeper>> Keeper::start(Parts parts, const Location& locat
   auto for_probes = open_ledgers(location, secret_file, settings);
   auto for_visits = location.open_directory(secret_file);
   auto for_seating = location.open_directory(secret_file);
+  auto unvouched = location.open_directory(secret_file, Heed::kObjections);
+  FARLIST_TRY(unvouched);
   FARLIST_TRY(for_beats);
   FARLIST_TRY(for_probes);
   FARLIST_TRY(for_visits);
@@ -56,8 +58,8 @@ Answer<std::unique_ptr<Keeper>> Keeper::start(Parts parts, const Location& locat
 
   std::unique_ptr<Keeper> keeper(new Keeper(std::move(parts)));
   keeper->ledgers_ = std::move(*for_beats);
-  keeper->seating_ =
-      std::make_shared<Seating>(keeper->parts_.self, std::move(*for_probes), fabric::draw_id());
+  keeper->seating_ = std::make_shared<Seating>(keeper->parts_.self, std::move(*for_probes),
+                                               std::move(*unvouched), fabric::draw_id());
   keeper->for_visits_ = make_threaded_runner(std::move(*for_visits));
   keeper->for_seating_ = make_threaded_runner(std::move(*for_seating));
   Answer<std::thread> thread = start_thread([self = keeper.get()] { self->run(); });

@@ -133,6 +133,8 @@ void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   const Nanos taken = std::min(now - contact.sent_at, kMostPatience);
   usual_reply_time_ += (taken - usual_reply_time_) / kSamplesInMean;
   contact.silent_since.reset();
+  // An heir may have taken up a ledger that had ended.
+  std::erase_if(ended_, [&](const Seat& seat) { return seat.ledger == reply.seat.ledger; });
   const bool has_it = reply.found == reply.expected || reply.found == contact.sent.word;
   contact.guess = has_it ? contact.sent.word : *reply.found;
   if (has_it && round_ && contact.sent_in == rounds_) round_->in_favour.push_back(reply.seat);

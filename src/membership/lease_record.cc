@@ -18,8 +18,8 @@ Answer<std::unique_ptr<Ledgers>> open_ledgers(const Location& location,
 
 bool is_quorum(const Seats& witnesses, const Seats& in_favour, bool has_record,
                const Seats& ended) {
-  if (2 * count_among(in_favour, witnesses) + (has_record ? 1 : 0) > witnesses.size()) return true;
-  return has_record && count_among(either_of(in_favour, ended), witnesses) == witnesses.size();
+  return have_quorum(witnesses, in_favour, has_record ? ended : Seats(), has_record) &&
+         (has_record || !witnesses.empty());
 }
 
 std::string LeaseRecord::key(NodeId node) {
@@ -27,7 +27,8 @@ std::string LeaseRecord::key(NodeId node) {
 }
 
 std::string LeaseRecord::encode() const {
-  return fmt::format("{}\t{}\t{}", incarnation, beat.word, encode_seats(witnesses));
+  return fmt::format("{}\t{}\t{}\t{}", incarnation, beat.word, encode_seats(witnesses),
+                     dying_beat.word);
 }
 
 Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
@@ -37,7 +38,8 @@ Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
   const std::optional<Seats> witnesses =
       fields.size() >= 3 ? decode_seats(fields[2]) : std::nullopt;
   if (!witnesses || !parse_decimal(fields[0], lease.incarnation) ||
-      !parse_decimal(fields[1], lease.beat.word)) {
+      !parse_decimal(fields[1], lease.beat.word) ||
+      (fields.size() > 3 && !parse_decimal(fields[3], lease.dying_beat.word))) {
     return failure("the directory has a damaged record of a lease");
   }
   lease.witnesses = *witnesses;

@@ -1,6 +1,6 @@
 // What the directory knows of a node's lease (lease.h).
 //
-//   leases/ID   incarnation, the latest beat that needed the record, witnesses
+//   leases/ID   incarnation, the latest beat that needed the record, witnesses, the dying beat
 #pragma once
 
 #include "base/bits.h"
@@ -48,6 +48,10 @@ struct LeaseRecord {
   Beat beat;
   Seats witnesses;
   uint64_t version = 0;
+  // If the process was fenced on the word of its lock, the last beat in that (fate.h).
+  Beat dying_beat{};
+
+  bool is_fenced() const { return beat == beat.last_of_term(); }
 
   static std::string key(NodeId node);
   std::string encode() const;

@@ -49,7 +49,7 @@ class LifeLock {
   }
 
   Answer<void> take();
-  // Leaves the file to the next process, since the directory has not heard of this one's end.
+  // Leaves the file to the next process, for its ledger or as the proof of this one's end.
   void leave() { file_.keep_open(); }
 
   // An empty ledger that lies in the file. Fails unless the lock has been taken.

@@ -69,14 +69,16 @@ bool Quorums::are_being_seated() const {
 
 Quorums Quorums::of(const Council& council, std::span<const NodeInfo> nodes,
                     const std::map<NodeId, LeaseRecord>& leases, Seats answering) {
-  Quorums quorums{.council = council.seats, .answering = std::move(answering)};
+  const Seats members = council.members();
+  const Seats ended_members = SeatNews::of(members, nodes).ended;
+  Quorums quorums{.council = without(council.seats, ended_members),
+                  .answering = std::move(answering)};
   std::set<std::string> machines;
   for (const Seat& seat : quorums.answering) machines.insert(seat.peer.machine);
   quorums.machines = machines.size();
 
-  const Seats members = council.members();
-  const auto carry = [&, ended = SeatNews::of(members, nodes).ended](const Seats& voters) {
-    return council.is_carried_by(voters, ended);
+  const auto carry = [&](const Seats& voters) {
+    return council.is_carried_by(voters, ended_members);
   };
   const Seats present = only(members, quorums.answering);
   quorums.has_council = carry(present);
@@ -127,8 +129,7 @@ Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
   held = Records::read(directory, as_if_ended);
   FARLIST_TRY(held);
   const Seats ended = SeatNews::of(answering, held->nodes).ended;
-  std::erase_if(answering, [&](const Seat& seat) { return includes(ended, seat.ledger); });
-  return of(held->council, held->nodes, held->leases, std::move(answering));
+  return of(held->council, held->nodes, held->leases, without(answering, ended));
 }
 
 }  // namespace farlist

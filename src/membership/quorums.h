@@ -8,7 +8,7 @@
 namespace farlist {
 
 struct Quorums {
-  Seats council;
+  Seats council;             // Without those that have ended.
   Seats answering;           // The ledgers of all nodes that answer.
   size_t machines = 0;       // That have one of those.
   bool has_council = false;  // Without its majority nothing is repaired, and no client connects.

@@ -27,6 +27,10 @@ Answer<std::vector<NodeInfo>> nodes_with_ledgers(ClusterDirectory& directory) {
   return nodes;
 }
 
+Seats living_members(const Council& council, const std::vector<NodeInfo>& nodes) {
+  return without(council.members(), SeatNews::of(council.members(), nodes).ended);
+}
+
 bool has_machine(const Seats& seats, const std::string& machine) {
   return std::ranges::any_of(seats, [&](const Seat& seat) { return seat.peer.machine == machine; });
 }
@@ -36,6 +40,16 @@ void fill(Seats& seats, const Seats& offered, size_t most) {
   for (const Seat& seat : offered) {
     if (seats.size() < most && !has_machine(seats, seat.peer.machine)) seats.push_back(seat);
   }
+}
+
+// Those whose processes have not ended, or have stopped in order and are expected back.
+Seats those_that_may_vote(const Seats& seats, const std::vector<NodeInfo>& nodes) {
+  Seats left;
+  for (const NodeInfo& node : nodes) {
+    const bool may_vote = !node.ended || (node.has_bequeathed() && !node.draining);
+    if (may_vote && includes(seats, node.ledger)) left.push_back(Seat::of(node));
+  }
+  return left;
 }
 
 Seats sorted(Seats seats) {
@@ -50,6 +64,7 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
   const Answer<Record> council = directory.store().get(kCouncilKey);
   const Answer<std::vector<NodeInfo>> nodes = nodes_with_ledgers(directory);
   if (!nodes) return std::max(pause_, kPauseOfTheSeated);
+  if (const Answer<Council> known = council.and_then(Council::decode)) council_ = known->seats;
 
   std::vector<NodeInfo> others = *nodes;
   std::erase_if(others, [&](const NodeInfo& node) { return node.machine == self_.machine; });
@@ -59,8 +74,8 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
   const Seats wanted =
       choose(held, std::move(others), {kLeastMachines - 1, Lease::kWitnesses, is_a_quorum});
   wish(wanted);
-  const Answer<Role> role = council.and_then(
-      [&](const Record& record) { return tend_council(directory, record, *nodes); });
+  const Answer<Role> role =
+      council ? tend_council(directory, *council, *nodes) : tend_deserted_council(directory);
 
   const auto count = static_cast<Nanos>(nodes->size());
   const Nanos longest = role != Role::kSeated
@@ -74,13 +89,15 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
 
 // One seat for each machine, up to `most`. Those who answer keep their seats, and the others make
 // way, so that machines can fail in turn. But nothing is gained by going below `least`. To that
-// many it is made up from silent ones, which may come back.
+// many it is made up from those that may come back. It takes no silent newcomer from outside the
+// council, which may have died long ago.
 Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body) {
   const auto& [least, most, is_carried_by, disputed] = body;
   Seats unchanged = held;
   const SeatNews news = SeatNews::of(held, nodes);
   news.apply_to(held);
-  std::erase_if(held, [&](const Seat& seat) { return includes(news.ended, seat.ledger); });
+  held = without(held, news.ended);
+  const Seats reserves = those_that_may_vote(council_, nodes);
   std::erase_if(nodes, [](const NodeInfo& node) { return node.ended; });
 
   const Seats present = answering(held);
@@ -106,7 +123,7 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
   fill(chosen, held, least);
   // A silent newcomer costs nothing as long as the others have a quorum without it.
   const size_t answering = count_among(either_of(present, willing), chosen);
-  if (answering + 1 == least) fill(chosen, candidates, least);
+  if (answering + 1 == least) fill(chosen, reserves, least);
   return sorted(chosen);
 }
 
@@ -137,6 +154,17 @@ void Seating::note_unseated(const std::string& machine, const std::vector<NodeIn
   }
 }
 
+// Nobody vouches for a council whose seats have all ended (C5), until the next one is written.
+Answer<Seating::Role> Seating::tend_deserted_council(ClusterDirectory& directory) {
+  const Answer<Record> record = unvouched_->store().get(kCouncilKey);
+  const Answer<Council> council = record.and_then(Council::decode);
+  FARLIST_TRY(council);
+  const Answer<std::vector<NodeInfo>> nodes = nodes_with_ledgers(directory);
+  FARLIST_TRY(nodes);
+  if (!living_members(*council, *nodes).empty()) return Role::kOutside;
+  return tend_council(directory, *record, *nodes);
+}
+
 // C4. Each put counts only once the councils in its own record have heard of it. Any member
 // finishes a change that another has begun.
 Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record record,
@@ -145,9 +173,7 @@ Answer<Seating::Role> Seating::tend_council(ClusterDirectory& directory, Record 
   FARLIST_TRY(council);
   // The members look after the council, or hundreds of nodes would keep changing it. An outsider
   // only asks for a vacant seat, if its machine has none.
-  Seats members = council->members();
-  const Seats ended = SeatNews::of(members, nodes).ended;
-  std::erase_if(members, [&](const Seat& seat) { return includes(ended, seat.ledger); });
+  const Seats members = living_members(*council, nodes);
   const bool is_seated = includes(members, self_.ledger);
   if (!is_seated && (members.size() >= Council::kSeats || has_machine(members, self_.machine))) {
     return Role::kOutside;

@@ -18,8 +18,13 @@ class Seating {
  public:
   using Wish = std::function<void(Seats witnesses)>;
 
-  Seating(NodeInfo self, std::unique_ptr<Ledgers> ledgers, uint64_t seed)
-      : self_(std::move(self)), ledgers_(std::move(ledgers)), random_(seed) {}
+  // `unvouched` heeds only objections.
+  Seating(NodeInfo self, std::unique_ptr<Ledgers> ledgers,
+          std::shared_ptr<ClusterDirectory> unvouched, uint64_t seed)
+      : self_(std::move(self)),
+        ledgers_(std::move(ledgers)),
+        unvouched_(std::move(unvouched)),
+        random_(seed) {}
 
   // Wishes for the witnesses that the node should have in place of those `held`, and then mends the
   // council. It blocks. Gives the time until the next call, unless a witness falls silent first.
@@ -47,9 +52,12 @@ class Seating {
   void note_unseated(const std::string& machine, const std::vector<NodeInfo>& nodes);
   Answer<Role> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
+  Answer<Role> tend_deserted_council(ClusterDirectory& directory);
 
   NodeInfo self_;
   std::unique_ptr<Ledgers> ledgers_;
+  std::shared_ptr<ClusterDirectory> unvouched_;
+  Seats council_;  // As last read.
   Random random_;
   Nanos pause_ = 0;
   // The machines that this node has taken off the council, and that have not answered it since.

@@ -37,23 +37,23 @@ void move_down(Descriptor& socket) {
 }  // namespace
 
 Acceptor::Acceptor(Descriptor listener, Poller poller, const TlsContext& context,
-                   const Identity& self, const std::atomic<bool>* cut_off)
+                   const TcpServerSettings& settings)
     : listener_(std::move(listener)),
       stop_(eventfd(0, EFD_CLOEXEC)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       poller_(std::move(poller)),
       context_(context),
-      own_(PskIdentity::of_client(self, context)),
-      cut_off_(cut_off),
+      own_(PskIdentity::of_client(settings.identity, context)),
+      cut_off_(settings.cut_off),
+      gate_(settings.gate),
       next_tag_(kFirstCallerTag) {}
 
 Answer<std::unique_ptr<Acceptor>> Acceptor::start(Descriptor listener, const TlsContext& context,
-                                                  const Identity& self,
-                                                  const std::atomic<bool>* cut_off) {
+                                                  const TcpServerSettings& settings) {
   Answer<Poller> poller = Poller::create();
   FARLIST_TRY(poller);
   std::unique_ptr<Acceptor> acceptor(
-      new Acceptor(std::move(listener), std::move(*poller), context, self, cut_off));
+      new Acceptor(std::move(listener), std::move(*poller), context, settings));
   FARLIST_TRY(acceptor->poller_.watch(acceptor->listener_, EPOLLIN, kListenerTag));
   FARLIST_TRY(acceptor->poller_.watch(acceptor->stop_, EPOLLIN, kEndTag));
   Answer<std::thread> thread = start_thread([self = acceptor.get()] { self->run(); });
@@ -114,7 +114,7 @@ void Acceptor::accept_some() {
     if (few_left) move_down(socket);
     const uint64_t tag = next_tag_++;
     if (!poller_.watch(socket, EPOLLIN, tag)) continue;
-    auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_);
+    auto cipher = std::make_unique<NodeCipher>(context_, own_, recent_hellos_, gate_);
     NodeCipher* const handshake = cipher.get();
     arrived_.push_back({tag,
                         address,
@@ -146,9 +146,11 @@ void Acceptor::admit(Queue::iterator caller) {
   std::optional<NodeId> neighbour;
   if (const uint32_t id = caller->cipher->psk_identity().caller; id < PskIdentity::kClient)
     neighbour = id;
+  const bool means_this_process = caller->cipher->psk_identity().incarnation == own_.incarnation;
   {
     const std::scoped_lock lock(mutex_);
-    admitted_.push_back({std::move(caller->connection), neighbour});
+    admitted_.push_back({std::move(caller->connection), neighbour,
+                         means_this_process ? Pass::Reach::kAll : Pass::Reach::kLedger});
   }
   eventfd_write(doorbell_.get(), 1);
   drop(caller);

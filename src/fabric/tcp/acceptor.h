@@ -22,14 +22,14 @@ namespace farlist::fabric::tcp {
 struct Admitted {
   Connection connection;            // Its first messages may have arrived already.
   std::optional<NodeId> neighbour;  // If the caller is a node, and not a client.
+  Pass::Reach reach = Pass::Reach::kAll;
 };
 
 class Acceptor {
  public:
-  // Accepts until it is destroyed, but not while `cut_off`, which may be null, is set.
+  // Accepts until it is destroyed, but not while the settings say that it is cut off.
   static Answer<std::unique_ptr<Acceptor>> start(Descriptor listener, const TlsContext& context,
-                                                 const Identity& self,
-                                                 const std::atomic<bool>* cut_off);
+                                                 const TcpServerSettings& settings);
   ~Acceptor();
 
   // Readable when `take_admitted` has something.
@@ -49,8 +49,8 @@ class Acceptor {
     Nanos since;  // In that queue.
   };
 
-  Acceptor(Descriptor listener, Poller poller, const TlsContext& context, const Identity& self,
-           const std::atomic<bool>* cut_off);
+  Acceptor(Descriptor listener, Poller poller, const TlsContext& context,
+           const TcpServerSettings& settings);
 
   bool is_cut_off() const { return cut_off_ != nullptr && cut_off_->load(); }
   void run();
@@ -69,6 +69,7 @@ class Acceptor {
   const TlsContext context_;
   const PskIdentity own_;
   const std::atomic<bool>* const cut_off_;
+  const Gate* const gate_;
 
   Queue arrived_;    // Unauthenticated callers who came a moment ago.
   Queue prompted_;   // Unauthenticated callers who have been here for longer.

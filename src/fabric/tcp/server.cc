@@ -158,7 +158,8 @@ class TcpServer final : public Server {
       return;
     }
     const uint64_t tag = next_tag_++;
-    ClientConnection client{std::move(caller.connection), monotonic_now(), Pass(gate_)};
+    ClientConnection client{std::move(caller.connection), monotonic_now(),
+                            Pass(gate_, caller.reach)};
     if (poller_.watch(client.connection.channel.socket(), EPOLLIN, tag) && answer(tag, client)) {
       connections_.emplace(tag, std::move(client));
     }
@@ -225,8 +226,7 @@ Answer<std::unique_ptr<Server>> start_server(const TcpServerSettings& settings, 
   FARLIST_TRY(bound);
   Answer<Poller> poller = Poller::create();
   FARLIST_TRY(poller);
-  auto acceptor =
-      Acceptor::start(std::move(*listener), *context, settings.identity, settings.cut_off);
+  auto acceptor = Acceptor::start(std::move(*listener), *context, settings);
   FARLIST_TRY(acceptor);
 
   const std::string& host =

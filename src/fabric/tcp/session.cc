@@ -23,6 +23,7 @@ Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& 
       continue;
     }
     const RegionId first = pass.ledger() != nullptr ? first_region_of(*frame) : 0;
+    if (!pass.reaches(first)) break;
     const bool is_exempt = first == kToTheLedger || first == kOnlyProbes;  // G4, G5
     if (!is_exempt && !pass.is_valid()) return Served::kUpToTheGate;
     NodeMemory& memory = first == kToTheLedger ? *pass.ledger() : regions;

@@ -209,6 +209,7 @@ class TcpTransport final : public DirectTransport {
     Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
       PskIdentity identity = PskIdentity::of_client(connection.wanted, context_);
+      if (keeps_to_ledgers_) identity.caller = PskIdentity::kClientOfLedger;
       identity.packs = address->is_loopback() || address->is_local() ? 0 : 1;
       connection.channel = {std::move(*socket), std::make_unique<CallerCipher>(context_, identity)};
     } else {

@@ -167,7 +167,7 @@ Cluster::Outcome<Answer<void>> Cluster::retire(NodeId id) {
     FARLIST_TRY(directory->required_settings());
     const Answer<NodeInfo> named = directory->node(id);
     FARLIST_TRY(named);
-    if (named->ended) return {};
+    if (named->ended) return directory->declare_ended(*named);
     timeline.trace("the fence of node {} (process {}) begins", id, named->incarnation);
     judge.note_fence_begun(*named);
     const Answer<void> fenced = fence(*directory, *open_ledgers(process), *named);

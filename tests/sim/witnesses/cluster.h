@@ -80,7 +80,7 @@ class Cluster : public Stage {
  private:
   struct Slot {
     Node* process = nullptr;
-    std::vector<const Node*> remains;
+    std::vector<Node*> remains;
     Node* clone = nullptr;
     Hosts callers_of_clone = 0;
   };

@@ -124,6 +124,43 @@ TEST(Council, C5_LastSeatCarriesItOnlyOnceTheOthersHaveEnded) {
   EXPECT_EQ(story.epoch(), 1);
 }
 
+TEST(Council, C5_NobodyVouchesOnceAllSeatsHaveEndedUntilThereAreNewOnes) {
+  Story story({.machines = 3});
+  ASSERT_EQ(story.raised_epoch(), 1);
+  for (NodeId id = 0; id < 3; ++id) story.stop(id);
+  EXPECT_EQ(story.epoch(), 0);
+  story.reboot(0);
+  story.run_for(3 * kSecond);
+  EXPECT_EQ(story.epoch(), 1);
+}
+
+// Node 0 sleeps from the backup on, and the two others that knew more are retired in the old state.
+TEST(Council, C7_NodeThatTheOldDiskGivesNoSeatDisownsIt) {
+  Story story({.machines = 4});
+  story.stop(3);
+  story.run_for(3 * kSecond);
+  ASSERT_EQ(story.raised_epoch(), 1);
+  const State& old = story.etcd.state();
+  const Cut cut = story.isolate(0, 0);
+  story.reboot(3);
+  story.run_for(10 * kSecond);
+  ASSERT_EQ(story.raised_epoch(), 2);
+  story.run_for(3 * kSecond);
+  const State& latest = story.etcd.state();
+
+  for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
+  story.etcd.put_back(old);
+  story.network.mend(cut);
+  story.run_for(3 * kSecond);
+  for (const NodeId id : {1, 2}) EXPECT_FALSE(story.retires(id));
+  EXPECT_EQ(story.epoch(), 0);
+
+  story.etcd.put_back(latest);
+  for (const NodeId id : {1, 2}) story.set_state(id, Is::kRunning);
+  demand_recovery(story, 30 * kSecond);
+  EXPECT_EQ(story.epoch(), 2);
+}
+
 TEST(Council, C6_TrueDiskProvesNothingOfTheOldDisksAnswer) {
   Story story({.machines = 3});
   story.network.cut({kMachines, kEtcd});

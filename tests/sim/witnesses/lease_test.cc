@@ -78,6 +78,25 @@ TEST(Gate, G4_NodesWhoseLeasesHaveAllRunOutVoteForEachOther) {
   demand_recovery(story, 2 * kSecond);
 }
 
+// Node 0 cannot reach the old disk, so only the fences in its ledger tell.
+TEST(Gate, G6_RetiredNodesMeetTheirFencesInTheHeirOfTheirWitness) {
+  Story story({.machines = 3});
+  for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
+  const State& old = story.etcd.state();
+  for (const NodeId id : {1, 2}) ASSERT_TRUE(story.retires(id));
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    story.stop(0);
+    story.start(0);
+    story.run_for(3 * kSecond);
+  }
+  story.network.cut({only(0), kEtcd});
+  story.etcd.put_back(old);
+  for (const NodeId id : {1, 2}) story.set_state(id, Is::kRunning);
+  story.run_for(3 * kSecond);
+  EXPECT_FALSE(story.answers(1));
+  EXPECT_TRUE(story.node(1).lease().is_outrun());
+}
+
 TEST(Lease, L1_SoundClusterWritesNothingToEtcdAndNeedsNone) {
   Story story({.machines = 4, .extra_nodes = 3});
   const size_t writes = story.etcd.states().size();
@@ -191,6 +210,34 @@ TEST(Lease, L4_FenceThatReachesTooFewWitnessesChangesNothing) {
   EXPECT_TRUE(story.answers(0));
 }
 
+TEST(Lease, L4_FenceDoesWithoutWitnessesThatHaveEnded) {
+  Story story({.machines = 4});
+  story.set_state(3, Is::kPaused);
+  for (const NodeId id : {0, 1}) {
+    story.run_for(5 * kSecond);
+    story.reboot(id);
+  }
+  story.run_for(5 * kSecond);
+  ASSERT_TRUE(story.retires(3));
+  story.set_state(3, Is::kRunning);
+  EXPECT_FALSE(story.answers(3));
+}
+
+TEST(Lease, L4_FenceWaitsForWitnessesWhoseHeirsWouldVote) {
+  Story story({.machines = 4});
+  story.set_state(3, Is::kPaused);
+  story.network.cut({only(3), kEtcd | only(2)});
+  story.run_for(5 * kSecond);
+  for (const NodeId id : {0, 1}) story.stop(id);
+  EXPECT_FALSE(story.retires(3));
+  for (const NodeId id : {0, 1}) story.start(id);
+  story.run_for(3 * kSecond);
+  ASSERT_TRUE(story.retires(3));
+  story.set_state(3, Is::kRunning);
+  story.run_for(2 * kSecond);
+  EXPECT_FALSE(story.answers(3));
+}
+
 TEST(Lease, L5_NewWitnessesAloneAreNoQuorum) {
   Story story({.machines = 7});
   const Hosts old = story.hosts_of(story.node(0).lease().witnesses());
@@ -238,6 +285,22 @@ TEST(Fate, EndOfATwinIsRefusedByTheRecordIfItsWitnessIsBehind) {
   Node& clone = story.clone(snapshot, 0);
   clone.become(Is::kEnded);
   EXPECT_EQ(story.await(story.record_end(clone)), false);
+}
+
+TEST(Fate, FenceOfAnHeirThatDiedStopsTheOriginalAndLeavesTheProofToTheNext) {
+  Story story({.machines = 3});
+  Node& outdated = story.clone(outdated_snapshot(story), 0);
+  outdated.become(Is::kEnded);
+  story.set_state(0, Is::kPaused);
+  Node& twin = story.clone(story.snapshot(0), 0);
+  twin.become(Is::kEnded);
+  const auto confirm = [&](Process& heir) { return Node::confirm_end(story, heir, twin); };
+  ASSERT_EQ(story.await(story.run_once(kClone, confirm)), true);
+  story.network.cut({only(0), kEtcd});
+  story.set_state(0, Is::kRunning);
+  EXPECT_FALSE(story.answers(0));
+  EXPECT_EQ(story.await(story.record_end(outdated)), false);
+  EXPECT_EQ(story.await(story.record_end(twin)), true);
 }
 
 TEST(Limits, RestoreWithinABeatLosesWhatNoWitnessHasHeardOf) {

@@ -53,7 +53,9 @@ void Connection::shake_hands() {
   if (node == nullptr || node->state() == Process::State::kVanished ||
       !network_.joins(caller_, node->host())) {
     up_.wake_after(kRetransmission);
-  } else if (!node->listens() || node->info().incarnation != wanted_.incarnation) {
+  } else if (!node->listens() ||
+             (node->info().incarnation != wanted_.incarnation &&
+              !(is_for_ledgers_ && node->gate().has_ledger_of(wanted_.incarnation)))) {
     reset(node->host());
   } else if (!node->holds_up(up_)) {
     move_to(*node);

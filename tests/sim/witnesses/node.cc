@@ -8,7 +8,7 @@
 namespace farlist::witnesses {
 namespace {
 
-constexpr size_t kLedgerBytes = 512;  // Enough for the few nodes that there are.
+constexpr size_t kLedgerBytes = 1024;  // Enough for the few nodes that there are.
 constexpr Nanos kPause = 100 * kMillisecond;
 constexpr Nanos kTimeToObject = 2 * kSecond;
 
@@ -48,7 +48,7 @@ void Node::Gate::wake_server() {
   }
 }
 
-Node::Node(Stage& stage, witnesses::Host host, NodeInfo info, std::vector<const Node*> remains)
+Node::Node(Stage& stage, witnesses::Host host, NodeInfo info, std::vector<Node*> remains)
     : Process(stage.timeline, host),
       stage_(stage),
       serial_(info.incarnation),
@@ -77,6 +77,7 @@ Node::Node(const Node& original, witnesses::Host host)
       debtors_(original.link_ != nullptr ? original.link_->debtors() : original.debtors_),
       idle_connections_(original.idle_connections_) {
   copy_words(original.memory_, memory_);
+  if (info_.ledger != info_.incarnation) gate_.succeed(info_.ledger);
   copy_words(original.gate_.words(), gate_.ledger());
   while (gate_.asked() < original.gate_.asked()) gate_.challenge();
   gate_.open(original.gate_.answered(), original.gate_.open_until());
@@ -106,16 +107,20 @@ void Node::wake(bool has_the_address) {
   if (running_visit_) begin_visit(*running_visit_);
 }
 
+// Unless it is the process itself that asks, this also fences its twins.
 bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process) {
   const Stage::Directory directory = stage.open_directory(coroner, Heed::kObjections);
   const Judge::Start start = stage.judge.start();
-  const Answer<LeaseRecord> is_latest =
+  const Answer<Term> is_latest =
       check_latest(*directory, *stage.open_ledgers(coroner), process.info_, process.last_noted_);
   stage.timeline.trace("the end of {}: {}", process.name_,
                        is_latest ? "counts" : is_latest.error());
   if (is_latest) stage.judge.check_end(start, process, **directory.latest_lease);
   if (!is_latest && stage.judge.is_stale(process)) ++stage.tally[Rare::kTwinsEndRefused];
-  return is_latest.has_value();
+  if (!is_latest || &coroner == &process) return is_latest.has_value();
+  return stop_renewals(directory->store(), *stage.open_ledgers(coroner), process.info_.id,
+                       *is_latest)
+      .has_value();
 }
 
 // The cluster has no lists, so no home needs a silent process. But the directory must say so.
@@ -130,7 +135,9 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
       return process->has_lock_file_ && process->info_.incarnation == last.incarnation;
     });
     const bool takes_over =
-        !last.ended && left != remains_.end() && confirm_end(stage_, *this, **left);
+        left != remains_.end() &&
+        (last.ended ? last.has_bequeathed() && last.bequest == (*left)->last_noted_.word
+                    : confirm_end(stage_, *this, **left));
     if (*held && !last.ended && !takes_over) {
       if (objects(last)) return exit("the node is still running");
       if (now() < began + kTimeToObject || !directory->placements()) continue;
@@ -141,7 +148,11 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
     const Answer<bool> registered = directory->put_node({info_, {"sim", 1, 1}}, &last);
     if (!registered) return become(State::kEnded);  // Its lock's file stays.
     if (!*registered) continue;
-    if (takes_over) ++stage_.tally[Rare::kTakeOver];
+    if (left != remains_.end()) (*left)->has_lock_file_ = false;
+    if (takes_over) {
+      gate_.succeed(last.incarnation);
+      ++stage_.tally[Rare::kTakeOver];
+    }
     has_joined_ = true;
     return begin_keeping();
   }
@@ -152,7 +163,9 @@ void Node::begin_keeping() {
   link_ = link.get();
   link_->set_owner(*this);
   ledgers_ = std::make_unique<Ledgers>(Stage::kCluster, std::move(link));
-  seating_.emplace(info_, stage_.open_ledgers(*this), timeline().dice().next());
+  seating_.emplace(info_, stage_.open_ledgers(*this),
+                   stage_.open_directory(*this, Heed::kObjections).shipped,
+                   timeline().dice().next());
   for_visits_ = stage_.open_directory(*this);
   for_seating_ = stage_.open_directory(*this);
   is_keeping_ = true;
@@ -192,9 +205,12 @@ void Node::stop() {
       if (!is_the_node) Fiber::sleep(kPause);
     }
     has_server_ = false;
-    const bool is_recorded =
-        is_the_node && stage_.open_directory(*this, Heed::kObjections)->declare_ended(info_);
-    is_recorded ? exit("it was told to") : become(State::kEnded);
+    if (is_the_node) {
+      std::ignore = stage_.open_directory(*this, Heed::kObjections)
+                        ->declare_ended(info_, /*for_good=*/false, last_noted_.word);
+    }
+    timeline().trace("{} has stopped", name_);
+    become(State::kEnded);  // Its lock's file stays.
   });
 }
 

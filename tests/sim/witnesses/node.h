@@ -14,7 +14,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   static constexpr uint32_t kWordOffset = 16;
 
   // `remains` are the earlier processes on this kernel.
-  Node(Stage& stage, witnesses::Host host, NodeInfo info, std::vector<const Node*> remains);
+  Node(Stage& stage, witnesses::Host host, NodeInfo info, std::vector<Node*> remains);
   // A frozen copy. One that is never woken is a snapshot.
   Node(const Node& original, witnesses::Host host);
 
@@ -79,7 +79,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   const uint64_t serial_;
   NodeInfo info_;
   std::string name_;
-  std::vector<const Node*> remains_;
+  std::vector<Node*> remains_;
   bool is_a_copy_ = false;
   Nanos woken_at_ = 0;
   bool has_joined_ = false;

@@ -25,6 +25,27 @@ TEST(Seats, ThreeMachinesCrashEachAsTheLastIsStartedAgain) {
   EXPECT_GE(story.tally[Rare::kTakeOver], 12);
 }
 
+TEST(Seats, StoppedNodeHasItsVoteAgainThoughAnotherHasDiedMeanwhile) {
+  Story story({.machines = 3});
+  story.stop(0);
+  story.run_for(10 * kSecond);
+  story.set_state(1, Is::kVanished);
+  story.start(0);
+  story.run_for(3 * kSecond);
+  demand_service(story, only(1), kSecond);
+}
+
+TEST(Seats, MachineThatDiedLongAgoIsNotSeatedAgain) {
+  Story story({.machines = 4});
+  story.set_state(3, Is::kVanished);
+  story.run_for(10 * kSecond);
+  story.stop(0);
+  ASSERT_TRUE(story.retires(0));
+  story.run_for(10 * kSecond);
+  EXPECT_EQ(story.hosts_of(story.council().members()), only(1) | only(2));
+  EXPECT_EQ(story.hosts_of(story.node(1).lease().witnesses()), only(2));
+}
+
 TEST(Seats, RebootedNodeHasNoVoteUntilItIsSeatedAgain) {
   Story story({.machines = 3});
   const LedgerId ledger = story.node(0).info().ledger;

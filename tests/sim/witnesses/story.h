@@ -38,6 +38,15 @@ class Story : public Cluster {
     return cut;
   }
 
+  void stop(NodeId id) {
+    node(id).stop();
+    run_until([&] { return node(id).is_dead(); });
+  }
+  void reboot(NodeId id) {
+    node(id).become(Is::kVanished);
+    start(id);
+  }
+
   // To a new client.
   bool answers(NodeId id, Host client = kClientHost) {
     return await(swap(node(id).info(), client)) == true;

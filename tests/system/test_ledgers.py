@@ -1,0 +1,160 @@
+"""What becomes of a node's votes, and of what it remembers, when its process stops, crashes or is cloned."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+
+from deployment import LEASE_S, NAMES, deploy  # noqa: F401
+from harness import eventually, long
+from test_succession import Newcomer
+from test_twins import clone_lock_of, lock_of
+
+
+def stop(cluster, node):
+    cluster.nodes[node].send_signal(signal.SIGTERM)
+    assert cluster.nodes[node].wait() == 0
+
+
+def start(cluster, node):
+    cluster.start_node(node)
+    eventually(lambda: cluster.has_served(node))
+
+
+def power_off(cluster, node):
+    lock_of(cluster.nodes[node]).unlink()
+    cluster.kill(node)
+
+
+def await_service(cluster):
+    cluster.await_status(lambda s: s["quorums"]["council_has_majority"] and not s["quorums"]["nodes_without_quorum"])
+    assert cluster.await_mirrors()["homes_lost"] == 0
+    cluster.trade()
+    cluster.assert_whole()
+
+
+def record(cluster, key):
+    line = ["etcdctl", f"--endpoints={cluster.member}", "get", "--print-value-only", f"/farlist/floor/{key}"]
+    return subprocess.run(line, capture_output=True, text=True).stdout
+
+
+def give_the_seats_time_to_pass():
+    time.sleep(3)
+
+
+@pytest.mark.sanitized
+def test_three_machines_serve_again_if_one_dies_while_another_is_stopped(deploy):  # noqa: F811
+    cluster = deploy(3)
+    stop(cluster, 0)
+    give_the_seats_time_to_pass()
+    power_off(cluster, 1)
+    start(cluster, 0)
+    await_service(cluster)
+
+
+def test_two_machines_serve_again_after_one_has_rebooted(deploy):  # noqa: F811
+    cluster = deploy(2)
+    power_off(cluster, 1)
+    start(cluster, 1)
+    await_service(cluster)
+
+
+@pytest.mark.long
+def test_a_newcomer_on_another_host_does_not_retire_one_of_two_machines(deploy, tmp_path):  # noqa: F811
+    cluster = deploy(2)
+    lock_of(cluster.nodes[1]).unlink()
+    cluster.freeze(1)
+    newcomer = Newcomer(cluster, tmp_path, 1, "--listen", "127.0.0.2:0")
+    time.sleep(30)
+    assert not newcomer.has_served()
+    newcomer.process.kill()
+    cluster.thaw(1)
+    await_service(cluster)
+    assert cluster.nodes[1].poll() is None
+
+
+@pytest.mark.long
+def test_a_machine_that_died_long_ago_can_be_retired_after_most_of_its_witnesses(deploy):  # noqa: F811
+    cluster = deploy(3)
+    start(cluster, 3)
+    eventually(lambda: all(f" m{node} " in record(cluster, "leases/3") for node in range(3)))
+    power_off(cluster, 3)
+    cluster.await_status(lambda status: status["nodes"][3]["state"] == "down" and status["survives_next_failure"])
+    stop(cluster, 0)
+    give_the_seats_time_to_pass()
+    assert " m3 " not in record(cluster, "council")
+    power_off(cluster, 1)
+    for node in 0, 1, 3:
+        cluster.run("retire", "--node", node)
+    cluster.assert_whole()
+
+
+@pytest.mark.parametrize("knower", ["the survivor", long("the ledger")])
+def test_retire_does_not_make_an_old_etcd_count(deploy, knower):  # noqa: F811
+    """The backup's council is node 0 alone."""
+    cluster = deploy(2)
+    stop(cluster, 1)
+    eventually(lambda: " m1 " not in record(cluster, "council") + record(cluster, "leases/0"))
+    cluster.back_up_etcd("backup")
+    start(cluster, 1)
+    await_service(cluster)
+
+    cluster.janitor.kill()
+    if knower == "the ledger":
+        cluster.freeze(1)
+        cluster.kill(0)
+    else:
+        power_off(cluster, 0)
+    cluster.start_etcd("backup")
+    assert "gone back in time" in cluster.run("retire", "--node", 0, "--give-up-data", exits=2)
+    cluster.run("shell", stdin=f"find {NAMES[0]} 1 0 0\n".encode(), exits=2)
+
+    cluster.start_etcd("disk")
+    cluster.thaw(1)
+    start(cluster, 0)
+    cluster.await_status(lambda status: status["quorums"]["council_has_majority"])
+    cluster.start_janitor()
+    await_service(cluster)
+
+
+@pytest.mark.long
+def test_a_retired_node_meets_its_fence_in_the_next_process_of_its_witness(deploy):  # noqa: F811
+    cluster = deploy(3)
+    cluster.freeze(1)
+    cluster.await_mirrors()
+    cluster.run("retire", "--node", 1)
+    for node in 0, 2:
+        stop(cluster, node)
+        start(cluster, node)
+        await_service(cluster)
+    cluster.etcd.kill()
+    cluster.etcd.wait()
+    cluster.thaw(1)
+    eventually(lambda: cluster.nodes[1].poll() == 2)
+    assert "its witnesses have a later beat" in cluster.log_of(1)
+
+
+def test_the_ids_of_two_cloned_partners_pass_only_once_their_leases_have_run_out(deploy, tmp_path):  # noqa: F811
+    cluster = deploy(3)
+    cluster.end_janitor_at_rest()
+    cloned = 0, 1
+    cluster.freeze(*cloned)
+    for node in cloned:
+        clone_lock_of(cluster.nodes[node])
+
+    def is_fenced(node):
+        return (int(record(cluster, f"leases/{node}").split("\t")[1]) + 1) % (1 << 44) == 0
+
+    unfenced_at = [time.monotonic()]
+
+    def note_whether_one_is_fenced():
+        now = time.monotonic()
+        return any(map(is_fenced, cloned)) or unfenced_at.append(now)
+
+    heirs = [Newcomer(cluster, tmp_path, node, "--listen", "127.0.0.1:0") for node in cloned]
+    eventually(note_whether_one_is_fenced)
+    eventually(lambda: any(heir.has_served() for heir in heirs))
+    assert time.monotonic() - unfenced_at[-1] > LEASE_S
+    eventually(lambda: all(heir.has_served() for heir in heirs))
+    assert all(map(is_fenced, cloned))
