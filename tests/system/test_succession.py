@@ -225,7 +225,7 @@ def test_retire_does_not_take_an_heir_for_a_sign_of_life(cluster, tmp_path):  # 
     eventually(newcomer.has_served)
 
 
-class FailsAtTheFirstPut(socketserver.BaseRequestHandler):
+class FailsAtThePutOfANode(socketserver.BaseRequestHandler):
     """A way to etcd on which that put still arrives, but no more answers do."""
 
     def handle(self):
@@ -235,7 +235,7 @@ class FailsAtTheFirstPut(socketserver.BaseRequestHandler):
                 if not (data := source.recv(1 << 16)):
                     return
                 (self.request if source is etcd else etcd).sendall(data)
-                if b"request_put" in data:
+                if b'"request_put":{"key":"' + base64.b64encode(b"/farlist/floor/nodes/0") in data:
                     self.server.failed = True
                     etcd.recv(1)
 
@@ -243,7 +243,7 @@ class FailsAtTheFirstPut(socketserver.BaseRequestHandler):
 def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(cluster, tmp_path):  # noqa: F811
     found_and_kill_node_0(cluster)
     before = ask_etcd(cluster, "nodes/0")
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FailsAtTheFirstPut) as way:
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FailsAtThePutOfANode) as way:
         way.etcd, way.failed, way.daemon_threads = cluster.etcd.removeprefix("http://").split(":"), False, True
         threading.Thread(target=way.serve_forever, daemon=True).start()
         Cluster(f"etcd://127.0.0.1:{way.server_address[1]}/floor").run(
