@@ -1,5 +1,10 @@
 #include "cluster/removal.h"
 
+#include <map>
+
+#include <absl/strings/str_split.h>
+
+#include "base/decimal.h"
 #include "directory/binding.h"
 #include "directory/location.h"
 #include "directory/rebased_store.h"
@@ -17,6 +22,23 @@ std::string tombstone_key(fabric::ClusterId id) {
   return fmt::format("{}removed/{}", Store::kLastingPrefix, id);
 }
 
+// A line for each node of the last cluster that was founded: its id, a tab, and its place.
+constexpr std::string_view kFormerIdsKey = "~ids";
+static_assert(kFormerIdsKey.front() == Store::kLastingPrefix);
+
+std::string former_place_of(const NodeInfo& node) { return node.machine + '\t' + node.endpoint; }
+
+// A damaged record must not keep a cluster from being removed, and is left out.
+Record note_ids(const std::vector<Record>& nodes) {
+  Record ids{std::string(kFormerIdsKey)};
+  for (const Record& record : nodes) {
+    const Answer<Registration> one = records::decode_registration(without_base(record));
+    if (!one || one->node.given_up) continue;
+    ids.value += fmt::format("{}\t{}\n", one->node.id, former_place_of(one->node));
+  }
+  return ids;
+}
+
 }  // namespace
 
 Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in) {
@@ -29,9 +51,29 @@ Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& 
   FARLIST_TRY(settings);
   FARLIST_TRY(check_binding(settings->cluster_id));
   if (only_in && settings->phase != *only_in) return failure("another command has taken over");
-  FARLIST_TRY((*store)->replace_all(*held, tombstone_key(settings->cluster_id)));
+  std::vector<Record> lasting{{tombstone_key(settings->cluster_id)}};
+  if (settings->bootstrapped) {
+    const Answer<std::vector<Record>> nodes = (*store)->list(records::kNodePrefix);
+    FARLIST_TRY(nodes);
+    lasting.push_back(note_ids(*nodes));
+  }
+  FARLIST_TRY((*store)->replace_all(*held, lasting));
   if (Tombstone(url, settings->cluster_id).is_there()) return {};
   return failure("etcd has not confirmed that the cluster is removed");
+}
+
+Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer) {
+  const Answer<Record> noted = directory.store().get(kFormerIdsKey);
+  FARLIST_TRY(noted);
+  std::map<NodeId, int> ranks;  // Zero for an id that nobody had.
+  const std::vector<std::string> lines = absl::StrSplit(noted->value, '\n');
+  for (const std::string& line : lines) {
+    const size_t tab = line.find('\t');
+    if (NodeId id = 0; parse_decimal(line.substr(0, tab), id)) {
+      ranks[id] = line.substr(tab + 1) == former_place_of(newcomer.node) ? -1 : 1;
+    }
+  }
+  return directory.add_node(newcomer, [&](NodeId id) { return ranks[id]; });
 }
 
 bool Tombstone::is_there() {

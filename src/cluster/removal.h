@@ -14,6 +14,10 @@ namespace farlist {
 // cluster is in that phase.
 Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in);
 
+// Registers a node under the id that it had in the last cluster of this name. A new node keeps off
+// the ids of that cluster, since one that was started with --id can take no other than its own.
+Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer);
+
 // How a process looks for the tombstone of the cluster that it has joined.
 class Tombstone {
  public:

@@ -54,8 +54,8 @@ class CheckedStore final : public Store {
   Answer<void> tend(std::string_view prefix, size_t count) override {
     return store_->tend(prefix, count);
   }
-  Answer<void> replace_all(const Record& guard, std::string_view lasting_key) override {
-    return store_->replace_all(guard, lasting_key);
+  Answer<void> replace_all(const Record& guard, std::span<const Record> lasting) override {
+    return store_->replace_all(guard, lasting);
   }
 
  private:

@@ -26,7 +26,8 @@ Answer<Draft> Draft::begin(std::unique_ptr<Store> unheeding) {
 void Draft::end() { std::ignore = store_->put(kRequestKey, "", request_.version); }
 
 Answer<void> Draft::clear() {
-  FARLIST_TRY(store_->replace_all(request_, fmt::format("{}replaced", Store::kLastingPrefix)));
+  const Record replaced{fmt::format("{}replaced", Store::kLastingPrefix)};
+  FARLIST_TRY(store_->replace_all(request_, {&replaced, 1}));
   // The store fails once for want of the history that it has seen, and then forgets that.
   const Answer<Record> held = store_->get(kRequestKey).or_else([this](const std::string& /*why*/) {
     return store_->get(kRequestKey);
