@@ -48,6 +48,7 @@ Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
 
 Answer<void> LeaseRecord::put(Store& store, NodeId node) const {
   const std::string value = encode();
+  FARLIST_TRY(decode({key(node), value, version + 1}));  // See directory/checked_store.h.
   const Answer<Record> held = store.put(key(node), value, version);
   FARLIST_TRY(held);
   if (held->value != value) return failure("the lease of node {} has just been renewed", node);

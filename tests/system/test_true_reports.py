@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from deployment import deploy, group_of  # noqa: F401
 from harness import DEADLINE_MS, free_address, inserts, send
 from test_etcd_disks import floor  # noqa: F401
 
@@ -31,6 +32,17 @@ def test_a_copy_of_etcd_that_lacks_no_write_is_refused_until_it_is_recovered(flo
 
     assert "farlist recover" in cluster.run("status", "--health", exits=2)
     assert "is rebuilt" in cluster.run("recover")
+    await_healthy(cluster)
+
+
+def test_nodes_that_cannot_reach_etcd_are_a_risk(nft, deploy):  # noqa: F811
+    cluster = deploy(3)
+    nft("add table inet t; add chain inet t out { type filter hook output priority 0; }")
+    port = cluster.member.rpartition(":")[2]
+    nft(f"add rule inet t out meta skgid {group_of(1)} tcp dport {port} reject with tcp reset")
+    status = cluster.await_status(lambda status: "etcd_out_of_reach" in codes(status))
+    assert not status["survives_next_failure"]
+    nft("delete table inet t")
     await_healthy(cluster)
 
 
