@@ -14,8 +14,9 @@ import asyncio
 import functools
 import os
 import threading
-from collections.abc import AsyncIterator, Iterable
-from typing import TypeVar
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from contextvars import Context
+from typing import Any, TypeVar
 
 from . import _calls, _native, _values
 from ._lists import BaseList, walks_of
@@ -96,6 +97,30 @@ class List(BaseList["Client"]):
         return await self._client._run(_calls.to_numpy(walk, accounts))
 
 
+class _Awaited(asyncio.Future[list[_calls.Reply]]):
+    """A future whose task can be cancelled even if its waking has been lost.
+
+    asyncio loses a waking if a signal's handler raises while that is being queued or begun. A plain
+    future then leaves its task asleep for good, and `asyncio.run` waits for it.
+    """
+
+    wakings: Sequence[tuple[Callable[[Any], object], Context]] = ()  # Until the task has gone on.
+
+    def deliver(self, replies: list[_calls.Reply]) -> None:
+        # To note them in `add_done_callback` would let a handler raise within the task's own step.
+        self.wakings = tuple(self._callbacks or ())
+        self.set_result(replies)
+
+    def cancel(self, msg: object = None) -> bool:
+        if self.wakings:
+            self.get_loop().call_soon(self._wake_if_asleep)  # Behind the waking, if that is queued.
+        return super().cancel(msg)
+
+    def _wake_if_asleep(self) -> None:
+        for wake, context in self.wakings if not self.cancelled() else ():
+            context.run(wake, self)
+
+
 class Client:
     """From `connect`. It belongs to that event loop, and lasts until it is closed."""
 
@@ -104,7 +129,7 @@ class Client:
         self._longest_wait_s = _WAITING_SHARE * min(deadline_s, threading.TIMEOUT_MAX)
         self._loop = asyncio.get_running_loop()
         self._descriptor = connection.descriptor()
-        self._open: dict[int, asyncio.Future[list[_calls.Reply]]] = {}
+        self._open: dict[int, _Awaited] = {}
         self._last_for_key: dict[bytes, asyncio.Future[None]] = {}  # The ends that `_call` awaits.
         self._running = 0  # Calls, of which some take several requests in turn.
         self._closing: asyncio.Task[None] | None = None
@@ -202,12 +227,14 @@ class Client:
         if not requests:
             return []
         number = self._connection.submit(requests)
-        self._open[number] = self._loop.create_future()
+        self._open[number] = awaited = _Awaited(loop=self._loop)
         try:
-            return await self._open[number]
+            return await awaited
         except asyncio.CancelledError:
             self._connection.stop(number)
             raise
+        finally:
+            awaited.wakings = ()
 
     def _poll(self) -> None:
         """A signal's handler may raise between any two steps, so each can be repeated until `forget`."""
@@ -215,7 +242,7 @@ class Client:
             for number in self._connection.poll():
                 future = self._open.get(number)
                 if future is not None and not future.done():
-                    future.set_result(self._connection.replies(number))
+                    future.deliver(self._connection.replies(number))
                 self._open.pop(number, None)
                 self._connection.forget(number)
         except BaseException:

@@ -1,8 +1,10 @@
 """No wait of the client for asyncio goes on for ever."""
 
 import asyncio
+import contextlib
 import importlib
 import signal
+import sys
 
 import pytest
 
@@ -12,6 +14,15 @@ from harness import PATIENCE_S, send
 @pytest.fixture
 def aio(farlist):
     return importlib.import_module("farlist.aio")
+
+
+def run(story):
+    """As `asyncio.run`, which would wait for ever for a task that hangs."""
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        task = loop.create_task(story)
+        loop.run_until_complete(asyncio.wait([task], timeout=PATIENCE_S))
+    assert task.done(), "it hangs"
+    task.result()
 
 
 class Interrupted:
@@ -41,7 +52,30 @@ def test_an_exception_from_a_signal_loses_no_other_reply_and_lets_the_client_clo
         assert ends.count(None) == 16 - failures and client._connection.name is None
         await client.close()
 
-    asyncio.run(asyncio.wait_for(story(), PATIENCE_S))
+    run(story())
+
+
+def test_a_call_can_be_cancelled_though_an_exception_from_a_signal_struck_as_it_was_woken(aio, up):
+    async def story():
+        async with await aio.connect(up().address, deadline_s=PATIENCE_S) as client:
+            loop, struck = asyncio.get_running_loop(), []
+            call_soon = loop.call_soon
+
+            def strike(callback, *arguments, **options):
+                if not struck and sys._getframe(1).f_code.co_filename == aio.__file__:
+                    struck.append(callback)
+                    raise InterruptedError
+                return call_soon(callback, *arguments, **options)
+
+            loop.call_soon = strike
+            call = asyncio.create_task(client.create("a"))
+            while not struck:
+                await asyncio.sleep(0.01)
+            call.cancel()
+            await asyncio.wait([call])
+            assert call.cancelled()
+
+    run(story())
 
 
 def test_the_wait_behind_a_batch_counts_towards_a_deadline(farlist, aio, up):
@@ -68,4 +102,4 @@ def test_the_wait_behind_a_batch_counts_towards_a_deadline(farlist, aio, up):
             send(signal.SIGCONT, nodes)
         assert ends == [farlist.Unavailable] * 30
 
-    asyncio.run(asyncio.wait_for(story(), PATIENCE_S))
+    run(story())
