@@ -277,9 +277,12 @@ Answer<std::string> read_own_file(const path& path) {
 
 Answer<Descriptor> open_shared_memory(const path& path) {
   struct stat status {};
-  if (lstat(path.c_str(), &status) == 0 || stat(path.parent_path().c_str(), &status) != 0)
-    return open_own_file(path, O_RDWR);
+  const bool is_taken = lstat(path.c_str(), &status) == 0;
+  const bool is_ours = is_taken && status.st_uid == geteuid();
+  if (is_ours || stat(path.parent_path().c_str(), &status) != 0) return open_own_file(path, O_RDWR);
+  // Once our file has been deleted, anybody can take its name.
   if (Descriptor held = reopen_deleted(path, status.st_dev)) return held;
+  if (is_taken) return open_own_file(path, O_RDWR);
   return failure(
       "{} is gone, as it is after a reboot, and no process that can be seen from here has it open. "
       "`farlist down` clears away the rest of the cluster",

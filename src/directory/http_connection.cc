@@ -105,6 +105,8 @@ Answer<void> TlsSettings::read_files() {
   SSL_CTX_set_min_proto_version(fresh.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(fresh.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(fresh.get(), SSL_VERIFY_PEER, nullptr);
+  // As for etcd's own clients, each certificate in the file is trusted, though it be no root.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(fresh.get()), X509_V_FLAG_PARTIAL_CHAIN);
   context_ = std::move(fresh);
   return {};
 }
@@ -171,7 +173,12 @@ Answer<size_t> HttpConnection::drive_tls(const Step& step) {
     ERR_clear_error();
     const int count = step();
     const int error = SSL_get_error(ssl_.get(), count);
-    if (error == SSL_ERROR_SSL || error == SSL_ERROR_SYSCALL) return tls_failure("TLS fails");
+    if (error == SSL_ERROR_SSL || error == SSL_ERROR_SYSCALL) {
+      const long verdict = SSL_get_verify_result(ssl_.get());
+      if (verdict == X509_V_OK) return tls_failure("TLS fails");
+      return failure("{}: {}", tls_failure("TLS fails").value(),
+                     X509_verify_cert_error_string(verdict));
+    }
     BIO* out = SSL_get_wbio(ssl_.get());
     std::string to_send(BIO_ctrl_pending(out), '\0');
     BIO_read(out, to_send.data(), static_cast<int>(to_send.size()));

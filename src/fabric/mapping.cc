@@ -40,7 +40,12 @@ Answer<Mapping> Mapping::of_file(int fd, size_t offset, size_t bytes) {
   Answer<Mapping> mapping = reserve(bytes);
   if (!mapping) return mapping;
   const auto start = static_cast<off_t>(offset);
-  if (mmap(mapping->data(), bytes, kReadWrite, MAP_SHARED | MAP_FIXED, fd, start) == MAP_FAILED) {
+  // After mlockall(MCL_FUTURE) the kernel would fill in every hole, so it is unlocked first.
+  if (mmap(mapping->data(), bytes, PROT_NONE, MAP_SHARED | MAP_FIXED, fd, start) == MAP_FAILED) {
+    return system_failure("cannot map shared memory");
+  }
+  munlock(mapping->data(), bytes);
+  if (mprotect(mapping->data(), bytes, kReadWrite) != 0) {
     return system_failure("cannot map shared memory");
   }
   madvise(mapping->data(), bytes, MADV_DONTDUMP);  // A core dump would fill in every hole.

@@ -101,11 +101,15 @@ void Acceptor::accept_some() {
     if (!socket) {
       // Only the first try is known to have had a caller: the kernel looks for a descriptor first.
       const bool exhausted = i == 0 && (errno == EMFILE || errno == ENFILE);
-      if (exhausted && !drop_oldest_unauthenticated()) std::this_thread::sleep_for(kNap);
+      const bool is_own_limit = errno == EMFILE;
+      if (!exhausted || drop_oldest_unauthenticated()) return;
+      if (is_own_limit && shortage_ == 0) ask_for_room();
+      std::this_thread::sleep_for(kNap);
       return;
     }
     // The kernel gives the lowest free descriptor, so a high one shows that few are left.
     const bool few_left = socket.get() + kFewDescriptors >= limit;
+    has_had_few_left_ |= few_left;
     if (few_left || arrived_.size() + prompted_.size() >= kMaxUnauthenticated) {
       drop_oldest_unauthenticated();  // A2
     }
@@ -141,7 +145,24 @@ void Acceptor::handle_event(Queue::iterator caller) {
   }
 }
 
+// The rest of the process holds any number, so only a count tells. Those of unauthenticated callers
+// count as free (A2).
+bool Acceptor::is_short_of_descriptors() const {
+  return has_had_few_left_ &&
+         free_descriptors() + arrived_.size() + prompted_.size() < kFewDescriptors;
+}
+
+void Acceptor::ask_for_room() {
+  log::warn(shortage_log_,
+            "This node has nearly all of its {} open files in use, and closes the connections of "
+            "the most silent clients. Raise `ulimit -n`, or systemd's LimitNOFILE.",
+            descriptor_limit());
+  ++shortage_;
+  eventfd_write(doorbell_.get(), 1);
+}
+
 void Acceptor::admit(Queue::iterator caller) {
+  if (is_short_of_descriptors()) ask_for_room();
   poller_.forget(caller->connection.channel.socket());
   std::optional<NodeId> neighbour;
   if (const uint32_t id = caller->cipher->psk_identity().caller; id < PskIdentity::kClient)

@@ -32,9 +32,11 @@ class Acceptor {
                                                  const TcpServerSettings& settings);
   ~Acceptor();
 
-  // Readable when `take_admitted` has something.
+  // Readable when `take_admitted` or `take_shortage` has something.
   const Descriptor& doorbell() const { return doorbell_; }
   std::vector<Admitted> take_admitted();
+  // How many connections the server should close, since the process is running out of descriptors.
+  size_t take_shortage() { return shortage_.exchange(0); }
 
  private:
   struct Caller;
@@ -60,6 +62,8 @@ class Acceptor {
   void move(Queue::iterator caller, Queue& to);
   void drop(Queue::iterator caller);
   bool drop_oldest_unauthenticated();
+  bool is_short_of_descriptors() const;
+  void ask_for_room();
   Nanos expire();
 
   const Descriptor listener_;
@@ -79,11 +83,14 @@ class Acceptor {
   uint64_t next_tag_;
   RecentHellos recent_hellos_;
   RefusalLog log_;
+  log::RateLimit shortage_log_;
+  bool has_had_few_left_ = false;
   std::array<std::byte, 4096> scratch_{};
 
   std::mutex mutex_;
   std::vector<Admitted> admitted_;  // Guarded by `mutex_`.
 
+  std::atomic<size_t> shortage_ = 0;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -103,7 +103,9 @@ class TcpServer final : public Server {
       if (is_cut_off()) break;
       const uint64_t tag = event.data.u64;
       if (tag == kAcceptorTag) {
-        for (Admitted& caller : acceptor_->take_admitted()) add_connection(std::move(caller));
+        std::vector<Admitted> admitted = acceptor_->take_admitted();
+        for (size_t n = acceptor_->take_shortage(); n > 0; --n) close_most_silent();
+        for (Admitted& caller : admitted) add_connection(std::move(caller));
       }
       if (tag == kGateTag) let_through();
       if (tag >= Extension::kLeastTag) extension_->handle_event(tag);
@@ -169,6 +171,10 @@ class TcpServer final : public Server {
   void make_room() {
     const size_t held = connections_.size() + (extension_ ? extension_->connections() : 0);
     if (held < kMaxConnections && held + kSpareDescriptors < descriptor_limit()) return;
+    close_most_silent();
+  }
+
+  void close_most_silent() {
     const auto victim = std::ranges::min_element(
         connections_, {}, [](const auto& entry) { return entry.second.heard_at; });
     const bool has_victim = victim != connections_.end();

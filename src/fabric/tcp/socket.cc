@@ -4,6 +4,9 @@
 #include <poll.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+
+#include "base/log.h"
 #include "fabric/idle_strategy.h"
 #include "fabric/wire.h"
 
@@ -52,7 +55,16 @@ Descriptor accept_from(const Descriptor& listener, SocketAddress& caller) {
 
 Answer<Descriptor> connect_to(const SocketAddress& address) {
   Descriptor socket = make_socket(address);
-  if (!socket) return system_failure("cannot open a socket (see ulimit -n)");
+  if (!socket) {
+    const bool is_at_limit = errno == EMFILE;
+    auto failed = system_failure("cannot open a socket (see ulimit -n)");
+    if (is_at_limit) {
+      log::caution(
+          "This process has run out of open files, so nodes may seem silent that are not. Raise "
+          "`ulimit -n`.");
+    }
+    return failed;
+  }
   // Closing discards what is unsent. It would only arrive stale, once a partition has healed.
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = kOn, .l_linger = 0});
   if (connect(socket.get(), address.get(), address.size()) != 0 && errno != EINPROGRESS) {
@@ -65,6 +77,13 @@ size_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+size_t free_descriptors() {
+  std::vector<pollfd> all(descriptor_limit());
+  for (size_t i = 0; i < all.size(); ++i) all[i].fd = static_cast<int>(i);
+  while (poll(all.data(), all.size(), 0) < 0 && errno == EINTR) continue;
+  return std::ranges::count(all, POLLNVAL, &pollfd::revents);
 }
 
 Answer<size_t> receive(const Descriptor& socket, std::span<std::byte> room) {

@@ -23,6 +23,8 @@ Answer<Descriptor> connect_to(const SocketAddress& address);
 
 // How many descriptors this process may have.
 size_t descriptor_limit();
+// How many more the process can open. It takes time in proportion to the limit.
+size_t free_descriptors();
 
 // Returns how many bytes it has put into `room`. The end of the stream is an error.
 Answer<size_t> receive(const Descriptor& socket, std::span<std::byte> room);
