@@ -27,6 +27,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
+| [forgetting](forgetting.md) | Seats that have ended, and ledgers that outlive a stop |
 | [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
 | [operators](operators.md) | Advice that is safe to follow: retiring a node, and the way back from a lost home |
 | [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |

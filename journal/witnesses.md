@@ -49,7 +49,7 @@ That alone was not enough: a node that started beside a dead machine took only t
 The promises' check still stalled so, with seed 737520. A witness on the same kernel had seen A's process end, and had recorded that, which gives up A's ledger. The council shrank to B and C, and B died before A' had a seat.
 That check gives each node its own pids, so the witness probably saw the end only because the kernel had reused a pid namespace's number. Nodes that do share their pids always stalled. Now no neighbour records an end that would leave
 a council of two. If it sees a second end, it records both, so the last machine still serves reads at once. `test_quorums.py` has both cases, and the first fails without the mend.
-An orderly stop still gives up the ledger, as a reboot does. The price is that a seen crash now counts as a silence: among three machines, calls stop if etcd goes too.
+A reboot still gives up the ledger, and so did an orderly stop [at first](forgetting.md). The price is that a seen crash now counts as a silence: among three machines, calls stop if etcd goes too.
 The first version counted registered machines and not seats. A tester showed that two of four which crashed at once were then never recorded, and stopped the rest.
 
 ### Nodes that crash with their witnesses
@@ -92,7 +92,7 @@ Those waits are of the second freeze of one node, for which B14 lengthens the ti
 - **A write to an old etcd that needs no hearing,** such as a drain or a node's start, begins a fork. A process that reads it refuses the true disks, and a mark that is raised to it objects to them.
   Such a mark cannot be lowered safely, since it looks like a write that is just being heard.
 - **With three machines and one silent, a challenge takes about four requests to etcd.** At 60 ms for each, an idle client's first call took 0.6 s. At 120 ms its calls failed.
-- A `retire` that was made without the council's majority is undone if etcd then goes back. A clone that is started within a beat can serve a busy client until its lease ends.
+- A `retire` that was made without the council's majority [can be undone](forgetting.md#what-is-left) if etcd then goes back. A clone that is started within a beat can serve a busy client until its lease ends.
 - A janitor that starts while the council lacks its majority exits, and relies on its service manager.
 - `status` goes by what it reaches itself. A node that cannot dial out has no lease, and shows as `down` without a reason.
 - Every node has its own lease and lists the nodes by itself. 200 nodes took one core for that in the prototype, against 0.1. With hundreds on a few machines, one lease for each machine would do.

@@ -12,8 +12,8 @@
 //     stops for good.
 // L3: A *round* asks for a quorum for the latest beat. It opens the gate until five seconds after
 //     it began, and for the challenges that had come by then.
-// L4: To *fence* a process is to put the last beat of its term into its record and half of its
-//     witnesses, and to wait five seconds. It then answers nobody, wherever it is (fate.h).
+// L4: To *fence* a process is to put the last beat of its term into a quorum that has its
+//     record, and to wait five seconds. It then answers nobody, wherever it is (fate.h).
 // L5: Only the process changes its witnesses. It first makes a beat that has a quorum of the old
 //     ones and one of the new, and needs both until the record names the new. It never calls a
 //     change off, since a copy of it might complete that.

@@ -1,0 +1,37 @@
+# Forgetting is not consent
+
+## The problem
+
+[The witnesses](witnesses.md) counted a seat that had ended as if it agreed. But ends are recorded in the very etcd that is in doubt, and an orderly stop threw its ledger away.
+Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-etcd-count.md)). The same lost ledgers left clusters stopped ([more](bugs/stops-cost-the-quorum.md)).
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| No end counts without a majority | Not built. The last of three machines could then never serve its lists. |
+| The ledger on a disk, synced for each mark | Not built. It needs a place that the operator must name, and a restored or cloned disk may never vouch. So it would add objections after a reboot, and no votes. It is the next thing to try for the remainder below. |
+| **A node that knows better writes that into the old etcd** (C7) | Kept. It needs no seat, so it covers machines that joined after the backup. |
+| The same as an ordinary write | Dropped while reading. Whoever then read the old state would refuse the true disk. The record now leaves no trace. |
+| The same for any write that a process has seen | Dropped. A process that had read a fork would disown the true disk. Only a write that has counted will do. |
+| **An orderly stop leaves its ledger,** which answers under its earlier processes' names (G6) | Kept. A restart then changes nothing about what is remembered. |
+| A ledger answers under its own id, whichever process serves it | Dropped. A machine restored to an earlier process would vote. The ledger lists its last 64 processes instead. |
+| A stopped witness is dropped, and counts again when it is back | Unsafe. {B} and {A, the record} would both be quorums. So among three machines the seat is kept, and counts as ended meanwhile. |
+| A rebooted node's seat is excused, and its memory is not given up | Not built. It is a third state of a seat, which every count would have to know. |
+| **A rebooted node retires its last process,** by the code of `retire` | Kept, if a quorum lacks that vote, half of the council vouches for etcd, and no home needs that copy. Half meet every majority. |
+| Every heir waits out its predecessor's lease | Dropped. Each crash would cost 5.5 s more. It waits only if some home has no current copy elsewhere. |
+
+## What it costs
+
+- While one of three machines is stopped, the others' beats go through etcd, as they do while one is silent. So calls stop if etcd goes too. Draining or retiring the stopped node ends that.
+- Two partners that crash together come back 5.5 s later.
+- A stopped node leaves 128 KiB in /dev/shm, until its next start or a reboot.
+- None of it is on the path of a call.
+
+## What is left
+
+- **A majority of the council is retired while it lives, and etcd then goes back to before that.** The retired see just what they would see if the others had died, which they must outlast. They stop once they reach a ledger with their fence,
+  or a node that knows better reaches etcd, which it tries twice a second. If that ledger's machine has rebooted, they can answer in between. `Limits.RetirementThatNoMajority*` shows the case in which nobody is reached.
+- **Fewer than half of the council remember,** as when two of three machines reboot. The one that is left may be stale beside an old etcd, and cannot tell. It takes `retire`, which a living node that knows better makes fail.
+- A fence now does without witnesses that are gone for good. Retired ones may live on, and vote on an island. Two nodes could serve a home there only after `--give-up-data`. That is only argued.
+- A backup or a snapshot from the second between two nodes' orderly ends and the passing of their seats could find a majority in their heirs. That is only argued too.
