@@ -122,12 +122,8 @@ Answer<void> Hearing::weigh(Mark own, Count& count) {
   for (size_t i = 0; i < strange.size(); ++i) {
     const Mark mark{strange[i].found.value_or(0)};
     const etcd::Stored& trace = state->records[i];
-    const std::string wanted = etcd::trace_value(mark.count());
     const uint64_t generation = state->head.generation();
-    const bool is_later =
-        mark.trace() == own.trace()
-            ? mark.count() >= own.count()
-            : trace.value == wanted && trace.revision > state->records.back().revision;
+    const bool is_later = mark.follows(own, trace, state->records.back());
     if (!mark.is_in(generation, trace.value)) {
       count.against.push_back(strange[i].seat);
     } else if (!mark.is_superseded_in(generation) && is_later) {

@@ -60,6 +60,13 @@ struct Mark {
     return is_superseded_in(generation) || trace_value >= etcd::trace_value(count());
   }
   Answer<bool> is_in(Store& store) const;
+  // Whether this is known to be `other` or a later write, given both traces in a state that has
+  // both.
+  bool follows(Mark other, const etcd::Stored& own_trace, const etcd::Stored& other_trace) const {
+    if (trace() == other.trace()) return count() >= other.count();
+    return own_trace.value == etcd::trace_value(count()) &&
+           own_trace.revision > other_trace.revision;
+  }
 };
 
 // One store's dealings with the council.

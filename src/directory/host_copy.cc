@@ -2,7 +2,6 @@
 
 #include "base/decimal.h"
 #include "directory/embedded_store.h"
-#include "directory/mark_order.h"
 
 namespace farlist {
 namespace {
@@ -35,17 +34,18 @@ Answer<Hearing::Verdict> HostCopy::hold(const etcd::Sighting& write, const Heari
     FARLIST_TRY(held);
     if (write.generation() != *generation) return kGoneBack;
     const Mark mark{leading_number(*held)};
-    MarkOrder order = mark.word == own.word ? MarkOrder::kNoEarlier : MarkOrder::kMayBeEarlier;
+    bool is_high_enough = mark.word == own.word;
     if (mark.word != own.word && mark.word != known_.word) {
       const auto state = read({etcd::trace_key(mark.trace()), etcd::trace_key(own.trace())});
       FARLIST_TRY(state);
       if (state->head.generation() != *generation) return kGoneBack;
-      order = order_of(mark, state->records[0], own, state->records[1]);
+      if (!mark.is_in(*generation, state->records[0].value)) return kGoneBack;
+      is_high_enough = !mark.is_superseded_in(*generation) &&
+                       mark.follows(own, state->records[0], state->records[1]);
       head = Mark::of(state->head);
     }
-    if (order == MarkOrder::kMissing) return kGoneBack;
     known_ = mark;
-    if (order == MarkOrder::kNoEarlier) return kCurrent;
+    if (is_high_enough) return kCurrent;
     const Record raised{held->key, std::to_string(head.word), held->version};
     const Answer<std::vector<Record>> now = store_->put_each({&raised, 1}, {&generation_, 1});
     FARLIST_TRY(now);
