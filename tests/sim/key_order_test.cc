@@ -117,16 +117,26 @@ TEST_F(InOrder, O1_EveryKindOfCallSeesJustThoseBeforeIt) {
               ElementsAre("10", "ok", "11", "11", "differs", "ok", "absent", "ok", "exists", "10"));
 }
 
-// The first find loses a message, and would read only after the second had ended.
+// Finds that ran side by side would overtake each other. They are too many for the history.
 TEST_F(InOrder, O1_FindsDoNotGoBackInTime) {
-  story_.befall(caller_, Story::read_of(story_.slot_of(10)), Fate::kLost);
-  const auto first = story_.start(caller_, caller_.find(list_, at(10)));
-  story_.await_cues();
-  const auto second = story_.start(caller_, caller_.find(list_, at(10)));
-  const uint64_t later = story_.finish(second).value();
+  constexpr uint64_t kLast = 1200;
+  const List list = story_.run(caller_, client_.create("asks")).value();
+  ASSERT_TRUE(story_.run(caller_, client_.insert(list, at(1), 1000)));
+  const auto keep_raising = [](AsyncClient& client, List asks) -> Task<bool> {
+    for (uint64_t value = 1000; value < kLast; ++value) {
+      std::ignore = co_await client.replace(asks, at(1), value, value + 1);
+    }
+    co_return true;
+  };
   Caller& rival = story_.new_puppet();
-  ASSERT_TRUE(story_.run(rival, rival.replace(list_, at(10), 10, 11)));
-  EXPECT_LE(story_.finish(first).value(), later);
+  const auto raised = story_.start(rival, keep_raising(rival.process().client(), list));
+  while (!raised->has_value()) {
+    note(client_.find(list, at(1)));
+    timeline_.run_for(Story::kLatency / 2);
+  }
+  const std::vector<std::string> values = answers();
+  EXPECT_THAT(values, Each(testing::StartsWith("1")));
+  EXPECT_TRUE(std::ranges::is_sorted(values));
 }
 
 TEST_F(InOrder, O1_FindDoesNotRideOnASearchThatBeganBeforeItWasMade) {
