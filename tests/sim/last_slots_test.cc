@@ -56,6 +56,21 @@ TEST_F(LastSlots, RacingCreatesUseThem) {
   EXPECT_EQ(created, free / 2);
 }
 
+// So few that samples miss them. Eras pass, though too slowly for these inserts.
+TEST_F(LastSlots, MemoryIsNotFullWhileOneSlotAwaitsReuse) {
+  engine_.slots().retire(hoard_.back());
+  story_.run(hoarder_, engine_.settle());
+  for (Era era = 0; era < kLag - 1; ++era) {
+    story_.pass_eras(1);
+    Caller client(story_.world(), story_.world().add_process(
+                                      {.latency = Story::kLatency, .deadline = 8 * kMillisecond}));
+    Engine& engine = client.process().engine();
+    story_.run(client, engine.memory().homes().reload());
+    Operation operation = engine.memory().begin();
+    EXPECT_EQ(answer(story_.run(client, engine.slots().take(operation))), "unavailable");
+  }
+}
+
 class RoomInOneHome : public LastSlots {
  protected:
   RoomInOneHome() : LastSlots({.slots_per_home = 200, .pages_per_home = 0, .regions = 60}) {
