@@ -303,10 +303,16 @@ TEST_F(ManyCalls, ReplaceOneKeyIfFewBeginAtOnce) {
   EXPECT_EQ(make(500, [this] { return client_.replace(story_.list(), at(10), 10, 10); }), 0U);
 }
 
-TEST_F(ManyCalls, DISABLED_OfNamesWaitForTheirAdmission) {
+TEST_F(ManyCalls, OfNamesWaitForTheirAdmission) {
   client_.limit_begun_calls(1);
   ASSERT_EQ(make(10, [this] { return client_.names(); }), 0U);
   EXPECT_GT(process_.stats().calls_queued, 0U) << "all calls began at once";
+}
+
+TEST_F(ManyCalls, OfClearWaitForTheirAdmission) {
+  client_.limit_begun_calls(1);
+  ASSERT_EQ(make(10, [this] { return client_.clear(story_.list(), /*account=*/7); }), 0U);
+  EXPECT_GE(process_.stats().calls_queued, 9U);
 }
 
 }  // namespace
