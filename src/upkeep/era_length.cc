@@ -24,8 +24,7 @@ struct Request {
 Nanos EraLength::get(bool idle) const {
   const Nanos affordable =
       std::max(kShortest, static_cast<Nanos>(memory_.homes().count()) * kTimeForAHome);
-  const Nanos wanted =
-      std::max(affordable * (idle ? kSlowdownWhenIdle : 1), is_granted() ? granted_ : 0);
+  const Nanos wanted = std::max(affordable * (idle ? kSlowdownWhenIdle : 1), granted());
   return std::max(std::min(wanted, kLongest), eras_.period_for_network());
 }
 
@@ -50,7 +49,7 @@ Task<EraWord> EraLength::read(Attempt attempt) {
 
 void EraLength::ask_if_distant() {
   const Nanos length = std::min(kLongest, kRoundTripsAskedFor * memory_.rtt().distance());
-  if (length <= kShortest || 2 * length <= eras_.announced_period()) return;
+  if (2 * length <= std::max(kShortest, eras_.announced_period())) return;
   const Nanos now = memory_.scheduler().now();
   if (now < next_request_) return;
   if (std::exchange(attempts_when_asked_, memory_.attempts()) == memory_.attempts()) return;

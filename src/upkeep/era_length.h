@@ -23,6 +23,8 @@ class EraLength {
 
   // A cluster is `idle` if nothing in it has changed for a while.
   Nanos get(bool idle) const;
+  // What a distant client has asked for, or zero. Not even a shortage makes an era shorter.
+  Nanos granted() const { return is_granted() ? std::min(granted_, kLongest) : 0; }
   // Eras::read, which also hears the requests.
   Task<EraWord> read(Attempt attempt);
   // To be called often. Asks for time if this client needs it.
