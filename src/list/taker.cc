@@ -27,6 +27,7 @@ Task<Result<Taken>> Taker::take(Attempt attempt, List list, const Terms& terms) 
 Task<Change> Taker::try_to_take(Attempt attempt, List list, const Terms& terms, NewEntry* successor,
                                 std::optional<Taken>& taken) {
   const Memo last = memo_of(list);
+  memo_of(list).hints = {};  // One may lead out of reach, and must not stop the next attempt too.
   // Many takes find nothing to take, and would claim a slot in vain.
   const bool expects_to_take = last.price && *last.price <= terms.limit_price;
   Front front(attempt, search_, list_, walker_, list, terms.limit_price);

@@ -85,6 +85,21 @@ TEST(Take, GetsPastALongRunOfMarkedEntries) {
   EXPECT_EQ(take(story, story.new_puppet(), 1), "1 of 40, leaving 39");
 }
 
+TEST(Take, ForgetsAHintThatLeadsOutOfReach) {
+  Story story({10, 20});
+  Caller& matcher = story.new_puppet();
+  ASSERT_EQ(take(story, matcher, 3, 9), "absent");
+  Caller& rival = story.new_puppet();
+  ASSERT_EQ(story.cancel(rival, 10), "ok");
+  story.run(rival, rival.settle());
+  story.world().meddler = [&](Process& process, NodeId, auto message) {
+    const bool is_lost =
+        &process == &matcher.process() && any_access(message, Story::read_of(story.slot_of(10)));
+    return is_lost ? Fate::kLost : Fate::kDelivered;
+  };
+  EXPECT_EQ(take(story, matcher, 3), "3 of 20, leaving 17");
+}
+
 TEST(Remove, GivesTheValueAndChangesNothingIfThatDiffers) {
   Story story({10, 20});
   Caller& client = story.new_client();
