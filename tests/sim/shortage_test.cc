@@ -273,15 +273,19 @@ TEST(Shortage, LeakedSlotsComeBackWhileOthersAwaitReuse) {
 TEST(Shortage, U3_DistantClientStillCancels) {
   Story story({10, 20, 30}, {.slots_per_home = 8, .pages_per_home = 0, .standbys = true});
   bool goes_on = true;
-  Process& near = story.new_client().process();
-  near.spawn(keep_using_up(near.engine(), goes_on));
+  for (int i = 0; i < 4; ++i) {
+    Process& near = story.new_client().process();
+    for (int j = 0; j < 16; ++j) near.spawn(keep_using_up(near.engine(), goes_on));
+  }
   Timeline& timeline = story.world().timeline();
   timeline.run_for(kSecond / 2);
 
   Caller& far = story.new_client({.latency = 25 * kMillisecond});
   far.process().is_steady = true;
   far.process().engine().memory().batcher().rtt().expect(50 * kMillisecond);
-  for (const int64_t price : {10, 20, 30}) EXPECT_EQ(story.cancel(far, price), "ok");
+  for (const int64_t price : {10, 20, 30}) {
+    EXPECT_EQ(answer(story.run(far, far.remove(story.list(), at(price)))), "ok");
+  }
   goes_on = false;
   timeline.run_for(3 * kSecond);
 }
