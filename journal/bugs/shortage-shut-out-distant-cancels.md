@@ -7,6 +7,7 @@
 **Cause.** A client that awaited reuse advanced the era every 5 ms, whatever had been granted. An attempt then lived for less than the distant client's round trip.
 
 **Fix.** No era is shorter than what is granted. Clients ask from a round trip of about 6 ms on, and not 12, since such short eras would stop them too.
+That alone still let a find fail. So a client also asks when it sees eras race, whatever period it has last heard announced.
 
 **Cost.** While a distant client makes calls, a shortage lasts longer: at 50 ms a slot comes free after about 1.6 s. Inserts that wait longer than their deadline are `unavailable`.
 

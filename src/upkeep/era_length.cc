@@ -49,8 +49,16 @@ Task<EraWord> EraLength::read(Attempt attempt) {
 
 void EraLength::ask_if_distant() {
   const Nanos length = std::min(kLongest, kRoundTripsAskedFor * memory_.rtt().distance());
-  if (2 * length <= std::max(kShortest, eras_.announced_period())) return;
+  if (2 * length <= kShortest) return;
   const Nanos now = memory_.scheduler().now();
+  const Era era = memory_.homes().era();
+  if (now - counted_since_ > length) {
+    counted_since_ = now;
+    counted_from_ = era;
+  }
+  // A client that is short of slots does not keep to the announced period.
+  const bool eras_race = era > counted_from_ + kLag / 2;
+  if (2 * length <= eras_.announced_period() && !eras_race) return;
   if (now < next_request_) return;
   if (std::exchange(attempts_when_asked_, memory_.attempts()) == memory_.attempts()) return;
   next_request_ = now + kRequestPeriod;

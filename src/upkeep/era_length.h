@@ -41,6 +41,8 @@ class EraLength {
   Nanos granted_until_ = 0;
   uint64_t attempts_when_asked_ = 0;
   Nanos next_request_ = 0;
+  Nanos counted_since_ = 0;
+  Era counted_from_ = 0;  // The era at that time.
 };
 
 }  // namespace farlist

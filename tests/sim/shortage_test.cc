@@ -280,9 +280,9 @@ TEST(Shortage, U3_DistantClientStillCancels) {
   Timeline& timeline = story.world().timeline();
   timeline.run_for(kSecond / 2);
 
-  Caller& far = story.new_client({.latency = 25 * kMillisecond});
+  Caller& far = story.new_client({.latency = 50 * kMillisecond, .deadline = 4 * kSecond});
   far.process().is_steady = true;
-  far.process().engine().memory().batcher().rtt().expect(50 * kMillisecond);
+  far.process().engine().memory().batcher().rtt().expect(100 * kMillisecond);
   for (const int64_t price : {10, 20, 30}) {
     EXPECT_EQ(answer(story.run(far, far.remove(story.list(), at(price)))), "ok");
   }
