@@ -8,6 +8,7 @@
 
 **Fix.** `Allocator::take_soon` waits only for samples, and for a quarter of the time left at most. Six random samples would often miss the few homes with room in a cluster that has grown,
 and a removal without a receipt cannot be resolved. So one more round trip samples up to 64 homes.
+On a slow link the claims beside the entry used up the deadline too, so those end early when time is short.
 
 **Cost.** If free slots are so few that the samples miss them, a removal goes without its receipt.
 

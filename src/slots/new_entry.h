@@ -64,6 +64,7 @@ class NewEntry {
   };
 
   void revise(const Entry& entry, Link::Mark mark);
+  bool should_try_again(uint32_t rounds) const;
   void absorb_results();
   void adopt(const Held& block);
   void sample(Round& round, HomeId home);

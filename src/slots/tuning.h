@@ -13,6 +13,7 @@ constexpr double kLeastFreeShare = 0.25;    // Of a home's slots. With less it i
 constexpr uint32_t kOverflowSlots = 256;    // Taken from one other home before the next is drawn.
 constexpr uint32_t kMostClaimRounds = 8;    // Before an insert turns to the stock.
 constexpr uint32_t kInsertsFromStock = 16;  // After that, before the next tries its leaf's home.
+constexpr Nanos kRoundTripsLeftToARemoval = 20;  // When it gives up claiming for its receipt.
 
 // The stock.
 constexpr size_t kLargestBatch = 256;  // Blocks.

@@ -42,6 +42,17 @@ TEST_F(LastSlots, RemovalsDoNotWaitForASearchOfAllMemory) {
   EXPECT_LT(story_.world().timeline().now() - began, 200 * Story::kLatency);
 }
 
+TEST_F(LastSlots, RemovalWithFewRoundTripsDoesWithoutItsReceipt) {
+  constexpr Nanos kRoundTrip = 10 * kMillisecond;
+  Caller client(story_.world(), story_.world().add_process(
+                                    {.latency = kRoundTrip / 2, .deadline = 14 * kRoundTrip}));
+  Memory& memory = client.process().engine().memory();
+  client.process().is_steady = true;
+  memory.batcher().rtt().expect(kRoundTrip);
+  story_.run(client, memory.homes().reload());
+  EXPECT_EQ(answer(story_.run(client, client.remove(story_.list(), at(20)))), "ok");
+}
+
 TEST_F(LastSlots, RacingCreatesUseThem) {
   size_t free = 0;
   give_back([&](Pointer slot) { return slot.index() % 100 == 0 && ++free != 0; });
