@@ -92,8 +92,8 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Slots& slots
   co_return list;
 }
 
-Task<Result<std::vector<std::string>>> Catalogue::names() {
-  const Result<Listing> all = co_await read_all();
+Task<Result<std::vector<std::string>>> Catalogue::names(Nanos deadline) {
+  const Result<Listing> all = co_await read_all(deadline);
   if (!all) co_return tl::unexpected(all.error());
   std::vector<std::string> names;
   for (const auto& [name, list] : *all) names.push_back(name.text());
@@ -101,8 +101,8 @@ Task<Result<std::vector<std::string>>> Catalogue::names() {
   co_return names;
 }
 
-Task<Result<std::vector<List>>> Catalogue::lists() {
-  const Result<Listing> all = co_await read_all();
+Task<Result<std::vector<List>>> Catalogue::lists(Nanos deadline) {
+  const Result<Listing> all = co_await read_all(deadline);
   if (!all) co_return tl::unexpected(all.error());
   std::vector<List> lists;
   for (const auto& [name, list] : *all) lists.push_back(list);
@@ -110,17 +110,17 @@ Task<Result<std::vector<List>>> Catalogue::lists() {
 }
 
 // The parts are read side by side, so that together they take no longer than one.
-Task<Result<Catalogue::Listing>> Catalogue::read_all() {
+Task<Result<Catalogue::Listing>> Catalogue::read_all(Nanos deadline) {
   Result<Listing> names;
   Group group(memory_.scheduler());
-  for (uint32_t part = 0; part < Name::kParts; ++part) group.spawn(add_names(part, names));
+  for (uint32_t part = 0; part < Name::kParts; ++part)
+    group.spawn(add_names(part, deadline, names));
   co_await group.join();
   co_return names;
 }
 
 // No one deadline would suit catalogues of every size, so it grows with what has been read.
-Task<> Catalogue::add_names(uint32_t part, Result<Listing>& names) {
-  const Nanos deadline = memory_.scheduler().exact_active_time() + memory_.deadline();
+Task<> Catalogue::add_names(uint32_t part, Nanos deadline, Result<Listing>& names) {
   std::vector<Entry> entries;
   for (Cursor cursor{Name{.part = part}.catalogue()}; cursor.from && names; entries.clear()) {
     const auto earned = static_cast<Nanos>(names->size() / kNamesInADeadline);

@@ -27,9 +27,9 @@ class Catalogue {
   // These two are one attempt each.
   Task<Result<List>> create(Attempt attempt, Name name);
   Task<Result<List>> open(Attempt attempt, Name name);
-  // Each step of these has a deadline of its own.
-  Task<Result<std::vector<std::string>>> names();
-  Task<Result<std::vector<List>>> lists();
+  // These two get more time beyond `deadline` as they read more names.
+  Task<Result<std::vector<std::string>>> names(Nanos deadline);
+  Task<Result<std::vector<List>>> lists(Nanos deadline);
 
  private:
   using Listing = std::vector<std::pair<Name, List>>;
@@ -38,8 +38,8 @@ class Catalogue {
     std::optional<Held> name;  // Until its insert takes it over.
   };
 
-  Task<Result<Listing>> read_all();
-  Task<> add_names(uint32_t part, Result<Listing>& names);
+  Task<Result<Listing>> read_all(Nanos deadline);
+  Task<> add_names(uint32_t part, Nanos deadline, Result<Listing>& names);
   Task<> move_head(Attempt attempt, Name name, Held& head);
   HomeId first_home_for(Name name);
   Task<Result<List>> create_in(Attempt attempt, Name name, Slots& slots, bool hurries);
