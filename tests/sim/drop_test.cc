@@ -68,6 +68,7 @@ class Drop : public testing::Test {
       return access.writes() && access.key.home() == head.home && access.offset() == head.offset;
     };
   }
+  void lose_retirements_of_pages(std::optional<Nanos> after);
 
   Story story_{{}, kIndexed};
   const size_t held_at_first_ = held_blocks();
@@ -117,7 +118,7 @@ TEST_F(Drop, AllMemoryComesBackWithoutTheSweep) {
 }
 
 // X5. Nothing else would tell the sweep of those pages.
-TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) {
+void Drop::lose_retirements_of_pages(std::optional<Nanos> after) {
   Caller& filler = story_.new_client();
   const List list = make(filler, "asks", 150);
   filler.process().crash();
@@ -127,6 +128,7 @@ TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) {
   }
   Caller& dropper = story_.new_puppet();
   ASSERT_EQ(ask(dropper, of(dropper).drop("asks")), "ok");
+  if (after) story_.world().timeline().run_for(*after);
   const Cue retires_page = [geometry = story_.world().geometry()](const Access& access) {
     return access.is_cas() && geometry.pages().has(access.offset() / Geometry::kPageBytes) &&
            access.offset() % Geometry::kPageBytes == Slot::kClaimWord * kWordBytes;
@@ -144,6 +146,14 @@ TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) {
   dropper.process().crash();
   story_.await_tidiness();
   EXPECT_EQ(held_blocks(), held_at_first_);
+}
+
+TEST_F(Drop, HeadOutlastsPagesThatCouldNotBeRetired) { lose_retirements_of_pages(std::nullopt); }
+
+// By then the index has retired what it merged, so no node is suspected before the quarantine
+// scans.
+TEST_F(Drop, HeadOutlastsPagesThatTheQuarantineCouldNotRetire) {
+  lose_retirements_of_pages(kSecond);
 }
 
 // X5. A root that reached only one copy leaves such a head too.
