@@ -100,7 +100,9 @@ TEST(Trace, NoRowIsPassedOverOrShifted) {
            {head + ",note\n0,1,a,insert,995,1,7,1,500,\n", "line 2: has 10 columns, not 9"},
            {head + "\n" + row + "\n1,1,a,cancel,1,500,1,7,\n", "line 3: has 9 columns, not 8"},
            {head + "\n1,1,a,cancel,99,5,1,7,\n" + row + "\n", "line 2: has 9 columns, not 8"},
-           {head + ",note\n" + row + "\n" + row + ",500\n", "line 3: has 9 columns, not 8"},
+           {head + ",note\n" + row + "\n" + row + ",500\n", "and line 3 has 9"},
+           {head + ",account\n" + row + ",42\n2,0,a,insert,995,8,100,42\n",
+            "line 3: has 8 columns"},
        }) {
     const Answer<Trace> trace = parse_file(text);
     EXPECT_THAT(trace ? "taken" : trace.error(), testing::HasSubstr(cause)) << text;

@@ -151,16 +151,23 @@ Answer<void> check_quotes(const Records& record, RowTest is_like_a_row) {
   return {};
 }
 
-// Finds a number such as 1,500 that lacks its quotes, and so has pushed the later cells aside. If
-// the last of those is empty or not wanted, only the widths of the other rows give that away.
-class SplitNumbers {
+// Finds a row whose cells have shifted, since one is missing or a number such as 1,500 lacks its
+// quotes. If the last cell is empty or not wanted, only the widths of the other rows give that
+// away.
+class Shifts {
  public:
   // The wanted columns are among the first `needed`.
-  SplitNumbers(size_t header_width, size_t needed) : header_width_(header_width), needed_(needed) {}
+  Shifts(const Header& header, size_t needed)
+      : header_width_(header.names.size()),
+        needed_(needed),
+        all_may_be_split_(header.separator == ',') {}
 
   void add(const Records& row) {
     const std::vector<std::string>& cells = row.cells;
-    narrowest_ = std::min(narrowest_, cells.size());
+    if (cells.size() < narrowest_) {
+      narrowest_ = cells.size();
+      narrowest_line_ = row.line;
+    }
     all_may_be_split_ =
         all_may_be_split_ && std::ranges::adjacent_find(cells, may_be_one_number) != cells.end();
     if (cells.size() > std::max(needed_, suspect_width_) && has_only_digits(cells[needed_])) {
@@ -173,8 +180,14 @@ class SplitNumbers {
   Answer<void> check() const {
     const size_t usual = all_may_be_split_ ? std::min(narrowest_, header_width_) : narrowest_;
     if (suspect_width_ <= usual) return {};
+    if (narrowest_ < header_width_) {
+      return failure(
+          "line {}: has {} columns, and line {} has {}, so a cell may be missing or a number "
+          "split; give every row the header's columns",
+          narrowest_line_, narrowest_, suspect_line_, suspect_width_);
+    }
     return failure(
-        "line {}: has {} columns, not {}, so a number may have a comma; save numbers without "
+        "line {}: has {} columns, not {}, so a number may be split; save numbers without "
         "separators, and every row with the header's columns",
         suspect_line_, suspect_width_, usual);
   }
@@ -192,7 +205,8 @@ class SplitNumbers {
   size_t header_width_;
   size_t needed_;
   size_t narrowest_ = SIZE_MAX;
-  bool all_may_be_split_ = true;
+  size_t narrowest_line_ = 0;
+  bool all_may_be_split_;
   // Of the widest row in which a number or an empty cell follows the wanted ones.
   size_t suspect_width_ = 0;
   size_t suspect_line_ = 0;
@@ -223,7 +237,7 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
   const size_t needed = std::ranges::max(*places) + 1;
 
   std::vector<std::string_view> wanted(columns.size());
-  SplitNumbers split_numbers(header.names.size(), needed);
+  Shifts shifts(header, needed);
   for (Records records(clean, header.separator); records.next();) {
     FARLIST_TRY(check_quotes(records, is_like_a_row));
     if (records.line < header.line && hides_a_row(records.lines.front(), is_like_a_row)) {
@@ -243,12 +257,12 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       if (!records.has_newline && (*places)[i] + 1 == cells.size()) row.open_column = i;
     }
     if (const Answer<void> taken = visit(row)) {
-      if (header.separator == ',') split_numbers.add(records);
+      shifts.add(records);
     } else if (plain_names(cells) != header.names) {
       return failure("line {}: {}", records.line, taken.error());
     }
   }
-  return split_numbers.check();
+  return shifts.check();
 }
 
 }  // namespace farlist::floor
