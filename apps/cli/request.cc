@@ -64,7 +64,8 @@ std::string ok_taken(const Reply& reply, uint64_t /*rows*/) {
 }
 
 std::string ok_resolved(const Reply& reply, uint64_t rows) {
-  return reply.resolved == FARLIST_TAKE ? ok_taken(reply, rows) : ok(reply, rows);
+  const bool is_take = reply.resolved == FARLIST_TAKE || reply.resolved == FARLIST_TAKE_FOR;
+  return is_take ? ok_taken(reply, rows) : ok(reply, rows);
 }
 
 constexpr bool kReads = true;
@@ -135,6 +136,10 @@ Answer<void> parse_word(std::string_view role, std::string_view word, Request& r
   return {};
 }
 
+bool empties_a_list(const Request& request) {
+  return request.form->call == FARLIST_CLEAR || request.form->call == FARLIST_DROP;
+}
+
 }  // namespace
 
 std::string_view strip(std::string_view line) {
@@ -177,6 +182,7 @@ bool is_word(std::string_view text, std::string_view word) {
 // Not even two reads of a list may: beside a writer, the later one could show the older state.
 bool may_overlap(const Request& a, const Request& b) {
   if (a.reach() == Reach::kEveryList || b.reach() == Reach::kEveryList) return false;
+  if (empties_a_list(a) != empties_a_list(b)) return false;  // All lists share the memory.
   // The client itself keeps the calls for one key in order.
   return a.list != b.list || (a.form->reach == Reach::kKey && b.form->reach == Reach::kKey);
 }

@@ -55,7 +55,8 @@ enum farlist_call_kind {
   FARLIST_TAKE_FOR = 15,  // The same, but not from an entry of `account`.
   FARLIST_RESOLVE = 16,   // value: a reply's `doubt` -> resolved, and the reply of that update
   // As FARLIST_SCAN_FROM, but quicker on a long and busy list. `value` is the Cursor's `walk`
-  // (types.h): zero for a walk's first batch, and then that of the last reply.
+  // (types.h): zero for a walk's first batch, and then that of the last reply. After an error
+  // `more` is 0, but `key` and `value` still say where the walk can go on.
   FARLIST_ADVANCE = 19,
 
   FARLIST_LOCATE = 20,         // list, key.id -> key, value, account

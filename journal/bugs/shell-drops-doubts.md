@@ -4,7 +4,7 @@
 
 **Cause.** The shell kept only as many doubts as `--in-flight`.
 
-**Fix.** It keeps each until it is resolved, the latest first. The library says when one is too old.
+**Fix.** It keeps each until it is resolved, the latest first. The library says when one is too old, and a repeated `resolve` then says so again.
 
 **Cost.** About 50 bytes for each doubt that is never resolved.
 

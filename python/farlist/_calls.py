@@ -217,9 +217,9 @@ def resolve(unknown: Unknown) -> Steps[Taken | int | None]:
     reply = yield from _one(_request(_RESOLVE, value=checked("doubt", unknown.doubt)), _INVALID)
     if reply[_STATUS] == _INVALID:
         raise Invalid("this is no doubt of this client's, or one of a clear or a drop, which is to be repeated")
-    if reply[_RESOLVED] == _TAKE:
+    if reply[_RESOLVED] in (_TAKE, _TAKE_FOR):
         return _taken(reply)
-    return reply[_VALUE] if reply[_RESOLVED] == _REMOVE else None
+    return reply[_VALUE] if reply[_RESOLVED] in (_REMOVE, _REMOVE_IF) else None
 
 
 def _replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:

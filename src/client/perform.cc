@@ -14,6 +14,10 @@ static_assert(sizeof(farlist_entry) == sizeof(Entry) && sizeof(farlist_key) == s
 static_assert(sizeof(farlist_level) == sizeof(Level));
 static_assert(FARLIST_LOST == kErrorKinds, "each Error has the status that is one above it");
 
+// A Resolution does not tell a conditional call from its plain form, so the reply's `doubt` does.
+// No Doubt's id has this bit.
+constexpr uint64_t kConditional = uint64_t{1} << 63;
+
 template <typename Row>
 void set_rows(Reply& reply, const std::vector<Row>& rows) {
   const std::span<const std::byte> bytes = std::as_bytes(std::span(rows));
@@ -100,7 +104,8 @@ Task<> advance(AsyncClient& client, Cursor cursor, size_t limit, Reply& reply) {
   Task<> batch = answer(reply, client.advance(cursor, limit, entries));
   co_await batch;
   set_rows(reply, entries);
-  if (reply.status == FARLIST_OK) put(reply, cursor.from);
+  put(reply, cursor.from);
+  if (reply.status != FARLIST_OK) reply.more = 0;
   reply.value = cursor.walk;
 }
 
@@ -114,6 +119,14 @@ Task<> range(AsyncClient& client, List list, int64_t low, int64_t high, Reply& r
 Task<> clear(AsyncClient& client, uint64_t list, std::optional<uint32_t> account, Reply& reply) {
   if (list == FARLIST_EVERY_LIST) return answer(reply, client.clear_all(account));
   return answer(reply, client.clear(List::of(list), account));
+}
+
+Task<> resolve_doubt(AsyncClient& client, uint64_t doubt, Reply& reply) {
+  Task<> asking = answer(reply, client.resolve({doubt & ~kConditional}));
+  co_await asking;
+  if ((doubt & kConditional) == 0) co_return;
+  if (reply.resolved == FARLIST_TAKE) reply.resolved = FARLIST_TAKE_FOR;
+  if (reply.resolved == FARLIST_REMOVE) reply.resolved = FARLIST_REMOVE_IF;
 }
 
 Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& reply, Doubt* doubt) {
@@ -147,7 +160,7 @@ Task<> dispatch(AsyncClient& client, const farlist_request& request, Reply& repl
       return answer(reply,
                     client.take(list, key.price, request.value, request.account, nullptr, doubt));
     case FARLIST_RESOLVE:
-      return answer(reply, client.resolve({request.value}));
+      return resolve_doubt(client, request.value, reply);
     case FARLIST_FIND:
       return answer(reply, client.find(list, key));
     case FARLIST_FIRST:
@@ -187,7 +200,8 @@ Task<Reply> perform(AsyncClient& client, farlist_request request) {
   reply.tag = request.tag;
   Doubt doubt;
   co_await dispatch(client, request, reply, &doubt);
-  reply.doubt = doubt.id;
+  const bool is_conditional = request.call == FARLIST_TAKE_FOR || request.call == FARLIST_REMOVE_IF;
+  reply.doubt = doubt.id != 0 && is_conditional ? doubt.id | kConditional : doubt.id;
   co_return reply;
 }
 

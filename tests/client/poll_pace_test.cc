@@ -44,6 +44,13 @@ TEST_F(PollPaceTest, ALoopOfThirtyTicksASecondGetsLongerTurnsToo) {
   for (int i = 0; i < 10; ++i) EXPECT_EQ(poll_after(30 * kMillisecond), 3 * kMillisecond);
 }
 
+// A known issue. With a tick between its read and its CAS, an insert loses to any busy rival.
+TEST_F(PollPaceTest, DISABLED_ALoopOfAHundredTicksASecondGetsLongerTurnsToo) {
+  open_a_call();
+  for (int i = 0; i < 100; ++i) poll_after(10 * kMillisecond);
+  EXPECT_GT(poll_after(10 * kMillisecond), 0) << "each round trip takes a tick";
+}
+
 TEST_F(PollPaceTest, PollingForAWhileEndsTheHabit) {
   open_a_call();
   for (int i = 0; i < 3; ++i) poll_after(kAbsence);

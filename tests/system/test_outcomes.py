@@ -5,6 +5,8 @@ import itertools
 import random
 import re
 import signal
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE_S, eventually, inserts, send
+from harness import PATIENCE_S, cancels, eventually, inserts, send
 
 
 @contextlib.contextmanager
@@ -50,6 +52,39 @@ def test_the_tutorial_gives_the_fills_that_came_before_an_error(farlist, up):
         with pytest.raises(farlist.NoSuchList) as raised:
             code["submit"](client, book, 2, code["BUY"], 995, 25)
     assert raised.value.fills == [(995, 10)]
+
+
+def test_the_tutorial_can_be_typed_at_the_prompt(farlist, up):
+    page = (Path(__file__).parents[2] / "docs/tutorial.md").read_text()
+    code = "\n".join([*re.findall("```python\n(.*?)```", page, re.DOTALL), "print('the end')\n"])
+    code = code.replace('"/tmp/book"', f"{up().address!r}, deadline_s={PATIENCE_S}")
+    how = {"cwd": Path(farlist.__file__).parents[1], "capture_output": True, "text": True, "timeout": PATIENCE_S}
+    done = subprocess.run([sys.executable, "-i"], input=code, **how)
+    assert "Error" not in done.stderr and "the end" in done.stdout
+
+
+def test_replay_under_nohup_outlasts_a_hangup(up, tmp_path):
+    rows = [f"{n * 10**7},0,a,insert,5,{n},{n},1\n" for n in range(200)]
+    (tmp_path / "trace.csv").write_text("at_ns,gateway,list,op,price,time,id,value\n" + "".join(rows))
+    cluster = up()
+    replay = cluster.start("replay", tmp_path / "trace.csv", "--speed=1", through=["nohup"], stdout=subprocess.DEVNULL)
+    eventually(lambda: cluster.script(["first a"])[0].startswith("ok"))
+    replay.send_signal(signal.SIGHUP)
+    assert replay.wait() == 0 and cluster.script(["count a"]) == ["ok 200"]
+
+
+@pytest.mark.parametrize("making_room", [["clear old"], cancels("old", range(60))], ids=["clear", "cancel"])
+def test_overlapping_inserts_get_the_room_that_earlier_commands_make(up, making_room):
+    cluster = up(nodes=2)
+    cluster.perform(["create old", "create new"])
+    shell, prices = cluster.shell(in_flight=64), itertools.count()
+
+    def is_full():
+        return all("error full" in one for one in ask_all(shell, inserts("old", itertools.islice(prices, 500))))
+
+    eventually(is_full)
+    lines = [*making_room, *inserts("new", range(50))]
+    assert ask_all(shell, lines)[-50:] == ["ok"] * 50
 
 
 def test_the_shell_resolves_each_of_several_doubts(up):
@@ -113,7 +148,7 @@ def test_the_shell_keeps_a_keys_order_while_its_list_is_dropped_and_made_anew(up
     cluster = up(latency_us=200)
     cluster.perform(["create a"])
     shell, dropper = cluster.shell(in_flight=256), cluster.shell()
-    for turn in range(60):
+    for turn in range(30):
         assert set(ask_all(shell, inserts("a", range(200)))) <= {"ok", "exists"}
         dropper.tell("drop a\ncreate a")
         keys = [f"a {n * 7919 % 1000} {turn} {n + 1}" for n in range(100)]

@@ -23,6 +23,7 @@ volatile std::sig_atomic_t interrupted = 0;
 
 void catch_interrupts() {
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    if (number == SIGHUP && std::signal(SIGHUP, SIG_IGN) == SIG_IGN) continue;  // As under nohup.
     std::signal(number, [](int) { interrupted = 1; });
   }
 }

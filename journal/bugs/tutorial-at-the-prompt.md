@@ -1,0 +1,11 @@
+# The tutorial hung in the interpreter that it starts
+
+**How it showed.** A second tester of the clients typed it at the prompt.
+
+**Cause.** There an empty line ends a block. CI ran it by `python -c`.
+
+**Fix.** No block has an empty line.
+
+**Cost.** None.
+
+**Test.** `test_the_tutorial_can_be_typed_at_the_prompt`.
