@@ -13,8 +13,24 @@ add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 
 farlist_test(witness_story_test
-  SOURCES council_test.cc lease_test.cc seats_test.cc
+  SOURCES council_test.cc lease_test.cc limits_test.cc seats_test.cc
   LIBRARIES witness_sim)
+expected_to_fail(witness_story_test Limits.DISABLED_RestoreWithinABeatUndoesNoWrite
+  "answers lack an acknowledged write")
+expected_to_fail(witness_story_test Limits.DISABLED_RestoreOfANodeThatWasCutOffUndoesNoWrite
+  "answers lack an acknowledged write")
+expected_to_fail(witness_story_test Limits.DISABLED_NodesThatAreRestoredTogetherGiveNoStaleAnswer
+  "the node answers from its old memory")
+expected_to_fail(witness_story_test Limits.DISABLED_NodeThatIsClonedWithItsWitnessesGivesNoStaleAnswer
+  "the clone answers from its old memory")
+expected_to_fail(witness_story_test Limits.DISABLED_RetiredNodesOfAFrozenIslandAnswerNobody
+  "answers after its fence")
+expected_to_fail(witness_story_test Limits.DISABLED_OutrunTwinAnswersNoBusyClient
+  "both twins have answered")
+expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd
+  "the retired node answers")
+expected_to_fail(witness_story_test Limits.DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack
+  "the node can be neither started nor retired")
 
 # From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)

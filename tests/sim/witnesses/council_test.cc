@@ -209,23 +209,5 @@ TEST(Council, J2_StoreKeepsToItsOwnWriteThoughAnotherOfItsProcessHasMetAnOldDisk
   EXPECT_EQ(story.await(is_believed), false);
 }
 
-// Without the council, the operator's writes can be lost with no seat that answers the wiser.
-TEST(Limits, RetirementThatNoMajorityHasHeardOfIsUndoneWithEtcd) {
-  Story story({.machines = 3});
-  story.network.cut({only(0) | only(2), only(1) | kOperator});
-  story.run_for(kSecond);
-  story.set_state(0, Is::kPaused);
-  story.set_state(2, Is::kPaused);
-  story.run_for(100 * kMillisecond);
-  const State& old = story.etcd.state();
-  ASSERT_TRUE(story.retires(0));
-  story.etcd.put_back(old);
-  story.set_state(0, Is::kRunning);
-  story.set_state(2, Is::kRunning);
-  story.run_for(2 * kSecond);
-  EXPECT_TRUE(story.answers(0));
-  EXPECT_EQ(story.tally[Rare::kUnheardRecord], 1);
-}
-
 }  // namespace
 }  // namespace farlist::witnesses

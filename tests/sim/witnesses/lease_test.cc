@@ -7,11 +7,6 @@ namespace {
 constexpr Host kClone = Cluster::kCloneHosts;  // Of machine 0.
 constexpr Host kOtherClient = Cluster::kClientHost + 1;
 
-void run_until_a_beat_is_sent(Story& story) {
-  const Beat last = story.node(0).lease().beat();
-  story.run_until([&] { return story.node(0).lease().beat() != last; });
-}
-
 // Gives a snapshot of node 0 that lacks a write.
 const Node& outdated_snapshot(Story& story) {
   const Node& snapshot = story.snapshot(0);
@@ -51,7 +46,7 @@ TEST(Gate, G2_RestoredNodeAnswersNoClientWhoseConnectionWasIdle) {
 
 TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
   Story story({.machines = 3});
-  run_until_a_beat_is_sent(story);
+  story.run_until_a_beat_is_sent(0);
   story.set_state(0, Is::kFrozen);
   ASSERT_TRUE(story.retires(0));
   const auto swapped = story.swap(story.node(0).info());
@@ -153,7 +148,7 @@ TEST(Lease, L2_RestoredNodeDoesNotCatchUpWhileItIsCutOff) {
 
 TEST(Lease, L2_OnlyOneOfTwoTwinsWithTheSameCountGoesOn) {
   Story story({.machines = 4});
-  run_until_a_beat_is_sent(story);
+  story.run_until_a_beat_is_sent(0);
   story.run_for(10 * kMillisecond);
   const Node& clone = story.clone(story.snapshot(0), 0);
   story.run_for(kSecond);
@@ -164,7 +159,7 @@ TEST(Lease, L3_LateVotesDoNotLengthenTheLease) {
   Story story({.machines = 3});
   story.trade_busily(0);
   const Cut replies{kMachines | kEtcd, only(0), Cut::kPackets};
-  run_until_a_beat_is_sent(story);
+  story.run_until_a_beat_is_sent(0);
   story.network.cut(replies);
   story.run_for(kMillisecond);
   story.network.cut({only(0), kMachines | kEtcd, Cut::kPackets});
@@ -301,32 +296,6 @@ TEST(Fate, FenceOfAnHeirThatDiedStopsTheOriginalAndLeavesTheProofToTheNext) {
   EXPECT_FALSE(story.answers(0));
   EXPECT_EQ(story.await(story.record_end(outdated)), false);
   EXPECT_EQ(story.await(story.record_end(twin)), true);
-}
-
-TEST(Limits, RestoreWithinABeatLosesWhatNoWitnessHasHeardOf) {
-  Story story({.machines = 3});
-  run_until_a_beat_is_sent(story);
-  story.run_for(10 * kMillisecond);
-  const Node& snapshot = story.snapshot(0);
-  ASSERT_TRUE(story.answers(0));
-  story.restore(snapshot);
-  EXPECT_TRUE(story.answers(0));
-  EXPECT_EQ(story.tally[Rare::kUnheardLoss], 1);
-}
-
-// Its lease lasts, but it makes no beat that anybody hears of.
-TEST(Limits, RestoreLosesSecondsOfWritesIfTheNodeWasCutOffFromItsWitnesses) {
-  Story story({.machines = 3});
-  story.trade_busily(0);
-  const Cut cut = story.isolate(0, kClients);
-  story.run_for(2 * Lease::kBeatPeriod);
-  const Node& snapshot = story.snapshot(0);
-  story.run_for(4 * kSecond);
-  ASSERT_TRUE(story.trades_within(100 * kMillisecond));
-  story.restore(snapshot);
-  story.network.mend(cut);
-  EXPECT_TRUE(story.answers(0));
-  EXPECT_GT(story.tally[Rare::kUnheardLoss], 0);
 }
 
 }  // namespace

@@ -144,17 +144,6 @@ TEST(Seats, SurveySeesAChangeThatIsMadeWhileItWaitsForASilentNode) {
   EXPECT_NE(story.await(surveyed)->value().survive_a_failure, has_the_silent_one);
 }
 
-// A successor serves the ledger that it has found only once the witnesses have confirmed the end,
-// and those are waiting for the same.
-TEST(Limits, ThreeOfFourMachinesThatCrashTogetherDoNotComeBack) {
-  Story story({.machines = 4});
-  for (NodeId id = 0; id < 3; ++id) story.set_state(id, Is::kEnded);
-  for (NodeId id = 0; id < 3; ++id) story.start(id);
-  story.run_for(10 * kSecond);
-  EXPECT_FALSE(story.node(0).has_joined());
-  EXPECT_FALSE(story.retires(0));
-}
-
 TEST(WitnessSimulator, SeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
 }

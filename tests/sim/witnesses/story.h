@@ -30,6 +30,10 @@ class Story : public Cluster {
   void run_until(const std::function<bool()>& done) {
     EXPECT_TRUE(timeline.run_until(done, 30 * kSecond));
   }
+  void run_until_a_beat_is_sent(NodeId id) {
+    const Beat last = node(id).lease().beat();
+    run_until([&] { return node(id).lease().beat() != last; });
+  }
 
   // The host then reaches only `kept`, and is reached only by them.
   Cut isolate(Host host, Hosts kept) {

@@ -1,0 +1,158 @@
+// Known issues of the leases and the council. Each story first runs without its trigger, and must
+// pass. With the trigger it has one expectation, which fails. CMakeLists.txt says with which words.
+#include "sim/witnesses/story.h"
+
+namespace farlist::witnesses {
+namespace {
+
+constexpr Host kClientOfClones = Cluster::kClientHost + 1;
+
+// It is as good if the node does not answer.
+uint64_t answers_that_lack_a_write(Story& story) {
+  story.answers(0);
+  return story.tally[Rare::kUnheardLoss];
+}
+
+// Snapshots of all nodes at one instant. That of node 0 lacks a write, and is ten seconds old.
+std::vector<const Node*> outdated_snapshots(Story& story) {
+  std::vector<const Node*> snapshots(story.nodes());
+  for (NodeId id = 0; id < story.nodes(); ++id) snapshots[id] = &story.snapshot(id);
+  EXPECT_TRUE(story.answers(0));
+  story.run_for(10 * kSecond);
+  return snapshots;
+}
+
+// Beats count time and not writes, so no witness can tell the snapshot from the node.
+TEST(Limits, DISABLED_RestoreWithinABeatUndoesNoWrite) {
+  const auto restore_after = [](Nanos age) {
+    Story story({.machines = 3});
+    story.trade_busily(0);
+    story.run_until_a_beat_is_sent(0);
+    story.run_for(10 * kMillisecond);
+    const Node& snapshot = story.snapshot(0);
+    story.run_for(age);
+    story.restore(snapshot);
+    return answers_that_lack_a_write(story);
+  };
+  ASSERT_EQ(restore_after(2 * Lease::kBeatPeriod), 0U);
+  EXPECT_EQ(restore_after(Lease::kBeatPeriod / 2), 0U) << "answers lack an acknowledged write";
+}
+
+// Its lease lasts for seconds, but it makes no beat that anybody hears of.
+TEST(Limits, DISABLED_RestoreOfANodeThatWasCutOffUndoesNoWrite) {
+  const auto restore_after_reaching = [](Hosts reached) {
+    Story story({.machines = 3});
+    story.trade_busily(0);
+    const Cut cut = story.isolate(0, reached);
+    story.run_for(2 * Lease::kBeatPeriod);
+    const Node& snapshot = story.snapshot(0);
+    story.run_for(4 * kSecond);
+    EXPECT_TRUE(story.trades_within(100 * kMillisecond));
+    story.restore(snapshot);
+    story.network.mend(cut);
+    return answers_that_lack_a_write(story);
+  };
+  ASSERT_EQ(restore_after_reaching(kAllHosts), 0U);
+  EXPECT_EQ(restore_after_reaching(kClients), 0U) << "answers lack an acknowledged write";
+}
+
+// As when they share a host. etcd stays in the present.
+TEST(Limits, DISABLED_NodesThatAreRestoredTogetherGiveNoStaleAnswer) {
+  const auto answers_after_restoring = [](NodeId nodes) {
+    Story story({.machines = 3});
+    const std::vector<const Node*> snapshots = outdated_snapshots(story);
+    for (NodeId id = 0; id < nodes; ++id) story.restore(*snapshots[id]);
+    story.run_for(2 * Lease::kLength);
+    return story.answers(0);
+  };
+  ASSERT_FALSE(answers_after_restoring(1));
+  EXPECT_FALSE(answers_after_restoring(3)) << "the node answers from its old memory";
+}
+
+// The clones find each other at the nodes' addresses, and the originals run on.
+TEST(Limits, DISABLED_NodeThatIsClonedWithItsWitnessesGivesNoStaleAnswer) {
+  const auto answers_after_cloning = [](NodeId nodes) {
+    Story story({.machines = 3});
+    const std::vector<const Node*> snapshots = outdated_snapshots(story);
+    const Hosts callers = (kMachines << Cluster::kCloneHosts) | only(kClientOfClones);
+    for (NodeId id = 0; id < nodes; ++id) story.clone(*snapshots[id], callers);
+    story.run_for(2 * Lease::kLength);
+    return story.answers(0, kClientOfClones);
+  };
+  ASSERT_FALSE(answers_after_cloning(1));
+  EXPECT_FALSE(answers_after_cloning(3)) << "the clone answers from its old memory";
+}
+
+// Two nodes and a busy client stand still with their clocks, so the leases seem to last and the
+// connection seems never to have been idle. Here it is the judge that complains.
+TEST(Limits, DISABLED_RetiredNodesOfAFrozenIslandAnswerNobody) {
+  const auto retire_an_island = [](Is state) {
+    Story story({.machines = 5, .has_witness = true});
+    Process& client = story.trade(story.node(0).info(), 0, [] { return 20 * kMillisecond; });
+    ASSERT_TRUE(story.trades_within(kSecond));
+    const std::array<Process*, 3> island{&client, &story.node(0), &story.node(1)};
+    for (Process* process : island) process->become(state);
+    story.network.cut({only(0) | only(1), ~(only(0) | only(1))});
+    for (const NodeId id : {0, 1}) ASSERT_TRUE(story.retires(id));
+    for (Process* process : island) process->become(Is::kRunning);
+    story.run_for(Lease::kLength);
+  };
+  retire_an_island(Is::kPaused);
+  ASSERT_FALSE(HasFailure());
+  retire_an_island(Is::kFrozen);
+}
+
+// The clone makes the next beat. The original is cut off from its witnesses, and never hears of it.
+TEST(Limits, DISABLED_OutrunTwinAnswersNoBusyClient) {
+  const auto late_answers_if_cloned_after = [](Nanos age) {
+    Story story({.machines = 3});
+    story.trade_busily(0);
+    story.run_until_a_beat_is_sent(0);
+    story.run_for(10 * kMillisecond);
+    const Node& snapshot = story.snapshot(0);
+    story.run_for(age);
+    story.isolate(0, kClients);
+    story.clone(snapshot, only(kClientOfClones));
+    story.answers(0, kClientOfClones);
+    story.run_for(kSecond);
+    return story.tally[Rare::kLateAnswerOfATwin];
+  };
+  ASSERT_EQ(late_answers_if_cloned_after(2 * Lease::kBeatPeriod), 0U);
+  EXPECT_EQ(late_answers_if_cloned_after(0), 0U) << "both twins have answered";
+}
+
+// Without the council, the operator's writes can be lost with no seat that answers the wiser.
+TEST(Limits, DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd) {
+  const auto answers_once_retired = [](bool etcd_goes_back) {
+    Story story({.machines = 3});
+    story.network.cut({only(0) | only(2), only(1) | kOperator});
+    story.run_for(kSecond);
+    for (const NodeId id : {0, 2}) story.set_state(id, Is::kPaused);
+    story.run_for(100 * kMillisecond);
+    const State& old = story.etcd.state();
+    EXPECT_TRUE(story.retires(0));
+    if (etcd_goes_back) story.etcd.put_back(old);
+    for (const NodeId id : {0, 2}) story.set_state(id, Is::kRunning);
+    story.run_for(2 * kSecond);
+    return story.answers(0);
+  };
+  ASSERT_FALSE(answers_once_retired(false));
+  EXPECT_FALSE(answers_once_retired(true)) << "the retired node answers";
+}
+
+// A successor serves the ledger that it has found only once the witnesses have confirmed the end,
+// and those are waiting for the same.
+TEST(Limits, DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack) {
+  const auto gets_on_after_crashes = [](NodeId nodes) {
+    Story story({.machines = 4});
+    for (NodeId id = 0; id < nodes; ++id) story.set_state(id, Is::kEnded);
+    for (NodeId id = 0; id < nodes; ++id) story.start(id);
+    story.run_for(10 * kSecond);
+    return story.node(0).has_joined() || story.retires(0);
+  };
+  ASSERT_TRUE(gets_on_after_crashes(1));
+  EXPECT_TRUE(gets_on_after_crashes(3)) << "the node can be neither started nor retired";
+}
+
+}  // namespace
+}  // namespace farlist::witnesses
