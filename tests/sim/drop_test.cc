@@ -133,7 +133,14 @@ void Drop::lose_retirements_of_pages(std::optional<Nanos> after) {
     return access.is_cas() && geometry.pages().has(access.offset() / Geometry::kPageBytes) &&
            access.offset() % Geometry::kPageBytes == Slot::kClaimWord * kWordBytes;
   };
-  story_.world().meddler = [&dropper, retires_page](Process& process, NodeId, auto message) {
+  const Cue retires_head = [claim =
+                                slot_word(head_of(list), Slot::kClaimWord)](const Access& access) {
+    return access.is_cas() && access.key.home() == claim.home && access.offset() == claim.offset &&
+           !Claim(access.desired).held();
+  };
+  const auto has_tried = std::make_shared<bool>(false);  // Such a message may be lost too.
+  story_.world().meddler = [=, &dropper](Process& process, NodeId, auto message) {
+    *has_tried |= any_access(message, retires_head);
     const bool is_lost = &process == &dropper.process() && any_access(message, retires_page);
     return is_lost ? Fate::kLost : Fate::kDelivered;
   };
@@ -142,6 +149,7 @@ void Drop::lose_retirements_of_pages(std::optional<Nanos> after) {
     story_.world().timeline().run_for(50 * kMillisecond);
   }
   story_.world().timeline().run_for(30 * kSecond);
+  EXPECT_FALSE(*has_tried);
   EXPECT_TRUE(story_.on_primary(head_of(list)).claim.held());
   dropper.process().crash();
   story_.await_tidiness();
