@@ -4,6 +4,27 @@
 #include "index/tuning.h"
 
 namespace farlist {
+namespace {
+
+// The cells that two neighbours keep when they merge, as bits. If the hints of two leaves do not
+// fit, both are thinned evenly, since a search must follow every link of a stretch without any.
+std::array<uint64_t, 2> cells_to_keep(const Page& left, const Page& right) {
+  std::array<uint64_t, 2> kept{left.occupied(), right.occupied()};
+  const uint32_t count = left.count() + right.count();
+  if (right.level() != 0 || count <= right.capacity()) return kept;
+  uint32_t rank = 0;
+  for (size_t side = 0; side < kept.size(); ++side) {
+    const Page& leaf = side == 0 ? left : right;
+    for (const uint8_t cell : leaf.sorted()) {
+      const bool stays = rank++ * right.capacity() % count < right.capacity();
+      if (!stays) kept[side] &= ~(uint64_t{1} << cell);
+    }
+    kept[side] |= leaf.fan_cells();
+  }
+  return kept;
+}
+
+}  // namespace
 
 void Tree::merge_if_sparse(List list, Pointer leaf, uint32_t occupied, bool leftmost) {
   if (!leftmost) return absorb_left_if_sparse(list, 0, leaf, occupied);
@@ -75,9 +96,10 @@ Task<> Tree::unlink_page(Attempt attempt, const Page& page, const Page& marked) 
   after.left = page.left.pointing_to(marked.left.target());
   after.low = marked.low;
   after.low_check = marked.low_check;
-  uint64_t occupied = page.occupied();
-  for_each_bit(marked.occupied(),
-               [&](uint32_t i) { after.add(marked.cell(i), occupied, memory_.random()); });
+  const std::array<uint64_t, 2> kept = cells_to_keep(marked, page);
+  uint64_t occupied = kept[1];
+  for_each_bit(page.occupied() & ~occupied, [&](uint32_t i) { after.set(i, Cell()); });
+  for_each_bit(kept[0], [&](uint32_t i) { after.add(marked.cell(i), occupied, memory_.random()); });
   Round round(attempt);
   change_cells(round, page, after);  // Until the CAS wins, these lie outside the page's range.
   const CasResult cas = co_await relink(round, page, after);

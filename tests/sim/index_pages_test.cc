@@ -95,6 +95,31 @@ TEST_F(IndexPages, SmallListsLeaveSomeWithoutWaitingForTheSweep) {
   EXPECT_LT(hops_of_an_insert(), 3);
 }
 
+// Orders join the ends of many prices, which leaves the leaves half full, so the pages run out.
+TEST(IndexOfAFullCluster, HasNoLongStretchWithoutAHint) {
+  constexpr uint64_t kOrders = 16'000;
+  Story story({}, {.slots_per_home = 2100, .pages_per_home = 48});
+  story.new_client().process().engine().become_janitor();
+  Caller& caller = story.new_client();
+  AsyncClient& client = caller.process().client();  // They are too many for the history.
+  const List list = story.run(caller, client.create("asks")).value();
+  const auto key_of = [](uint64_t order) {
+    return Key{static_cast<int64_t>(order % 10), order, 0};
+  };
+  for (uint64_t order = 0; order < kOrders; ++order) {
+    ASSERT_TRUE(story.run(caller, client.insert(list, key_of(order), 1)));
+    story.world().timeline().run_for(2 * kMillisecond);
+  }
+  story.world().timeline().run_for(10 * kSecond);
+  uint32_t longest = 0;
+  for (uint64_t order = 0; order < kOrders; order += 97) {
+    Cost cost;
+    ASSERT_TRUE(story.run(caller, client.find(list, key_of(kOrders - 1 - order), &cost)));
+    longest = std::max(longest, cost.round_trips);
+  }
+  EXPECT_LE(longest, 30U) << "a find followed many links";
+}
+
 // No search lasts long enough to collect a batch of hints, so only its waymarks ask for a page.
 TEST_F(IndexPages, LongListGetsOneFromSearchesThatRunOutOfTime) {
   constexpr int kEntries = 200;
