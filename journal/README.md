@@ -5,7 +5,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 
 | | |
 | --- | --- |
-| [open](open.md) | What is wrong, missed or not known now |
+| [open](open.md) | Untried leads, narrow promises, missed aims and weak tests |
 | [promise-checks](promise-checks.md) | Each check against the list of promises, the failing ones too |
 | [changed-tests](changed-tests.md) | Tests that were changed beside the fixes, and whether they are as strict |
 | [baseline](baseline.md) | The first whole version, which later ones are measured against |
@@ -26,6 +26,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [placement](placement.md) | One planner and one commit, and when homes are made |
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
+| [exchanging-machines](exchanging-machines.md) | Adding a machine before the old one is removed |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [forgetting](forgetting.md) | Seats that have ended, and ledgers that outlive a stop |
 | [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
@@ -93,10 +94,19 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 
 One file for each: how it showed, its cause, the fix, what that cost, and its test.
 
+- [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
+- [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
+- [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
+- [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
+- [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
+- [A home was born lost](bugs/born-lost.md)
+- [A full or closed stderr left the cluster closed, and ended `metrics`](bugs/broken-streams.md)
 - [With a long deadline, a burst of calls could stall for good](bugs/burst-with-a-long-deadline.md)
 - [A node that stalled in bursts was failed over in each of them](bugs/bursty-neighbour.md)
+- [In C a walk lost its place on an error](bugs/c-advance-after-an-error.md)
+- [In C `resolved` named another call](bugs/c-resolved-kind.md)
 - [A global client's call after `main` crashed if etcd wanted TLS](bugs/call-after-main-crashes.md)
 - [Inserts, cancels and `settle` overstayed their deadline](bugs/calls-past-their-deadline.md)
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
@@ -104,58 +114,86 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [Under asyncio a cancel overtook the batch that inserts its order](bugs/cancel-overtakes-batch.md)
 - [A cancel overtook the insert that it was made behind](bugs/cancel-overtakes-its-insert.md)
+- [When memory was full, cancels failed and made no room](bugs/cancels-waited-for-memory.md)
 - [A CAS behind a long queue kept its call far beyond the deadline](bugs/cas-behind-a-queue.md)
 - [A client lost a guarded etcd for good once it could not find its certificates](bugs/certificates-read-again.md)
 - [A call was charged for what its task had done before it](bugs/charged-for-earlier-work.md)
 - [`check` passed a list that was broken for good, while other lists traded](bugs/check-and-a-reused-target.md)
 - [`check` called a damaged cluster sound](bugs/check-passes.md)
 - [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
+- [A clear did a part of its work, and answered that nothing had changed](bugs/clear-hid-its-part.md)
+- [Many clears at once collapsed](bugs/clears-bypassed-admission.md)
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
+- [Closing a Python client lost the outcome of another thread's batch](bugs/close-cuts-a-batch.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
+- [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
 - [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
+- [`create` with `exist_ok` raised `NoSuchList`](bugs/create-meets-a-drop.md)
+- [Racing creates starved each other of the last slots](bugs/creates-starved-each-other.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
+- [A dead machine was seated again, and could not be retired](bugs/dead-machine-seated-again.md)
+- [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
 - [A client that is far from the cluster was not served](bugs/distant-client.md)
+- [A doomed or dropped list meant different things to different calls](bugs/doom-meant-different-things.md)
 - [A dump left its draft behind, and `restore` blamed the cluster's size](bugs/drafts-and-room.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
+- [A drop destroyed the rest of a damaged list, and never ended](bugs/drop-after-a-loss.md)
+- [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
 - [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
+- [The era of an unproven copy could miss its leap](bugs/era-misses-its-leap.md)
+- [`status` estimated 300 entries as 254](bugs/estimated-counts.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
 - [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
+- [`check` called memory leaked that nobody had swept yet](bugs/false-leaks.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
+- [One client's finds of one key went back in time](bugs/finds-went-back-in-time.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
+- [Outcomes were forgotten while a fifth of the slots was free](bugs/forgotten-with-room.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)
+- [A cluster that was full of lists was called healthy](bugs/full-of-lists.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
+- [An insert said full while slots only awaited reuse](bugs/full-though-a-search-saw-retired-slots.md)
 - [A maker of homes left a gap in an old etcd, and no new client could connect](bugs/gap-in-home-numbers.md)
 - [A story blamed a mass cancel for what its own set-up had done](bugs/gaps-in-a-quiet-list.md)
 - [A walk could not pass a price that was being appended to](bugs/growing-price.md)
+- [A dump kept half of a list that was being dropped](bugs/half-dropped-list-saved.md)
 - [Janitors that were cut off kept the duty, or undid the work of a healthy one](bugs/hampered-janitor.md)
 - [A new list now and then missed its turn among the homes](bugs/head-in-the-wrong-home.md)
 - [A second process took the id of a living node that no home needed](bugs/heir-of-an-unneeded-node.md)
 - [A page that its parent lacked slowed every long walk](bugs/hidden-pages.md)
 - [Walks whose attempts expired never restored a hint](bugs/hints-never-restored.md)
+- [A slow janitor spent every lift's deadline on hints](bugs/hints-outlast-a-lift.md)
 - [Under overload, clients hoarded the last free slots and retired them unused](bugs/hoarded-slots.md)
+- [Originals acknowledged updates after their ids had passed to clones](bugs/id-passes-before-the-fence.md)
+- [An id stood for a list, without its birth or its cluster](bugs/id-stood-for-a-list.md)
 - [An idle client's first cancel ended `unknown` on a healthy cluster](bugs/idle-cancel.md)
 - [Idle clients could use up a node's descriptors](bugs/idle-relay-links.md)
 - [The test of one-sided cuts waited for upkeep that nobody did](bugs/idle-shells-in-a-test.md)
+- [After a machine was replaced, the cluster did not come back from `down`](bugs/ids-clash-after-down.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
+- [A file with only an intermediate authority was refused for etcd](bugs/intermediate-authority.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
+- [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
+- [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
+- [A long deadline used up the minute of resolve](bugs/long-deadline-used-up-the-minute.md)
 - [The sweep took minutes over a long run of marked entries](bugs/long-marked-run.md)
 - [The longest deadline made every call fail](bugs/longest-deadline.md)
 - [Inserts that answered `lost` leaked slots for good](bugs/lost-inserts-leak-slots.md)
@@ -167,36 +205,56 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A mass cancel had calls fail without any fault](bugs/mass-cancel-fails-calls.md)
 - [Hundreds of calls in a dead gateway's run kept each other from getting past it](bugs/mass-cancel-in-a-run.md)
 - [The slots of a dead gateway's mass cancel came back late](bugs/mass-cancel-slots-come-late.md)
+- [The sweep cut holes into the index of a nearly full cluster](bugs/merges-cut-holes-into-the-index.md)
 - [A home that moved while etcd had gone back cannot be repaired afterwards](bugs/moved-in-an-old-etcd.md)
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
+- [After a logout another user could cut the owner off](bugs/names-taken-after-logout.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
+- [Nodes that ran out of open files shut every newcomer out, in silence](bugs/node-out-of-files.md)
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
+- [On shared memory a restored etcd was believed](bugs/old-etcd-on-shm.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [Two openers freed each other's copies, and the home was lost](bugs/openers-free-each-others-copies.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
+- [A member of etcd with an empty disk showed as healthy](bugs/parted-member-shows-as-up.md)
 - [After a hiccup, `dump --partial` left out whole lists, and did not say so](bugs/partial-dump-passes-over-unread-homes.md)
 - [A new password file that everybody could read was ignored in silence](bugs/password-file-ignored.md)
 - [A pause of one machine, and then the crash of the other, lost every home](bugs/pause-then-crash.md)
+- [A paused node served on after its twin's end had been recorded](bugs/paused-original.md)
 - [Another process could take the port that a test meant to use again](bugs/ports-of-dead-nodes-in-tests.md)
 - [A program could hang as it ended](bugs/programs-that-never-end.md)
 - [Python raised no `farlist.Error` for a deadline of NaN](bugs/python-deadline-of-nan.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
+- [Python stored ids as prices, and dropped an account](bugs/python-field-names.md)
 - [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
 - [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
+- [`restore` took homes that take no writes for room](bugs/read-only-homes-as-room.md)
 - [A home stopped if the receiver of its drained copy fell silent](bugs/receiver-of-a-drain.md)
-- [A home was born lost](bugs/born-lost.md)
+- [`recover` dropped a home's second copy](bugs/recover-drops-the-second-copy.md)
+- [`recover` ended living nodes](bugs/recover-ends-living-nodes.md)
+- [One lost reply failed `recover`](bugs/recover-loses-a-reply.md)
+- [`recover` could not overwrite a backup's long transcripts](bugs/recover-over-long-transcripts.md)
+- [`recover` called etcd current while every node refused it](bugs/recover-says-current-unasked.md)
 - [On shm, a refused second process cut the running node off for good](bugs/refused-node-on-shm.md)
 - [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
+- [`replay` left rows out or misread them, and exited with 0](bugs/replay-guesses.md)
+- [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
+- [`--fill-from` revived dropped lists](bugs/rescue-revives-dropped-lists.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)
+- [A restarted janitor left `janitor_down` behind](bugs/restarted-janitor.md)
+- [A `restore` that was cut off brought cancelled orders back](bugs/restore-repeats-a-doubt.md)
+- [`status` was healthy while every node refused etcd](bugs/restored-etcd-passes-for-healthy.md)
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
+- [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)
+- [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A machine that was added in a retired one's place stayed drained](bugs/retired-node-stays-drained.md)
 - [A node that was registering could undo its own retirement](bugs/retired-while-registering.md)
@@ -205,54 +263,71 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An orderly rolling restart destroyed the lists](bugs/rolling-restart.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Inserts that rush into an empty list failed without any fault](bugs/rush-into-an-empty-list.md)
+- [A save that ended after its mark could be neither repeated nor undone](bugs/save-cannot-be-finished.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
+- [With a password, one silent member of etcd blinded some scrapes](bugs/scrape-meets-a-silent-member.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
 - [A second process that could not reach a living node drained it for a moment](bugs/second-process-drains-a-node.md)
+- [A secret from a pipe was refused, and silent machines were blamed](bugs/secret-from-a-pipe.md)
+- [`settle` overstayed in a loop that seldom polls](bugs/settle-on-a-timer.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
+- [The shell forgot all but its latest doubt](bugs/shell-drops-doubts.md)
+- [With `--in-flight`, inserts missed the room that earlier commands made](bugs/shell-full-in-flight.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
+- [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
+- [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
+- [The simulator did not link with `FARLIST_UNITY=OFF`](bugs/simulator-did-not-link.md)
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
 - [Processes that started together believed an old member of etcd](bugs/slow-logins-and-an-old-member.md)
 - [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
+- [Old programs loaded the new library](bugs/soname-stayed.md)
 - [A split behind a drop leaked its pages](bugs/split-behind-a-drop.md)
 - [Any caller with a foreign address vouched for a twin](bugs/sponsors.md)
 - [Without etcd, a connected client could not use homes that had moved](bugs/stale-routes-without-etcd.md)
+- [A stalled writer replaced the file of a later `down --save`](bugs/stalled-dump-replaces-a-save.md)
 - [Walks that stalled on 32 machines](bugs/stalled-walks.md)
 - [A stand-in never found the new home in which the era was to go on](bugs/stand-in-misses-a-new-era-home.md)
 - [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` counted the vote of a node that only relays reached](bugs/status-counts-relayed-votes.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
+- [On an old backup, `status` advised retiring the nodes that had the lists](bugs/status-on-an-old-backup.md)
 - [`status` left out homes that it could not read, and called the cluster healthy](bugs/status-passes-over-unread-homes.md)
 - [One SIGTERM gave up a node's copies after a mistaken `init`](bugs/stop-after-mistaken-init.md)
+- [Orderly stops or a reboot left the cluster stopped](bugs/stops-cost-the-quorum.md)
 - [A store believed an old etcd, and made the council believe it too](bugs/store-forgets-its-own-sighting.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
+- [A take kept reading a hint into a home that was out of reach](bugs/take-remembered-a-home.md)
+- [One client's takes started a retry storm](bugs/takes-raced-each-other.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
-- [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
-- [A slow janitor spent every lift's deadline on hints](bugs/hints-outlast-a-lift.md)
-- [A call never ended after the wall clock was faked](bugs/timer-under-faketime.md)
 - [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
-- [The simulator did not link with `FARLIST_UNITY=OFF`](bugs/simulator-did-not-link.md)
-- [A process crashed as it detached a thread that was just ending](bugs/detached-while-ending.md)
+- [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)
 - [A thread that looked up no address failed a test under the thread sanitizer](bugs/thread-for-no-address.md)
 - [Threads that shared a client leaked memory](bugs/threads-hoard-frames.md)
 - [A loop with ticks of 25 to 50 ms could not create lists](bugs/ticks-of-25-ms.md)
+- [A call never ended after the wall clock was faked](bugs/timer-under-faketime.md)
+- [After a restore of etcd, every token was ignored for half a minute](bugs/token-from-the-future.md)
 - [A task that was destroyed after its client wrote into freed memory](bugs/trawl-outlives-its-client.md)
+- [The tutorial hung in the interpreter that it starts](bugs/tutorial-at-the-prompt.md)
+- [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
-- [A paused node served on after its twin's end had been recorded](bugs/paused-original.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)
+- [Two `init --restore` at once both failed](bugs/two-restores-both-fail.md)
+- [`down --undo` opened no home if any was out of reach](bugs/undo-opens-nothing.md)
 - [A client that had rested for a third of a second was told `unknown`](bugs/unknown-after-a-rest.md)
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
+- [The changelog's upgrade failed once the old cluster was gone](bugs/upgrade-steps.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 
 ## Old words

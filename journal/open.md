@@ -1,66 +1,82 @@
 # What is open
 
-What is wrong, missed or not known, as of the latest commit. [docs/performance.md](../docs/performance.md) has the figures, and
-[docs/promises.md](../docs/promises.md) the limits that users must know.
+[The README](../README.md#known-issues) lists the open bugs. This page has the rest: leads, what is not explained, promises that are still narrow, missed aims, and weak tests.
+[docs/performance.md](../docs/performance.md) has the figures.
 
-## Where data can be lost
+## Not explained
 
-No single failure is known to lose data or to give a wrong answer. [docs/known-issues.md](../docs/known-issues.md) lists the open bugs with their tests.
-
-- **[Four cases](../docs/promises.md#what-no-witness-can-tell) of a restore or a wrong `retire` cannot be told.** The first is wider than it must be: [why](witnesses.md#what-is-left).
-  A tester staged it: 22 of 40 answers were wrong after a restore to 50 ms earlier, and about 80 of 120 after one of a node that had been cut off from its witnesses.
-- **`recover`** has [one argued case](recover.md#what-is-left) in which half-done changes that a read has shown are undone.
-
-One overloaded run of the prototypes ended with a violation whose report was lost. [4,097 more runs](overload.md) did not repeat it, and it
-is not explained. Nor did 300 runs of the present code with random pauses.
-
-## Where progress can stall
-
-- [The witnesses](witnesses.md#what-is-left) stop a cluster in some cases in which it went on before.
+- Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
 - Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
-- On the last machines a `dump` waits for an etcd that takes 250 ms for a request. At 500 ms it still fails, which is not explained.
-- `connect` fails if the council has not answered within 1.5 s, which [happened](signposts.md#machines) on machines that lost most of their cores. It does not try again.
-- Among three machines that share pids, a crash and then the loss of etcd now stop calls, as a silence always did. That rule was only read, and not tried, with a witness or with several nodes on a machine.
-- A flood of connections more than halves the rate of a client that shares a crowded core with the node.
-- A replacement machine without a lasting machine-id of its own [stays drained](bugs/retired-node-stays-drained.md) until `drain --undo`.
-- A repairer that pauses on the slow path costs the others [two timeouts](bugs/repairer-holds-others-up.md), which can be over 50 ms.
-- **A home without a standby waits for etcd.** It has none from a failover, even a needless one, until a janitor has filled it and made another. If it loses a
-  machine in that time which also holds an etcd member, its calls wait for one to three seconds ([standby](standby.md#calls-that-waited-for-etcd)).
-  A silent member is waited for a whole second before the next is asked.
-- A search gets past a long stretch by [waymarks](deadlines.md#searches-that-began-again-for-ever), and most of those are hints. In a cluster without a single page for the list's index,
-  unmarked entries that take more than a deadline to pass still stop each client's first searches.
-  On the last machine a reader [trawls](bugs/marked-runs.md) instead, which does not help with marked fans, or with a run that has only an entry or two in each home.
-- If etcd falls silent during a renewal, up to 64 homes cannot fail over until it is back ([bulk](bulk.md)). Nor can the one home that is in the midst of a move
-  ([why](bugs/moves-without-a-standby.md#what-remains)).
-- A gateway that is cut off from one machine gets `unavailable` on that machine's homes for nearly all of the cut (R9).
-- If nodes are so slow that one message takes a whole timeout, they are suspected. A search of full memory then begins again,
-  and inserts say `unavailable` meanwhile.
-- If every janitor is cut off from some machine, and no healthy client is being polled, they take turns at the upkeep, and each may undo the moves of the last.
-- Storing the blank word in a home that is filling waits, and may end in an error.
-- A walk passes chains without hints at one or two nodes a round trip, and a slow machine's walk of the busiest list can take seconds, or fail ([more](crawling-walks.md#what-is-left)). No test reproduces it.
-- A walk that spends over eight seconds and four deadlines among newer entries ends `unavailable`, even if it would have finished ([more](bugs/outrun-walks.md)).
-- In one simulated overload of 16 gateways the round trip grew, eras then lasted 2 s, and fans ran out. That was seen once, and is not mended.
-- The embedded directory keeps every transcript, since readers without locks rely on records never being reused. A million entries use up its room for them in about 45 long pauses of one of two machines.
-- Calls in or behind a [very long marked run](bugs/marked-run-blocks-inserts.md) fail for some seconds, and on the last machine for good.
-- A few calls of a [mass cancel](trains.md#mass-cancels) straight after a rush can fail, and more if its client lacks a core. No test reproduces that.
-- A new home whose machines both die before it has served is [still declared lost](bugs/born-lost.md) if there is no room to make it anew, or the era cannot be read.
-- A client that stops in a [rush](trains.md#the-rush) leaves a stretch without hints, in which others' searches are slow.
-- `resolve` cannot tell the outcome of a `clear` or a `drop`, nor of a removal that found no slot for its receipt and whose mark is there ([outcomes](outcomes.md)).
-- A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
-- `names` bypasses admission. The longest `poll` of 300 such calls took under 40 ms with 2,000 lists, and 0.3 to 0.7 s with 20,000. Admitting them would probably refuse some that now succeed, since those 300 took 5 s.
-- A closed list that becomes whole again [stays closed](bugs/lost-list-never-closed.md).
-- A slot that was being linked when its list lost a part [never comes back](bugs/lost-inserts-leak-slots.md#what-remains).
-- Suspected only: in a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
+- One run beside the spines ended with a leaked fan. The 230 leaks that `check` once reported beside an overloaded storm were not examined, and 218 later checks beside a storm passed.
+- Three batches of 8,000 ascending inserts ended with 2,791 `unavailable`, at a round trip of 2 ms on a crowded host. A tester's six batches all succeeded.
+- Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200. So did one cancel during an orderly restart of all nodes.
+- Twice, on crowded cores, a scene that restores 300,000 entries outlasted 88 s. With 36 starved nodes, `recover` took 148 s.
+
+## Leads that testers had no time for
+
+These could be losses or wrong answers:
+
+- Several empty nodes may end together just after a crash, if each weighs only its own vote. A node that cannot record its end because etcd fails just then counts as silent after a reboot.
+- An old etcd may count with no operator, by way of an end that a neighbour records, or of a ledger that a full /dev/shm kept out of its file.
+- On shared memory there is no council, so a store still follows a later generation of another cluster (J5). Nor was a second process of a node tried there after /dev/shm was emptied.
+- On a copy that `etcdctl make-mirror` had made under the old id, repairs stopped and `recover` said "current". That was seen once, before `recover` asked every node.
+- etcd 3.5.28 is said to list alarms only for root, and `status` takes a refusal for no alarm. Some releases may refuse even reads at their quota. 3.4.23 does not.
+- A search for slots that outlasts their wait for reuse may miss those that come free behind it, and say `full`. [A related fix](bugs/full-though-a-search-saw-retired-slots.md) did not rule that out.
+- Eras that a shortage hastens shorten the minute of `resolve`, while `status` can be healthy.
+- `names` fails while two machines are paused. By the code, a clear of all lists then clears none, and after a lost name never again. A repeated one may also abandon the same lists each time.
+- After a loss, a name whose `drop` succeeded can answer `lost` to every `create`. A `List` whose home does not exist answered `unavailable`, and not `no_such_list`.
+- `tools/lobster_to_trace.py` takes any direction but 1 for a sell, and strands an order whose id is submitted again.
+- A damaged link that only skips entries is not noticed.
+
+These could cost time or memory:
+
+- An idle client whose connections were silently dropped suspects every node, and repairs healthy homes. One whose connection is reset while DNS is away would be cut off.
+- The failures of a loop that polls every 10 ms may also strike an asyncio or epoll loop whose handlers take that long. Those beside an amended order may strike a client on a crowded core.
+- With `cache_bytes` of 64 KiB, a client's heap grew by 7.3 MiB over 30,000 lists, and another by 6 MB over 32,000 creates and drops. `RecentInserts`, `Sightings` and the takers' hints are outside that limit.
+- After a mass cancel, `first` on a nearly empty list kept costing 25 to 35 round trips. With falling times at 8 ms, 96 open inserts waited up to 2 s. With 30,000 calls open on TCP, one took two deadlines.
+- Takes of different clients still race without a pause, which no load has tried. In a list without an index, the foothold of `Search::begin_at_head` may [lead out of reach](bugs/take-remembered-a-home.md) as a take's hint did.
+- Beside a stopped dropper of 50,000 entries, `create` of that name was `unavailable` at a round trip of 4 ms.
+- A slow janitor keeps the duty from a healthy one for as long as it advances the era. One that has just started counts every node as old, and so skips B16's wait.
+- `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.
+- A node that is refused a thread at SIGTERM does not try again. `drain` with a wrong secret drained the node, and waited in silence.
+- Two dumps to one file may both fail if they write in lockstep. A remark can still block if another process fills a shared pipe just then.
+- A forked child keeps its parent's port for metrics, and its area of shared memory. A process that has seen one etcd cannot connect to a rebuilt one at the same address.
+- A library client whose entry relay is a retired node dials it about 20 times a second.
+- `check`, `dump` and `restore` keep about 600 bytes for each list, and `restore` from a pipe took 74 MB for a file of 40. While a home is lost, `status` reads every entry.
+- In a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
+
+These were hardly tried, or not at all:
+
+- A real restored virtual machine, a running clone on a live connection, and a power cut during a dump.
+- The units under a running systemd, and the package's scripts under dpkg.
+- The recommended releases of etcd, strangers at its port, replayed traffic, and links that drop only large packets.
+- The digest of 32 nodes or more under faults, 16,384 homes, and waits on a quiet host.
+- The third vote with a witness, or with several nodes on a machine. A fault just as a link enters a segment, and a signpost that leads into a lost home.
+- The refusals of `recover` for over 256 MiB of links, and for a later process of which nobody has a record.
+
+## Promises that are narrower than they were
+
+These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-part.md).
+
+| promise | what it now excepts | why |
+| --- | --- | --- |
+| P11, P14, P50, P54, P57 | A majority of the machines must answer, or the others must be retired. | A minority cannot tell that it was [restored beside an old etcd](witnesses.md), so it could answer wrongly. That does not excuse the cluster that stays stuck once its machines are back. |
+| P44, P61 | Among three machines, calls stop if a second machine or etcd is away too. | The third vote [goes through etcd](forgetting.md#what-it-costs). We have not shown that it must. |
+| P70 | Fencing assumes that clocks run at nearly one rate. | A node that is cut off can stop only by its own clock. |
+| P102 | `retire` asks the witnesses, and not the janitors. | It is their silence that ends a lease. |
+| P25 | Overload. | A call that cannot begin in time [is refused](admission.md), or all would miss their deadlines. Safety does not demand that. |
+| P18, P24, P28, P35 | `clear` and `drop` go in steps, a repeated take takes again, and a `List` ends with its drop. | Those calls are newer than the promises. One CAS cannot change many entries. |
+| P45, P46, P64, P99 | Room for standbys, and when added memory becomes homes. | Homes are never given back ([more](exchanging-machines.md)). Safety does not demand that. |
+| P47 | `status` may estimate. | That saves reading. `--exact` keeps the old promise. |
 
 ## Speed
 
-- **Harlow's full load is not held without errors.** On 200 steady machines two to eight updates in a million failed. On a set that lost cores to its hosts, [72 and 430](crawling-walks.md#on-machines) did, at a p99 of 0.6 s.
+- **Harlow's full load** has a p99 of 0.6 s on machines that [lose cores to their hosts](crawling-walks.md#on-machines).
   Walks get their rate only with two in flight, and their larger windows may lengthen the updates' round trip. On 64 machines, one run of the share in two and one of the ten instruments in three missed their limits.
-- **With too little memory for fans, busy lists still [slump](crowds.md#why-a-slump-feeds-itself).** `status --health` warns of it.
-- Over TCP the admission no longer sees an overload of a few nodes among many, which may cost errors ([more](slow-machines.md#the-causes)). No test covers it.
-- At a round trip of 150 ms and the default deadline, creates and long walks often fail if the delay varies widely. On a steady link none did ([more](eager-walks.md#a-round-trip-of-150-ms)).
-- **From a cold start on a slow network, one to three updates in 100,000 usually fail** on the busiest lists, and in one run of sixteen about a hundred ([why](signposts.md#what-is-left)). A warm p99 is 12 or 13 round trips. No test holds those figures.
+- On a slow network a warm p99 is [12 or 13 round trips](signposts.md#what-is-left). No test holds that figure.
+- A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
+- `status` reads all claims of homes that have moved, which [may be 1.5 GB](bugs/estimated-counts.md) in the largest cluster. That was not measured.
 - Signposts cost the busiest list 5% more messages, and their gain has been seen only in the tunnel. On 64 machines with a loaded round trip of 47 to 77 ms, 0.3 to 6% of the updates failed, with or without them.
 - **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost a sixth, and now and then one fails, which is not explained. Its updates have lost up to an eighth, and so have walks flat out.
   `storm`'s longest wait has risen from about 20 ms to 50 or more, for which there is [a likely cause](update-cost-again.md#the-storms-longest-wait). One paced run of three failed 350,949 updates, while the host was busy.
@@ -74,10 +90,8 @@ is not explained. Nor did 300 runs of the present code with random pauses.
 - **Overload costs more than 15% of the rate in three cases** ([admission](admission.md)). 400 simulated gateways whose nodes are the limit deliver 0.7 to 0.8 of their best rate. Crowded gateways with
   thousands of calls open on one busy list deliver two thirds, and beside busy loops a quarter. And the loose window that TCP has is not covered by the story, in which it delivers 0.5 to 0.8 and recovers slowly.
   `FourHundredGatewaysAndBusyNodes` therefore demands only 0.65. No story runs the loose window, and only unit tests check the window of a crowded core.
-- On TCP, or across pid namespaces, one or two nodes that suddenly lack a core for a timeout are still failed over, the first time (B14, [wrong suspicions](wrong-suspicions.md)).
-  On shm such a node is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
-- If memory is truly full, every client that inserts reads all of it, again and again. In the simulator 400 of them stretched the round trip
-  from 2 to 130 ms, and five walks failed. If slots only await reuse, it may take more than 2 s to work off an overload's backlog:
+- On shm a node that [lacks a core](wrong-suspicions.md) is waited for up to 600 ms, and a second node that fails meanwhile is noticed sooner only if it is seen to be stopped or dead. The simulator has no sightings.
+- If slots only await reuse, it may take more than 2 s to work off an overload's backlog:
   most rows of [that table](slots.md#a-shortage-must-cost-nothing) were not measured again after [the hoarding](bugs/hoarded-slots.md) was mended.
 - Slots that come free go to whoever is quickest. While near clients use them all up, every insert of a distant one is `unavailable`, and never `full`.
 - If a link slows down under load to just about the window's target, jitter can keep the window too small until the client has rested ([admission](admission.md#one-rule-for-a-slower-link)).
@@ -109,37 +123,10 @@ is not explained. Nor did 300 runs of the present code with random pauses.
   the check of answers cover those. E3, S1 and S2 are asserted at a link's CAS only while the homes that it concerns are sound.
 - The floor waits for leaked slots for as long as they keep coming back. On one slow machine all 5,506 did. That was not repeated on 32 machines,
   nor checked in 21 overloaded runs that counted leaks while their processes were being paused.
-- The floor reports `lost` if a list is only `unavailable` three times during its final reading.
-- With no janitor and only idle clients, homes stay on one copy until somebody trades. `test_one_sided_cuts.py` had relied on its last trades to mend them, and now trades until they are mended.
+- `test_one_sided_cuts.py` had relied on its last trades to mend homes without a janitor, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
   whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
-
-## Leads that testers had no time for
-
-- One run beside the spines ended with a leaked fan, which is not explained.
-- Three batches of 8,000 inserts in ascending order ended with 2,791 `unavailable`, at their tails, with a round trip of 2 ms on a crowded host. That is probably the admission, and was not repeated on a quiet one.
-- Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200.
-- A forked child keeps its parent's port for metrics, and its area of shared memory.
-- A node's host name is resolved for each connection, so a client whose connection is reset while DNS is away would be cut off.
-- A process that has seen one etcd cannot connect to a rebuilt one at the same address.
-- `restore` may stop midway if a name belongs in a home that takes no writes. That was only read.
-- `check`, `dump` and `restore` keep about 600 bytes for each list, so a million lists take 600 MB. While a home is lost, `status` reads every entry.
-- The runs of `restore` are not in the simulator.
-- A dump that is killed by SIGKILL leaves its draft behind.
-- `fabric/tcp/tls.cc` also checks that OpenSSL is running before it uses it, which is not enough if a thread of the application is in a call during the exit.
-- A janitor that has just started counts every node as old, and so skips B16's wait.
-- Some releases of etcd may refuse even transactions that only read once their quota is reached, and every read is now one. 3.4.23 does not.
-
-## Left alone
-
-- `check` calls a slot or a fan leaked if the sweep has not taken it back within its patience. With no janitor, and shells that were killed, had deadlines of 1 to 10 ms or had their connections reset,
-  it reported hundreds or thousands of flaws in each of four runs. In each, it passed once a janitor had run for 8 or 9 s, with no slot awaiting reuse and all standbys back.
-  Beside an overloaded storm it reported leaks in two runs of twelve, and passed at rest in all. In one they were two slots that were written and had no linked bit. The 230 of the other were not examined.
-- If the first 63 homes are all lost, no word is left for the era ([counters](counters.md#every-counter)). The slots of new homes then never come free, and `status` shows them as awaiting reuse.
-  We saw that with 75 lost homes, and not with 14. The whole catalogue is lost by then, so no list could use them.
-- `dump --partial` saves nothing of a list that needs a lost home.
-- If somebody gives a cluster's `.owner` file in /dev/shm a second name, `down` takes its folder for a copy, and leaves the files there.
-- Once every home is lost, machines that are added get none. Such a cluster must be founded anew.
-- Root is only warned of another user's secret file.
-- A library client whose entry relay is a retired node dials it about 20 times a second.
+- The closure of `down`, the runs of `restore`, the steps of `recover` on etcd, and openers that pause beside it are not in the simulator.
+- The floor's gateways repeat their updates in doubt, and do not resolve them.
+- Many known issues have no test yet. The README says which.

@@ -1,4 +1,4 @@
-// Stories of docs/known-issues.md. Each sets its scene with assertions, and then has one
+// Stories of the README's known issues. Each sets its scene with assertions, and then has one
 // expectation, which fails. CMakeLists.txt says with which words.
 #include <numeric>
 
