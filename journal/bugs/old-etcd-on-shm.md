@@ -7,8 +7,8 @@ With a pause and a restart in between, every answer was stale.
 
 **Cause.** The council had replaced the older safeguards, but only nodes on TCP have ledgers. On shared memory it had no seats, and an empty council passed everything.
 
-**Fix.** All processes of such a cluster share a host, so the mark is kept in a file there, which no restart or retirement touches (C7).
-The file also has each record that any process has been given, and `recover` puts those back (C8). The nodes could not have told it, since they have no chronicle.
+**Fix.** All processes of such a cluster share a host, so the mark is kept in a file there, which no restart or retirement touches (C8).
+The file also has each record that any process has been given, and `recover` puts those back (C9). The nodes could not have told it, since they have no chronicle.
 
 **The embedded directory** had the same hole: once an old copy was written over its file, sound lists answered `lost`. It now has a mark in a second file, and an old copy is refused (S4 of `embedded_store.h`).
 Nothing rebuilds it, so the true file must be put back.

@@ -2,9 +2,9 @@
 // processes are on one host, so they share an embedded store that lasts as long as the nodes do. It
 // has the mark, and a copy of each record, from which `recover` rebuilds etcd.
 //
-// C7: There an answer about any record counts only once the host has its mark, as by C1, C2 and C6,
+// C8: There an answer about any record counts only once the host has its mark, as by C1, C2 and C6,
 //     and has each of its records in that version or a later one.
-// C8: The host takes nothing from a generation (J5) before its own. So once `recover` has raised
+// C9: The host takes nothing from a generation (J5) before its own. So once `recover` has raised
 //     that, the copy holds still, and has all that anybody has acted on.
 #pragma once
 
