@@ -32,11 +32,19 @@ void await_directory(ClusterDirectory& directory, const Arguments& arguments) {
   std::ignore = wait_until(limit, [&] { return directory.settings().has_value(); });
 }
 
+// They fix the cluster's size. Until then, a node that has ended must not count as joined.
+bool has_first_homes(ClusterDirectory& directory) {
+  return directory.placement(0).value_or(Placement()).epoch != 0;
+}
+
 Answer<void> await_nodes(ClusterDirectory& directory, const Arguments& arguments) {
   constexpr Nanos kPause = 250 * kMillisecond;
   std::vector<NodeInfo> nodes;
   const auto enough_have_joined = [&] {
     nodes = directory.nodes().value_or(nodes);
+    if (std::ranges::any_of(nodes, &NodeInfo::ended) && !has_first_homes(directory)) {
+      std::erase_if(nodes, [](const NodeInfo& node) { return node.ended; });
+    }
     return nodes.size() >= arguments.spec.nodes;
   };
   if (!wait_until(arguments.wait_s * kSecond, enough_have_joined, kPause)) {
@@ -114,7 +122,10 @@ Answer<void> init(Arguments arguments) {
       arguments.relay_columns.value_or(default_relay_columns(arguments.spec.nodes));
   FARLIST_TRY(validate(arguments.spec));
   FARLIST_TRY(arguments.lists.load().map([&](Phase phase) { arguments.spec.phase = phase; }));
-  const auto directory = open_directory(arguments.cluster);
+  const Answer<Location> location = Location::resolve(arguments.cluster);
+  FARLIST_TRY(location);
+  FARLIST_TRY(location->read_secret(arguments.secret_file));
+  const auto directory = location->open_directory(arguments.secret_file);
   FARLIST_TRY(directory);
   await_directory(**directory, arguments);
   FARLIST_TRY(agree_on_settings(**directory, arguments));

@@ -54,7 +54,9 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     disown_fallbacks();
     const Nanos asked_at = monotonic_now();
     Answer<NodeInfo> last = last_record(parts_.directory, id);
-    if (last && last->incarnation != 0) FARLIST_TRY(check_succession(last.value(), self.node));
+    if (last && last->incarnation != 0 && !last->ended) {
+      FARLIST_TRY(check_succession(last.value(), self.node));
+    }
     const bool is_absent = last && last->incarnation == claimed.incarnation &&
                            last->heir_since != 0 && last->heir_since == claimed.heir_since &&
                            asked_at - claimed_at >= kTimeToObject;

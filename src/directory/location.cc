@@ -62,9 +62,7 @@ EtcdAccess Location::etcd_access() const {
 Answer<std::unique_ptr<Store>> Location::open_store(const std::string& secret_file,
                                                     Heed::Kind heed) const {
   if (!on_etcd()) return open_embedded_store(store_address_).map(refuse_unreadable);
-  const Answer<std::string> secret = read_secret(secret_file);
-  if (folder_.empty()) FARLIST_TRY(secret);  // A folder must be removable without its own.
-  return open_etcd_store(store_address_, etcd_access(), {heed, secret.value_or("")})
+  return open_etcd_store(store_address_, etcd_access(), {heed, read_secret(secret_file)})
       .map(refuse_unreadable);
 }
 
