@@ -31,7 +31,7 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 ## What is left
 
 - **A majority of the council is retired while it lives, and etcd then goes back to before that.** The retired see just what they would see if the others had died, which they must outlast. They stop once they reach a ledger with their fence,
-  or a node that knows better reaches etcd, which it tries twice a second. If that ledger's machine has rebooted, they can answer in between. `Limits.RetirementThatNoMajority*` shows the case in which nobody is reached.
+  or a node that knows better reaches etcd, which it tries twice a second. If that ledger's machine has rebooted, they can answer in between. `Limits.DISABLED_RetirementThatNoMajority*` shows the case in which nobody is reached.
 - **Fewer than half of the council remember,** as when two of three machines reboot. The one that is left may be stale beside an old etcd, and cannot tell. It takes `retire`, which a living node that knows better makes fail.
 - A fence now does without witnesses that are gone for good. Retired ones may live on, and vote on an island. Two nodes could serve a home there only after `--give-up-data`. That is only argued.
 - A backup or a snapshot from the second between two nodes' orderly ends and the passing of their seats could find a majority in their heirs. That is only argued too.

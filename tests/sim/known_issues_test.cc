@@ -213,6 +213,45 @@ TEST(WithoutAnIndex, DISABLED_FirstSearchGetsPastALongStretch) {
   EXPECT_EQ(end, "ok") << "the search ended " << end;
 }
 
+// A client forgives its calls a gap in its running only beyond the gap's first 100 ms.
+TEST(PausedClient, DISABLED_CallWithAShortDeadlineIsNotChargedForThePause) {
+  Story story({10, 20, 30});
+  const auto find_across_a_pause = [&](Nanos deadline) {
+    Caller& client = story.new_client({.latency = Story::kLatency, .deadline = deadline});
+    story.pause_before(client, Story::read_of(story.slot_of(10)));
+    const auto found = story.start(client, client.find(story.list(), at(30)));
+    story.await_cues();
+    story.world().timeline().run_for(kSecond);
+    client.process().resume();
+    return std::string(answer(story.finish(found)));
+  };
+  ASSERT_EQ(find_across_a_pause(200 * kMillisecond), "ok");
+  const std::string end = find_across_a_pause(50 * kMillisecond);
+  EXPECT_EQ(end, "ok") << "the search ended " << end;
+}
+
+Task<> keep_quoting(Caller& client, List list) {
+  for (uint64_t time = 0;; ++time) {
+    const Result<Handle> handle = co_await client.insert(list, Key{20, time, 0}, 0);
+    co_await client.process().client().sleep(std::chrono::milliseconds(3));
+    co_await client.cancel(handle.value());
+    co_await client.process().client().sleep(std::chrono::milliseconds(3));
+  }
+}
+
+// A near client changes the link behind 10 several times in each of the other's round trips.
+TEST(SlowerRival, DISABLED_WinsALinkInTheEnd) {
+  Story story({10, 30}, {.slots_per_home = 2000, .pages_per_home = 8, .fans_per_home = 20});
+  new_janitor(story);
+  Caller& near = story.new_client();
+  Caller& distant = story.new_client({.latency = 10 * kMillisecond});
+  for (Caller* caller : {&near, &distant}) caller->process().is_steady = true;
+  near.process().spawn(keep_quoting(near, story.list()));
+  ASSERT_EQ(story.insert(distant, 5), "ok");
+  const std::string_view end = story.insert(distant, 15);
+  EXPECT_EQ(end, "ok") << "the insert ended " << end;
+}
+
 // The list is long enough to have entries in every home.
 TEST(CutOffClient, DISABLED_IsServedByTheMachinesThatItReaches) {
   Prices prices(48);

@@ -31,6 +31,14 @@ expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasH
   "the retired node answers")
 expected_to_fail(witness_story_test Limits.DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack
   "the node can be neither started nor retired")
+expected_to_fail(witness_story_test Limits.DISABLED_TwoOfThreeMachinesThatRebootTogetherComeBack
+  "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent
+  "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesDoNot
+  "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_OldEtcdIsRefusedThoughAllWhoKnewBetterAreGone
+  "a client believes the old etcd")
 
 # From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)

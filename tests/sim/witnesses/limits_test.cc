@@ -154,5 +154,64 @@ TEST(Limits, DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack) {
   EXPECT_TRUE(gets_on_after_crashes(3)) << "the node can be neither started nor retired";
 }
 
+// A reboot leaves no proof that the last process has ended.
+TEST(Limits, DISABLED_TwoOfThreeMachinesThatRebootTogetherComeBack) {
+  const auto answers_after_reboots = [](NodeId nodes) {
+    Story story({.machines = 3});
+    for (NodeId id = 0; id < nodes; ++id) story.reboot(id);
+    story.run_for(20 * kSecond);
+    return story.answers(2);
+  };
+  ASSERT_TRUE(answers_after_reboots(1));
+  EXPECT_TRUE(answers_after_reboots(2)) << "a healthy node does not answer";
+}
+
+TEST(Limits, DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent) {
+  const auto answers_beside_a_pause = [](Shape shape) {
+    Story story(shape);
+    story.set_state(1, Is::kPaused);
+    story.run_for(20 * kSecond);
+    return story.answers(0);
+  };
+  ASSERT_TRUE(answers_beside_a_pause({.machines = 3, .has_witness = true}));
+  EXPECT_TRUE(answers_beside_a_pause({.machines = 2})) << "a healthy node does not answer";
+}
+
+TEST(Limits, DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesDoNot) {
+  const auto answers_without_witnesses = [](size_t silent) {
+    Story story({.machines = 8});
+    const Seats witnesses = story.node(0).lease().witnesses();
+    for (size_t i = 0; i < silent; ++i) story.set_state(witnesses.at(i).node, Is::kPaused);
+    story.run_for(20 * kSecond);
+    return story.answers(0);
+  };
+  ASSERT_TRUE(answers_without_witnesses(2));
+  EXPECT_TRUE(answers_without_witnesses(3)) << "a healthy node does not answer";
+}
+
+// Node 2 has slept through the write, and the two that know of it lose their memory.
+TEST(Limits, DISABLED_OldEtcdIsRefusedThoughAllWhoKnewBetterAreGone) {
+  const auto is_believed = [](bool knowers_vanish) {
+    Story story({.machines = 3});
+    const uint32_t old_epoch = story.raised_epoch();
+    story.run_for(kSecond);
+    story.set_state(2, Is::kPaused);
+    const State& old = story.etcd.state();
+    story.network.cut({only(2), only(0) | only(1)});  // Or their last messages would tell it.
+    EXPECT_GT(story.raised_epoch(), old_epoch);
+    story.run_for(2 * Lease::kLength);
+    for (const NodeId id : {0, 1})
+      story.set_state(id, knowers_vanish ? Is::kVanished : Is::kRunning);
+    story.etcd.put_back(old);
+    story.run_for(2 * kSecond);
+    story.set_state(2, Is::kRunning);
+    for (const NodeId id : {0, 1}) story.retires(id);
+    story.run_for(2 * kSecond);
+    return story.epoch() == old_epoch;
+  };
+  ASSERT_FALSE(is_believed(false));
+  EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
+}
+
 }  // namespace
 }  // namespace farlist::witnesses

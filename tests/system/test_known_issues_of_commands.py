@@ -1,0 +1,175 @@
+"""Known issues of the commands, and those that show only in some timings. See test_known_issues.py."""
+
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from deployment import deploy, outlast_leases  # noqa: F401
+from harness import eventually, free_address, walk_lines
+from stall import resume, stall  # noqa: F401
+from test_etcd_disks import PRICES, floor  # noqa: F401
+from test_known_issues import StillThere, known_issue, within_ten_seconds
+from test_slow_etcd import way_to_etcd  # noqa: F401
+
+pytestmark = pytest.mark.long
+# For a bug that must show within some time, which a crowded host can keep it from doing.
+timed_known_issue = pytest.mark.xfail(strict=False, raises=StillThere, reason="a known issue")
+
+
+def outcome(command):
+    said = command.communicate()[1]
+    return command.returncode, said
+
+
+@timed_known_issue
+def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path):  # noqa: F811
+    cluster = floor(listed=3, running=3)
+    cluster.await_status(lambda status: status["survives_next_failure"])
+    cluster.end_member(0)
+    cluster.await_member(1)
+    cluster.run("drain", "--node", 2, "--undo")  # A write that the member misses.
+    cluster.peers[0] = f"http://{free_address()}"  # Or its peers would hear that they are removed, and exit.
+    cluster.start_member(0, "disk0", "--force-new-cluster")
+    cluster.await_member(0)
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+    code, said = outcome(cluster.start("down", "--save", tmp_path / "orders", stderr=subprocess.PIPE))
+    assert [member.poll() for member in cluster.etcd.values()] == [None] * 3
+    if code != 0:
+        assert "the lists were saved" in said
+        raise StillThere(said)
+
+
+@known_issue
+def test_an_embedded_directory_that_was_replaced_by_an_old_copy_is_rebuilt(up):
+    local = up()
+    local.perform(["create book"])
+    file = Path((Path(local.address) / "directory").read_text())
+    subprocess.run(["cp", file, file.with_suffix(".old")], check=True)
+    local.run("drain", "--node", 0)
+    file.with_suffix(".old").rename(file)
+    local.start("recover").wait()
+    code, said = outcome(local.start("shell", stdin=subprocess.DEVNULL, stderr=subprocess.PIPE))
+    if code != 0:
+        assert "gone back" in said
+        raise StillThere("no new client can reach the lists")
+    assert local.script(["count book"]) == ["ok 0"]
+
+
+@timed_known_issue
+def test_a_janitor_waits_for_the_council_to_have_its_majority(deploy):  # noqa: F811
+    trio = deploy(3)
+    trio.freeze(0, 1)
+    janitor = trio.start("janitor", stderr=subprocess.PIPE)
+    if within_ten_seconds(lambda: janitor.poll() is not None):
+        assert "too few machines answer" in outcome(janitor)[1]
+        raise StillThere("the janitor has exited")
+
+
+@timed_known_issue
+def test_a_client_connects_if_the_council_answers_within_its_deadline(deploy):  # noqa: F811
+    trio = deploy(3)
+    trio.freeze(0, 1)
+    shell = trio.start("shell", "--deadline-ms", 60_000, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    within_ten_seconds(lambda: shell.poll() is not None)
+    trio.thaw(0, 1)
+    code, said = outcome(shell)
+    if code != 0:
+        assert "too few machines answer" in said
+        raise StillThere("the client has not tried again")
+
+
+@timed_known_issue
+def test_the_last_machine_serves_an_idle_client_beside_a_slow_etcd(way_to_etcd, deploy):  # noqa: F811
+    def answers_after_rests():
+        return {time.sleep(1) or gateway.ask(f"find list{number} 0 0 0").split()[0] for number in range(3)}
+
+    pair = deploy(2, neighbours=(0, 1))
+    pair.kill(1)
+    pair.assert_whole()
+    gateway = pair.gateway(deadline_ms=2000)
+    eventually(lambda: answers_after_rests() == {"ok"})
+    way_to_etcd.delay_s = 0.25
+    if answers_after_rests() != {"ok"}:
+        raise StillThere("a call has failed")
+
+
+@timed_known_issue
+def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
+    trio = deploy(3, neighbours=(0, 1, 2))
+    gateway = trio.gateway(deadline_ms=2000)
+    trio.kill(2)
+    trio.trade()
+    trio.await_mirrors()
+    eventually(lambda: gateway.ask("find list0 0 0 0") == "ok 0")
+    trio.etcd.kill()
+    outlast_leases()
+    if not within_ten_seconds(lambda: gateway.ask("find list0 0 0 0") == "ok 0"):
+        trio.start_etcd()
+        eventually(lambda: gateway.ask("find list0 0 0 0") == "ok 0")
+        raise StillThere("calls were served only once etcd was back")
+
+
+@known_issue
+def test_a_stalled_replay_leaves_a_newer_report_alone(up, stall, tmp_path):  # noqa: F811
+    local, report = up(), tmp_path / "report.json"
+    for name, rows in ("earlier", 1), ("later", 2):
+        lines = [f"0,0,{name},insert,{price},0,0,1\n" for price in range(rows)]
+        (tmp_path / f"{name}.csv").write_text("at_ns,gateway,list,op,price,time,id,value\n" + "".join(lines))
+    earlier = stall(local, "replay", tmp_path / "earlier.csv", "--report", report, at=("read", "/earlier.csv"))
+    local.run("replay", tmp_path / "later.csv", "--report", report)
+    newer = report.read_text()
+    resume(earlier)
+    if report.read_text() != newer:
+        raise StillThere("the earlier run has overwritten the report of the later one")
+
+
+@known_issue
+def test_down_frees_the_memory_though_its_owner_file_has_a_second_name(up):
+    local = up()
+    maps = Path(f"/proc/{local.status()['nodes'][0]['pid']}/maps").read_text()
+    name = re.search(r"/dev/shm/(farlist-[0-9a-f]{16})", maps)[1]
+    second_name = Path(f"/dev/shm/link-to-{name}")
+    second_name.hardlink_to(f"/dev/shm/{name}.owner")
+    try:
+        local.run("down")
+    finally:
+        second_name.unlink(missing_ok=True)
+    if left := list(Path("/dev/shm").glob(f"{name}*")):
+        for file in left:
+            file.unlink()
+        raise StillThere("the cluster's files have stayed in /dev/shm")
+
+
+@timed_known_issue
+def test_a_death_in_a_mass_replace_fails_no_insert_of_another_client(up, farlist, tmp_path):
+    program = """if True:
+        import asyncio, sys, farlist.aio
+        async def main():
+            async with await farlist.aio.connect(sys.argv[1], deadline_s=30) as client:
+                book = await client.open("book")
+                calls = [asyncio.ensure_future(book.replace((1000, i, 0), 5, 6)) for i in range(50_000)]
+                await asyncio.wait([calls[25_000]])
+                print("halfway", flush=True)
+                await asyncio.gather(*calls, return_exceptions=True)
+        asyncio.run(main())"""
+    quick = up(memory_mib=16)
+    quick.perform(["create book", *(f"insert book 1000 {order} 0 5" for order in range(50_000))])
+    quick.run("down", "--save", tmp_path / "orders")
+    slow = up(memory_mib=64, latency_us=4000, restore=tmp_path / "orders")
+    with farlist.connect(slow.address) as client:
+        book = client.open("book")
+        command = [sys.executable, "-c", program, slow.address]
+        gateway = subprocess.Popen(command, cwd=Path(farlist.__file__).parents[1], stdout=subprocess.PIPE)
+        slow.children.append(gateway)
+        assert gateway.stdout.readline()
+        gateway.kill()
+        gateway.wait()
+        try:
+            for order in range(50_000, 0, -1000):
+                book.insert((1000, order, 1), 1)
+        except (farlist.Unavailable, farlist.Unknown) as error:
+            raise StillThere("an insert has failed") from error
