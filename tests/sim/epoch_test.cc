@@ -63,7 +63,7 @@ TEST(Epochs, R7_JanitorWithAnOldRecordFreesNoLiveCopy) {
 TEST(Epochs, R7_DirectoryThatHasGoneBackIsNotActedOn) {
   Story story({10}, three_machines(10));
   World& world = story.world();
-  const HomeId home = story.slot_of(10).home();
+  const HomeId home = head_of(story.list()).home();  // The first that the cancel needs.
   const Placement at = world.record(home).at;
   Caller& client = story.new_puppet();
   Placement backup = at;
