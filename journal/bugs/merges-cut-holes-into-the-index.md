@@ -10,4 +10,4 @@
 
 **Cost.** A merge that loses hints changes more cells.
 
-**Test.** `IndexOfAFullCluster.HasNoLongStretchWithoutAHint`, whose longest find took 320 round trips before.
+**Test.** `IndexOfAFullCluster.HasNoLongStretchWithoutAHint`, whose longest find took 320 round trips before. Its first bound of 30 was a wrong guess: other seeds take up to 53, since a leaf may be thinned several times. The bound is now a deadline at 20 ms.

@@ -30,7 +30,9 @@ class Signposts::Row {
 
   HomeId home() const { return home_; }
   uint32_t offset(Offset span) const {
-    return (table_.first + hash(span) % table_.size()) * table_.stride;
+    // Adjacent spans get adjacent words, or a fan's signposts could overwrite each other.
+    const uint64_t place = seed_ + static_cast<uint64_t>(span);
+    return (table_.first + place % table_.size()) * table_.stride;
   }
   uint64_t word(Offset span, Pointer stone) const {
     return SignpostCheck::put(SignpostCheck::of(hash(span))) | stone.bits();

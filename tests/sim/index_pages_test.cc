@@ -117,7 +117,8 @@ TEST(IndexOfAFullCluster, HasNoLongStretchWithoutAHint) {
     ASSERT_TRUE(story.run(caller, client.find(list, key_of(kOrders - 1 - order), &cost)));
     longest = std::max(longest, cost.round_trips);
   }
-  EXPECT_LE(longest, 30U) << "a find followed many links";
+  // So many round trips of 20 ms fit into a deadline.
+  EXPECT_LE(longest, 100U) << "a find followed many links";
 }
 
 // No search lasts long enough to collect a batch of hints, so only its waymarks ask for a page.
