@@ -10,7 +10,8 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 | option | outcome |
 | --- | --- |
 | No end counts without a majority | Not built. The last of three machines could then never serve its lists. |
-| The ledger on a disk, synced for each mark | Not built. It needs a place that the operator must name, and a restored or cloned disk may never vouch. So it would add objections after a reboot, and no votes. It is the next thing to try for the remainder below. |
+| The ledger on a disk, synced for each mark | Not built. A restored or cloned disk may never vouch, so it would give no votes. |
+| **The mark on a disk, a moment later** | Kept, as the *memento*. It was left out at first, [wrongly](bugs/reboot-makes-old-etcd-count.md). |
 | **A node that knows better writes that into the old etcd** (C7) | Kept. It needs no seat, so it covers machines that joined after the backup. |
 | The same as an ordinary write | Dropped while reading. Whoever then read the old state would refuse the true disk. The record now leaves no trace. |
 | The same for any write that a process has seen | Dropped. A process that had read a fork would disown the true disk. Only a write that has counted will do. |
@@ -18,7 +19,7 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 | A ledger answers under its own id, whichever process serves it | Dropped. A machine restored to an earlier process would vote. The ledger lists its last 64 processes instead. |
 | A stopped witness is dropped, and counts again when it is back | Unsafe. {B} and {A, the record} would both be quorums. So among three machines the seat is kept, and counts as ended meanwhile. |
 | A rebooted node's seat is excused, and its memory is not given up | Not built. It is a third state of a seat, which every count would have to know. |
-| **A rebooted node retires its last process,** by the code of `retire` | Kept, if a quorum lacks that vote, half of the council vouches for etcd, and no home needs that copy. Half meet every majority. |
+| **A rebooted node retires its last process,** by the code of `retire` | Kept, if a quorum lacks that vote, half of the council and its memento agree with etcd, and no home needs that copy. |
 | Every heir waits out its predecessor's lease | Dropped. Each crash would cost 5.5 s more. It waits only if some home has no current copy elsewhere. |
 
 ## What it costs
@@ -32,6 +33,7 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 
 - **A majority of the council is retired while it lives, and etcd then goes back to before that.** The retired see just what they would see if the others had died, which they must outlast. They stop once they reach a ledger with their fence,
   or a node that knows better reaches etcd, which it tries twice a second. If that ledger's machine has rebooted, they can answer in between. `Limits.DISABLED_RetirementThatNoMajority*` shows the case in which nobody is reached.
-- **Fewer than half of the council remember,** as when two of three machines reboot. The one that is left may be stale beside an old etcd, and cannot tell. It takes `retire`, which a living node that knows better makes fail.
+- **Fewer than half of the council remember,** as when two of three machines reboot. The one that is left may be stale beside an old etcd, and cannot tell. It takes `retire`, which fails if a node that knows better reaches that etcd, or has left its memento on that host.
+  A tester cut all such nodes off, and then 24 of 48 answers were wrong. The stale node afterwards disowned the true disk, so that only `recover` helped. A waiting heir could disown etcd by its memento, and `retire` could demand `--give-up-data` there. Neither is tried.
 - A fence now does without witnesses that are gone for good. Retired ones may live on, and vote on an island. Two nodes could serve a home there only after `--give-up-data`. That is only argued.
 - A backup or a snapshot from the second between two nodes' orderly ends and the passing of their seats could find a majority in their heirs. That is only argued too.

@@ -76,7 +76,9 @@ std::vector<NodeId> ClusterStatus::nodes_ahead_of_etcd() const {
     const bool is_other = one.refusal == fabric::Refusal::kOtherIncarnation ||
                           one.refusal == fabric::Refusal::kOtherNode ||
                           one.refusal == fabric::Refusal::kOtherCluster;
-    if (is_other) ahead.push_back(one.registration.node.id);
+    // etcd does know of an heir that waits.
+    if (is_other && one.registration.node.heir_since == 0)
+      ahead.push_back(one.registration.node.id);
   }
   return ahead;
 }

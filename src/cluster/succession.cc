@@ -61,6 +61,10 @@ Answer<LedgerId> Succession::take_id(Registration self) {
                            last->heir_since != 0 && last->heir_since == claimed.heir_since &&
                            asked_at - claimed_at >= kTimeToObject;
     const Fate fate = last ? fate_of(*last, is_absent) : Fate();
+    if (last && fate.kind != Fate::kEnded && last->heir_since == 0 &&
+        last->incarnation != claimed.incarnation) {
+      last = parts_.coroner.check_remains_consent(*last).map([&] { return *last; });
+    }
     if (last && fate.kind != Fate::kEnded) {
       // Nothing but that process itself takes an heir out of its record.
       if (last->incarnation == claimed.incarnation && last->heir_since == 0) {
@@ -193,7 +197,7 @@ void Succession::retire_if_missed(const NodeInfo& last, const NodeInfo& self) {
   Coroner& coroner = parts_.coroner;
   if (coroner.ledgers() == nullptr || host_of(last) != host_of(self)) return;
   const Answer<Quorums> quorums = Quorums::survey(coroner.directory(), *coroner.ledgers());
-  if (!quorums || quorums->are_whole() || !coroner.half_the_council_vouches() ||
+  if (!quorums || quorums->are_whole() || !coroner.has_lost_only_its_vote(last) ||
       !require_dispensable(coroner.directory(), *coroner.ledgers(), last.id)) {
     return;
   }

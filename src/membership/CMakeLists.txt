@@ -4,6 +4,7 @@ add_library(farlist_membership STATIC
   lease.cc
   lease_record.cc
   life_lock.cc
+  memento.cc
   quorums.cc
   seating.cc
   testimony.cc)

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/wait_until.h"
 #include "membership/lease.h"
+#include "membership/memento.h"
 #include "membership/seating.h"
 
 namespace farlist {
@@ -198,7 +199,7 @@ Answer<void> Coroner::stop_twins(const NodeInfo& process, const Fate& fate) {
   return failure("the lease of the last process of node {} has yet to run out", process.id);
 }
 
-bool Coroner::half_the_council_vouches() {
+bool Coroner::council_vouches(bool casting_vote) {
   Store& store = directory_->store();
   const Answer<Council> council = store.get(kCouncilKey).and_then(Council::decode);
   if (!council) return false;
@@ -211,18 +212,34 @@ bool Coroner::half_the_council_vouches() {
     if (!Mark{mark->second}.is_in(store).value_or(false)) return false;
     in_favour.push_back(seat);
   }
-  return have_quorum(council->seats, in_favour, {}, /*casting_vote=*/true) &&
-         have_quorum(council->outgoing, in_favour, {}, /*casting_vote=*/true);
+  return have_quorum(council->seats, in_favour, {}, casting_vote) &&
+         have_quorum(council->outgoing, in_favour, {}, casting_vote);
 }
 
-// To record an end is to give up the ledger, which may be the last to know that etcd is old.
-Answer<void> Coroner::check_ledger_consents(const NodeInfo& process) {
-  const Remains remains = Remains::of(locks_, process.incarnation);
-  if (!ledgers_ || remains.ledger.empty()) return {};
-  const Answer<bool> consents =
-      Mark{remains.ledger[ledger::kMark / sizeof(uint64_t)]}.is_in(directory_->store());
-  FARLIST_TRY(consents);
-  if (*consents || half_the_council_vouches()) return {};
+bool Coroner::has_lost_only_its_vote(const NodeInfo& process) {
+  const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id);
+  return memento && memento->process == process.incarnation &&
+         memento->mark.is_in(directory_->store()).value_or(false) &&
+         council_vouches(/*casting_vote=*/true);
+}
+
+// A majority outvotes them, since a mark may be of a write that never counted.
+Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {
+  if (!ledgers_) return {};
+  std::vector<Mark> marks;
+  if (const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id)) {
+    marks.push_back(memento->mark);
+  }
+  if (const Remains remains = Remains::of(locks_, process.incarnation); !remains.ledger.empty()) {
+    marks.push_back({remains.ledger[ledger::kMark / sizeof(uint64_t)]});
+  }
+  bool consent = true;
+  for (const Mark& mark : marks) {
+    const Answer<bool> is_there = mark.is_in(directory_->store());
+    FARLIST_TRY(is_there);
+    consent &= *is_there;
+  }
+  if (consent || council_vouches(/*casting_vote=*/false)) return {};
   return failure(
       "etcd has gone back in time, and lacks a write that node {} has heard of. Put its true disks "
       "back, or rebuild the directory with `farlist recover`",
@@ -283,14 +300,14 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   if (!last || last->node.ended || last->node.incarnation != process) return;
   if (!sees_the_end_of(*last) || has_the_third_vote(last->node)) return;
   const Fate fate = fate_of(last->node);
-  if (fate.kind != Fate::kEnded || !check_ledger_consents(last->node)) return;
+  if (fate.kind != Fate::kEnded || !check_remains_consent(last->node)) return;
   // The last step changes nothing if a new process has registered meanwhile.
   if (!stop_twins(last->node, fate) || !directory_->declare_ended(last->node)) return;
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
 Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
-  FARLIST_TRY(check_ledger_consents(process));
+  FARLIST_TRY(check_remains_consent(process));
   const Fate fate = fate_of(process);
   if (fate.kind != Fate::kEnded && ledgers_) {
     FARLIST_TRY(fence(*directory_, *ledgers_, process));

@@ -72,9 +72,12 @@ class Coroner {
   Answer<void> stop_twins(const NodeInfo& process, const Fate& fate);
   // Without this, every such lease is waited out.
   void spare_waits_by(CheckDispensable check) { check_dispensable_ = std::move(check); }
-  // So many meet every majority, and so etcd has every write that one has heard of. Requires
-  // leases.
-  bool half_the_council_vouches();
+  // Fails if what the node has left on this machine shows that etcd is old. That may be the last
+  // place to know it.
+  Answer<void> check_remains_consent(const NodeInfo& process);
+  // Whether this process has left its memento here (memento.h), and both that and half of the
+  // council, which meet every majority, agree with etcd. Requires leases.
+  bool has_lost_only_its_vote(const NodeInfo& process);
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
@@ -98,7 +101,7 @@ class Coroner {
   bool sees_the_end_of(const Registration& one) const;
   bool has_the_third_vote(const NodeInfo& process);
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
-  Answer<void> check_ledger_consents(const NodeInfo& process);
+  bool council_vouches(bool casting_vote);
   // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
   // node.
   bool may_have_twins() const { return ledgers_ && !is_on_one_host_; }

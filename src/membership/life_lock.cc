@@ -60,6 +60,12 @@ Answer<fabric::NodeMemory> LifeLock::make_ledger() const {
   return ledger;
 }
 
+uint64_t LifeLock::ledger_word(uint32_t offset) const {
+  uint64_t word = 0;
+  std::ignore = pread(file_.get(), &word, sizeof word, kLedgerOffset + offset);
+  return word;
+}
+
 // If this fails, the file is behind, and proves nothing.
 void LifeLock::note_beat(Beat beat) const {
   if (file_) std::ignore = pwrite(file_.get(), &beat.word, sizeof beat.word, 0);

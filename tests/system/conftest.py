@@ -1,4 +1,5 @@
 import importlib
+import os
 import subprocess
 
 import pytest
@@ -14,6 +15,12 @@ def pytest_terminal_summary(terminalreporter):
     if not unshare_command():
         terminalreporter.section("WARNING: the fault tests were weaker than they are meant to be", red=True)
         terminalreporter.line(f"Run them as root, or allow user namespaces: {NO_PID_NAMESPACES}.")
+
+
+@pytest.fixture(autouse=True, scope="session")
+def state_directory(tmp_path_factory):
+    """Nodes that are killed would otherwise leave their mementos in /var/tmp."""
+    os.environ["STATE_DIRECTORY"] = str(tmp_path_factory.mktemp("state"))
 
 
 @pytest.fixture(autouse=True)

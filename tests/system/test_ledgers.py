@@ -1,15 +1,17 @@
 """What becomes of a node's votes, and of what it remembers, when its process stops, crashes or is cloned."""
 
+import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from deployment import LEASE_S, NAMES, deploy  # noqa: F401
 from harness import eventually, long
 from test_succession import Newcomer
-from test_twins import clone_lock_of, lock_of
+from test_twins import clone_lock_of, lock_of, read_word
 
 
 def stop(cluster, node):
@@ -23,6 +25,9 @@ def start(cluster, node):
 
 
 def power_off(cluster, node):
+    incarnation = int(record(cluster, f"nodes/{node}").split("\t")[2])
+    mementos = Path(os.environ["STATE_DIRECTORY"])
+    eventually(lambda: incarnation in [read_word(file, 0) for file in mementos.iterdir()])
     lock_of(cluster.nodes[node]).unlink()
     cluster.kill(node)
 
@@ -57,6 +62,43 @@ def test_two_machines_serve_again_after_one_has_rebooted(deploy):  # noqa: F811
     cluster = deploy(2)
     power_off(cluster, 1)
     start(cluster, 1)
+    await_service(cluster)
+
+
+@pytest.mark.long
+def test_a_rebooted_node_does_not_make_an_old_etcd_count_beside_a_stale_one(deploy):  # noqa: F811
+    """Node 0 is half of the backup's council. Only the disk of node 1 knows that it was retired."""
+    cluster = deploy(2)
+    cluster.janitor.kill()
+    give_the_seats_time_to_pass()
+    cluster.freeze(0)
+    cluster.back_up_etcd("backup")
+    cluster.run("retire", "--node", 0)
+    power_off(cluster, 1)
+    cluster.start_etcd("backup")
+    cluster.thaw(0)
+    cluster.start_node(1)
+    eventually(lambda: cluster.has_served(1) or "that node 1 has heard of" in cluster.log_of(1))
+    assert "gone back in time" in cluster.run("retire", "--node", 1, exits=2)
+    assert not cluster.has_served(1)
+    cluster.run("shell", exits=2)
+
+
+@pytest.mark.long
+def test_status_names_retire_after_two_of_three_machines_have_rebooted(deploy):  # noqa: F811
+    cluster = deploy(3)
+    lock = lock_of(cluster.nodes[0])
+    stop(cluster, 0)
+    lock.unlink()
+    give_the_seats_time_to_pass()
+    power_off(cluster, 1)
+    start(cluster, 0)
+    cluster.start_node(1)
+    eventually(lambda: record(cluster, "nodes/1").split("\t")[8] != "0")  # Its heir waits.
+    advice = cluster.run("status")
+    assert "farlist retire" in advice and "farlist recover" not in advice
+    cluster.run("retire", "--node", 1)
+    eventually(lambda: cluster.has_served(1))
     await_service(cluster)
 
 
