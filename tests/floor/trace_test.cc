@@ -101,6 +101,9 @@ TEST(Trace, NoRowIsPassedOverOrShifted) {
            {head + "\n" + row + "\n1,1,a,cancel,1,500,1,7,\n", "line 3: has 9 columns, not 8"},
            {head + "\n1,1,a,cancel,99,5,1,7,\n" + row + "\n", "line 2: has 9 columns, not 8"},
            {head + ",note\n" + row + "\n" + row + ",500\n", "and line 3 has 9"},
+           {head + ",note\n" + row + ",iceberg\n0,1,a,insert,995,1,8,1,500\n",
+            "line 3: has a number in column 9"},
+           {head + ",note,desk\n0,1,a,insert,995,1,8,1,500\n", "line 2: has 9 columns, not 10"},
            {head + ",account\n" + row + ",42\n2,0,a,insert,995,8,100,42\n",
             "line 3: has 8 columns"},
        }) {
@@ -113,6 +116,14 @@ TEST(Trace, RowsNeedNotBeAsWideAsTheHeader) {
   const std::string head = "at_ns,gateway,list,op,price,time,id,value";
   for (const std::string& text : {
            head + "\n0,2,a,insert,995,1,7,100,\n0,2,a,cancel,995,1,7,,\n",
+           head + "\n0,2,a,insert,995,1,7,100,\n0,2,a,insert,995,1,8,200,\n",
+           head + "\n0,2,a,insert,995,1,101,100,\n0,2,a,cancel,995,1,101,,\n",
+           head + "\n0,2,a,insert,995,1,7,100\n0,2,a,insert,995,1,8,200,\n",
+           head + ",note\n0,2,a,insert,995,1,7,100,\n0,2,a,insert,995,1,8,200\n",
+           head + ",account\n0,2,a,insert,995,1,7,100,42\n0,2,a,cancel,995,1,7,\n",
+           head + ",account\n0,2,a,insert,995,1,7,100,500\n0,2,a,insert,995,1,8,1,\n",
+           "# As in 0,2,a,insert,995,1,7,1\n" + head +
+               "\n0,2,a,insert,9,1,7,100\n0,2,a,cancel,9,1,7,\n",
            head + ",note\n0,2,a,insert,995,1,7,100,a 5\" disk\n0,2,a,cancel,995,1,7,\n",
        }) {
     const Answer<Trace> trace = parse_file(text);

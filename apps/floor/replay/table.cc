@@ -3,6 +3,7 @@
 #include <csv.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -151,71 +152,117 @@ Answer<void> check_quotes(const Records& record, RowTest is_like_a_row) {
   return {};
 }
 
-// Finds a row whose cells have shifted, since one is missing or a number such as 1,500 lacks its
-// quotes. If the last cell is empty or not wanted, only the widths of the other rows give that
-// away.
+// Finds a row that has a second reading, in which a cell is missing or two cells are one number,
+// such as 1,500. Most rows with a surplus cell could be read so. It counts only if the header or
+// the other rows speak for it, by their tails: the kinds of the cells after the wanted ones.
 class Shifts {
  public:
-  // The wanted columns are among the first `needed`.
-  Shifts(const Header& header, size_t needed)
-      : header_width_(header.names.size()),
-        needed_(needed),
-        all_may_be_split_(header.separator == ',') {}
+  Shifts(const Header& header, std::span<const size_t> places, CellsTest is_valid)
+      : header_(header),
+        places_(places),
+        needed_(std::ranges::max(places) + 1),
+        is_valid_(is_valid) {}
 
   void add(const Records& row) {
-    const std::vector<std::string>& cells = row.cells;
-    if (cells.size() < narrowest_) {
-      narrowest_ = cells.size();
-      narrowest_line_ = row.line;
+    std::string tail;
+    for (const std::string& cell : std::span(row.cells).subspan(needed_)) tail += kind_of(cell);
+    const char last = kind_of(row.cells[needed_ - 1]);
+    if (row.cells.size() < header_.names.size() && last != kText) {
+      if_a_cell_is_missing_.try_emplace(last + tail, row.line);
     }
-    all_may_be_split_ =
-        all_may_be_split_ && std::ranges::adjacent_find(cells, may_be_one_number) != cells.end();
-    if (cells.size() > std::max(needed_, suspect_width_) && has_only_digits(cells[needed_])) {
-      suspect_width_ = cells.size();
-      suspect_line_ = row.line;
+    Rows& alike = by_tail_.try_emplace(tail, Rows{.first_line = row.line}).first->second;
+    const bool may_be_split = header_.separator == ',' && !tail.empty() && tail.front() != kText;
+    alike.all_have_thousands =
+        alike.all_have_thousands && may_be_split && can_join(row.cells, are_thousands);
+    if (may_be_split && alike.split_line == 0 && can_join(row.cells, are_numbers)) {
+      alike.split_line = row.line;
     }
   }
 
-  // Some programs end every row but the header with a comma. One row without a split shows that.
   Answer<void> check() const {
-    const size_t usual = all_may_be_split_ ? std::min(narrowest_, header_width_) : narrowest_;
-    if (suspect_width_ <= usual) return {};
-    if (narrowest_ < header_width_) {
+    for (const auto& [tail, line] : if_a_cell_is_missing_) {
+      const auto wider = by_tail_.find(tail);
+      if (wider == by_tail_.end()) continue;
       return failure(
           "line {}: has {} columns, and line {} has {}, so a cell may be missing or a number "
           "split; give every row the header's columns",
-          narrowest_line_, narrowest_, suspect_line_, suspect_width_);
+          line, needed_ + tail.size() - 1, wider->second.first_line, needed_ + tail.size());
     }
-    return failure(
-        "line {}: has {} columns, not {}, so a number may be split; save numbers without "
-        "separators, and every row with the header's columns",
-        suspect_line_, suspect_width_, usual);
+    const bool has_notes = std::ranges::any_of(
+        by_tail_, [](const auto& rows) { return rows.first.starts_with(kText); });
+    for (const auto& [tail, rows] : by_tail_) {
+      if (rows.split_line == 0) continue;
+      const size_t width = needed_ + tail.size();
+      // The loop above has dealt with a number that lies within the header.
+      const bool others_are_narrower = by_tail_.contains(tail.substr(1)) &&
+                                       (tail.front() == kEmpty || width > header_.names.size());
+      if (others_are_narrower || (rows.all_have_thousands && width != header_.names.size())) {
+        return failure(
+            "line {}: has {} columns, not {}, so a number may be split; save numbers without "
+            "separators, and every row with the header's columns",
+            rows.split_line, width, others_are_narrower ? width - 1 : header_.names.size());
+      }
+      if (rows.all_have_thousands && has_notes && tail.front() == kNumber) {
+        return failure(
+            "line {}: has a number in column {}, where others have text, so a number may be "
+            "split; save numbers without separators, or leave that column out",
+            rows.split_line, needed_ + 1);
+      }
+    }
+    return {};
   }
 
  private:
-  static bool has_only_digits(std::string_view cell) {
-    return cell.find_first_not_of("+-.0123456789") == std::string_view::npos;
+  static constexpr char kEmpty = 'e';
+  static constexpr char kNumber = 'n';
+  static constexpr char kText = 't';
+
+  struct Rows {
+    size_t first_line = 0;
+    size_t split_line = 0;  // The first that is valid with two cells joined.
+    bool all_have_thousands = true;
+  };
+
+  static char kind_of(std::string_view cell) {
+    if (cell.empty()) return kEmpty;
+    return cell.find_first_not_of("+-.0123456789") == std::string_view::npos ? kNumber : kText;
   }
-  static bool may_be_one_number(std::string_view left, std::string_view right) {
+  static bool are_numbers(std::string_view left, std::string_view right) {
+    return kind_of(left) == kNumber && kind_of(right) == kNumber;
+  }
+  static bool are_thousands(std::string_view left, std::string_view right) {
     if (left.starts_with('-') || left.starts_with('+')) left.remove_prefix(1);
-    return !left.empty() && left.size() <= 3 && has_only_digits(left) && has_only_digits(right) &&
+    return are_numbers(left, right) && left.size() <= 3 && !left.starts_with('0') &&
            right.substr(0, right.find('.')).size() == 3;
   }
 
-  size_t header_width_;
-  size_t needed_;
-  size_t narrowest_ = SIZE_MAX;
-  size_t narrowest_line_ = 0;
-  bool all_may_be_split_;
-  // Of the widest row in which a number or an empty cell follows the wanted ones.
-  size_t suspect_width_ = 0;
-  size_t suspect_line_ = 0;
+  // Whether the row is valid without the second half of some number.
+  bool can_join(const std::vector<std::string>& cells,
+                bool (*are_halves)(std::string_view, std::string_view)) const {
+    std::vector<std::string_view> wanted;
+    for (size_t left = 0; left < needed_; ++left) {
+      if (!are_halves(cells[left], cells[left + 1])) continue;
+      wanted.clear();
+      for (const size_t place : places_) {
+        wanted.emplace_back(cells[place > left ? place + 1 : place]);
+      }
+      if (is_valid_(wanted)) return true;
+    }
+    return false;
+  }
+
+  const Header& header_;
+  std::span<const size_t> places_;
+  size_t needed_;  // The wanted columns are among the first so many.
+  CellsTest is_valid_;
+  std::map<std::string, Rows> by_tail_;
+  std::map<std::string, size_t> if_a_cell_is_missing_;  // The first line that would have the tail.
 };
 
 }  // namespace
 
 Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
-                        RowTest is_like_a_row,
+                        RowTest is_like_a_row, CellsTest is_valid,
                         const std::function<Answer<void>(const TableRow&)>& visit) {
   if (text.find('\0') != std::string_view::npos) {
     return failure("line 1: the file is not UTF-8 text; save it as `CSV UTF-8`");
@@ -237,10 +284,13 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
   const size_t needed = std::ranges::max(*places) + 1;
 
   std::vector<std::string_view> wanted(columns.size());
-  Shifts shifts(header, needed);
+  Shifts shifts(header, *places, is_valid);
+  // In a column that is not wanted, a row may begin with something like #12.
+  const std::string_view remark_sign = std::ranges::min(*places) == 0 ? "#" : "# ";
   for (Records records(clean, header.separator); records.next();) {
     FARLIST_TRY(check_quotes(records, is_like_a_row));
-    if (records.line < header.line && hides_a_row(records.lines.front(), is_like_a_row)) {
+    if (records.line < header.line && !records.cells.front().starts_with(remark_sign) &&
+        hides_a_row(records.lines.front(), is_like_a_row)) {
       return failure("line {}: a row stands above the header, which is on line {}", records.line,
                      header.line);
     }

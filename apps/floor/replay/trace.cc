@@ -122,6 +122,11 @@ class Parser {
   absl::flat_hash_map<std::tuple<uint32_t, int64_t, uint64_t, uint64_t>, uint32_t> latest_rows_;
 };
 
+bool is_valid(Cells cells) {
+  Trace scratch;
+  return Parser(scratch).add({.cells = cells}).has_value();
+}
+
 }  // namespace
 
 Answer<Trace> parse_trace(std::istream& text, const std::string& file_name) {
@@ -131,7 +136,7 @@ Answer<Trace> parse_trace(std::istream& text, const std::string& file_name) {
   if (text.bad()) return failure("cannot read all of {}", file_name);
   Trace trace = {.name = std::filesystem::path(file_name).filename()};
   Parser parser(trace);
-  const Answer<void> read = read_table(all, kColumns, is_like_a_row,
+  const Answer<void> read = read_table(all, kColumns, is_like_a_row, is_valid,
                                        [&](const TableRow& row) { return parser.add(row); });
   if (!read) return failure("{}, {}", file_name, read.error());
   return trace;
