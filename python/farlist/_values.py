@@ -105,10 +105,12 @@ def _places(names: tuple[str, ...], is_tuple: bool) -> Sequence[int]:
     wanted = ours[: len(given)]
     if sorted(given) == sorted(wanted):
         return [given.index(name) for name in wanted]
-    if is_tuple:  # Its order counts, whatever it calls its fields, unless a name contradicts that.
-        is_clear = all(name == meant or name not in ours for name, meant in zip(given, wanted))
-    else:  # These are numpy's names for fields that have none.
-        is_clear = given == [f"f{place}" for place in range(len(given))]
+    renamed = {meant: name for name, meant in zip(given, wanted) if name != meant}
+    is_clear = not any(name in ours for name in renamed.values())  # The order counts, unless a name contradicts it.
+    # An array's columns may come from a file in any order, unless they have numpy's names for nameless ones.
+    # One other name can only mean the number that is left. A fifth field could be anything.
+    if not is_tuple and given != [f"f{place}" for place in range(len(given))]:
+        is_clear = is_clear and len(renamed) == 1 and "account" not in renamed
     if not is_clear:
         raise Invalid(f"the fields must be {', '.join(wanted)}, not {', '.join(names)}")
     return range(len(given))

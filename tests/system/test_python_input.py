@@ -30,6 +30,12 @@ def test_named_fields_go_by_their_names(book):
     assert book.find_many(keys) == [100] and keys[0] in book
 
 
+def test_one_field_in_its_place_may_have_another_name(book):
+    book.insert_many(array("price time id quantity", 995, 1, 7, 100))
+    book.insert_many(list(array("price time order value account", 996, 2, 8, 50, 42)))
+    assert list(book) == [(995, 1, 7, 100), (996, 2, 8, 50)]
+
+
 def test_fields_whose_meaning_is_in_doubt_are_refused(farlist, book):
     indexed = namedtuple("Row", "Index price time id value")(0, 995, 1, 7, 100)
     for rows in array("price time id value side", 995, 1, 7, 100, 1), array("a b c d", 7, 1, 995, 100), [indexed]:
