@@ -100,6 +100,11 @@ def refusals(requests: bytes) -> list[Reply]:
     return [(_UNAVAILABLE, 0, 0, 0, 0, 0, 0, b"", 0, 0, 0, 0)] * (len(requests) // _REQUEST.size)
 
 
+def ends_unanswered(replies: list[Reply]) -> bool:
+    """Whether they end as those of a batch that has given up on the cluster."""
+    return bool(replies) and replies[-1][_STATUS] in (_UNAVAILABLE, _UNKNOWN)
+
+
 def _error(reply: Reply) -> Error:
     status = reply[_STATUS]
     if status == _DIFFERS:

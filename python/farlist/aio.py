@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import math
 import os
 import threading
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
@@ -130,7 +131,7 @@ class Client:
         self._loop = asyncio.get_running_loop()
         self._descriptor = connection.descriptor()
         self._open: dict[int, _Awaited] = {}
-        self._last_for_key: dict[bytes, asyncio.Future[None]] = {}  # The ends that `_call` awaits.
+        self._last_for_key: dict[bytes, asyncio.Future[float]] = {}  # The ends that `_call` awaits.
         self._running = 0  # Calls, of which some take several requests in turn.
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._descriptor, self._poll)
@@ -197,6 +198,8 @@ class Client:
         """The library orders a key's calls as they begin (O1), and most of a long batch begins late.
 
         So a later call for one of its keys waits here until it has ended, and holds up others in turn.
+        The wait counts towards its deadline only from the end of the last such batch that was served,
+        and each call hands that time on. One that is not served ends within a deadline by itself.
         """
         self._check_loop()
         is_long = len(requests) > _native.OPEN_IN_A_BATCH * _native.REQUEST_BYTES
@@ -207,19 +210,26 @@ class Client:
 
         ended = self._loop.create_future()
         self._last_for_key.update(dict.fromkeys(keys, ended))
+        made_at, served_at = self._loop.time(), -math.inf
 
         def release(_: object) -> None:
             for key in keys:
                 if self._last_for_key.get(key) is ended:
                     del self._last_for_key[key]
-            ended.set_result(None)
+            ended.set_result(max([served_at, *(end.result() for end in ahead)]))
 
         try:
             if ahead:
-                _, unfinished = await asyncio.wait(ahead, timeout=self._longest_wait_s)
-                if unfinished:
+                await asyncio.wait(ahead)
+                if self._loop.time() - max(made_at, *(end.result() for end in ahead)) > self._longest_wait_s:
                     return _calls.refusals(requests)
-            return await self._submit(requests)
+            replies: list[_calls.Reply] = []
+            try:
+                replies = await self._submit(requests)
+                return replies
+            finally:
+                if is_long and not _calls.ends_unanswered(replies):
+                    served_at = self._loop.time()
         finally:  # If it was cancelled, those behind it must still wait for those ahead.
             asyncio.gather(*ahead).add_done_callback(release)
 

@@ -103,3 +103,17 @@ def test_the_wait_behind_a_batch_counts_towards_a_deadline(farlist, aio, up):
         assert ends == [farlist.Unavailable] * 30
 
     run(story())
+
+
+def test_calls_wait_out_a_batch_that_is_being_served(aio, up):
+    cluster, key, deadline_s = up(latency_us=20_000), (995, 1, 7), 4
+    cluster.perform(["create a", "insert a 995 1 7 100"])
+    keys = [(996, n, n) for n in range(64 * 200)]  # They take 200 round trips or more, which is a deadline.
+
+    async def story():
+        async with await aio.connect(cluster.address, deadline_s=deadline_s) as client:
+            book = await client.open("a")
+            found, *_ = await asyncio.gather(book.find_many([*keys, key]), book.cancel(key), book.insert(key, 5))
+            assert found[-1] == 100 and await book.find(key) == 5
+
+    run(story())
