@@ -78,6 +78,10 @@ class Replayer {
     Result<void> outcome;
     for (;;) {
       outcome = co_await send(row, cost);
+      if (!outcome && outcome.error() == Error::kUnknown) {
+        const bool is_needless = co_await is_in_effect(row, cost);
+        if (is_needless) outcome = {};
+      }
       if (outcome) break;
       ++state_.counters.answers.at(static_cast<size_t>(outcome.error()));
       if (outcome.error() != Error::kUnavailable || monotonic_now() > give_up_at) break;
@@ -88,6 +92,18 @@ class Replayer {
                           state_.worker.fault_window);
     replay_.finished[due_row.row] = true;
     --open_;
+  }
+
+  // A cluster that is short of memory soon forgets who made a change. But a row needs nothing more
+  // if its key is as it would leave it, and it cannot land after the find (O1).
+  Task<bool> is_in_effect(const Row& row, Cost& cost) {
+    for (const Nanos until = monotonic_now() + kTimeout; monotonic_now() < until;) {
+      const Result<uint64_t> found = co_await client_.find(replay_.lists[row.list], row.key, &cost);
+      if (found) co_return row.update != Update::kCancel&&* found == row.value;
+      if (found.error() == Error::kAbsent) co_return row.update == Update::kCancel;
+      if (found.error() != Error::kUnavailable) break;
+    }
+    co_return false;
   }
 
   Task<Result<void>> send(const Row& row, Cost& cost) {
