@@ -34,7 +34,8 @@ def test_a_second_save_that_fails_does_not_reopen_what_the_first_may_yet_stop(up
     first = stall(cluster, "down", "--save", tmp_path / "first", at=BEFORE_THE_LOCK)
     said, code = save_to_a_small_disk(cluster, tmp_path / "second", "ignore")
     assert code == 2 and "too large" in said
-    assert "saved" in cluster.run("shell", exits=2)
+    advice = cluster.run("shell", exits=2)
+    assert "saved" in advice and "down --save" in advice
     assert resume(first)[0] == 0
 
 
