@@ -4,10 +4,13 @@
 //   cc gateway.c $(pkg-config --cflags --libs farlist)
 #include <stdio.h>
 #include <sys/epoll.h>
+#include <time.h>
 
 #include <farlist/c.h>
 
 enum { ORDERS = 1000, MOST_OPEN = 64 };
+// A failover takes far less. A cluster that has been shut down never answers.
+enum { SECONDS_TO_RESOLVE = 10 };
 
 // A request's tag says which order it is for, and whether it is the cancel.
 static void submit(farlist_client* client, uint64_t asks, uint32_t call, uint64_t id) {
@@ -24,6 +27,7 @@ static int trade(farlist_client* client, uint64_t asks, int epoll) {
   int open = 0;
   int failed = 0;
   uint64_t doubts[ORDERS] = {0};  // Of the orders whose update is being resolved.
+  time_t give_up_at[ORDERS] = {0};
   for (uint64_t next = 0; next < ORDERS || open > 0;) {
     for (; next < ORDERS && open < MOST_OPEN; ++open) submit(client, asks, FARLIST_INSERT, next++);
     struct epoll_event event;
@@ -35,14 +39,16 @@ static int trade(farlist_client* client, uint64_t asks, int epoll) {
       const unsigned long long id = reply->tag / 2;
       // To repeat an insert instead could bring back an order that has been filled meanwhile.
       if (reply->status != FARLIST_UNAVAILABLE) doubts[id] = reply->doubt;
-      if (doubts[id] != 0) {
+      if (reply->status == FARLIST_UNKNOWN) give_up_at[id] = time(NULL) + SECONDS_TO_RESOLVE;
+      if (doubts[id] != 0 && time(NULL) < give_up_at[id]) {
         const farlist_request ask = {
             .tag = reply->tag, .call = FARLIST_RESOLVE, .value = doubts[id]};
         farlist_submit(client, &ask, 1);
         continue;
       }
       if (reply->status != FARLIST_OK) {  // Nothing changed, unless the resolve could not tell.
-        fprintf(stderr, "order %llu: %s\n", id, farlist_explain(reply->status));
+        fprintf(stderr, "order %llu: %s\n", id,
+                farlist_explain(doubts[id] != 0 ? FARLIST_UNKNOWN : reply->status));
         ++failed;
       } else if (reply->tag % 2 == 0 && id % 2 == 1) {
         submit(client, asks, FARLIST_CANCEL, id);

@@ -140,6 +140,15 @@ bool empties_a_list(const Request& request) {
   return request.form->call == FARLIST_CLEAR || request.form->call == FARLIST_DROP;
 }
 
+// Whether both only read, and `a` only prices that are lower than any of `b`.
+bool reads_below(const Request& a, const Request& b) {
+  const auto has_prices = [](const Request& one) {
+    return one.form->call == FARLIST_RANGE || one.form->call == FARLIST_FIND;
+  };
+  const int64_t highest = a.form->call == FARLIST_RANGE ? a.call.high : a.call.key.price;
+  return has_prices(a) && has_prices(b) && highest < b.call.key.price;
+}
+
 }  // namespace
 
 std::string_view strip(std::string_view line) {
@@ -179,10 +188,11 @@ bool is_word(std::string_view text, std::string_view word) {
   return absl::EqualsIgnoreCase({text.data(), text.size()}, {word.data(), word.size()});
 }
 
-// Not even two reads of a list may: beside a writer, the later one could show the older state.
+// Not even two reads of an entry may: beside a writer, the later one could show the older state.
 bool may_overlap(const Request& a, const Request& b) {
   if (a.reach() == Reach::kEveryList || b.reach() == Reach::kEveryList) return false;
   if (empties_a_list(a) != empties_a_list(b)) return false;  // All lists share the memory.
+  if (reads_below(a, b) || reads_below(b, a)) return true;
   // The client itself keeps the calls for one key in order.
   return a.list != b.list || (a.form->reach == Reach::kKey && b.form->reach == Reach::kKey);
 }

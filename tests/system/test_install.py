@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD
+from harness import BUILD, PATIENCE_S, eventually
 
 ROOT = Path(__file__).parents[2]
 
@@ -77,6 +77,20 @@ def test_the_gateway_in_c_leaves_what_the_one_in_cxx_does(prefix, up, transport,
     cluster, gateway = up(transport=transport), build_c(ROOT / "examples/gateway.c", tmp_path / "gateway", prefix)
     assert run(gateway, cluster.address) == "1000 orders, 0 failed\n"
     assert sorted(int(line.split()[3]) for line in cluster.script(["walk ACME.asks"])[:-1]) == list(range(0, 1000, 2))
+
+
+def test_the_gateways_end_if_their_cluster_is_shut_down(examples, prefix, up, tmp_path):
+    gateways = []
+    for program in examples / "gateway", build_c(ROOT / "examples/gateway.c", tmp_path / "gateway", prefix):
+        cluster = up(transport="tcp", latency_us=20_000)
+        cluster.perform(["create ACME.asks"])
+        shell = cluster.shell()
+        gateways.append(subprocess.Popen([program, cluster.address], stderr=subprocess.DEVNULL))
+        cluster.children.append(gateways[-1])
+        eventually(lambda: shell.ask("first ACME.asks").startswith("ok"))
+        cluster.run("down")
+    for gateway in gateways:
+        assert gateway.wait(timeout=60 + PATIENCE_S) in (0, 1)
 
 
 def test_the_c_in_the_guide_compiles_and_runs(prefix, up, tmp_path):

@@ -40,11 +40,16 @@ def ask_all(shell, lines):
     return [shell.hear() for _ in lines]
 
 
-def test_the_tutorial_gives_the_fills_that_came_before_an_error(farlist, up):
+def tutorial_functions():
     page, code = (Path(__file__).parents[2] / "docs/tutorial.md").read_text(), {}
     for block in re.findall("```python\n(.*?)```", page, re.DOTALL):
         if "farlist.connect" not in block:
             exec(block, code)
+    return code
+
+
+def test_the_tutorial_gives_the_fills_that_came_before_an_error(farlist, up):
+    code = tutorial_functions()
     with farlist.connect(up().address, deadline_s=PATIENCE_S) as client:
         book = code["book_of"](client)
         code["submit"](client, book, 1, code["SELL"], 995, 10)
@@ -170,3 +175,29 @@ def test_the_shell_makes_the_reads_of_one_list_in_turn(up):
             shell.tell(f"walk a\nfind {last}")
             values += [shell.hear_walk()[0][-1][3], int(shell.hear().split()[1])]
     assert values == sorted(values)
+
+
+def test_the_shell_overlaps_ranges_that_share_no_price(up):
+    cluster, count, round_trip_s = up(latency_us=20_000), 1000, 0.02
+    cluster.perform(["create a"])
+    shell, began = cluster.shell(in_flight=64), time.monotonic()
+    assert set(ask_all(shell, [f"range a {price} {price}" for price in range(count)])) == {"end 0"}
+    assert time.monotonic() - began < count * round_trip_s
+
+
+def test_the_tutorial_gives_up_on_a_silent_cluster_and_keeps_its_doubt(farlist):
+    code, unknown, tries = tutorial_functions(), farlist.Unknown("in doubt"), iter(range(1000))
+    code["PATIENCE_S"] = 0.01
+
+    class Client:
+        def take(self):
+            raise unknown
+
+        def resolve(self, _):
+            next(tries)
+            time.sleep(0.001)
+            raise farlist.Unavailable("silent")
+
+    with pytest.raises(farlist.Unknown) as raised:
+        code["surely"](Client(), Client().take)
+    assert raised.value is unknown
