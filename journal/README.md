@@ -26,7 +26,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [placement](placement.md) | One planner and one commit, and when homes are made |
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
-| [exchanging-machines](exchanging-machines.md) | Adding a machine before the old one is removed |
+| [exchanging-machines](exchanging-machines.md) | Machines exchanged in random orders, and the one order that costs standbys |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [forgetting](forgetting.md) | Seats that have ended, and ledgers that outlive a stop |
 | [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
