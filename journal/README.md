@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
 - [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
 - [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
+- [Asyncio refused cancels behind a healthy batch](bugs/asyncio-refuses-behind-a-batch.md)
 - [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
 - [A home was born lost](bugs/born-lost.md)
@@ -149,6 +150,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` estimated 300 entries as 254](bugs/estimated-counts.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
+- [The example gateways never ended after `down`](bugs/examples-resolve-for-ever.md)
 - [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
@@ -190,6 +192,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
+- [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
@@ -227,12 +230,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program could hang as it ended](bugs/programs-that-never-end.md)
 - [Python raised no `farlist.Error` for a deadline of NaN](bugs/python-deadline-of-nan.md)
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
+- [Python refused an array of price, time, id and quantity](bugs/python-field-called-quantity.md)
 - [Python stored ids as prices, and dropped an account](bugs/python-field-names.md)
 - [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
 - [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
 - [A client that was polled only now and then failed its calls, and late](bugs/rare-polls.md)
 - [`restore` took homes that take no writes for room](bugs/read-only-homes-as-room.md)
+- [A rebooted node made an old etcd count by itself](bugs/reboot-makes-old-etcd-count.md)
 - [A home stopped if the receiver of its drained copy fell silent](bugs/receiver-of-a-drain.md)
 - [`recover` dropped a home's second copy](bugs/recover-drops-the-second-copy.md)
 - [`recover` ended living nodes](bugs/recover-ends-living-nodes.md)
@@ -244,7 +249,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
+- [`replay` counted rows as failed that had taken effect](bugs/replay-fails-rows-in-effect.md)
 - [`replay` left rows out or misread them, and exited with 0](bugs/replay-guesses.md)
+- [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
 - [`--fill-from` revived dropped lists](bugs/rescue-revives-dropped-lists.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)
@@ -268,6 +275,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With a password, one silent member of etcd blinded some scrapes](bugs/scrape-meets-a-silent-member.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
+- [A second `init` went by the nodes of the first](bugs/second-init.md)
 - [A second process that could not reach a living node drained it for a moment](bugs/second-process-drains-a-node.md)
 - [A secret from a pipe was refused, and silent machines were blamed](bugs/secret-from-a-pipe.md)
 - [`settle` overstayed in a loop that seldom polls](bugs/settle-on-a-timer.md)
@@ -277,9 +285,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
+- [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
+- [A fan's signposts overwrote each other](bugs/signposts-overwrote-each-other.md)
 - [The simulator did not link with `FARLIST_UNITY=OFF`](bugs/simulator-did-not-link.md)
+- [A limit on the size of files left the cluster closed](bugs/size-limit-shuts-the-floor.md)
 - [With skewed clocks a busy list could wait for seconds for its first open fan](bugs/skewed-clocks-and-the-first-fan.md)
 - [Processes that started together believed an old member of etcd](bugs/slow-logins-and-an-old-member.md)
 - [The sweep took more than half a minute on slow links, and moves slowed it too](bugs/slow-sweep.md)
@@ -327,6 +338,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A queue behind an unproven home used up the memory of all lists](bugs/unproven-home-eats-memory.md)
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
+- [A secret that nobody needed left the floor shut](bugs/unused-secret-shuts-the-floor.md)
 - [The changelog's upgrade failed once the old cluster was gone](bugs/upgrade-steps.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
 

@@ -11,6 +11,7 @@
 - One run beside the spines ended with a leaked fan. The 230 leaks that `check` once reported beside an overloaded storm were not examined, and 218 later checks beside a storm passed.
 - Three batches of 8,000 ascending inserts ended with 2,791 `unavailable`, at a round trip of 2 ms on a crowded host. A tester's six batches all succeeded.
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200. So did one cancel during an orderly restart of all nodes.
+- On overloaded cores, a walk was once `unavailable` for 25 s after one crash in a healthy cluster, and 14 repeats passed. Once no shell could connect for 10 s after a long pause of two of four nodes.
 - Twice, on crowded cores, a scene that restores 300,000 entries outlasted 88 s. With 36 starved nodes, `recover` took 148 s.
 
 ## Leads that testers had no time for
@@ -108,6 +109,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about six in a hundred its rush uses up all fans, and the story then lets them come free once.
 - With a coarse clock at a busy price inserts can starve, and `Small/HotSpot*CoarseClock` fails with about one seed in 120.
 - `KeyShapes*PriceOf1e8` exceeds its limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
+- `KeyShapes*CounterInTheId` exceeds its limit with about one seed in 75. The cause is not known.
 - A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
 - What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
 
