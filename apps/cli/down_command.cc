@@ -1,4 +1,3 @@
-#include <csignal>
 #include <memory>
 
 #include "base/files.h"
@@ -96,8 +95,6 @@ Answer<Saved> close_and_dump(const Arguments& arguments, const std::string& file
 }
 
 Answer<Saved> save_lists(const Arguments& arguments, const std::string& file) {
-  // A limit on the size of files must fail the write, and not kill the run with the cluster closed.
-  std::signal(SIGXFSZ, SIG_IGN);
   if (const Answer<void> possible = check_can_save(arguments, file); !possible) {
     return failure("{}. Nothing changed", possible.error());
   }

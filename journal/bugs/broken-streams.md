@@ -13,3 +13,5 @@ A command's results are still waited for, and a failure to write them is still a
 **Cost.** A remark is dropped if stderr has had no room for 100 ms, and an error after 5 s.
 
 **Tests.** `test_broken_streams.py`. All nine cases failed before.
+
+**What remains.** The floor's own progress lines still wait for a full pipe. Dropping them was tried, and lost the complaint of a list's reader that `test_a_list_that_ends_its_reader_*` waits for.

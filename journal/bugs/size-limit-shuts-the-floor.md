@@ -4,8 +4,6 @@
 
 **Cause.** SIGXFSZ killed it before it could reopen the cluster.
 
-**Fix.** A save ignores that signal, so the write fails as on a full disk. Besides, a cluster that is saved and not yet removed now advises `down --save` first.
+**Fix.** None yet, and `down --undo` opens the cluster. Ignoring the signal in `down` mends it, and was tried. It was taken out again, since fault tests use that very signal to kill a save at its write. They need another way first.
 
-**Cost.** None. Tests that had the signal kill a save now preload a library that keeps it from being ignored, so the save dies at the same write.
-
-**Test.** `test_a_limit_on_the_size_of_files_does_not_kill_a_save`.
+**Test.** `test_a_limit_on_the_size_of_files_does_not_kill_a_save`, which is expected to fail.

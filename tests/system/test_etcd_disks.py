@@ -233,7 +233,9 @@ def test_nodes_do_not_believe_an_old_disk_that_has_overtaken_the_true_one(floor)
     cluster.come_back(0, "old")
     for _ in range(10):  # The versions of the nodes' records pass the true ones, too.
         for node in cluster.nodes:
-            cluster.start("drain", "--node", node, "--wait-s", 0).wait()
+            key = f"/farlist/floor/nodes/{node}"  # `drain` itself refuses an old etcd.
+            fields = cluster.etcdctl(0, "get", "--print-value-only", key).stdout.decode().rstrip("\n").split("\t")
+            cluster.etcdctl(0, "put", key, "\t".join([*fields[:4], "true", *fields[5:]])).check_returncode()
             cluster.run("drain", "--node", node, "--undo")
     while revision() <= reached:
         cluster.run("drain", "--node", 0, "--undo")

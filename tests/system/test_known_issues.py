@@ -79,17 +79,17 @@ def test_a_node_that_has_read_a_write_to_an_old_etcd_uses_the_true_one_again(dep
     trio.await_mirrors()
     trio.start_etcd("backup")
     trio.thaw(0)
-    trio.run("drain", "--node", 0, "--wait-s", 0, exits=2)  # This write needs no hearing.
+    trio.run("drain", "--node", 0, "--undo")  # This write needs no hearing.
     time.sleep(10)  # The node reads its record twice a second.
     trio.start_etcd("disk")
     trio.await_share(0)
-    trio.await_protection()
+    trio.await_status(lambda status: not status["homes_without_mirror"] + status["homes_without_standby"])
     trio.freeze(1)  # So node 0 needs the vote of its record.
     outlast_leases()
     gateway = trio.shell(deadline_ms=1000)
     if not within_ten_seconds(lambda: all(gateway.ask(f"insert {name} 7 0 0 7") in ("ok", "exists") for name in NAMES)):
         assert "gone back in time" in trio.log_of(0)
-        raise StillThere("a failure was not survived, though status had said that it would be")
+        raise StillThere("a failure was not survived, though etcd had its true disk again")
 
 
 @known_issue
@@ -121,3 +121,13 @@ def test_a_child_can_connect_though_a_thread_was_resolving_a_name(farlist, tmp_p
     if ended == -signal.SIGALRM:
         raise StillThere("the child hangs")
     assert ended == 0
+
+
+@known_issue
+def test_a_limit_on_the_size_of_files_does_not_kill_a_save(up, tmp_path):
+    local, limited = up(), ["env", "--default-signal=XFSZ", "prlimit", "--fsize=1000", "--core=0"]
+    local.perform(["create a", *(f"insert a {price} 0 0 1" for price in range(200))])
+    if local.start("down", "--save", tmp_path / "dump", through=limited).wait() == -signal.SIGXFSZ:
+        local.run("down", "--undo")
+        raise StillThere("the cluster stayed closed until `down --undo`")
+    local.perform(["cancel a 0 0 0"])

@@ -116,20 +116,9 @@ def fill(cluster):
     cluster.perform(["create a", *inserts("a", range(2000))])
 
 
-KEEPS_SIGXFSZ = """
-#include <signal.h>
-sighandler_t signal(int number, sighandler_t handler) { return number == SIGXFSZ ? SIG_DFL : ssignal(number, handler); }
-"""
-
-
 def save_to_a_small_disk(cluster, file, on_overflow):
-    """The trial file fits, and the dump does not. With "default" the kernel then kills its writer."""
+    """The trial file fits, and the dump does not. By default the kernel then kills its writer."""
     through = ["env", f"--{on_overflow}-signal=XFSZ", "prlimit", "--fsize=1000", "--core=0"]
-    if on_overflow == "default":  # The program is kept from ignoring the signal.
-        library = file.with_name("keeps_sigxfsz.so")
-        build = ["cc", "-D_GNU_SOURCE", "-shared", "-fPIC", "-o", library, "-xc", "-"]
-        subprocess.run(build, input=KEEPS_SIGXFSZ, text=True, check=True)
-        through += ["env", f"LD_PRELOAD={library}"]
     down = cluster.start("down", "--save", file, through=through, stderr=subprocess.PIPE)
     return down.communicate()[1], down.returncode
 
@@ -143,14 +132,6 @@ def test_a_save_that_fails_leaves_the_cluster_serving(up, tmp_path):
     assert code == 2 and "serves again" in said
     cluster.perform(["cancel a 0 0 0"])
     cluster.await_tidy(1999)
-
-
-def test_a_limit_on_the_size_of_files_does_not_kill_a_save(up, tmp_path):
-    cluster, limited = up(), ["env", "--default-signal=XFSZ", "prlimit", "--fsize=1000", "--core=0"]
-    fill(cluster)
-    down = cluster.start("down", "--save", tmp_path / "dump", through=limited, stderr=subprocess.PIPE)
-    assert "serves again" in down.communicate()[1] and down.returncode == 2
-    cluster.perform(["cancel a 0 0 0"])
 
 
 def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_undone(up, tmp_path):

@@ -4,7 +4,6 @@
 #include <limits>
 
 #include "base/for_each_concurrently.h"
-#include "base/remark.h"
 #include "client/open_or_create.h"
 #include "cluster/status.h"
 #include "floor/run/drain_watch.h"
@@ -90,7 +89,7 @@ Answer<void> Fixture::prepare_lists() {
     FARLIST_TRY(for_share(client, part, shared_.market().books(), width,
                           [&](BookId book) { return prepare(client, book); }));
     if (leftovers_.empty()) return {};
-    remark("Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
+    fmt::print(stderr, "Cancelling {} orders that an earlier floor left.\n", leftovers_.size());
     Random random(shared_.workload().seed);
     shuffle(leftovers_, random);
     const size_t cancels = std::max(kDefaultConcurrency, kCancelsInFlightInAll / part.count);
@@ -251,8 +250,8 @@ Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
           {entry.key.id, book, LedgerLine::Kind::kPresent, revision_of(book, entry).value_or(0)});
     }
     if (outcome || (is_retryable(outcome.error()) && ++failures < kAttempts)) continue;
-    remark("Cannot read {} beyond its first {} entries: {}.\n", shared_.market().name(book),
-           walker.delivered(), explain(outcome.error()));
+    fmt::print(stderr, "Cannot read {} beyond its first {} entries: {}.\n",
+               shared_.market().name(book), walker.delivered(), explain(outcome.error()));
     break;
   }
   reading = {
