@@ -13,8 +13,9 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 | The ledger on a disk, synced for each mark | Not built. A restored or cloned disk may never vouch, so it would give no votes. |
 | **The mark on a disk, a moment later** | Kept, as the *memento*. It was left out at first, [wrongly](bugs/reboot-makes-old-etcd-count.md). |
 | **A node that knows better writes that into the old etcd** (C7) | Kept. It needs no seat, so it covers machines that joined after the backup. |
-| The same as an ordinary write | Dropped while reading. Whoever then read the old state would refuse the true disk. The record now leaves no trace. |
-| The same for any write that a process has seen | Dropped. A process that had read a fork would disown the true disk. Only a write that has counted will do. |
+| No answer counts once all seats have ended | Too strict. Janitors could no longer record that a cluster whose nodes had all stopped was lost. Only a process that has seen nothing is refused. |
+| Disowning by an ordinary write | Dropped while reading. Whoever then read the old state would refuse the true disk. The record now leaves no trace. |
+| Disowning for any write that a process has seen | Dropped. A process that had read a fork would disown the true disk. Only a write that has counted will do. |
 | **An orderly stop leaves its ledger,** which answers under its earlier processes' names (G6) | Kept. A restart then changes nothing about what is remembered. |
 | A ledger answers under its own id, whichever process serves it | Dropped. A machine restored to an earlier process would vote. The ledger lists its last 64 processes instead. |
 | A stopped witness is dropped, and counts again when it is back | Unsafe. {B} and {A, the record} would both be quorums. So among three machines the seat is kept, and counts as ended meanwhile. |

@@ -51,9 +51,11 @@ Answer<bool> Mark::is_in(Store& store) const {
 }
 
 // C5
-bool Hearing::Count::carries(const Council& council) const {
+bool Hearing::carries(const Count& count, const Council& council) const {
+  const auto& [in_favour, against, unweighed, broken, ended] = count;
   const bool is_unopposed = against.empty() && unweighed.empty();
-  return !in_favour.empty() && council.is_carried_by(in_favour, is_unopposed ? ended : Seats());
+  const bool is_remembered = has_carried_ || !in_favour.empty();
+  return is_remembered && council.is_carried_by(in_favour, is_unopposed ? ended : Seats());
 }
 
 Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sighting& write) {
@@ -72,7 +74,7 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
   Count count;
   bool has_looked_up = false;
   int weighings = 0;
-  for (Nanos waited = 0; !count.carries(council);) {
+  for (Nanos waited = 0; !carries(count, council);) {
     const bool is_slow = !ledgers_->awaits_reply() || waited >= kPatience;
     Seats hoped = count.in_favour;
     for (const Ledgers::Reply& reply : count.unweighed) hoped.push_back(reply.seat);
@@ -91,6 +93,7 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
       waited += std::min(ledgers_->now() - began, kPatience);  // Nor for a pause of this process.
     }
   }
+  has_carried_ = true;
   return Verdict::kCurrent;
 }
 

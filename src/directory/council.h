@@ -8,7 +8,8 @@
 //     all code above the store, a directory that has gone back is one that does not answer.
 // C4: The council changes in two writes. Between them it takes a majority of both councils.
 // C5: If so many of its ledgers are known to be gone that no majority is left, it takes all that
-//     are left, and no objection. Forgetting is not consent, so it always takes one.
+//     are left, and no objection. Forgetting is not consent, so if none is left, only a store
+//     that has followed this history itself goes on (J2).
 // C6: If the marks were looked up in a later state than the answer's, the question is asked once
 //     more. Otherwise an old disk could give the answer, and the true one, just back, the proof.
 // C7: A process that finds a state without a write which has counted *disowns* that state, by a
@@ -87,7 +88,10 @@ class Hearing {
   // C1, for an answer whose state has this council and this latest write.
   Answer<Verdict> hold(const Council& council, const etcd::Sighting& write);
   // Before the store turns to a history that may lack what it has seen (C2).
-  void forget_history() { guesses_.clear(); }
+  void forget_history() {
+    guesses_.clear();
+    has_carried_ = false;
+  }
 
  private:
   struct Count {
@@ -96,10 +100,9 @@ class Hearing {
     std::vector<Ledgers::Reply> unweighed;  // Those with a mark that this store has not met.
     Seats broken;
     Seats ended;
-
-    bool carries(const Council& council) const;
   };
 
+  bool carries(const Count& count, const Council& council) const;
   static void hear(Ledgers::Reply reply, Mark own, Count& count);
   Answer<void> weigh(Mark own, Count& count);
   Answer<void> look_up(const Seats& members, Count& count);
@@ -108,7 +111,8 @@ class Hearing {
   Connect connect_;
   Read read_;
   std::unique_ptr<Ledgers> ledgers_;
-  Ledgers::Words guesses_;  // Marks that this store's history has.
+  Ledgers::Words guesses_;    // Marks that this store's history has.
+  bool has_carried_ = false;  // For some write of that history.
 };
 
 }  // namespace farlist

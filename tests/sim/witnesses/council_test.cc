@@ -134,6 +134,19 @@ TEST(Council, C5_NobodyVouchesOnceAllSeatsHaveEndedUntilThereAreNewOnes) {
   EXPECT_EQ(story.epoch(), 1);
 }
 
+TEST(Council, C5_ProcessThatHasFollowedTheHistoryOutlastsAllSeats) {
+  Story story({.machines = 3});
+  const auto is_answered = story.run_once(kOtherClient, [&](Process& process) {
+    const Stage::Directory directory = story.open_directory(process);
+    EXPECT_TRUE(directory->placement(0));
+    Fiber::sleep(10 * kSecond);
+    return directory->placement(0).has_value();
+  });
+  story.run_for(kSecond);
+  for (NodeId id = 0; id < 3; ++id) story.stop(id);
+  EXPECT_EQ(story.await(is_answered), true);
+}
+
 // Node 0 sleeps from the backup on, and the two others that knew more are retired in the old state.
 TEST(Council, C7_NodeThatTheOldDiskGivesNoSeatDisownsIt) {
   Story story({.machines = 4});
