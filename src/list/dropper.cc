@@ -6,12 +6,9 @@ namespace farlist {
 
 Task<Result<void>> Dropper::drop(List list) {
   // A list that has lost a part could never be emptied, and is better left as it is. This client
-  // need not have heard of the loss. But inserts that outrun the walk must not prevent the drop
-  // (X3).
+  // need not have heard of the loss, and a part that is out of reach may yet prove lost.
   const Result<void> whole = co_await emptier_.check_whole(list);
-  const bool may_be_broken = !whole && whole.error() != Error::kNoSuchList &&
-                             (whole.error() == Error::kLost || memory_.homes().some_may_be_lost());
-  if (may_be_broken) co_return whole;
+  if (!whole && whole.error() != Error::kNoSuchList) co_return whole;
   bool has_begun = false;
   const Result<void> done = co_await drop(list, has_begun);
   co_return done || !has_begun ? done : tl::unexpected(Error::kUnknown);

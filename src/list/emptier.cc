@@ -67,12 +67,24 @@ Task<> Emptier::clear_some(Progress& progress, Job& job) {
 
 Task<Result<void>> Emptier::check_whole(List list) {
   const Job job;
-  std::vector<Entry> entries;
+  Cursor cursor{list};
+  const auto body = [&](Attempt attempt) { return check_batch(attempt, cursor); };
   Result<void> walked;
-  for (Cursor cursor{list}; walked && cursor.from; entries.clear()) {
-    walked = co_await advance(cursor, entries, job);
-  }
+  while (walked && cursor.from) walked = co_await memory_.retry(begin(job), body);
   co_return walked;
+}
+
+// Inserts that outrun the walk end the check, since they must not prevent a drop (X3).
+Task<Result<void>> Emptier::check_batch(Attempt attempt, Cursor& cursor) {
+  std::vector<Entry> entries;
+  const Result<void> walked = co_await walker_.advance(attempt, cursor, SIZE_MAX, entries);
+  // What is out of reach interrupts the attempt, or uses up its time.
+  const bool is_outrun =
+      !walked && walked.error() == Error::kUnavailable && !memory_.late(attempt.operation());
+  if (!is_outrun || memory_.homes().some_may_be_lost()) co_return walked;
+  walker_.forget(cursor);
+  cursor.from.reset();
+  co_return Result<void>();
 }
 
 Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job) {

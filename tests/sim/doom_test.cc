@@ -130,5 +130,53 @@ TEST_F(Doom, K1_InsertThatLandedBeforeItIsResolvedAsDone) {
   EXPECT_EQ(story_.run(holder_, client_.resolve(doubt)).value().verdict, Resolution::kDone);
 }
 
+// One list over many machines, of which the client cannot reach two.
+class PartOutOfReach : public testing::Test {
+ protected:
+  static constexpr int64_t kEntries = 300;
+
+  static Prices all_prices() {
+    Prices prices;
+    for (int64_t price = 1; price <= kEntries; ++price) prices.push_back(price);
+    return prices;
+  }
+  NodeSet nodes_of(Pointer slot) {
+    const Placement at = story_.placement(slot);
+    return NodeSet().set(at.primary.node).set(at.mirror.node);
+  }
+  // The second of several entries in a row that share no node with the head.
+  int64_t far_from_the_head() {
+    int in_a_row = 0;
+    for (int64_t price = 1;; ++price) {
+      in_a_row = (nodes_of(story_.slot_of(price)) & nodes_of(head_)).none() ? in_a_row + 1 : 0;
+      if (in_a_row == 3) return price - 1;
+    }
+  }
+
+  Story story_{all_prices(), {.machines = 8, .slots_per_home = 64, .pages_per_home = 0}};
+  Pointer head_ = head_of(story_.list());
+  Caller& caller_ = story_.new_puppet();
+  Process& process_ = caller_.process();
+};
+
+TEST_F(PartOutOfReach, DropLeavesTheListAsItIs) {
+  process_.mute = nodes_of(story_.slot_of(far_from_the_head()));
+  EXPECT_EQ(answer(story_.run(caller_, process_.engine().dropper().drop(story_.list()))),
+            "unavailable");
+  EXPECT_FALSE(story_.on_primary(head_).is_doomed());
+  process_.mute.reset();
+}
+
+TEST_F(PartOutOfReach, WalkGoesOnWithoutTheHead) {
+  const int64_t price = far_from_the_head();
+  farlist::Cursor cursor{story_.list(), at(price)};
+  std::vector<Entry> entries;
+  ASSERT_EQ(answer(story_.run(caller_, process_.client().advance(cursor, 1, entries))), "ok");
+  process_.mute = nodes_of(head_);
+  EXPECT_EQ(answer(story_.run(caller_, process_.client().advance(cursor, 1, entries))), "ok");
+  EXPECT_EQ(entries.back().key, at(price + 1));
+  process_.mute.reset();
+}
+
 }  // namespace
 }  // namespace farlist::sim
