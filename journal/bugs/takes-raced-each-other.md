@@ -6,8 +6,8 @@
 
 **Cause.** All of a client's takes raced for the first entry, so N of them lost N²/2 CASes, and the backlog never shrank.
 
-**Fix.** They stand in one convoy for each list (O3). Takes of different clients still race, but with one take for each client, so a backlog no longer adds rivals.
+**Fix.** Those that have lost a race stand in one line for each list (O3). [A line for all takes](takes-waited-in-line.md) was tried first. Takes of different clients still race, but a backlog no longer adds lasting rivals.
 
-**Cost.** A client makes one take of a list in three round trips at best. A take that waits for a slot holds up those behind it.
+**Cost.** A client makes one take of a list in three round trips at best.
 
-**Test.** `InOrder.O3_ThousandTakesAtOnceDoNotRace`.
+**Test.** `InOrder.O3_ThousandTakesAtOnceLoseFewRaces`.

@@ -125,7 +125,7 @@ size_t Admission::room_on_network(Nanos now, size_t wanted) {
     adjusted_at_ = now;
   }
   // A call that is held up frees its place and earns one more, in case the next are held up too.
-  size_t allowed = window_.size() + 2 * memory_.awaiting_repair();
+  size_t allowed = window_.size() + 2 * memory_.awaiting_repair() + takes_.waiting();
   if (slots_.is_short()) allowed += slots_.waiting_calls();
   if (!queue_.empty() && allowed < begun_ + wanted) {
     allowed += 2 * memory_.batcher().awaiting_the_silent();

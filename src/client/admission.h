@@ -10,7 +10,7 @@
 //   nearly empty, so many calls begin. That number settles at the rate times the time of a call,
 //   without either being measured. A caller who polls only now and then gets longer turns.
 // - The network. call_window.h says how many calls it has room for. Those that wait for a silent
-//   node, or for slots to be reused, do not count.
+//   node, for slots to be reused, or in a line of takes, do not count.
 //
 // While slots are short only a few inserts begin to wait for them, so the others cost nothing and
 // leave room for cancels. The window is then tighter, or each wave of slots that come free would
@@ -30,6 +30,7 @@
 #include "client/call_window.h"
 #include "client/key_order.h"
 #include "client/meter.h"
+#include "list/take_lines.h"
 #include "slots/allocator.h"
 
 namespace farlist {
@@ -39,8 +40,7 @@ class Admission {
   // A call's operation, with all that its admission needs. Its deadline tells when it was made.
   struct Ticket : Operation, KeyOrder::Place {
     Ticket(Memory& memory, CallKind kind) : Operation(memory, 0, Urgency::kNow), kind(kind) {}
-    bool has_convoy() const { return access != KeyOrder::Access::kNone; }
-    bool has_key() const { return has_convoy() && access != KeyOrder::Access::kTake; }
+    bool has_key() const { return access != KeyOrder::Access::kNone; }
     bool is_insert() const { return kind == CallKind::kInsert; }
 
     CallKind kind;
@@ -48,9 +48,10 @@ class Admission {
     TaskFrame waiter;  // While it is held.
   };
 
-  Admission(Memory& memory, const Allocator& slots, bool between_machines)
+  Admission(Memory& memory, const Allocator& slots, const TakeLines& takes, bool between_machines)
       : memory_(memory),
         slots_(slots),
+        takes_(takes),
         scheduler_(memory.scheduler()),
         stale_after_(memory.deadline() / 8),
         window_(memory.deadline(), between_machines) {}
@@ -64,7 +65,7 @@ class Admission {
     // Even a call that need not wait lets others run first. Those that begin together then share
     // the wait for their prefetches.
     void await_suspend(TaskFrame waiter) const {
-      if (ticket.has_convoy()) admission.order_.join(ticket);
+      if (ticket.has_key()) admission.order_.join(ticket);
       if (ticket.held || admission.must_queue(ticket)) return admission.enqueue(waiter, ticket);
       admission.begin(waiter);
     }
@@ -77,7 +78,7 @@ class Admission {
       --begun_;
       awaits_turn_ = true;
     }
-    if (!ticket.has_convoy()) return;
+    if (!ticket.has_key()) return;
     if (KeyOrder::Place* const next = order_.leave(ticket)) release(static_cast<Ticket&>(*next));
   }
 
@@ -108,6 +109,7 @@ class Admission {
 
   Memory& memory_;
   const Allocator& slots_;
+  const TakeLines& takes_;
   Scheduler& scheduler_;
   const Nanos stale_after_;
   CallWindow window_;

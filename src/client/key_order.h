@@ -1,8 +1,8 @@
 // Keeps a client's calls for one key in the order in which they were made (O1).
 //
 // The open calls for a key stand in a *convoy*. A call is *held* until all before it have left.
-// The takes of one list form a convoy too (O3). Convoys are linked through the calls' own frames,
-// so a call allocates nothing, and joins and leaves in constant time.
+// Convoys are linked through the calls' own frames, so a call allocates nothing, and joins and
+// leaves in constant time.
 #pragma once
 
 #include <utility>
@@ -16,7 +16,7 @@ namespace farlist {
 class KeyOrder {
  public:
   // What a call does with its key. One that has none stands in no convoy.
-  enum class Access : uint8_t { kNone, kFind, kUpdate, kTake };
+  enum class Access : uint8_t { kNone, kFind, kUpdate };
 
   // One call's place in its convoy. It must stay where it is from `join` until `leave`.
   struct Place {
@@ -61,8 +61,7 @@ class KeyOrder {
   static constexpr size_t kFirstBuckets = 64;
 
   static bool share_a_convoy(const Place& a, const Place& b) {
-    return a.key == b.key && a.list == b.list &&
-           (a.access == Access::kTake) == (b.access == Access::kTake);
+    return a.key == b.key && a.list == b.list;
   }
   Place** bucket_of(const Place& place) { return &buckets_[place.hash & (buckets_.size() - 1)]; }
   // The pointer to the last call for this place's key, or else the null one that ends its bucket.

@@ -33,6 +33,10 @@ Task<Change> Amender::run(Attempt attempt, List list, Key key, Body body) {
   co_return Change::kRefused;
 }
 
+bool Amender::may_wait_for_memory(const Operation& operation) {
+  return operation.slot_source == kStock || operation.slot_source == kStockOrFail;
+}
+
 Task<Change> Amender::run_with_a_slot(Attempt attempt, List list, Key key, Body body) {
   Operation& operation = attempt.operation();
   if (closer_.may_be_closed(list)) [[unlikely]] {

@@ -35,6 +35,8 @@ class Amender {
   // Runs `body`, and gives its slot back unless that may be linked. Gives kDone, kRefused or
   // kUnknown. `key` is the entry's, if that is known.
   Task<Change> run(Attempt attempt, List list, Key key, Body body);
+  // Whether the operation's next `run` may wait for slots to come free.
+  static bool may_wait_for_memory(const Operation& operation);
   // Leaves `value` in the victim's place, or nothing. After kRefused the victim has a rival's mark.
   Task<Change> amend(Attempt attempt, Slot& victim, std::optional<uint64_t> value,
                      NewEntry* successor);

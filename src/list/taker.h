@@ -9,28 +9,27 @@
 
 #include "list/amender.h"
 #include "list/front.h"
+#include "list/take_lines.h"
 
 namespace farlist {
 
 class Taker {
  public:
-  struct Terms {
-    int64_t limit_price = 0;
-    uint64_t quantity = 0;
-    std::optional<uint32_t> account;
-  };
+  using Terms = TakeTerms;
 
   Taker(Search& search, HarrisList& list, Walker& walker, Amender& amender, Unlinker& unlinker,
-        Outcomes& outcomes)
+        Outcomes& outcomes, TakeLines& lines)
       : search_(search),
         list_(list),
         walker_(walker),
         amender_(amender),
         unlinker_(unlinker),
-        outcomes_(outcomes) {}
+        outcomes_(outcomes),
+        lines_(lines) {}
 
-  // One attempt.
+  // One attempt. After the last, the operation must leave the `lines`.
   Task<Result<Taken>> take(Attempt attempt, List list, const Terms& terms);
+  TakeLines& lines() { return lines_; }
 
  private:
   // What the last take from a list saw at its front. No answer depends on it.
@@ -42,6 +41,8 @@ class Taker {
 
   Task<Change> try_to_take(Attempt attempt, List list, const Terms& terms, NewEntry* successor,
                            std::optional<Taken>& taken);
+  Task<std::optional<Change>> race(Attempt attempt, List list, const Terms& terms,
+                                   NewEntry* successor, std::optional<Taken>& taken, bool has_lost);
   Memo& memo_of(List list);
 
   Search& search_;
@@ -50,6 +51,7 @@ class Taker {
   Amender& amender_;
   Unlinker& unlinker_;
   Outcomes& outcomes_;
+  TakeLines& lines_;
   std::vector<Memo> memos_;  // A cache by list, which is made for the first take.
 };
 

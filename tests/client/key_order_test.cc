@@ -14,8 +14,7 @@ using Calls = std::list<KeyOrder::Place>;  // Oldest first.
 
 bool follows_a_conflict(const Calls& calls, Calls::const_iterator call) {
   return std::any_of(calls.begin(), call, [&](const KeyOrder::Place& earlier) {
-    return earlier.list == call->list && earlier.key == call->key &&
-           (earlier.access == Access::kTake) == (call->access == Access::kTake);
+    return earlier.list == call->list && earlier.key == call->key;
   });
 }
 
@@ -32,7 +31,7 @@ TEST(KeyOrder, O1_HoldsJustTheCallsThatFollowAConflict) {
       if (calls.empty() || random.one_in(4) != is_filling) {
         calls.push_back({.key = {static_cast<int64_t>(random.below(prices)), 0, random.below(2)},
                          .list = {static_cast<uint32_t>(random.below(2))},
-                         .access = static_cast<Access>(1 + random.below(3))});
+                         .access = static_cast<Access>(1 + random.below(2))});
         order.join(calls.back());
         if (calls.back().held) waiting.insert(&calls.back());
       } else {
