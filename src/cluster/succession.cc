@@ -9,6 +9,7 @@
 #include "cluster/observer.h"
 #include "cluster/retirement.h"
 #include "cluster/stop_signals.h"
+#include "directory/council.h"
 #include "fabric/connect.h"
 #include "membership/quorums.h"
 #include "mirror/roll_call.h"
@@ -90,6 +91,8 @@ Answer<LedgerId> Succession::take_id(Registration self) {
         last = unneeded.map([&] { return *last; });
       }
     }
+    if (last && (last->ended || last->incarnation == 0))
+      last = check_etcd_not_old().map([&] { return *last; });
     if (last) last = parts_.coroner.stop_twins(*last, fate).map([&] { return *last; });
     if (!last) {
       if (parts_.tombstone.explains(parts_.directory.store())) return failure("{}", last.error());
@@ -106,6 +109,16 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     if (last->incarnation != self.node.incarnation) parts_.lock.remove(last->incarnation);
     return self.node.ledger;
   }
+}
+
+// A process that has written to an old etcd refuses the true one (J2). The nodes' records need no
+// hearing, so a node with no predecessor's lease to read asks for one. Silence does not hold it
+// back, since its own vote may be what the council lacks.
+Answer<void> Succession::check_etcd_not_old() {
+  Store& store = parts_.directory.store();
+  const Answer<Record> heard = store.get(kCouncilKey);
+  if (store.condition() == Store::Condition::kGoneBack) FARLIST_TRY(heard);
+  return {};
 }
 
 // On shm the segment admits one server for each node, which this process now is.

@@ -14,6 +14,7 @@
 //     A store tests its own latest sighting too, if that is another than its process's.
 // J3: No answer is taken from an etcd with another id than the sighting's. A state that was
 //     copied into another etcd shows as such, whatever is written to it, until it is rebuilt (J5).
+//     One that holds no cluster also stops being a copy when a cluster is founded in it.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
 // J5: A count's upper bits are its *generation*, which history/generation holds unless it is zero.
@@ -55,7 +56,7 @@ struct Sighting {
   uint64_t etcd_id = 0;     // Of the etcd that has answered.
   uint64_t revision = 0;    // Of the head. Zero: there is none, and so none of the rest.
   uint64_t origin = 0;      // Drawn by the first write. It differs if a name is used again.
-  uint64_t written_in = 0;  // The id of the etcd in which its generation began.
+  uint64_t written_in = 0;  // The id of the etcd in which its cluster or generation began.
   uint32_t trace = 0;
   uint64_t count = 0;
 

@@ -25,22 +25,6 @@ Answer<Draft> Draft::begin(std::unique_ptr<Store> unheeding) {
 
 void Draft::end() { std::ignore = store_->put(kRequestKey, "", request_.version); }
 
-Answer<void> Draft::clear() {
-  const Record replaced{fmt::format("{}replaced", Store::kLastingPrefix)};
-  FARLIST_TRY(store_->replace_all(request_, {&replaced, 1}));
-  // The store fails once for want of the history that it has seen, and then forgets that.
-  const Answer<Record> held = store_->get(kRequestKey).or_else([this](const std::string& /*why*/) {
-    return store_->get(kRequestKey);
-  });
-  FARLIST_TRY(held);
-  if (held->version != 0) return overtaken();
-  const Answer<Record> again = store_->put(kRequestKey, request_.value, 0);
-  FARLIST_TRY(again);
-  if (again->value != request_.value) return overtaken();
-  request_ = *again;
-  return {};
-}
-
 Answer<void> Draft::check_not_overtaken() {
   const Answer<Record> request = store_->get(kRequestKey);
   FARLIST_TRY(request);

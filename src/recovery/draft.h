@@ -16,8 +16,6 @@ class Draft {
   static Answer<Draft> begin(std::unique_ptr<Store> unheeding);
   // Withdraws the request, so that nodes which start later do not answer it.
   void end();
-  // Removes all records but the request.
-  Answer<void> clear();
 
   Answer<void> collect_reports(Report& all) {
     return recovery::collect_reports(*store_, request_, all);

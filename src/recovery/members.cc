@@ -22,6 +22,17 @@ Record record_in(const Records& records, const std::string& key) {
 
 uint64_t term_of(Beat beat) { return Beat::Term::of(beat.word); }
 
+// Ledgers::read_all for any number of seats.
+Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset) {
+  Ledgers::Words words;
+  for (size_t first = 0; first < seats.size(); first += kLedgersAtOnce) {
+    const auto some =
+        std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
+    words.merge(ledgers.read_all({some.begin(), some.end()}, offset, kTimeToAnswer));
+  }
+  return words;
+}
+
 }  // namespace
 
 Answer<std::vector<Registration>> registrations_in(const Records& records) {
@@ -34,16 +45,6 @@ Answer<std::vector<Registration>> registrations_in(const Records& records) {
   }
   std::ranges::sort(all, {}, [](const Registration& one) { return one.node.id; });
   return all;
-}
-
-Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset) {
-  Ledgers::Words words;
-  for (size_t first = 0; first < seats.size(); first += kLedgersAtOnce) {
-    const auto some =
-        std::span(seats).subspan(first, std::min(kLedgersAtOnce, seats.size() - first));
-    words.merge(ledgers.read_all({some.begin(), some.end()}, offset, kTimeToAnswer));
-  }
-  return words;
 }
 
 Answer<void> Members::call_roll() {

@@ -8,8 +8,6 @@ namespace farlist::recovery {
 
 // Ascending by id. It leaves out the other kinds of record.
 Answer<std::vector<Registration>> registrations_in(const Records& records);
-// Ledgers::read_all for any number of seats.
-Ledgers::Words read_in_turns(Ledgers& ledgers, const Seats& seats, uint32_t offset);
 
 // The nodes as they remember each other, and which of their ledgers answer this host.
 class Members {

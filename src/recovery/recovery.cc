@@ -81,25 +81,19 @@ Answer<ClusterSettings> settings_of(const Report& report) {
 }
 
 // etcd holds another cluster if its backup is older than the last `init`, or if `init` was run by
-// mistake after the loss. Those records are removed, unless some node of theirs is running.
-Answer<void> remove_other_cluster(Draft& draft, fabric::ClusterId own, const std::string& secret) {
+// mistake after the loss. Only the operator knows which, since that cluster's nodes may be running
+// though none answers here.
+Answer<void> check_no_other_cluster(Draft& draft, fabric::ClusterId own) {
   const Answer<Record> held = draft.get(records::kSettingsKey);
   FARLIST_TRY(held);
   const Answer<ClusterSettings> other = records::decode_settings(*held);
   if (held->version == 0 || !other || other->cluster_id == own) return {};
-  const Answer<std::vector<Record>> listed = draft.list(records::kNodePrefix);
-  const auto ledgers = Ledgers::over_tcp(other->cluster_id, secret);
-  FARLIST_TRY(listed);
-  FARLIST_TRY(ledgers);
-  Seats seats;
-  for (const Record& record : *listed) {
-    const Answer<Registration> one = records::decode_registration(record);
-    if (one && !one->node.ended && one->node.ledger != 0) seats.push_back(Seat::of(one->node));
-  }
-  if (read_in_turns(**ledgers, seats, ledger::kMark).empty()) return draft.clear();
   return failure(
-      "etcd holds another cluster of this name, and both have running nodes. `farlist down --save` "
-      "saves and ends that one, and leaves the others running. Then run this again");
+      "etcd holds another cluster of this name than the nodes have joined. Leave them running: "
+      "they have the only copies of their lists. If etcd is a backup from before the last `init`, "
+      "run `etcdctl del --prefix /farlist/NAME/`, run this again, and then restart any node that "
+      "was started on that backup. If `init` was run after etcd was lost, save and end the new "
+      "cluster with `farlist down --save FILE`, and run this again");
 }
 
 // A client that knows no homes, and never visits its directory.
@@ -162,7 +156,6 @@ Answer<Summary> rebuild_unless_current(const Run& run) {
   }
   const auto engine = make_engine(run.location, run.settings, run.secret);
   FARLIST_TRY(engine);
-  FARLIST_TRY(remove_other_cluster(run.draft, run.settings.cluster_id, run.secret));
   FARLIST_TRY(with_note(run.members.rehearse(), kUnchanged));
   HomeRecovery homes({run.options, run.report, run.members, run.draft, **engine});
   if (!believed || run.report.objects) {  // Otherwise an earlier run has done step 2.
@@ -186,6 +179,7 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
   const Answer<ClusterSettings> settings = with_note(settings_of(*report), kUnchanged);
   FARLIST_TRY(secret);
   FARLIST_TRY(settings);
+  FARLIST_TRY(with_note(check_no_other_cluster(draft, settings->cluster_id), kUnchanged));
   const auto ledgers = Ledgers::over_tcp(settings->cluster_id, *secret);
   FARLIST_TRY(ledgers);
   Members members(*report, **ledgers, draft, options.gives_up_data);

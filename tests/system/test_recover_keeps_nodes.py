@@ -72,7 +72,7 @@ def test_etcd_is_not_called_current_while_a_running_node_has_not_confirmed_it(cl
 
 
 @pytest.mark.long
-def test_a_backup_of_an_earlier_cluster_is_replaced(cluster):  # noqa: F811
+def test_a_backup_of_an_earlier_cluster_is_refused_with_steps_that_work(cluster):  # noqa: F811
     """That cluster was recovered once, so its backup has a later generation than the nodes have seen."""
     cluster.start_etcd(1)
     cluster.found(nodes=2)
@@ -88,6 +88,11 @@ def test_a_backup_of_an_earlier_cluster_is_replaced(cluster):  # noqa: F811
 
     cluster.found(nodes=2)
     cluster.come_back(0, "backup")
+    before = cluster.etcdctl(0, "get", "--prefix", "/farlist/floor/nodes/").stdout
+    refusal = cluster.run("recover", exits=2)
+    assert "before the last `init`" in refusal and "Leave them running" in refusal and "Nothing changed" in refusal
+    assert cluster.etcdctl(0, "get", "--prefix", "/farlist/floor/nodes/").stdout == before
+    cluster.etcdctl(0, "del", "--prefix", "/farlist/floor/").check_returncode()
     cluster.recover()
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
     assert [node.poll() for node in cluster.nodes.values()] == [None] * 2
