@@ -187,6 +187,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a machine was replaced, the cluster did not come back from `down`](bugs/ids-clash-after-down.md)
 - [A whole list was unreadable, because its index needed an unproven home](bugs/index-in-an-unproven-home.md)
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
+- [A new cluster was refused in an etcd that had been moved](bugs/init-in-a-moved-etcd.md)
 - [A file with only an intermediate authority was refused for etcd](bugs/intermediate-authority.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
@@ -216,6 +217,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a logout another user could cut the owner off](bugs/names-taken-after-logout.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
 - [Nodes that ran out of open files shut every newcomer out, in silence](bugs/node-out-of-files.md)
+- [A node registered in a backup of etcd from when it was stopped](bugs/node-registers-in-an-old-etcd.md)
 - [A new or idle process gave homes up on the word of an old etcd](bugs/old-etcd-believed.md)
 - [On shared memory a restored etcd was believed](bugs/old-etcd-on-shm.md)
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)

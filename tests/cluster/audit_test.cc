@@ -269,6 +269,20 @@ TEST_F(AuditTest, DamageIsNotLeftToTheUpkeep) {
   EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
 }
 
+TEST_F(AuditTest, LinksTwoChangesApartAreNotLeftToTheUpkeep) {
+  // The last entry's link has never changed.
+  damage_mirror(entries_[4], Slot::kLinkWord, next_version(next_version(Link().word())));
+  const CheckReport report = audit(folder(), "", kSecond).value();
+  EXPECT_FALSE(report.awaits_upkeep);
+  EXPECT_THAT(report.flaws, ElementsAre(HasSubstr("differs between its two copies")));
+}
+
+// A known issue: this looks like a change that a dead client has left half done.
+TEST_F(AuditTest, DISABLED_AWrongLinkWithTheNextVersionIsNotLeftToTheUpkeep) {
+  damage_mirror(entries_[4], Slot::kLinkWord, next_version(Link(entries_[0]).word()));
+  EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
+}
+
 // A busy list has such a break in nearly every image.
 TEST_F(AuditTest, FindsALeakedFanBeyondABreak) {
   lay_fan(entries_[2], entries_[3], 2);
