@@ -277,6 +277,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With a password, one silent member of etcd blinded some scrapes](bugs/scrape-meets-a-silent-member.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)
 - [Seats were changed, or counted, on a view that was out of date](bugs/seats-changed-on-an-old-view.md)
+- [A paver's second fan was too coarse for a counter](bugs/second-fan-too-coarse-for-a-counter.md)
 - [A second `init` went by the nodes of the first](bugs/second-init.md)
 - [A second process that could not reach a living node drained it for a moment](bugs/second-process-drains-a-node.md)
 - [A secret from a pipe was refused, and silent machines were blamed](bugs/secret-from-a-pipe.md)

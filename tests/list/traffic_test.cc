@@ -76,6 +76,19 @@ TEST(Traffic, PriceThatMaySoonBeTheBestIsPavedNearlyAsFinely) {
   EXPECT_LE(quiet.plan(kWide, kTempo, &kWorse)->shift, kWorse.shift + 1);
 }
 
+TEST(Traffic, SlicesTooNarrowForARibGrowOnlyIfTheirFirstInsertsWereSparse) {
+  constexpr Slices kFirst{.base = {7, 1, 1000}, .shift = 2, .grain = Grain::kUntried};
+  constexpr Tempo kCounting{1e-4, 50 * kMicrosecond};
+  const auto width_after_four_inserts = [&](uint32_t last_used) {
+    StoneUse usage;
+    usage.used = 4;
+    usage.last_used = last_used;
+    return traffic_after(kFirst, usage, kCounting).plan(kFirst, kCounting, nullptr).value().width();
+  };
+  EXPECT_LT(width_after_four_inserts(4), kFirst.width());
+  EXPECT_GT(width_after_four_inserts(60), kFirst.width());
+}
+
 TEST(Traffic, SlicesAreOfIdsOnlyWhileTheTimeStandsStill) {
   constexpr Slices kOfIds{{7, 0, 0}, 10};
   const Traffic traffic(kOfIds, 0, 0);
