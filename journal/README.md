@@ -137,8 +137,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client that is far from the cluster was not served](bugs/distant-client.md)
 - [A doomed or dropped list meant different things to different calls](bugs/doom-meant-different-things.md)
 - [A dump left its draft behind, and `restore` blamed the cluster's size](bugs/drafts-and-room.md)
+- [A refused `drain` made a node refuse the true etcd](bugs/drain-forks-an-old-etcd.md)
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
 - [A drop destroyed the rest of a damaged list, and never ended](bugs/drop-after-a-loss.md)
+- [A drop doomed a list that it could not check](bugs/drop-doomed-an-unchecked-list.md)
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
@@ -195,6 +197,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
 - [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
+- [A walk's later batches needed the head's home](bugs/later-batches-needed-the-head.md)
 - [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [A long deadline used up the minute of resolve](bugs/long-deadline-used-up-the-minute.md)
@@ -320,6 +323,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A take kept reading a hint into a home that was out of reach](bugs/take-remembered-a-home.md)
 - [One client's takes started a retry storm](bugs/takes-raced-each-other.md)
+- [Takes waited in line without need](bugs/takes-waited-in-line.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
 - [`./run test` failed in a chroot](bugs/tests-in-a-chroot.md)
 - [`./run test` failed on a fresh Debian](bugs/tests-lack-packages.md)

@@ -38,9 +38,10 @@ These could cost time or memory:
 - After a mass cancel, `first` on a nearly empty list kept costing 25 to 35 round trips. With falling times at 8 ms, 96 open inserts waited up to 2 s. With 30,000 calls open on TCP, one took two deadlines.
 - Takes of different clients still race without a pause, which no load has tried. In a list without an index, the foothold of `Search::begin_at_head` may [lead out of reach](bugs/take-remembered-a-home.md) as a take's hint did.
 - Beside a stopped dropper of 50,000 entries, `create` of that name was `unavailable` at a round trip of 4 ms.
+- A drop whose check is outrun by inserts does not check what lies beyond them. In nearly full memory, one backlog of takes took 3 s to clear.
 - A slow janitor keeps the duty from a healthy one for as long as it advances the era. One that has just started counts every node as old, and so skips B16's wait.
 - `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.
-- A node that is refused a thread at SIGTERM does not try again. `drain` with a wrong secret drained the node, and waited in silence.
+- A node that is refused a thread at SIGTERM does not try again.
 - Two dumps to one file may both fail if they write in lockstep. A remark can still block if another process fills a shared pipe just then.
 - A forked child keeps its parent's port for metrics, and its area of shared memory. A process that has seen one etcd cannot connect to a rebuilt one at the same address.
 - A library client whose entry relay is a retired node dials it about 20 times a second.
@@ -108,8 +109,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
   came after the published figures. On fast links a client now forgets sooner that a list is busy, and what that costs a moving price is not measured.
 - `Paver.RivalsPart*` exceeds its limit with one seed of the first 200. With about six in a hundred its rush uses up all fans, and the story then lets them come free once.
 - With a coarse clock at a busy price inserts can starve, and `Small/HotSpot*CoarseClock` fails with about one seed in 120.
-- `KeyShapes*PriceOf1e8` exceeds its limits with about one seed in 200 or 300. Any change of timing moves those seeds, so one may come among CI's sixteen.
-- `KeyShapes*CounterInTheId` exceeds its limit with about one seed in 75. The cause is not known.
+- `KeyShapes*PriceOf1e8` once exceeded its limits with one seed in 200 or 300, and now does with none of 1,000. Any change of timing moves those seeds, so one may come among CI's sixteen.
 - A dead fan's hint can stay until a walk or a split meets it. An insert whose fan block is in an unreachable home waits for that home.
 - What the floor's spot checks cost has not been measured. `checkers.spot_checks=0` turns them off.
 
