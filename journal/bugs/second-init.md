@@ -6,8 +6,9 @@
 
 **Cause.** Records of ended processes counted as joined, and bound an id to its machine before any home relied on that.
 
-**Fix.** `init` leaves them out until there are homes, and before the founding they bind nothing. A node that was killed, and not stopped, must be retired first.
+**Fix.** `init` leaves them out until there are homes, and before the founding they bind nothing. A node that was killed, and not stopped, still keeps its machine, and `retire` refuses before the founding. That takes `down --give-up-data`.
+At first this fix made every refused start leave 128 KiB in /dev/shm, which a tester of the founding found.
 
 **Cost.** None.
 
-**Tests.** `test_nodes_that_were_stopped_have_not_joined` and `test_a_wrong_machine_can_be_mended_*`.
+**Tests.** `test_nodes_that_were_stopped_have_not_joined`, `test_a_wrong_machine_can_be_mended_*` and `test_a_refused_start_leaves_no_file_behind`.

@@ -55,7 +55,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     disown_fallbacks();
     const Nanos asked_at = monotonic_now();
     Answer<NodeInfo> last = last_record(parts_.directory, id);
-    if (last && last->incarnation != 0 && !last->ended) {
+    if (last && last->incarnation != 0 && (!last->ended || parts_.settings.bootstrapped)) {
       FARLIST_TRY(check_succession(last.value(), self.node));
     }
     const bool is_absent = last && last->incarnation == claimed.incarnation &&

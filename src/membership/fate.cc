@@ -9,6 +9,7 @@
 #include "membership/lease.h"
 #include "membership/memento.h"
 #include "membership/seating.h"
+#include "membership/vigil.h"
 
 namespace farlist {
 namespace {
@@ -37,6 +38,17 @@ Seats end_term(Ledgers& ledgers, NodeId node, const Term& term) {
     }
   }
   return fenced;
+}
+
+Seats those_in_a_vigil(Ledgers& ledgers, Seats seats) {
+  const Ledgers::Words before = ledgers.read_all(seats, Vigil::kOffset, kTimeToTestify);
+  ledgers.pause(Vigil::kLongestGap);
+  const Ledgers::Words after = ledgers.read_all(seats, Vigil::kOffset, kTimeToTestify);
+  std::erase_if(seats, [&](const Seat& seat) {
+    return !before.contains(seat.ledger) || !after.contains(seat.ledger) ||
+           before.at(seat.ledger) == after.at(seat.ledger);
+  });
+  return seats;
 }
 
 tl::unexpected<std::string> too_few(NodeId node, const Term& term, const Seats& answering) {
@@ -199,7 +211,7 @@ Answer<void> Coroner::stop_twins(const NodeInfo& process, const Fate& fate) {
   return failure("the lease of the last process of node {} has yet to run out", process.id);
 }
 
-bool Coroner::council_vouches(bool casting_vote) {
+bool Coroner::council_vouches(Vouchers needed) {
   Store& store = directory_->store();
   const Answer<Council> council = store.get(kCouncilKey).and_then(Council::decode);
   if (!council) return false;
@@ -212,6 +224,8 @@ bool Coroner::council_vouches(bool casting_vote) {
     if (!Mark{mark->second}.is_in(store).value_or(false)) return false;
     in_favour.push_back(seat);
   }
+  const bool casting_vote = needed == Vouchers::kVigilantHalf;
+  if (casting_vote) in_favour = those_in_a_vigil(*ledgers_, in_favour);
   return have_quorum(council->seats, in_favour, {}, casting_vote) &&
          have_quorum(council->outgoing, in_favour, {}, casting_vote);
 }
@@ -220,7 +234,7 @@ bool Coroner::has_lost_only_its_vote(const NodeInfo& process) {
   const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id);
   return memento && memento->process == process.incarnation &&
          memento->mark.is_in(directory_->store()).value_or(false) &&
-         council_vouches(/*casting_vote=*/true);
+         council_vouches(Vouchers::kVigilantHalf);
 }
 
 // A majority outvotes them, since a mark may be of a write that never counted.
@@ -239,7 +253,7 @@ Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {
     FARLIST_TRY(is_there);
     consent &= *is_there;
   }
-  if (consent || council_vouches(/*casting_vote=*/false)) return {};
+  if (consent || council_vouches(Vouchers::kMajority)) return {};
   return failure(
       "etcd has gone back in time, and lacks a write that node {} has heard of. Put its true disks "
       "back, or rebuild the directory with `farlist recover`",

@@ -76,7 +76,8 @@ class Coroner {
   // place to know it.
   Answer<void> check_remains_consent(const NodeInfo& process);
   // Whether this process has left its memento here (memento.h), and both that and half of the
-  // council, which meet every majority, agree with etcd. Requires leases.
+  // council agree with etcd. That half must be in a vigil (vigil.h), since the disk may be old.
+  // Requires leases.
   bool has_lost_only_its_vote(const NodeInfo& process);
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
@@ -101,7 +102,8 @@ class Coroner {
   bool sees_the_end_of(const Registration& one) const;
   bool has_the_third_vote(const NodeInfo& process);
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
-  bool council_vouches(bool casting_vote);
+  enum class Vouchers : uint8_t { kMajority, kVigilantHalf };
+  bool council_vouches(Vouchers needed);
   // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
   // node.
   bool may_have_twins() const { return ledgers_ && !is_on_one_host_; }

@@ -66,6 +66,10 @@ uint64_t LifeLock::ledger_word(uint32_t offset) const {
   return word;
 }
 
+void LifeLock::set_ledger_word(uint32_t offset, uint64_t word) const {
+  std::ignore = pwrite(file_.get(), &word, sizeof word, kLedgerOffset + offset);
+}
+
 // If this fails, the file is behind, and proves nothing.
 void LifeLock::note_beat(Beat beat) const {
   if (file_) std::ignore = pwrite(file_.get(), &beat.word, sizeof beat.word, 0);

@@ -54,7 +54,9 @@ class LifeLock {
 
   // An empty ledger that lies in the file. Fails unless the lock has been taken.
   Answer<fabric::NodeMemory> make_ledger() const;
-  uint64_t ledger_word(uint32_t offset) const;  // For any thread, while that ledger is served.
+  // These two are for any thread, while that ledger is served.
+  uint64_t ledger_word(uint32_t offset) const;
+  void set_ledger_word(uint32_t offset, uint64_t word) const;
   void note_beat(Beat beat) const;
 
   // For a process that the directory no longer names.

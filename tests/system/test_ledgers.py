@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from apart import unshare_command
 from deployment import LEASE_S, NAMES, deploy  # noqa: F401
 from harness import eventually, long
 from test_succession import Newcomer
@@ -82,6 +83,38 @@ def test_a_rebooted_node_does_not_make_an_old_etcd_count_beside_a_stale_one(depl
     assert "gone back in time" in cluster.run("retire", "--node", 1, exits=2)
     assert not cluster.has_served(1)
     cluster.run("shell", exits=2)
+
+
+@pytest.mark.long
+def test_a_disk_that_is_restored_with_etcd_does_not_make_that_count(deploy):  # noqa: F811
+    """Nothing on machine 1 knows that node 0 was retired. But node 0 knows that it has slept."""
+    cluster = deploy(2)
+    cluster.janitor.kill()
+    give_the_seats_time_to_pass()
+    cluster.freeze(0)
+    cluster.back_up_etcd("backup")
+    mementos = {file: file.read_bytes() for file in Path(os.environ["STATE_DIRECTORY"]).iterdir()}
+    cluster.run("retire", "--node", 0)
+    power_off(cluster, 1)
+    for file, words in mementos.items():
+        file.write_bytes(words)
+    cluster.start_etcd("backup")
+    cluster.thaw(0)
+    cluster.start_node(1)
+    time.sleep(35)
+    assert not cluster.has_served(1)
+    cluster.run("shell", exits=2)
+
+
+def test_a_refused_start_leaves_no_file_behind(deploy, tmp_path):  # noqa: F811
+    cluster, files = deploy(2), tmp_path / "shm"
+    stop(cluster, 1)
+    files.mkdir()
+    elsewhere = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /dev/shm && exec "$@"', str(files)]
+    options = ["--id", 1, "--machine", "another", "--memory-mib", 4]
+    node = cluster.start("node", *options, through=[*unshare_command(), *elsewhere], stderr=subprocess.PIPE)
+    assert "belongs to machine m1" in node.communicate()[1]
+    assert not list(files.iterdir())
 
 
 @pytest.mark.long
