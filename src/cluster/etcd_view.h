@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <span>
+#include <utility>
 
 #include "base/time.h"
 #include "directory/store.h"
@@ -21,11 +22,14 @@ class EtcdView {
     if (was_answered) answered_at_ = monotonic_now();
     Word word = monotonic_now() - answered_at_ > kLongestHitch ? kOutOfReach : kInUse;
     if (condition == Store::Condition::kGoneBack) word = kRefused;
+    // The server's thread reads the word plainly, so it is left alone while all is well.
+    if (std::exchange(shown_, word) == kInUse && word == kInUse) return;
     std::atomic_ref(ledger[kOffset / sizeof(uint64_t)]).store(word);
   }
 
  private:
   Nanos answered_at_ = monotonic_now();
+  Word shown_ = kInUse;
 };
 
 }  // namespace farlist

@@ -6,6 +6,7 @@
 #include "base/host_port.h"
 #include "base/log.h"
 #include "base/wait_until.h"
+#include "cluster/etcd_view.h"
 #include "cluster/observer.h"
 #include "cluster/retirement.h"
 #include "cluster/stop_signals.h"
@@ -139,6 +140,7 @@ LedgerId Succession::take_over_ledger(const NodeInfo& last, const Fate& fate, Le
   std::ranges::fill(words, 0);
   if (fate.ledger.size() != words.size() || last.ledger == 0) return fresh;
   std::ranges::copy(fate.ledger, words.begin());
+  words[EtcdView::kOffset / kWordBytes] = EtcdView::kInUse;
   return last.ledger;
 }
 
