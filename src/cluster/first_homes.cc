@@ -40,6 +40,16 @@ Task<bool> learn_era_of_all(Memory& memory) {
   co_return !failed;
 }
 
+// A node that has restarted has a home's old region spare, but not for that home (R8).
+uint32_t spares_for(const Placement& before, const Inventory& node) {
+  uint32_t spares = 0;
+  for (size_t region = 0; region < node.keys.size(); ++region) {
+    const Site site{node.node.id, static_cast<RegionId>(region)};
+    if (node.keys[region].spare() && !before.names(site)) ++spares;
+  }
+  return spares;
+}
+
 }  // namespace
 
 Answer<std::vector<HomeId>> FirstHomes::find_damaged() {
@@ -128,6 +138,12 @@ std::vector<Draft> FirstHomes::draft(std::span<const HomeId> homes) {
     node.spare -= node.spare / 2;
     node.margin = 0;
     by_machine[node.machine] += node.regions;
+  }
+  // The first home can use whatever is planned. Another that cannot comes first in a later bundle.
+  const Placement first = memory_.homes().record(homes.front()).at;
+  for (const Inventory& node : nodes_) {
+    uint32_t& spare = layout.nodes[node.node.id].spare;
+    spare = std::min(spare, spares_for(first, node));
   }
   size_t regions = 0;  // However large a machine is, it can give each home only one.
   for (const auto& [machine, all] : by_machine) regions += std::min(all, layout.homes.size());
