@@ -17,6 +17,8 @@ TEST(Seats, SuccessorOfACrashTakesOverTheLedgerAndItsSeats) {
   story.run_for(3 * kSecond);
   EXPECT_EQ(story.node(0).info().ledger, ledger);
   demand_service(story, only(1), kSecond);
+  story.run_for(5 * kSecond);  // The seat must name the heir, which might have another address.
+  EXPECT_THAT(story.council().seats, testing::Contains(Seat::of(story.node(0).info())));
 }
 
 TEST(Seats, ThreeMachinesCrashEachAsTheLastIsStartedAgain) {
