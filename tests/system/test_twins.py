@@ -61,7 +61,11 @@ def naming_far_host(address, file):
 
 
 def lock_of(node):
-    files = (link.resolve() for link in Path(f"/proc/{node.pid}/fd").iterdir())
+    files = []
+    for link in Path(f"/proc/{node.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # It also opens its neighbours' locks for a moment, to read.
+            if "FLOCK  ADVISORY  WRITE" in Path(f"/proc/{node.pid}/fdinfo/{link.name}").read_text():
+                files.append(link.resolve())
     [lock] = {file for file in files if file.name.startswith("farlist-node-")}
     # In a chroot, the paths of a node with its own mounts are shown as from outside.
     return "/" / lock.relative_to(os.readlink(f"/proc/{node.pid}/root"))
