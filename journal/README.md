@@ -251,6 +251,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`recover` called etcd current while every node refused it](bugs/recover-says-current-unasked.md)
 - [On shm, a refused second process cut the running node off for good](bugs/refused-node-on-shm.md)
 - [The relays' ordering tests failed on a crowded machine](bugs/relay-tests-on-a-crowded-machine.md)
+- [`init` could not remake the last of the first homes](bugs/remade-in-its-own-region.md)
 - [A repairer that paused, stuttered or copied in vain held the others up](bugs/repairer-holds-others-up.md)
 - [One cut-off client failed homes over again and again](bugs/repeated-failovers.md)
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)

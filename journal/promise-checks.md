@@ -442,3 +442,20 @@ Each run laid about 35,000 fans, but how often a search followed a signpost was 
 The list of promises is as at 12c1d15. The documents' new statements on `dump` and `restore` fall under P57 and P76, and signposts bear only on speed.
 [The guide](../docs/deploy.md#how-many-machines-must-answer) also states a limit that the list does not spell out: among three machines, a death while another is stopped halts all calls until the dead one returns or is retired.
 That was not staged. Nor were a delayed etcd beside a dump, or a restore into homes that take no writes, which rest on `test_slow_etcd.py` and `test_dump.py`. The fault scripts did not run again.
+
+## 9 January 2027, after the first fixes of 2bcad9a
+
+The host's load was between 40 and 300 on 32 cores, so no wait was judged.
+
+| commit | check | result |
+| --- | --- | --- |
+| 2bcad9a | A tester's 12 recorded runs: 1.76M calls and 97 faults | No wrong answer |
+| 9fb13f1 | Another's nine: 440,000 calls | No wrong answer |
+| 3d9244d | The 78 fault scripts | `name_reused` could not set its scene, since [nobody could record a loss](forgetting.md#options). That is mended. |
+| 9da068a | CI's system tests | Five of 737 failed: two for [the floor's stderr](bugs/broken-streams.md), two for [a drain](bugs/drain-forks-an-old-etcd.md), and one for [a founding](bugs/remade-in-its-own-region.md). All are mended. |
+| 9da068a | The same under the thread sanitizer | Four of 58 failed. One was a race in the test. |
+| b39ee2d | 24 scenarios of shells, seed 602872: 3.2M calls | 62 promises held, none broke, and the rest were not exercised. |
+| b39ee2d | The 81 scripts of the reported losses, wrong answers and stuck clusters, and of four blockages | Only the four of restored or frozen machines fail. |
+
+The other three under the sanitizer ran out of their two minutes while 17 more clusters shared their cores: `test_every_machine_is_killed_*[apart-tcp-etcd]`, `test_a_dozen_shells_*[shm]` and `test_eight_matchers_*[tcp]`.
+The same program passed them once it had the cores. Starvation is the likely cause, but their logs were not kept.
