@@ -454,6 +454,7 @@ The host's load was between 40 and 300 on 32 cores, so no wait was judged.
 | 3d9244d | The 78 fault scripts | `name_reused` could not set its scene, since [nobody could record a loss](forgetting.md#options). That is mended. |
 | 9da068a | CI's system tests | Five of 737 failed: two for [the floor's stderr](bugs/broken-streams.md), two for [a drain](bugs/drain-forks-an-old-etcd.md), and one for [a founding](bugs/remade-in-its-own-region.md). All are mended. |
 | 9da068a | The same under the thread sanitizer | Four of 58 failed. One was a race in the test. |
+| b39ee2d | The 78 fault scripts, twelve at a time | `superseded_same_address` could not set its scene, which needs an insert within the leases' 5 s. It passed twice on quieter cores. |
 | b39ee2d | 24 scenarios of shells, seed 602872: 3.2M calls | 62 promises held, none broke, and the rest were not exercised. |
 | b39ee2d | The 81 scripts of the reported losses, wrong answers and stuck clusters, and of four blockages | Only the four of restored or frozen machines fail. |
 

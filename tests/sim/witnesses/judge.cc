@@ -117,7 +117,11 @@ void Judge::check_swap(const Swap& swap, const Node& server, Nanos answered_at, 
   }
 }
 
-void Judge::check_end(const Start& start, const Node& process, const State& read) {
+void Judge::check_end(const Start& own, const Node& process, const LeaseRecord& proof,
+                      const State& read) {
+  const Start& first =
+      life_of(process.info()).proofs.try_emplace(proof.dying_beat.word, own).first->second;
+  const Start& start = proof.is_fenced() ? first : own;
   const std::optional<Quorum> stale = stale_since(process);
   if (!stale || stale->moment > start.moment || excuses_stale(life_of(process.info()))) return;
   if (!read.has(*start.directory) && excuse(Rare::kUnheardRecord)) return;

@@ -5,8 +5,9 @@
 //     It then answers nothing, and has no quorum for a beat of its own.
 // S2: An answer lacks an acknowledged write only if the node has been copied.
 // S3: No copy of a process answers what is asked once its fence is complete.
-// S4: The end of a stale process does not pass for the node's.
-// S5: The directory's answers about homes, leases and the council are all of one history, and each
+// S4: The end of a stale process does not pass for the node's. Whoever finishes a fence goes by the
+// proof that began it. S5: The directory's answers about homes, leases and the council are all of
+// one history, and each
 //     has those that were given before it was asked for.
 // S6: A mark is replaced only by a write of a state that has it.
 //
@@ -65,7 +66,8 @@ class Judge {
   Swap begin_swap(fabric::Incarnation process);
   void check_swap(const Swap& swap, const Node& server, Nanos answered_at, uint64_t found);
   // `read` is the state that has given the record of the lease.
-  void check_end(const Start& start, const Node& process, const State& read);
+  void check_end(const Start& own, const Node& process, const LeaseRecord& proof,
+                 const State& read);
   void check_directory(const Start& start, const State& answering);
 
   bool is_stale(const Node& process) const { return stale_since(process).has_value(); }
@@ -84,6 +86,7 @@ class Judge {
     bool is_forgotten = false;  // X3
     std::vector<Seats> witnesses;
     std::vector<Quorum> quorums;
+    std::map<uint64_t, Start> proofs;  // When each beat was first shown to be the last.
     Moment fenced_at = 0;
     const State* fence = nullptr;
     uint64_t acknowledged = 0;

@@ -115,7 +115,7 @@ bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process) {
       check_latest(*directory, *stage.open_ledgers(coroner), process.info_, process.last_noted_);
   stage.timeline.trace("the end of {}: {}", process.name_,
                        is_latest ? "counts" : is_latest.error());
-  if (is_latest) stage.judge.check_end(start, process, **directory.latest_lease);
+  if (is_latest) stage.judge.check_end(start, process, is_latest->record, **directory.latest_lease);
   if (!is_latest && stage.judge.is_stale(process)) ++stage.tally[Rare::kTwinsEndRefused];
   if (!is_latest || &coroner == &process) return is_latest.has_value();
   return stop_renewals(directory->store(), *stage.open_ledgers(coroner), process.info_.id,

@@ -146,6 +146,11 @@ TEST(Seats, SurveySeesAChangeThatIsMadeWhileItWaitsForASilentNode) {
   EXPECT_NE(story.await(surveyed)->value().survive_a_failure, has_the_silent_one);
 }
 
+// A clone makes a beat between a proof and its fence, which an heir then finishes.
+TEST(WitnessSimulator, SeedThatOnceFailedPasses) {
+  EXPECT_EQ(run_schedule(4180347771000001570).failure, std::nullopt);
+}
+
 TEST(WitnessSimulator, SeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
 }
