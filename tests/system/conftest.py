@@ -1,5 +1,6 @@
 import importlib
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -9,6 +10,17 @@ from apart import ApartCluster, fail_if_namespaces_are_required, unshare_command
 from harness import BUILD, Cluster
 
 NO_PID_NAMESPACES = "this host allows no pid namespace, so the fault tests' nodes share pids with their clients"
+HAS_FAILED = pytest.StashKey()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Deletes a test's folder as soon as it has ended. One that failed keeps all but etcd's preallocated logs."""
+    report = (yield).get_result()
+    item.stash[HAS_FAILED] = item.stash.get(HAS_FAILED, False) or report.failed
+    if report.when == "teardown" and (folder := item.funcargs.get("tmp_path")):
+        for doomed in list(folder.glob("**/member/wal")) if item.stash[HAS_FAILED] else [folder]:
+            shutil.rmtree(doomed, ignore_errors=True)
 
 
 def pytest_terminal_summary(terminalreporter):

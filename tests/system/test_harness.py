@@ -41,3 +41,18 @@ def test_nobody_else_is_given_the_port_of_a_node_that_runs_apart(up):
         assert not lowest <= port <= highest
         with socket.socket(type=socket.SOCK_DGRAM) as rival, pytest.raises(OSError):
             rival.bind(("127.0.0.1", port))
+
+
+def test_only_a_test_that_fails_keeps_its_logs(tmp_path):
+    tests = """if True:
+        import pytest
+        @pytest.mark.parametrize("passes", [True, False])
+        def test_it(tmp_path, passes):
+            (tmp_path / "e0/member/wal").mkdir(parents=True)
+            (tmp_path / "e0/member/wal/0.wal").touch()
+            (tmp_path / f"{passes}.log").touch()
+            assert passes"""
+    (tmp_path / "test_it.py").write_text(tests)
+    line = [sys.executable, "-m", "pytest", "-p", "conftest", f"--basetemp={tmp_path}/kept", tmp_path / "test_it.py"]
+    assert subprocess.run(line, cwd=Path(__file__).parent).returncode == 1
+    assert [file.name for file in (tmp_path / "kept").rglob("*.*")] == ["False.log"]
