@@ -73,5 +73,4 @@ These ran under the racing shells of `tests/system/traffic.py`, whose record was
 
 - Paused openers are argued and not staged.
 - A run that is killed between the two CASes of a step leaves that home stopped until the next run. At most eight homes are under way.
-- A fallback passes for current if [no node that reports saw its roll call](bugs/alone-after-an-answered-roll-call.md).
 - If a backup lacks only a write that one gateway has seen, and no node, `recover` finds it current. That gateway must be started again.

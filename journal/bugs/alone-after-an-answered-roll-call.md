@@ -10,8 +10,6 @@
 
 **Cost.** A proposal is made again if the record has changed for another reason.
 
-**What remains.** `recover` learns of a roll call only from nodes that read etcd during it. If the witness was cut off from etcd all that time, and etcd and A are then both lost, nobody can tell.
-To count every gap in a node's readings as a call would make every loss of etcd one, and two machines could never recover with one down. To compare the council's marks with a node's last reading would refuse whenever etcd is lost during repairs.
-`test_a_fallback_is_not_taken_for_current_though_no_node_saw_its_roll_call` is expected to fail.
+A roll call that no node has seen was [mended later](unseen-roll-call.md).
 
 **Tests.** `DirectoryTest.R6_NoHomeGoesOnWithoutANodeThatAnswersTheRollCallJustBeforeThePut` and `Recover.R6_PausedRepairerDoesNotGoOnWithoutANodeThatHasAnsweredSince`.

@@ -1,9 +1,9 @@
 #include "recovery/chronicle.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/log.h"
-#include "directory/council.h"
 #include "directory/records.h"
 #include "mirror/roll_call.h"
 #include "mirror/tuning.h"
@@ -20,6 +20,8 @@ constexpr Nanos kSnapshotPauseInTrouble = 2 * kSecond;
 constexpr Nanos kLongestSnapshotPause = 64 * kSecond;
 // Between two looks for a request of `recover`, while the directory seems sound.
 constexpr Nanos kRequestPause = 900 * kMillisecond;
+// A node that is not being called stays present for a call longer than this.
+constexpr Nanos kTimeWithoutAbsence = (RollCall::kCallsUntilAbsent / 2 - 1) * RollCall::kCallPeriod;
 
 Nanos pause_after(const Records& records) {
   return static_cast<Nanos>(records.size()) * kPausePerRecord;
@@ -35,9 +37,16 @@ Nanos Chronicle::pause() {
   return pause_ = std::clamp(2 * pause_, kShortestPause, RollCall::kAnswerPeriod);
 }
 
+void Chronicle::note_mark(std::span<uint64_t> ledger) {
+  mark_.word = std::atomic_ref(ledger[ledger::kMark / kWordBytes]).load();
+  mark_noted_at_ = monotonic_now();
+  if (mark_noted_at_ < timely_until_) memory_.timely_marks[self_] = mark_.word;
+}
+
 void Chronicle::keep(ClusterDirectory& directory, const Answer<NodeInfo>& record,
                      const LeaseRecord& lease) {
   Store& store = directory.store();
+  if (record && is_being_called(*record)) memory_.called.insert(self_);  // It is about to answer.
   if (record) std::ignore = read(store, *record);
   // A process without a beat may have joined an old state, of which it must tell nothing.
   if (lease.beat == Beat()) return;
@@ -83,13 +92,16 @@ Answer<void> Chronicle::read(Store& store, const NodeInfo& self) {
 Answer<void> Chronicle::read_all(Store& store) {
   const Answer<std::vector<Record>> nodes = store.list(records::kNodePrefix);
   FARLIST_TRY(nodes);
+  Answer<std::set<NodeId>> called = note_calls(*nodes);
+  FARLIST_TRY(called);
   const Answer<std::vector<Record>> leases = store.list(records::kLeasePrefix);
+  // Hearings raise the mark even while too few seats answer for any to succeed.
+  if (leases || (store.condition() == Store::Condition::kSound && mark_.is_in(store) == true)) {
+    memory_.followed_marks = {mark_.word};
+    timely_until_ = mark_noted_at_ + kTimeWithoutAbsence;
+  }
   FARLIST_TRY(leases);
-  std::set<NodeId> called;
   for (const Record& record : *nodes) {
-    const Answer<Registration> one = records::decode_registration(record);
-    FARLIST_TRY(one);
-    if (is_being_called(one->node) && !one->node.ended) called.insert(one->node.id);
     const auto then = memory_.snapshot.find(record.key);
     if (then == memory_.snapshot.end() || then->second != record) snapshot_pause_ = 0;
     memory_.latest[record.key] = record;
@@ -97,13 +109,29 @@ Answer<void> Chronicle::read_all(Store& store) {
   for (const Record& record : *leases) {
     if (LeaseRecord::decode(record)) memory_.latest[record.key] = record;
   }
-  memory_.called.insert(called.begin(), called.end());
-  if (!called.empty()) snapshot_pause_ = std::min(snapshot_pause_, kSnapshotPauseInTrouble);
+  if (!called->empty()) snapshot_pause_ = std::min(snapshot_pause_, kSnapshotPauseInTrouble);
   const Nanos pause = std::max(snapshot_pause_, pause_after(memory_.snapshot));
   if (monotonic_now() < snapshot_taken_at_ + pause) return {};
   FARLIST_TRY(take_snapshot(store, *nodes));
-  memory_.called = std::move(called);
+  memory_.called = std::move(*called);
   return {};
+}
+
+// Remembers the nodes that may have been absent since the last reading, or may be so before the
+// next. Gives the latter.
+Answer<std::set<NodeId>> Chronicle::note_calls(const std::vector<Record>& nodes) {
+  std::set<NodeId> called;
+  for (const Record& record : nodes) {
+    const Answer<Registration> one = records::decode_registration(record);
+    FARLIST_TRY(one);
+    if (is_being_called(one->node) && !one->node.ended) called.insert(one->node.id);
+    const auto last = memory_.latest.find(record.key);
+    const uint64_t puts = last == memory_.latest.end() ? 0 : record.version - last->second.version;
+    const bool was_rebuilt = puts > kSpareVersions / 2;
+    if (puts > RollCall::kCallsUntilAbsent / 2 && !was_rebuilt) memory_.called.insert(one->node.id);
+  }
+  memory_.called.insert(called.begin(), called.end());
+  return called;
 }
 
 Answer<void> Chronicle::take_snapshot(Store& store, const std::vector<Record>& nodes) {

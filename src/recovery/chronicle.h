@@ -6,12 +6,17 @@
 // with its id, its process and its witnesses, whatever became of etcd. After each change of a
 // node's record they read the homes' too, which tells plan.h of what cannot have happened since.
 //
+// A roll call can pass while no chronicler reads etcd. But a home goes on alone only by a write
+// that has reached the council's marks. So a chronicler also tells up to which mark it has
+// followed.
+//
 // Only answers that have counted are remembered (C1 of council.h), so all are of one history.
 #pragma once
 
 #include <memory>
 
 #include "directory/cluster_directory.h"
+#include "directory/council.h"
 #include "recovery/reports.h"
 
 namespace farlist::recovery {
@@ -28,6 +33,8 @@ class Chronicle {
   // The time until `keep` is to be called next. It is short at first, so that a new node soon has
   // something to report.
   Nanos pause();
+  // To be called with the node's ledger, right before the directory is asked for its record.
+  void note_mark(std::span<uint64_t> ledger);
   // To be called right after `directory` was asked for the node's record.
   void keep(ClusterDirectory& directory, const Answer<NodeInfo>& record, const LeaseRecord& lease);
 
@@ -38,6 +45,7 @@ class Chronicle {
   bool is_asked_in(Store& heeding);
   Answer<void> read(Store& store, const NodeInfo& self);
   Answer<void> read_all(Store& store);
+  Answer<std::set<NodeId>> note_calls(const std::vector<Record>& nodes);
   Answer<void> take_snapshot(Store& store, const std::vector<Record>& nodes);
   Answer<void> report_if_asked(Store::Condition condition, const LeaseRecord& lease);
 
@@ -45,6 +53,9 @@ class Chronicle {
   const std::unique_ptr<Store> unheeding_;
   Report memory_;
   Record answered_;  // The latest request.
+  Mark mark_;
+  Nanos mark_noted_at_ = 0;
+  Nanos timely_until_ = 0;
   Nanos pause_ = 0;
   Nanos read_at_ = 0;
   Nanos looked_for_request_at_ = 0;

@@ -155,7 +155,8 @@ Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
   const Report& report = parts_.report;
   NodeFinding finding{.machine = node.machine,
                       .has_changed = true,
-                      .was_called = report.called.contains(node.id) || is_being_called(node),
+                      .was_called = report.called.contains(node.id) || is_being_called(node) ||
+                                    parts_.members.may_have_missed_a_call(),
                       .has_heir = node.heir_since != 0};
   const auto record = report.snapshot.find(records::node_key(node.id));
   if (record == report.snapshot.end()) return finding;

@@ -11,9 +11,8 @@ namespace {
 constexpr size_t kLedgersAtOnce = 16;
 constexpr Nanos kTimeToAnswer = 2 * kSecond;
 constexpr int kMostAttempts = 8;
-// More writes than a record can have had since it was remembered. Clients ignore a node's record
-// unless its version is above the last that they have read, and no late CAS may match by chance.
-constexpr uint64_t kSpareVersions = uint64_t{1} << 24;
+// In the trace of a void mark. It keeps for the next run what the marks before it have shown.
+constexpr uint32_t kUnfollowedBit = 1;
 
 Record record_in(const Records& records, const std::string& key) {
   const auto found = records.find(key);
@@ -70,7 +69,28 @@ Answer<void> Members::call_roll() {
           seat.node, seat.peer.endpoint);
     }
   }
+  may_have_missed_a_call_ = show_unfollowed_writes(answered);
   return {};
+}
+
+// A write that has counted is behind the marks of a majority of the council (C1).
+bool Members::show_unfollowed_writes(const Ledgers::Words& marks) const {
+  const auto is_followed = [this](NodeId node, Mark mark) {
+    if (etcd::is_being_rebuilt(etcd::generation_of(mark.count()))) return true;
+    const bool is_void = etcd::is_being_rebuilt(etcd::generation_of(mark.count() + 1));
+    if (is_void) return (mark.trace() & kUnfollowedBit) == 0;
+    const auto timely = report_.timely_marks.find(node);
+    return mark.word == 0 || report_.followed_marks.contains(mark.word) ||
+           (timely != report_.timely_marks.end() && timely->second == mark.word);
+  };
+  Seats followed;
+  Seats unfollowed;
+  for (const Seat& seat : council_.members()) {
+    const auto mark = marks.find(seat.ledger);
+    if (mark == marks.end()) continue;
+    (is_followed(seat.node, {mark->second}) ? followed : unfollowed).push_back(seat);
+  }
+  return !unfollowed.empty() && !council_.is_carried_by(followed, {});
 }
 
 bool Members::answers(NodeId node) const {
@@ -199,8 +219,10 @@ Answer<uint64_t> Members::void_marks() {
     const uint64_t generation = etcd::generation_for_rebuilding(latest);
     if (generation >= etcd::kGenerations - 1)
       return failure("the directory has used up its generations");
-    const Mark own = Mark::of({.trace = static_cast<uint32_t>(fabric::draw_id() % etcd::kTraces),
-                               .count = etcd::first_count_of(generation) - 1});
+    may_have_missed_a_call_ |= show_unfollowed_writes(marks);
+    uint32_t trace = fabric::draw_id() % etcd::kTraces & ~kUnfollowedBit;
+    if (may_have_missed_a_call_) trace |= kUnfollowedBit;
+    const Mark own = Mark::of({.trace = trace, .count = etcd::first_count_of(generation) - 1});
     for (const Seat& seat : answering_) {
       auto mark = marks.find(seat.ledger);
       while (mark != marks.end() && Mark{mark->second}.count() < own.count()) {
@@ -262,6 +284,9 @@ Answer<void> Members::restore() {
   add(std::string(records::kBarrierKey), std::to_string(fabric::draw_id()));
   for (Registration one : nodes_) {
     NodeInfo& node = one.node;
+    if (may_have_missed_a_call_ && !node.ended) {  // So the chroniclers tell a later run.
+      node.missed_calls = std::max(node.missed_calls, RollCall::kCallsUntilAbsent / 2);
+    }
     // Its homes may go on without it, as after a roll call, and a later run must know that (P4).
     if (!node.ended && !answers(node.id)) node.missed_calls = RollCall::kCallsUntilAbsent;
     add(records::node_key(node.id), records::encode(one));

@@ -23,6 +23,8 @@ class Members {
   // Those that may live, and do not answer. Witnesses are among them.
   std::vector<NodeInfo> silent() const;
   bool carry_the_council() const { return carry_the_council(answering_); }
+  // Whether any node may have been absent without a chronicler's knowing of it (chronicle.h).
+  bool may_have_missed_a_call() const { return may_have_missed_a_call_; }
 
   // Only reads, and fails if `restore` would refuse.
   Answer<void> rehearse();
@@ -31,6 +33,7 @@ class Members {
   Answer<void> restore();
 
  private:
+  bool show_unfollowed_writes(const Ledgers::Words& marks) const;
   Seats ended_among(const Seats& seats) const;
   bool carry_the_council(const Seats& present) const;
   bool can_fence_the_silent(const Seats& present) const;
@@ -49,6 +52,7 @@ class Members {
   std::vector<Registration> nodes_;
   Council council_;
   Seats answering_;
+  bool may_have_missed_a_call_ = false;
 };
 
 }  // namespace farlist::recovery

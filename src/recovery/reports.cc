@@ -42,6 +42,8 @@ std::string Report::encode() const {
   add("latest", latest);
   add("snapshot", snapshot);
   for (const NodeId node : called) text += fmt::format("called - {} -\n", node);
+  for (const uint64_t mark : followed_marks) text += fmt::format("followed - {} -\n", mark);
+  for (const auto& [node, mark] : timely_marks) text += fmt::format("timely {} {} -\n", node, mark);
   for (const auto& [node, lease] : own_leases) {
     text += fmt::format("lease - {} {}\n", node, lease.encode());
   }
@@ -63,6 +65,10 @@ Answer<Report> Report::decode(const std::string& text) {
       report.objects = number != 0;
     } else if (section == "called" && number < fabric::kMaxNodes) {
       report.called.insert(number);
+    } else if (section == "followed") {
+      report.followed_marks.insert(number);
+    } else if (NodeId node = 0; section == "timely" && parse_decimal(words[1], node)) {
+      report.timely_marks[node] = number;
     } else if (section == "lease" && number < fabric::kMaxNodes) {
       const Answer<LeaseRecord> lease = LeaseRecord::decode({"", words[3], 1});
       FARLIST_TRY(lease);
@@ -81,6 +87,8 @@ void Report::merge(Report other) {
   }
   if (age_of(other.snapshot) > age_of(snapshot)) snapshot = std::move(other.snapshot);
   called.merge(other.called);
+  followed_marks.merge(other.followed_marks);
+  timely_marks.merge(other.timely_marks);
   own_leases.merge(other.own_leases);
 }
 

@@ -18,6 +18,10 @@ namespace farlist::recovery {
 
 constexpr std::string_view kRequestKey = "recovery/request";
 
+// More writes than a record can have had since it was remembered. Clients ignore a node's record
+// unless its version is above the last that they have read, and no late CAS may match by chance.
+constexpr uint64_t kSpareVersions = uint64_t{1} << 24;
+
 using Records = std::map<std::string, Record>;  // By key.
 
 // What one node remembers of the directory, or what several do together.
@@ -27,6 +31,12 @@ struct Report {
   // The nodes' records at one time, and the homes' as they were read next. It may be empty.
   Records snapshot;
   std::set<NodeId> called;  // Those that have since missed enough calls to be absent by now.
+  // Marks (council.h) up to which `called` leaves nobody out, since a reporter has read the nodes'
+  // records after its ledger had them.
+  std::set<uint64_t> followed_marks;
+  // Each reporter's mark, as it was too soon after such a reading for a roll call to have passed.
+  // That goes by its clock, which may have been frozen, so it speaks only for its own ledger.
+  std::map<NodeId, uint64_t> timely_marks;
   // As each reporter has last put it. A listing could be older than a change of its witnesses.
   std::map<NodeId, LeaseRecord> own_leases;
 

@@ -8,7 +8,6 @@ import time
 import pytest
 from harness import Cluster, eventually, free_address, walk_lines
 from test_etcd_disks import PRICES
-from test_known_issues import StillThere, known_issue
 from test_recover import CHRONICLE_S, cluster  # noqa: F401
 
 
@@ -118,16 +117,27 @@ def test_the_last_machine_gives_up_the_others_and_keeps_every_entry(cluster):  #
         assert process.wait() == 2
 
 
-@known_issue
 @pytest.mark.long
-def test_a_fallback_is_not_taken_for_current_though_no_node_saw_its_roll_call(cluster):  # noqa: F811
+@pytest.mark.parametrize("disk", ["empty", "backup"])
+def test_a_fallback_is_not_taken_for_current_though_no_node_saw_its_roll_call(cluster, disk):  # noqa: F811
     found_with_a_witness_behind_a_gateway(cluster).kill()
+    if disk == "backup":
+        cluster.keep_disk(disk)
     cluster.signal(signal.SIGSTOP, 1)
     eventually(lambda: cluster.fallbacks() == cluster.status()["homes"])
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
     cluster.signal(signal.SIGKILL, 0)
-    cluster.come_back(0, "empty")
+    cluster.come_back(0, disk)
     cluster.signal(signal.SIGCONT, 1)
-    if "have one copy" in (said := cluster.start_recovering().stdout.read()):
-        raise StillThere("the fallbacks serve without the half-done changes that the other copies may have shown")
-    assert "may be on machines that do not answer" in said
+    assert "may be on machines that do not answer" in cluster.start_recovering().stdout.read()
+
+
+@pytest.mark.long
+def test_a_survivor_that_has_followed_etcd_is_current_though_its_witness_has_not(cluster):  # noqa: F811
+    found_with_a_witness_behind_a_gateway(cluster).kill()
+    cluster.run("drain", "--node", 1, "--undo")  # A write that the witness misses.
+    time.sleep(CHRONICLE_S)
+    cluster.come_back(0, "empty")
+    cluster.signal(signal.SIGKILL, 0)
+    assert "have one copy" in cluster.recover()
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
