@@ -304,7 +304,7 @@ Each verdict is of a second reader, who did not write the change. Most are from 
 | Four `Limits` stories | asserted their bugs | expected failures |
 
 Seed 4180347771000001570 broke the witnesses' S4. A clone made a beat between a proof of the end and its fence, which S4 has always allowed. An heir then finished that fence, and was judged as if it had made a new proof.
-The judge now goes by the proof that began the fence. Sparing such a clone was the other choice, but its record is fenced by then, so it would exit just when another machine fails.
+The judge now goes by the proof that began the fence, which is **looser**. Sparing such a clone was the other choice, but its record is fenced by then, so it would exit just when another machine fails.
 
 Nobody else has read these: the new test of the thinned index allows 100 round trips, after seeds gave up to 53 against its first limit of 30. `Seats.SuccessorOfACrash*` has gained an assertion, since rule G6 hid its mutation.
 `lock_of` now tells a node's own lock from a neighbour's.

@@ -20,7 +20,7 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 | A ledger answers under its own id, whichever process serves it | Dropped. A machine restored to an earlier process would vote. The ledger lists its last 64 processes instead. |
 | A stopped witness is dropped, and counts again when it is back | Unsafe. {B} and {A, the record} would both be quorums. So among three machines the seat is kept, and counts as ended meanwhile. |
 | A rebooted node's seat is excused, and its memory is not given up | Not built. It is a third state of a seat, which every count would have to know. |
-| **A rebooted node retires its last process,** by the code of `retire` | Kept, if a quorum lacks that vote, its memento and a vigilant half of the council agree with etcd, and no home needs that copy. |
+| **A rebooted node retires its last process,** by the code of `retire` | Kept, if a quorum lacks that vote, its memento and a seat in a vigil agree with etcd, and no home needs that copy. |
 | Every heir waits out its predecessor's lease | Dropped. Each crash would cost 5.5 s more. It waits only if some home has no current copy elsewhere. |
 
 ## What it costs
@@ -34,7 +34,8 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 
 - **A majority of the council is retired while it lives, and etcd then goes back to before that.** The retired see just what they would see if the others had died, which they must outlast. They stop once they reach a ledger with their fence,
   or a node that knows better reaches etcd, which it tries twice a second. If that ledger's machine has rebooted, they can answer in between. `Limits.DISABLED_RetirementThatNoMajority*` shows the case in which nobody is reached.
-- **Fewer than half of the council remember,** as when two of three machines reboot. The one that is left may be stale beside an old etcd, and cannot tell. It takes `retire`, which fails if a node that knows better reaches that etcd, or has left its memento where `retire` looks.
-  A tester cut all such nodes off, and then 24 of 48 answers were wrong. The stale node afterwards disowned the true disk, so that only `recover` helped. A waiting heir could disown etcd by its memento, and `retire` could demand `--give-up-data` there. Neither is tried.
+  No rule can close this and keep two promises. P57 lets the last of three retire two that are silent, and it cannot tell dead from paused. P11 lets two of three go on without the third, also after a pause and an outage of etcd.
+  In the second case the two see bit for bit what they see after the first and a restore. Demanding `--give-up-data` of every last machine would only move the blame, and would switch off the guard of the last copies there.
+- **Fewer than half of the council remember,** and none of those is in a vigil. It then takes `retire --give-up-data` ([more](bugs/retire-without-a-voucher.md)), which still makes an old etcd count unless somebody knows better.
 - A fence now does without witnesses that are gone for good. Retired ones may live on, and vote on an island. Two nodes could serve a home there only after `--give-up-data`. That is only argued.
 - A backup or a snapshot from the second between two nodes' orderly ends and the passing of their seats could find a majority in their heirs. That is only argued too.

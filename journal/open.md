@@ -19,7 +19,7 @@
 These could be losses or wrong answers:
 
 - Several empty nodes may end together just after a crash, if each weighs only its own vote. A node that cannot record its end because etcd fails just then counts as silent after a reboot.
-- An old etcd may count with no operator, by way of an end that a neighbour records, or of a ledger that a full /dev/shm kept out of its file.
+- In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory there is no council, so a store still follows a later generation of another cluster (J5). Nor was a second process of a node tried there after /dev/shm was emptied.
 - On a copy that `etcdctl make-mirror` had made under the old id, repairs stopped and `recover` said "current". That was seen once, before `recover` asked every node.
 - etcd 3.5.28 is said to list alarms only for root, and `status` takes a refusal for no alarm. Some releases may refuse even reads at their quota. 3.4.23 does not.

@@ -136,7 +136,9 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   const auto [for_good, gives_up_data] = how;
   const NodeId id = node.id;
   ClusterDirectory& directory = coroner.directory();
-  if (!node.is_reservation() && coroner.fate_of(node).kind == Fate::kEnded) {
+  if (const Fate fate = coroner.fate_of(node);
+      !node.is_reservation() && fate.kind == Fate::kEnded) {
+    if (!gives_up_data) FARLIST_TRY(coroner.check_may_forget(fate));
     return coroner.bring_to_an_end(node, for_good);  // Nothing is left to give up.
   }
 
@@ -154,9 +156,11 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   FARLIST_TRY(require_absence(directory, node));
   FARLIST_TRY(require_silence());
   FARLIST_TRY(coroner.check_not_beating(node));
-  // A process that had only just been killed has let go of its lock by now.
-  if (ledgers != nullptr && !gives_up_data && coroner.fate_of(node).kind != Fate::kEnded) {
-    FARLIST_TRY(require_dispensable(directory, *ledgers, id));
+  if (ledgers != nullptr && !gives_up_data) {
+    // A process that had only just been killed has let go of its lock by now.
+    const Fate fate = coroner.fate_of(node);
+    if (fate.kind != Fate::kEnded) FARLIST_TRY(require_dispensable(directory, *ledgers, id));
+    FARLIST_TRY(coroner.check_may_forget(fate));
   }
   Answer<void> ended = coroner.bring_to_an_end(node, for_good);
   if (ended || ledgers == nullptr) return ended;

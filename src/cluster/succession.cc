@@ -5,6 +5,7 @@
 
 #include "base/host_port.h"
 #include "base/log.h"
+#include "base/thread.h"
 #include "base/wait_until.h"
 #include "cluster/etcd_view.h"
 #include "cluster/observer.h"
@@ -12,7 +13,7 @@
 #include "cluster/stop_signals.h"
 #include "directory/council.h"
 #include "fabric/connect.h"
-#include "membership/quorums.h"
+#include "membership/vouchers.h"
 #include "mirror/roll_call.h"
 
 namespace farlist {
@@ -27,7 +28,7 @@ constexpr Nanos kTimeToObject = 4 * RollCall::kAnswerPeriod;
 // One without an incarnation if there is none.
 Answer<NodeInfo> last_record(ClusterDirectory& directory, NodeId id) {
   return directory.registration(id).map(
-      [](const std::optional<Registration>& last) { return last ? last->node : NodeInfo(); });
+      [id](const std::optional<Registration>& last) { return last ? last->node : NodeInfo{id}; });
 }
 
 std::string host_of(const NodeInfo& node) {
@@ -51,6 +52,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
   const NodeId id = self.node.id;
   NodeInfo claimed;  // The record, as this process last announced itself in it.
   Nanos claimed_at = 0;
+  log::RateLimit refusals;
   for (log::RateLimit limit;; std::this_thread::sleep_for(std::chrono::nanoseconds(kPause))) {
     if (StopSignals::pending()) return failure("interrupted");
     disown_fallbacks();
@@ -63,9 +65,16 @@ Answer<LedgerId> Succession::take_id(Registration self) {
                            last->heir_since != 0 && last->heir_since == claimed.heir_since &&
                            asked_at - claimed_at >= kTimeToObject;
     const Fate fate = last ? fate_of(*last, is_absent) : Fate();
-    if (last && fate.kind != Fate::kEnded && last->heir_since == 0 &&
-        last->incarnation != claimed.incarnation) {
+    // Its disk may have been copied to another machine, while the process lives on.
+    const bool has_rebooted = is_absent && parts_.gate != nullptr &&
+                              host_of(*last) == host_of(self.node) &&
+                              parts_.coroner.has_lost_its_ledger(*last);
+    if (!has_rebooted) testifier_ = {};
+    if (last && fate.ledger.empty()) {  // Otherwise this process will serve the mark.
       last = parts_.coroner.check_remains_consent(*last).map([&] { return *last; });
+    }
+    if (last && fate.kind == Fate::kEnded) {
+      last = parts_.coroner.check_may_forget(fate).map([&] { return *last; });
     }
     if (last && fate.kind != Fate::kEnded) {
       // Nothing but that process itself takes an heir out of its record.
@@ -87,8 +96,13 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       if (last && !last->ended) {
         if (monotonic_now() - claimed_at < kTimeToObject) continue;
         const Answer<void> unneeded = check_not_needed(*last);
-        if (!unneeded && fate.kind == Fate::kUnknown && fate.doubt.empty())
-          retire_if_missed(*last, self.node);
+        if (!unneeded && has_rebooted) {
+          keep_testifying(*last);
+          if (const Answer<void> retired = retire_if_missed(*last); !retired) {
+            log::warn(refusals, "The last process of node {} is not retired: {}.", id,
+                      retired.error());
+          }
+        }
         last = unneeded.map([&] { return *last; });
       }
     }
@@ -206,23 +220,31 @@ Answer<void> Succession::check_not_needed(const NodeInfo& last) {
       last.id, last.endpoint, homes);
 }
 
-// With less than half of the council, those that are left may be stale beside an old etcd. That is
-// left to an operator, and so is a machine that has been replaced, and may only be cut off.
-void Succession::retire_if_missed(const NodeInfo& last, const NodeInfo& self) {
+// On a thread, since heirs that retire their last processes at once need each other's testimonies.
+void Succession::keep_testifying(const NodeInfo& last) {
+  if (testifier_.joinable()) return;
+  auto opened = open_directory(parts_.options.cluster, parts_.options.secret_file);
+  if (!opened) return;
+  auto thread = start_thread<std::jthread>(
+      [last, directory = std::move(*opened)](const std::stop_token& stop) {
+        Testimonies testimonies;
+        do {
+          std::ignore = testimonies.give(directory->store(), last, {}, monotonic_now());
+        } while (sleep_unless_stopped(Testimonies::kPeriod, stop));
+      });
+  if (thread) testifier_ = std::move(*thread);
+}
+
+// V3 of membership/vouchers.h. The checks of `retire_process` come first, to spare it a roll call.
+Answer<void> Succession::retire_if_missed(const NodeInfo& last) {
   Coroner& coroner = parts_.coroner;
-  if (coroner.ledgers() == nullptr || host_of(last) != host_of(self)) return;
-  const Answer<Quorums> quorums = Quorums::survey(coroner.directory(), *coroner.ledgers());
-  if (!quorums || quorums->are_whole() || !coroner.has_lost_only_its_vote(last) ||
-      !require_dispensable(coroner.directory(), *coroner.ledgers(), last.id)) {
-    return;
-  }
-  const Answer<void> retired =
-      retire_process(coroner, parts_.options.cluster, parts_.options.secret_file, last, {});
-  if (retired) {
-    log::warn("The last process of node {} is retired, since its vote was missed.", last.id);
-  } else {
-    log::warn("The last process of node {} could not be retired: {}.", last.id, retired.error());
-  }
+  if (!are_only_lost_votes_missed(coroner.directory(), *coroner.ledgers())) return {};
+  FARLIST_TRY(require_dispensable(coroner.directory(), *coroner.ledgers(), last.id));
+  FARLIST_TRY(coroner.check_may_forget(Fate()));
+  FARLIST_TRY(
+      retire_process(coroner, parts_.options.cluster, parts_.options.secret_file, last, {}));
+  log::warn("The last process of node {} is retired, since its vote was missed.", last.id);
+  return {};
 }
 
 // Gives the number of homes whose fallbacks it could not inherit. A lone copy takes no writes, so

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "cluster/node.h"
@@ -51,13 +52,15 @@ class Succession {
   Answer<void> check_silent(const NodeInfo& last);
   Answer<void> check_misses_a_call(const NodeInfo& last);
   Answer<void> check_not_needed(const NodeInfo& last);
-  void retire_if_missed(const NodeInfo& last, const NodeInfo& self);
+  void keep_testifying(const NodeInfo& last);
+  Answer<void> retire_if_missed(const NodeInfo& last);
   Answer<size_t> inherit_fallbacks(NodeId id, std::span<const Placement> placements);
   void disown_fallbacks();
 
   const Parts parts_;
   std::vector<RegionId> inherited_;
   fabric::Incarnation silent_ = 0;  // The process that was last found not to answer.
+  std::jthread testifier_;
 };
 
 }  // namespace farlist

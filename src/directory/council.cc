@@ -60,6 +60,7 @@ bool Hearing::carries(const Count& count, const Council& council) const {
 
 Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sighting& write) {
   const Seats members = council.members();
+  had_majority_ = false;
   if (members.empty()) return Verdict::kCurrent;
   if (!ledgers_ || ledgers_->cluster() != council.cluster) {
     auto made = connect_(council.cluster);
@@ -94,6 +95,7 @@ Answer<Hearing::Verdict> Hearing::hold(const Council& council, const etcd::Sight
     }
   }
   has_carried_ = true;
+  had_majority_ = council.is_carried_by(count.in_favour, {});
   return Verdict::kCurrent;
 }
 

@@ -15,6 +15,9 @@
 // C7: A process that finds a state without a write which has counted *disowns* that state, by a
 //     record in it. No answer counts there any more, whoever vouches for it, until it is rebuilt.
 //     So one living node is enough, even if the old state has never heard of it.
+//     C8 and C9 are in host_copy.h.
+// C10: A mark that has outlived its ledger may be of a write that never counted. So whoever finds a
+//     state without it only *doubts* that, by another record. It then takes a majority, despite C5.
 #pragma once
 
 #include <functional>
@@ -25,8 +28,9 @@
 namespace farlist {
 
 constexpr std::string_view kCouncilKey = "council";
-// C7. It holds the generation that is disowned. One read of a prefix gives both keys.
+// C7 and C10. Each holds the generation that it is about. One read of a prefix gives all three.
 constexpr std::string_view kDisownedKey = "council-disowned";
+constexpr std::string_view kDoubtedKey = "council-doubted";
 
 struct Council {
   static constexpr size_t kSeats = 5;
@@ -87,6 +91,8 @@ class Hearing {
 
   // C1, for an answer whose state has this council and this latest write.
   Answer<Verdict> hold(const Council& council, const etcd::Sighting& write);
+  // Whether the last answer that was held is current without the help of C5.
+  bool had_majority() const { return had_majority_; }
   // Before the store turns to a history that may lack what it has seen (C2).
   void forget_history() {
     guesses_.clear();
@@ -113,6 +119,7 @@ class Hearing {
   std::unique_ptr<Ledgers> ledgers_;
   Ledgers::Words guesses_;    // Marks that this store's history has.
   bool has_carried_ = false;  // For some write of that history.
+  bool had_majority_ = false;
 };
 
 }  // namespace farlist

@@ -7,5 +7,6 @@ add_library(farlist_membership STATIC
   memento.cc
   quorums.cc
   seating.cc
-  testimony.cc)
+  testimony.cc
+  vouchers.cc)
 target_link_libraries(farlist_membership PUBLIC farlist_directory PRIVATE absl::strings)

@@ -9,7 +9,7 @@
 #include "membership/lease.h"
 #include "membership/memento.h"
 #include "membership/seating.h"
-#include "membership/vigil.h"
+#include "membership/vouchers.h"
 
 namespace farlist {
 namespace {
@@ -38,17 +38,6 @@ Seats end_term(Ledgers& ledgers, NodeId node, const Term& term) {
     }
   }
   return fenced;
-}
-
-Seats those_in_a_vigil(Ledgers& ledgers, Seats seats) {
-  const Ledgers::Words before = ledgers.read_all(seats, Vigil::kOffset, kTimeToTestify);
-  ledgers.pause(Vigil::kLongestGap);
-  const Ledgers::Words after = ledgers.read_all(seats, Vigil::kOffset, kTimeToTestify);
-  std::erase_if(seats, [&](const Seat& seat) {
-    return !before.contains(seat.ledger) || !after.contains(seat.ledger) ||
-           before.at(seat.ledger) == after.at(seat.ledger);
-  });
-  return seats;
 }
 
 tl::unexpected<std::string> too_few(NodeId node, const Term& term, const Seats& answering) {
@@ -147,6 +136,11 @@ Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo
   FARLIST_TRY(term);
   term->excused = without(term->excused, term->bequeathed);  // Their heirs would vote for it.
   const Seats answering = ledgers.answering(term->witnesses, kTimeToTestify);
+  if (!term->is_quorum(answering)) {
+    const Seats silent = term->missing_from(answering);
+    term->excused =
+        either_of(term->excused, Testimonies::lost_among(directory.store(), ledgers, silent));
+  }
   if (!term->is_quorum(answering)) return too_few(process.id, *term, answering);
   FARLIST_TRY(stop_renewals(directory.store(), ledgers, process.id, *term));
   ledgers.pause(kTimeToExpire);
@@ -211,33 +205,17 @@ Answer<void> Coroner::stop_twins(const NodeInfo& process, const Fate& fate) {
   return failure("the lease of the last process of node {} has yet to run out", process.id);
 }
 
-bool Coroner::council_vouches(Vouchers needed) {
-  Store& store = directory_->store();
-  const Answer<Council> council = store.get(kCouncilKey).and_then(Council::decode);
-  if (!council) return false;
-  const Seats members = council->members();
-  const Ledgers::Words marks = ledgers_->read_all(members, ledger::kMark, kTimeToTestify);
-  Seats in_favour;
-  for (const Seat& seat : members) {
-    const auto mark = marks.find(seat.ledger);
-    if (mark == marks.end()) continue;
-    if (!Mark{mark->second}.is_in(store).value_or(false)) return false;
-    in_favour.push_back(seat);
-  }
-  const bool casting_vote = needed == Vouchers::kVigilantHalf;
-  if (casting_vote) in_favour = those_in_a_vigil(*ledgers_, in_favour);
-  return have_quorum(council->seats, in_favour, {}, casting_vote) &&
-         have_quorum(council->outgoing, in_favour, {}, casting_vote);
-}
-
-bool Coroner::has_lost_only_its_vote(const NodeInfo& process) {
+bool Coroner::has_lost_its_ledger(const NodeInfo& process) const {
   const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id);
   return memento && memento->process == process.incarnation &&
-         memento->mark.is_in(directory_->store()).value_or(false) &&
-         council_vouches(Vouchers::kVigilantHalf);
+         Remains::of(locks_, process.incarnation).lock == Remains::Lock::kMissing;
 }
 
-// A majority outvotes them, since a mark may be of a write that never counted.
+Answer<void> Coroner::check_may_forget(const Fate& fate) {
+  if (!ledgers_ || !fate.hides_mark()) return {};
+  return check_etcd_current(*directory_, *ledgers_);
+}
+
 Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {
   if (!ledgers_) return {};
   std::vector<Mark> marks;
@@ -247,17 +225,8 @@ Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {
   if (const Remains remains = Remains::of(locks_, process.incarnation); !remains.ledger.empty()) {
     marks.push_back({remains.ledger[ledger::kMark / sizeof(uint64_t)]});
   }
-  bool consent = true;
-  for (const Mark& mark : marks) {
-    const Answer<bool> is_there = mark.is_in(directory_->store());
-    FARLIST_TRY(is_there);
-    consent &= *is_there;
-  }
-  if (consent || council_vouches(Vouchers::kMajority)) return {};
-  return failure(
-      "etcd has gone back in time, and lacks a write that node {} has heard of. Put its true disks "
-      "back, or rebuild the directory with `farlist recover`",
-      process.id);
+  if (marks.empty()) return {};
+  return check_marks_consent(*directory_, *ledgers_, process.id, marks);
 }
 
 Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
@@ -314,7 +283,7 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   if (!last || last->node.ended || last->node.incarnation != process) return;
   if (!sees_the_end_of(*last) || has_the_third_vote(last->node)) return;
   const Fate fate = fate_of(last->node);
-  if (fate.kind != Fate::kEnded || !check_remains_consent(last->node)) return;
+  if (fate.hides_mark() || !check_remains_consent(last->node)) return;
   // The last step changes nothing if a new process has registered meanwhile.
   if (!stop_twins(last->node, fate) || !directory_->declare_ended(last->node)) return;
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);

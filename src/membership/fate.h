@@ -39,7 +39,7 @@ Answer<Term> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
                           Beat beat, Testimonies* testimonies = nullptr);
 // L4 without its wait. It can be repeated from any point.
 Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term term);
-// L4. It changes nothing unless enough witnesses answer.
+// L4. It changes nothing unless enough witnesses answer, or all others have lost their ledgers.
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
 
 struct Fate {
@@ -54,6 +54,9 @@ struct Fate {
   // The words of its ledger, if it has ended and the next process may take over its seats.
   std::vector<uint64_t> ledger;
   std::optional<Term> term;  // If the end rests on the lock, and a twin may live on.
+
+  // Whether to record this end would give up a mark that nobody has read (V2 of vouchers.h).
+  bool hides_mark() const { return kind != kEnded || (term && ledger.empty()); }
 };
 
 // Its calls block. It works while the council lacks a majority, since it is ends that mend that.
@@ -72,13 +75,12 @@ class Coroner {
   Answer<void> stop_twins(const NodeInfo& process, const Fate& fate);
   // Without this, every such lease is waited out.
   void spare_waits_by(CheckDispensable check) { check_dispensable_ = std::move(check); }
-  // Fails if what the node has left on this machine shows that etcd is old. That may be the last
-  // place to know it.
+  // V1 of vouchers.h, for what the node has left on this machine.
   Answer<void> check_remains_consent(const NodeInfo& process);
-  // Whether this process has left its memento here (memento.h), and both that and half of the
-  // council agree with etcd. That half must be in a vigil (vigil.h), since the disk may be old.
-  // Requires leases.
-  bool has_lost_only_its_vote(const NodeInfo& process);
+  // V2
+  Answer<void> check_may_forget(const Fate& fate);
+  // Whether this process has left its memento here (memento.h), but no lock. Requires leases.
+  bool has_lost_its_ledger(const NodeInfo& process) const;
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
@@ -102,8 +104,6 @@ class Coroner {
   bool sees_the_end_of(const Registration& one) const;
   bool has_the_third_vote(const NodeInfo& process);
   Fate examine(const NodeInfo& process, Testimonies* testimonies);
-  enum class Vouchers : uint8_t { kMajority, kVigilantHalf };
-  bool council_vouches(Vouchers needed);
   // The clone of a host that has a whole cluster has a cluster of its own, where the twin is the
   // node.
   bool may_have_twins() const { return ledgers_ && !is_on_one_host_; }

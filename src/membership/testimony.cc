@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 
-#include "base/check.h"
 #include "base/decimal.h"
 #include "fabric/gate.h"
 
@@ -11,14 +10,13 @@ namespace {
 
 std::string testimony_key(NodeId node) { return fmt::format("testimony/{}", node); }
 
-// Zero if the ledger had no beat of that node. Nothing if the text is not of that seat's process.
-std::optional<uint64_t> beat_in(const std::string& text, const Seat& seat, NodeId about) {
-  std::vector<uint64_t> numbers;
-  for (const std::string& word : std::vector<std::string>(absl::StrSplit(text, '\t'))) {
-    if (!parse_decimal(word, numbers.emplace_back())) return std::nullopt;
-  }
-  if (numbers.size() % 2 != 0 || numbers.front() != seat.peer.incarnation) return std::nullopt;
-  for (size_t at = 2; at < numbers.size(); at += 2) {
+// Places among a testimony's numbers.
+constexpr size_t kIsLost = 2;
+constexpr size_t kFirstPair = 3;
+
+// Zero if the ledger had no beat of that node.
+uint64_t beat_in(std::span<const uint64_t> numbers, NodeId about) {
+  for (size_t at = kFirstPair; at < numbers.size(); at += 2) {
     if (numbers[at] == about) return numbers[at + 1];
   }
   return 0;
@@ -28,14 +26,14 @@ std::optional<uint64_t> beat_in(const std::string& text, const Seat& seat, NodeI
 
 Answer<void> Testimonies::give(Store& store, const NodeInfo& process,
                                std::span<const uint64_t> words, Nanos now) {
-  FARLIST_CHECK(words.size_bytes() == fabric::kLedgerBytes);
   const auto [last, is_first] = given_at_.try_emplace(process.id, now);
-  if (!is_first && now < last->second + kSecond) return {};
+  if (!is_first && now < last->second + kPeriod) return {};
   last->second = now;
-  std::string text = fmt::format("{}\t{}", process.incarnation, fabric::draw_id());
+  std::string text =
+      fmt::format("{}\t{}\t{:d}", process.incarnation, fabric::draw_id(), words.empty());
   for (NodeId node = 0; node < fabric::kMaxNodes; ++node) {
-    const uint64_t beat = words[ledger::beat_of(node) / sizeof(uint64_t)];
-    if (beat != 0) text += fmt::format("\t{}\t{}", node, beat);
+    const size_t at = ledger::beat_of(node) / sizeof(uint64_t);
+    if (at < words.size() && words[at] != 0) text += fmt::format("\t{}\t{}", node, words[at]);
   }
   const Answer<Record> held = store.get(testimony_key(process.id));
   FARLIST_TRY(held);
@@ -43,16 +41,38 @@ Answer<void> Testimonies::give(Store& store, const NodeInfo& process,
   return {};
 }
 
+std::vector<uint64_t> Testimonies::read_fresh(Store& store, const Seat& seat) {
+  const Answer<Record> held = store.get(testimony_key(seat.node));
+  if (!held || first_seen_.try_emplace(seat.node, held->value).first->second == held->value) {
+    return {};
+  }
+  std::vector<uint64_t> numbers;
+  for (const std::string& word : std::vector<std::string>(absl::StrSplit(held->value, '\t'))) {
+    if (!parse_decimal(word, numbers.emplace_back())) return {};
+  }
+  const bool is_whole = numbers.size() >= kFirstPair && (numbers.size() - kFirstPair) % 2 == 0;
+  if (!is_whole || numbers.front() != seat.peer.incarnation) return {};
+  return numbers;
+}
+
+Seats Testimonies::lost_among(Store& store, Ledgers& clock, const Seats& seats) {
+  Testimonies testimonies;
+  Seats lost;
+  for (const Nanos until = clock.now() + 3 * kPeriod;; clock.pause(kPeriod / 4)) {
+    for (const Seat& seat : without(seats, lost)) {
+      const std::vector<uint64_t> numbers = testimonies.read_fresh(store, seat);
+      if (!numbers.empty() && numbers[kIsLost] != 0) lost.push_back(seat);
+    }
+    if (lost.size() == seats.size() || clock.now() >= until) return lost;
+  }
+}
+
 std::optional<std::vector<uint64_t>> Testimonies::read(Store& store, const Seats& seats,
                                                        NodeId about) {
   std::vector<uint64_t> beats;
   for (const Seat& seat : seats) {
-    const Answer<Record> held = store.get(testimony_key(seat.node));
-    if (!held) return std::nullopt;
-    const bool is_fresh =
-        first_seen_.try_emplace(seat.node, held->value).first->second != held->value;
-    const std::optional<uint64_t> beat = beat_in(held->value, seat, about);
-    if (is_fresh && beat) beats.push_back(*beat);  // T2
+    const std::vector<uint64_t> numbers = read_fresh(store, seat);
+    if (!numbers.empty()) beats.push_back(beat_in(numbers, about));
   }
   if (beats.size() != seats.size()) return std::nullopt;  // T1
   return beats;

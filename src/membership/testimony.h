@@ -1,7 +1,9 @@
-// How nodes that have crashed together prove their ends, although their witnesses are among them.
+// How nodes that have failed together come back, although their witnesses are among them.
 //
 // An heir that finds the lock of such a process released copies the beats from its ledger into the
 // directory, once a second for as long as that end is in doubt. That is the ledger's *testimony*.
+// An heir that finds the process's memento but no lock, as after a reboot, testifies that the
+// ledger is *lost*. A fence can do without those, since nobody will vote from them again.
 //
 // T1: Testimonies count only if every witness that does not answer has one. Clones of a node and of
 //     some of its witnesses would otherwise vouch for each other.
@@ -10,7 +12,8 @@
 // T3: Testimonies are given and taken only for a process that has left its heir's roll call
 //     unanswered. Clones of all machines would otherwise depose originals that still reach etcd.
 //
-//   testimony/ID   incarnation, a number that differs each time, and then node and beat in pairs
+//   testimony/ID   incarnation, a number that differs each time, 1 if the ledger is lost and
+//                  otherwise 0, and then node and beat in pairs
 #pragma once
 
 #include <map>
@@ -21,13 +24,20 @@ namespace farlist {
 
 class Testimonies {
  public:
-  // For a process whose lock is released, with the words of its ledger.
+  static constexpr Nanos kPeriod = kSecond;
+
+  // For a process whose lock is released, with the words of its ledger. None if that is lost.
   Answer<void> give(Store& store, const NodeInfo& process, std::span<const uint64_t> words,
                     Nanos now);
+  // Those whose ledgers are testified to be lost during this call, which takes some seconds.
+  static Seats lost_among(Store& store, Ledgers& clock, const Seats& seats);
   // The beats of node `about` in the ledgers of these seats. Nothing unless all have testified.
   std::optional<std::vector<uint64_t>> read(Store& store, const Seats& seats, NodeId about);
 
  private:
+  // The numbers in the testimony of that seat's process, or none if it does not count (T2).
+  std::vector<uint64_t> read_fresh(Store& store, const Seat& seat);
+
   std::map<NodeId, Nanos> given_at_;
   std::map<NodeId, std::string> first_seen_;
 };

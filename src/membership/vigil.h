@@ -2,9 +2,14 @@
 // must miss a roll call and wait out a fence, which takes longer than the gap below. So it is
 // current if it has read its record without such a gap ever since it last had a lease. For as long
 // as that *vigil* lasts, it keeps changing a word of its own ledger.
+//
+// A machine that is frozen with its clocks sees no gap. But its time of day leaps when that is set
+// right, which ends the vigil.
 #pragma once
 
-#include "base/time.h"
+#include <optional>
+
+#include "membership/lease.h"
 
 namespace farlist {
 
@@ -14,14 +19,22 @@ class Vigil {
   static constexpr Nanos kLongestGap = 5 * kSecond;
 
   // To be called after each reading of the record, with the lease's clock. Gives whether it lasts.
-  bool note(Nanos now, bool has_lease, bool was_answered) {
-    const bool lasts = has_lease || (was_answered && now <= breaks_at_);
+  bool note(Nanos now, bool has_lease, bool was_answered, UnixTime time_of_day = unix_now()) {
+    const Nanos lead = time_of_day * kSecond - now;
+    if (lead_ && lead > *lead_ + kLongestGap) {
+      breaks_at_ = 0;
+      trusts_lease_at_ = now + Lease::kLength;  // That may be from before the freeze.
+    }
+    lead_ = lead;
+    const bool lasts = was_answered && (now <= breaks_at_ || (has_lease && now > trusts_lease_at_));
     if (lasts) breaks_at_ = now + kLongestGap;
     return lasts;
   }
 
  private:
   Nanos breaks_at_ = 0;
+  Nanos trusts_lease_at_ = 0;
+  std::optional<Nanos> lead_;  // Of the time of day over the lease's clock.
 };
 
 }  // namespace farlist

@@ -14,7 +14,6 @@ from deployment import NAMES, deploy, outlast_leases  # noqa: F401
 from harness import PATIENCE_S, eventually
 from test_founding import cluster  # noqa: F401
 from test_succession import Newcomer, found_and_kill_node_0, reboot_node_0
-from test_twins import lock_of
 
 
 class StillThere(Exception):
@@ -52,21 +51,6 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
-
-
-@known_issue
-@pytest.mark.long
-def test_three_of_four_machines_that_reboot_together_come_back(deploy):  # noqa: F811
-    """The fourth has its copies still. But the others lack the witnesses to prove their ends, or to be retired."""
-    four = deploy(4)
-    for node in range(3):
-        lock_of(four.nodes[node]).unlink()
-    four.kill(0, 1, 2)
-    for node in range(3):
-        four.start_node(node)
-    if not within_ten_seconds(lambda: any(map(four.has_served, range(3)))):
-        if four.start("retire", "--node", 0, "--give-up-data").wait() != 0:
-            raise StillThere("nothing can be started or retired")
 
 
 @known_issue

@@ -13,7 +13,7 @@ add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 
 farlist_test(witness_story_test
-  SOURCES council_test.cc lease_test.cc limits_test.cc seats_test.cc
+  SOURCES council_test.cc lease_test.cc limits_test.cc reboots_test.cc seats_test.cc
   LIBRARIES witness_sim)
 expected_to_fail(witness_story_test Limits.DISABLED_RestoreWithinABeatUndoesNoWrite
   "answers lack an acknowledged write")
@@ -29,16 +29,16 @@ expected_to_fail(witness_story_test Limits.DISABLED_OutrunTwinAnswersNoBusyClien
   "both twins have answered")
 expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd
   "the retired node answers")
-expected_to_fail(witness_story_test Limits.DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack
-  "the node can be neither started nor retired")
-expected_to_fail(witness_story_test Limits.DISABLED_TwoOfThreeMachinesThatRebootTogetherComeBack
+expected_to_fail(witness_story_test Limits.DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack
+  "the node cannot be retired")
+expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesComesBackFromARebootThatEtcdShared
   "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused
+  "a client believes the old etcd")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent
   "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesDoNot
   "a healthy node does not answer")
-expected_to_fail(witness_story_test Limits.DISABLED_OldEtcdIsRefusedThoughAllWhoKnewBetterAreGone
-  "a client believes the old etcd")
 
 # From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/fate.h"
-
 namespace farlist::witnesses {
 namespace {
 
@@ -125,7 +123,9 @@ void Cluster::start(NodeId id) {
                       .endpoint = fmt::format("n{}", id),
                       .regions = is_witness ? 0U : 1U,
                       .incarnation = draw_serial()};
+  const auto memento = slot.process != nullptr ? slot.process->memento() : std::nullopt;
   slot.process = &make<Node>(*this, machine, info, slot.remains);
+  slot.process->find_on_disk(memento);
   slot.process->start([this, machine](const NodeInfo& last) { return objects(last, machine); });
 }
 
@@ -161,21 +161,14 @@ Node& Cluster::clone(const Node& snapshot, Hosts callers) {
   return *slot.clone;
 }
 
-Cluster::Outcome<Answer<void>> Cluster::retire(NodeId id) {
-  return run_once(kOperatorHost, [this, id](Process& process) -> Answer<void> {
+Cluster::Outcome<Answer<void>> Cluster::retire(NodeId id, bool gives_up_data) {
+  return run_once(kOperatorHost, [this, id, gives_up_data](Process& process) -> Answer<void> {
     const Directory directory = open_directory(process, Heed::kObjections);
     FARLIST_TRY(directory->required_settings());
     const Answer<NodeInfo> named = directory->node(id);
     FARLIST_TRY(named);
     if (named->ended) return directory->declare_ended(*named);
-    timeline.trace("the fence of node {} (process {}) begins", id, named->incarnation);
-    judge.note_fence_begun(*named);
-    const Answer<void> fenced = fence(*directory, *open_ledgers(process), *named);
-    timeline.trace("the fence of node {}: {}", id, fenced ? "complete" : fenced.error());
-    if (!fenced) ++tally[Rare::kFenceRefused];
-    FARLIST_TRY(fenced);
-    judge.note_fence(*named, **directory.latest_lease);
-    return directory->declare_ended(*named);
+    return retire_process(process, directory, *named, gives_up_data);
   });
 }
 

@@ -46,7 +46,7 @@ class Cluster : public Stage {
   // The hosts in `callers` then find the clone at the node's address.
   Node& clone(const Node& snapshot, Hosts callers);
   // As `farlist retire` does, to the process that the directory names.
-  Outcome<Answer<void>> retire(NodeId id);
+  Outcome<Answer<void>> retire(NodeId id, bool gives_up_data = false);
   // As a janitor does that finds the lock of a process released.
   Outcome<bool> record_end(const Node& process);
 

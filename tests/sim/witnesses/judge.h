@@ -1,13 +1,12 @@
 // Sees all that happens, and fails the simulation if one of these is broken:
 //
 // S1: A process is *stale* from the moment that a copy of it has a quorum for a beat which it
-// lacks.
-//     It then answers nothing, and has no quorum for a beat of its own.
+//     lacks. It then answers nothing, and has no quorum for a beat of its own.
 // S2: An answer lacks an acknowledged write only if the node has been copied.
 // S3: No copy of a process answers what is asked once its fence is complete.
 // S4: The end of a stale process does not pass for the node's. Whoever finishes a fence goes by the
-// proof that began it. S5: The directory's answers about homes, leases and the council are all of
-// one history, and each
+//     proof that began it.
+// S5: The directory's answers about homes, leases and the council are all of one history, and each
 //     has those that were given before it was asked for.
 // S6: A mark is replaced only by a write of a state that has it.
 //
@@ -17,8 +16,8 @@
 // X2: A stale process answers, within its lease, a client that has never been idle since before it
 //     became stale. This takes two copies that run within a beat of the copying.
 // X3: A vote is given from a ledger that has been put back, or most of the voters are gone for
-// good. X4: `retire` or a successor has gone by a record that the council has not confirmed, and
-// etcd has
+//     good.
+// X4: `retire` or a successor has gone by a record that the council has not confirmed, and etcd has
 //     lost or lacked a write.
 #pragma once
 

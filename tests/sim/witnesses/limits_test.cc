@@ -140,30 +140,47 @@ TEST(Limits, DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd) {
   EXPECT_FALSE(answers_once_retired(true)) << "the retired node answers";
 }
 
-// A successor serves the ledger that it has found only once the witnesses have confirmed the end,
-// and those are waiting for the same.
-TEST(Limits, DISABLED_ThreeOfFourMachinesThatCrashTogetherComeBack) {
-  const auto gets_on_after_crashes = [](NodeId nodes) {
+TEST(Limits, DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack) {
+  const auto retires_one_of = [](NodeId dead) {
     Story story({.machines = 4});
-    for (NodeId id = 0; id < nodes; ++id) story.set_state(id, Is::kEnded);
-    for (NodeId id = 0; id < nodes; ++id) story.start(id);
-    story.run_for(10 * kSecond);
-    return story.node(0).has_joined() || story.retires(0);
+    for (NodeId id = 0; id < dead; ++id) story.set_state(id, Is::kVanished);
+    return story.retires(0, /*gives_up_data=*/true);
   };
-  ASSERT_TRUE(gets_on_after_crashes(1));
-  EXPECT_TRUE(gets_on_after_crashes(3)) << "the node can be neither started nor retired";
+  ASSERT_TRUE(retires_one_of(2));
+  EXPECT_TRUE(retires_one_of(3)) << "the node cannot be retired";
 }
 
-// A reboot leaves no proof that the last process has ended.
-TEST(Limits, DISABLED_TwoOfThreeMachinesThatRebootTogetherComeBack) {
-  const auto answers_after_reboots = [](NodeId nodes) {
-    Story story({.machines = 3});
-    for (NodeId id = 0; id < nodes; ++id) story.reboot(id);
-    story.run_for(20 * kSecond);
-    return story.answers(2);
+TEST(Limits, DISABLED_OneOfTwoMachinesComesBackFromARebootThatEtcdShared) {
+  const auto answers_after_an_outage = [](Nanos of_etcd) {
+    Story story({.machines = 2});
+    story.reboot(1);
+    const Cut cut = story.isolate(Etcd::kHost, 0);
+    story.run_for(of_etcd);
+    story.network.mend(cut);
+    story.run_for(60 * kSecond);
+    return story.answers(0);
   };
-  ASSERT_TRUE(answers_after_reboots(1));
-  EXPECT_TRUE(answers_after_reboots(2)) << "a healthy node does not answer";
+  ASSERT_TRUE(answers_after_an_outage(kSecond));
+  EXPECT_TRUE(answers_after_an_outage(20 * kSecond)) << "a healthy node does not answer";
+}
+
+TEST(Limits, DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused) {
+  const auto is_believed_after = [](Nanos gap) {
+    Story story({.machines = 3});
+    EXPECT_EQ(story.raised_epoch(), 1);
+    story.set_state(2, Is::kPaused);
+    story.network.cut({only(2), only(0) | only(1) | only(kClientOfClones)});
+    const State& old = story.etcd.state();
+    EXPECT_EQ(story.raised_epoch(kClientOfClones), 2);
+    for (const NodeId id : {0, 1}) story.set_state(id, Is::kVanished);
+    story.run_for(gap);
+    story.etcd.put_back(old);
+    story.set_state(2, Is::kRunning);
+    for (const NodeId id : {0, 1}) story.retires(id);
+    return story.epoch() == 1;
+  };
+  ASSERT_FALSE(is_believed_after(6 * kSecond));
+  EXPECT_FALSE(is_believed_after(2 * kSecond)) << "a client believes the old etcd";
 }
 
 TEST(Limits, DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent) {
@@ -187,30 +204,6 @@ TEST(Limits, DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesD
   };
   ASSERT_TRUE(answers_without_witnesses(2));
   EXPECT_TRUE(answers_without_witnesses(3)) << "a healthy node does not answer";
-}
-
-// Node 2 has slept through the write, and the two that know of it lose their memory.
-TEST(Limits, DISABLED_OldEtcdIsRefusedThoughAllWhoKnewBetterAreGone) {
-  const auto is_believed = [](bool knowers_vanish) {
-    Story story({.machines = 3});
-    const uint32_t old_epoch = story.raised_epoch();
-    story.run_for(kSecond);
-    story.set_state(2, Is::kPaused);
-    const State& old = story.etcd.state();
-    story.network.cut({only(2), only(0) | only(1)});  // Or their last messages would tell it.
-    EXPECT_GT(story.raised_epoch(), old_epoch);
-    story.run_for(2 * Lease::kLength);
-    for (const NodeId id : {0, 1})
-      story.set_state(id, knowers_vanish ? Is::kVanished : Is::kRunning);
-    story.etcd.put_back(old);
-    story.run_for(2 * kSecond);
-    story.set_state(2, Is::kRunning);
-    for (const NodeId id : {0, 1}) story.retires(id);
-    story.run_for(2 * kSecond);
-    return story.epoch() == old_epoch;
-  };
-  ASSERT_FALSE(is_believed(false));
-  EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "membership/fate.h"
+#include "membership/vigil.h"
+#include "membership/vouchers.h"
 
 namespace farlist::witnesses {
 namespace {
@@ -108,11 +110,16 @@ void Node::wake(bool has_the_address) {
 }
 
 // Unless it is the process itself that asks, this also fences its twins.
-bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process) {
+bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process,
+                       Testimonies* testimonies) {
   const Stage::Directory directory = stage.open_directory(coroner, Heed::kObjections);
   const Judge::Start start = stage.judge.start();
-  const Answer<Term> is_latest =
-      check_latest(*directory, *stage.open_ledgers(coroner), process.info_, process.last_noted_);
+  const Answer<Term> is_latest = check_latest(*directory, *stage.open_ledgers(coroner),
+                                              process.info_, process.last_noted_, testimonies);
+  if (testimonies != nullptr) {
+    std::ignore = testimonies->give(directory->store(), process.info_,
+                                    process.gate_.words().region(0), coroner.now());
+  }
   stage.timeline.trace("the end of {}: {}", process.name_,
                        is_latest ? "counts" : is_latest.error());
   if (is_latest) stage.judge.check_end(start, process, is_latest->record, **directory.latest_lease);
@@ -127,6 +134,7 @@ bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process) {
 void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
   const Stage::Directory directory = stage_.open_directory(*this);
   if (!directory->required_settings()) return exit("it has no settings");
+  Testimonies testimonies;
   for (const Nanos began = now();; Fiber::sleep(kPause)) {
     const Answer<std::optional<Registration>> held = directory->registration(info_.id);
     if (!held) continue;
@@ -134,13 +142,24 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
     const auto left = std::ranges::find_if(remains_, [&](const Node* process) {
       return process->has_lock_file_ && process->info_.incarnation == last.incarnation;
     });
+    const bool is_absent = now() >= began + kTimeToObject && !objects(last);
     const bool takes_over =
         left != remains_.end() &&
         (last.ended ? last.has_bequeathed() && last.bequest == (*left)->last_noted_.word
-                    : confirm_end(stage_, *this, **left));
+                    : confirm_end(stage_, *this, **left, is_absent ? &testimonies : nullptr));
+    if (found_memento_ && !takes_over &&
+        !check_marks_consent(*stage_.open_directory(*this, Heed::kObjections),
+                             *stage_.open_ledgers(*this), info_.id, {&found_memento_->mark, 1})) {
+      continue;
+    }
     if (*held && !last.ended && !takes_over) {
       if (objects(last)) return exit("the node is still running");
-      if (now() < began + kTimeToObject || !directory->placements()) continue;
+      if (now() < began + kTimeToObject) continue;
+      if (!directory->placements()) {
+        const bool has_memento = found_memento_ && found_memento_->process == last.incarnation;
+        if (has_memento && left == remains_.end()) retire_if_missed(last);
+        continue;
+      }
     }
     info_.ledger = takes_over ? last.ledger : info_.incarnation;
     std::ranges::fill(gate_.ledger().region(0), 0);
@@ -158,6 +177,38 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
   }
 }
 
+// As in Succession.
+void Node::retire_if_missed(const NodeInfo& last) {
+  if (!std::exchange(is_testifying_, true)) {
+    stage_.spawn(*this, [this, last] {
+      const Stage::Directory directory = stage_.open_directory(*this);
+      for (Testimonies testimonies; !has_joined_; Fiber::sleep(Testimonies::kPeriod)) {
+        std::ignore = testimonies.give(directory->store(), last, {}, now());
+      }
+    });
+  }
+  const Stage::Directory directory = stage_.open_directory(*this, Heed::kObjections);
+  if (!are_only_lost_votes_missed(*directory, *stage_.open_ledgers(*this))) return;
+  std::ignore = stage_.retire_process(*this, directory, last, /*gives_up_data=*/false);
+}
+
+std::optional<Memento> Node::memento() const {
+  if (!has_joined_) return found_memento_;
+  return Memento{info_.incarnation, {word_of(gate_.words(), ledger::kMark)}};
+}
+
+// To save time, it reads nothing while its lease is being renewed.
+void Node::keep_vigil() {
+  const Stage::Directory directory = stage_.open_directory(*this);
+  for (Vigil vigil; !is_stopping_; Fiber::sleep(kSecond)) {
+    const bool is_renewed = gate_.open_until() > now() + Lease::kLength - kSecond;
+    const bool was_answered = is_renewed || (gate_.open_until() != 0 && directory->node(info_.id));
+    if (vigil.note(now(), gate_.is_open(), was_answered, time_of_day())) {
+      word_of(gate_.ledger(), Vigil::kOffset) = time_of_day();
+    }
+  }
+}
+
 void Node::begin_keeping() {
   auto link = std::make_unique<Link>(stage_.network, *this);
   link_ = link.get();
@@ -171,6 +222,7 @@ void Node::begin_keeping() {
   is_keeping_ = true;
   timeline().wake(*this, 0);
   stage_.spawn(*this, [this] { watch_own_record(); });
+  stage_.spawn(*this, [this] { keep_vigil(); });
 }
 
 // It looks more seldom than a real node, so that a stale process has longer to do harm.
@@ -227,7 +279,7 @@ void Node::receive(Connection& connection, std::span<const std::byte> frame) {
   if (offset == ledger::kMark && left != found) {
     timeline().trace("{} has the mark {}/{}", name_, Mark{left}.trace(), Mark{left}.count());
   }
-  stage_.judge.note_vote(*this, offset, found, left);
+  if (offset != Vigil::kOffset) stage_.judge.note_vote(*this, offset, found, left);
 }
 
 void Node::serve(Connection& connection) {

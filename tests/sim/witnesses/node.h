@@ -4,7 +4,9 @@
 #pragma once
 
 #include "membership/lease.h"
+#include "membership/memento.h"
 #include "membership/seating.h"
+#include "membership/testimony.h"
 #include "sim/witnesses/stage.h"
 
 namespace farlist::witnesses {
@@ -25,9 +27,13 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   // As on SIGTERM.
   void stop();
   // Whether a quorum shows `process`, which has ended on this kernel, to have been the node.
-  static bool confirm_end(Stage& stage, Process& coroner, const Node& process);
+  static bool confirm_end(Stage& stage, Process& coroner, const Node& process,
+                          Testimonies* testimonies = nullptr);
 
   const NodeInfo& info() const { return info_; }
+  // What is on its machine's disk. Unlike the real one, it never lags.
+  std::optional<Memento> memento() const;
+  void find_on_disk(std::optional<Memento> memento) { found_memento_ = memento; }
   const std::string& name() const { return name_; }
   const Lease& lease() const { return lease_; }
   fabric::Gate& gate() override { return gate_; }
@@ -64,6 +70,8 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   void take_id(const std::function<bool(const NodeInfo&)>& objects);
   void begin_keeping();
   void watch_own_record();
+  void keep_vigil();
+  void retire_if_missed(const NodeInfo& last);
   void exit(std::string_view why);
   void serve(Connection& connection);
 
@@ -80,6 +88,8 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   NodeInfo info_;
   std::string name_;
   std::vector<Node*> remains_;
+  std::optional<Memento> found_memento_;
+  bool is_testifying_ = false;
   bool is_a_copy_ = false;
   Nanos woken_at_ = 0;
   bool has_joined_ = false;

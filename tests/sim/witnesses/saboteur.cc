@@ -178,7 +178,8 @@ void Saboteur::retire_a_node() {
     cluster_.network.cut(parting);
     after(dice_.between(4 * kSecond, 12 * kSecond), [=, this] { cluster_.network.mend(parting); });
   }
-  after(dice_.spread(kMillisecond, 2 * kSecond), [this, id] { cluster_.retire(id); });
+  after(dice_.spread(kMillisecond, 2 * kSecond),
+        [this, id] { cluster_.retire(id, /*gives_up_data=*/true); });
 }
 
 // Before the first council there is nobody who could object.

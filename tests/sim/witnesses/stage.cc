@@ -2,6 +2,8 @@
 
 #include "directory/etcd_store.h"
 #include "directory/records.h"
+#include "membership/fate.h"
+#include "membership/vouchers.h"
 
 namespace farlist::witnesses {
 namespace {
@@ -83,6 +85,21 @@ Stage::Directory Stage::open_directory(Process& process, Heed::Kind heed) {
   const auto latest_lease = std::make_shared<const State*>();
   return {latest_lease, std::make_unique<ClusterDirectory>(
                             std::make_unique<JudgedStore>(*this, process, heed, latest_lease))};
+}
+
+Answer<void> Stage::retire_process(Process& process, const Directory& directory,
+                                   const NodeInfo& named, bool gives_up_data) {
+  if (!gives_up_data) {
+    FARLIST_TRY(check_etcd_current(*directory, *open_ledgers(process)));
+  }
+  timeline.trace("the fence of node {} (process {}) begins", named.id, named.incarnation);
+  judge.note_fence_begun(named);
+  const Answer<void> fenced = fence(*directory, *open_ledgers(process), named);
+  timeline.trace("the fence of node {}: {}", named.id, fenced ? "complete" : fenced.error());
+  if (!fenced) ++tally[Rare::kFenceRefused];
+  FARLIST_TRY(fenced);
+  judge.note_fence(named, **directory.latest_lease);
+  return directory->declare_ended(named);
 }
 
 }  // namespace farlist::witnesses

@@ -32,6 +32,9 @@ class Stage {
 
   std::unique_ptr<Ledgers> open_ledgers(Process& process);
   Directory open_directory(Process& process, Heed::Kind heed = Heed::kCouncil);
+  // As in cluster/retirement.h, for a cluster without lists. `directory` heeds only objections.
+  Answer<void> retire_process(Process& process, const Directory& directory, const NodeInfo& named,
+                              bool gives_up_data);
   // Neither gives the same twice. The real draws of traces and of beats can, by a small chance.
   uint64_t draw_serial() { return ++serials_; }  // For a process.
   uint64_t draw_unique() { return ++draws_; }

@@ -70,7 +70,9 @@ class Story : public Cluster {
   uint32_t raised_epoch(Host client = kClientHost) {
     return await(raise_epoch(client))->value_or(0);
   }
-  bool retires(NodeId id) { return await(retire(id))->has_value(); }
+  bool retires(NodeId id, bool gives_up_data = false) {
+    return await(retire(id, gives_up_data))->has_value();
+  }
   Quorums quorums() { return await(survey())->value(); }
   const Council& council() const { return etcd.state().council; }
 

@@ -1,0 +1,83 @@
+"""Most machines lose their ledgers at once. The cluster must come back, but never on an old etcd."""
+
+import pytest
+
+from deployment import NAMES, deploy  # noqa: F401
+from harness import eventually
+from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record
+from test_retirement import retire_together
+
+pytestmark = pytest.mark.long
+
+
+def reboot_together(cluster, nodes, witness=None):
+    give_the_seats_time_to_pass()
+    cluster.freeze(*nodes)
+    for node in nodes:
+        power_off(cluster, node)
+    for node in nodes:
+        cluster.start_node(node, is_witness=node == witness)
+
+
+def test_one_of_two_machines_and_their_witness_come_back_unaided(deploy):  # noqa: F811
+    cluster = deploy(2)
+    cluster.start_node(2, is_witness=True)
+    cluster.await_protection()
+    reboot_together(cluster, [1, 2], witness=2)
+    eventually(lambda: cluster.has_served(1) and cluster.has_served(2))
+    await_service(cluster)
+
+
+def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
+    cluster = deploy(4)
+    cluster.end_janitor_at_rest()
+    reboot_together(cluster, range(3))
+    eventually(lambda: all(record(cluster, f"testimony/{node}") for node in range(3)))
+    assert "farlist retire" in cluster.run("status")
+    for said, code in retire_together(cluster, range(3), "--give-up-data"):
+        assert code == 0, said
+    eventually(lambda: all(map(cluster.has_served, range(3))))
+
+    cluster.start_janitor()
+    cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
+    cluster.run("accept", "--last-copy")
+    status = cluster.await_mirrors()
+    assert 0 < status["homes_lost"] < status["homes"]
+    gateway = cluster.shell()
+    answers = [gateway.ask(f"find {name} 0 0 0") for name in NAMES]
+    assert "ok 0" in answers and all(answer.startswith(("ok 0", "error lost")) for answer in answers)
+    cluster.run("dump", "--partial", cluster.folder / "dump", exits=1)
+    assert (cluster.folder / "dump").exists()
+
+
+def leave_a_stale_node(cluster):
+    """Node 0 wakes beside an etcd from before it was retired. Node 1, which knew, has lost its power."""
+    cluster.janitor.kill()
+    give_the_seats_time_to_pass()
+    cluster.freeze(0)
+    cluster.back_up_etcd("backup")
+    cluster.run("retire", "--node", 0)
+    power_off(cluster, 1)
+    cluster.start_etcd("backup")
+    cluster.thaw(0)
+
+
+def test_a_plain_retire_does_not_make_an_old_etcd_count_though_nobody_knows_better(deploy, monkeypatch):  # noqa: F811
+    cluster = deploy(2)
+    leave_a_stale_node(cluster)
+    monkeypatch.setenv("STATE_DIRECTORY", str(cluster.folder))
+    assert "nothing shows that etcd is current" in cluster.run("retire", "--node", 1, exits=2)
+    cluster.run("shell", exits=2)
+    cluster.run("retire", "--node", 1, "--give-up-data")
+    cluster.await_status(lambda status: status["nodes"][0]["state"] == "up")
+    cluster.assert_whole()
+
+
+def test_retire_needs_no_file_to_hear_what_a_waiting_node_knows_of_etcd(deploy, monkeypatch):  # noqa: F811
+    cluster = deploy(2)
+    leave_a_stale_node(cluster)
+    cluster.start_node(1)
+    eventually(lambda: "that node 1 has heard of" in cluster.log_of(1))
+    monkeypatch.setenv("STATE_DIRECTORY", str(cluster.folder))
+    assert "gone back in time" in cluster.run("retire", "--node", 1, "--give-up-data", exits=2)
+    cluster.run("shell", exits=2)
