@@ -94,6 +94,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 
 One file for each: how it showed, its cause, the fix, what that cost, and its test.
 
+- [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
@@ -191,6 +192,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A second `init` founded a cluster whose catalogue was lost](bugs/init-again.md)
 - [A new cluster was refused in an etcd that had been moved](bugs/init-in-a-moved-etcd.md)
 - [A file with only an intermediate authority was refused for etcd](bugs/intermediate-authority.md)
+- [An interrupted `accept --loss` stopped reuse everywhere](bugs/interrupted-accept-stops-reuse.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)

@@ -14,7 +14,7 @@ for good, and when two machines of three die no home would be left to take it.
 **Cost.** One more epoch for such a home, and a word in its record. Its error is logged once, by the client that records it.
 
 **What remains.** While the two machines are only silent, reuse still stops. They could be serving somebody, so their minimum eras
-cannot be counted. The same holds after an `accept --loss` that is interrupted, until it is run again.
+cannot be counted. The same held after [an interrupted `accept --loss`](interrupted-accept-stops-reuse.md).
 
 **Test.** `BesideAnUnprovenHome.B12_*` in `sim/unproven_test.cc` demand that the safe era rises, and fail if no repair records
 the home as unproven. They do not run until inserts fail.

@@ -64,6 +64,73 @@ TEST_F(BesideAnUnprovenHome, B12_NodesThatHaveComeBackGetTheirShare) {
     EXPECT_GE(4 * copies_on(site.node), 3 * share - 3);
 }
 
+// No janitor runs between the deaths and the verdict.
+TEST_F(BesideAnUnprovenHome, E2_StaleCopyThatIsAcceptedAdmitsNoAttemptThatWasShutOut) {
+  const Route record = world_.record(world_.homes() - 1);
+  Caller& admin = story_.new_puppet();
+  Memory& memory = admin.process().engine().memory();
+  ASSERT_TRUE(story_.run(admin, memory.failover().fail_over(record, record.mirror())));
+  story_.pass_eras(3 * kLag);
+  const Era safe = safe_era();
+  const Era& min_era = world_.words(record.at.primary)[header::kMinEra / kWordBytes];
+  ASSERT_LT(min_era, safe);
+  leave_unproven(record.home);
+  ASSERT_TRUE(story_.run(
+      admin, memory.repair().decide_unproven(record.home, Repair::Verdict::kKeepLastCopy)));
+  EXPECT_GE(min_era, safe);
+}
+
+// A known issue. All who knew of the failover die, so nothing tells that the copy is stale.
+TEST_F(BesideAnUnprovenHome, DISABLED_AcceptedCopyHasAllThatWasDecided) {
+  const Route record = world_.record(world_.homes() - 1);
+  Caller& writer = story_.new_puppet();
+  writer.process().mute = world_.nodes_of(story_.machine(record.at.primary));
+  Memory& memory = writer.process().engine().memory();
+  ASSERT_TRUE(story_.run(writer, memory.failover().fail_over(record, record.mirror())));
+  Operation operation = memory.begin();
+  CasRequest change{{record.home, header::kWrapGuard}, 0, 1};
+  ASSERT_TRUE(story_.run(writer, memory.cas_all(Attempt(operation, kTimeless), {&change, 1})));
+  ASSERT_TRUE(change.won);
+  writer.process().crash();
+  leave_unproven(record.home);
+  Caller& admin = story_.new_puppet();
+  Repair& repair = admin.process().engine().memory().repair();
+  const bool accepted =
+      story_.run(admin, repair.decide_unproven(record.home, Repair::Verdict::kKeepLastCopy));
+  const uint64_t served = world_.words(record.at.primary)[header::kWrapGuard / kWordBytes];
+  EXPECT_TRUE(!accepted || served == change.desired) << "a decided change was undone";
+}
+
+// The era's home has a stale copy, and the operator's command dies just before it records the loss.
+class InterruptedVerdict : public BesideAnUnprovenHome {
+ protected:
+  InterruptedVerdict() {
+    const Route record = world_.record(0);
+    Caller& admin = story_.new_puppet();
+    Memory& memory = admin.process().engine().memory();
+    EXPECT_TRUE(story_.run(admin, memory.failover().fail_over(record, record.mirror())));
+    leave_unproven(0);
+    Process& janitor = story_.new_client().process();
+    janitor.engine().become_janitor();
+    world_.timeline().run_for(5 * kSecond);
+    janitor.crash();
+    const Copy last = world_.record(0).unproven_copy();
+    story_.start(admin, memory.repair().decide_unproven(0, Repair::Verdict::kLost));
+    story_.run_until([&] { return world_.node(last.site).key(last.site.region) != last.key; });
+    admin.process().crash();
+    world_.timeline().run_for(kSecond);
+    EXPECT_TRUE(world_.record(0).at.unproven);
+  }
+};
+
+TEST_F(InterruptedVerdict, B12_IsFinishedSoThatReuseGoesOn) {
+  const Era before = safe_era();
+  story_.new_client().process().engine().become_janitor();
+  world_.timeline().run_for(5 * kSecond);
+  EXPECT_TRUE(world_.record(0).at.lost());
+  EXPECT_GT(safe_era(), before + kLag);
+}
+
 // A known issue. They might be serving that home, so its minimum era cannot be passed over.
 TEST_F(BesideAnUnprovenHome, DISABLED_ReuseGoesOnWhileTwoMachinesAreOnlySilent) {
   story_.new_client().process().engine().become_janitor();
