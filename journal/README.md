@@ -200,6 +200,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A walk's later batches needed the head's home](bugs/later-batches-needed-the-head.md)
+- [The converter from LOBSTER guessed at doubtful messages](bugs/lobster-guesses.md)
 - [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [A long deadline used up the minute of resolve](bugs/long-deadline-used-up-the-minute.md)
@@ -260,6 +261,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` counted rows as failed that had taken effect](bugs/replay-fails-rows-in-effect.md)
 - [`replay` left rows out or misread them, and exited with 0](bugs/replay-guesses.md)
 - [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
+- [`replay` stored shifted values if every row lacked the same cell](bugs/replay-rows-all-short.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
 - [`--fill-from` revived dropped lists](bugs/rescue-revives-dropped-lists.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)

@@ -27,7 +27,6 @@ These could be losses or wrong answers:
 - Eras that a shortage hastens shorten the minute of `resolve`, while `status` can be healthy.
 - `names` fails while two machines are paused. By the code, a clear of all lists then clears none, and after a lost name never again. A repeated one may also abandon the same lists each time.
 - After a loss, a name whose `drop` succeeded can answer `lost` to every `create`. A `List` whose home does not exist answered `unavailable`, and not `no_such_list`.
-- `tools/lobster_to_trace.py` takes any direction but 1 for a sell, and strands an order whose id is submitted again.
 - A damaged link that only skips entries is not noticed.
 
 These could cost time or memory:

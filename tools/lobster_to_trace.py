@@ -10,14 +10,21 @@ executions, crosses and halts, none of which changes an order that the trace kno
 
 import argparse
 import csv
+import shutil
 import sys
+import tempfile
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
 
 HEADER = ("at_ns", "gateway", "list", "op", "price", "time", "id", "value")
 SUBMISSION, PARTIAL_CANCEL, DELETION, EXECUTION = 1, 2, 3, 4
-BUY = 1
+KINDS = range(1, 8)
+BUY, SELL = 1, -1
+
+
+class Doubtful(Exception):
+    """A message that is well formed, but whose effect on the book could only be guessed."""
 
 
 @dataclass
@@ -41,7 +48,15 @@ class Book:
         at_ns = int(Decimal(message[0]) * 10**9)
         kind, order_id, size, price, direction = map(int, message[1:6])
         order = self.orders.get(order_id)
+        if kind not in KINDS:
+            raise Doubtful(f"the type is {kind}, and must be 1 to 7")
+        if kind <= EXECUTION and size < 0:
+            raise Doubtful(f"the size is {size}, and cannot be negative")
         if kind == SUBMISSION:
+            if direction not in (BUY, SELL):
+                raise Doubtful(f"the direction is {direction}, and must be 1 for a buy or -1 for a sell")
+            if order is not None:
+                raise Doubtful(f"order {order_id} is submitted again while it is still in the book")
             side, price = ("bid", -price) if direction == BUY else ("ask", price)
             order = self.orders[order_id] = Order(f"{self.symbol}.{side}", price, at_ns, size)
             op = "insert"
@@ -70,15 +85,21 @@ def main():
 
     symbol = arguments.symbol or Path(arguments.messages.name).stem.split("_")[0]
     book = Book(symbol, arguments.gateways)
-    trace = csv.writer(sys.stdout, lineterminator="\n")
+    # Nothing is printed before all is read, or a `replay` behind a pipe would take a part for the whole.
+    draft = tempfile.TemporaryFile("w+")
+    trace = csv.writer(draft, lineterminator="\n")
     trace.writerow(HEADER)
     for number, message in enumerate(csv.reader(arguments.messages), start=1):
         try:
             row = book.row_for(message) if message else None
         except (ValueError, ArithmeticError):
             parser.error(f"line {number} is not time,type,id,size,price,direction")
+        except Doubtful as cause:
+            parser.error(f"line {number}: {cause}")
         if row:
             trace.writerow(row)
+    draft.seek(0)
+    shutil.copyfileobj(draft, sys.stdout)
 
 
 if __name__ == "__main__":

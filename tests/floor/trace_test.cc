@@ -106,6 +106,12 @@ TEST(Trace, NoRowIsPassedOverOrShifted) {
            {head + ",note,desk\n0,1,a,insert,995,1,8,1,500\n", "line 2: has 9 columns, not 10"},
            {head + ",account\n" + row + ",42\n2,0,a,insert,995,8,100,42\n",
             "line 3: has 8 columns"},
+           {head + ",account\n0,2,a,insert,995,7,10,42\n0,2,a,insert,995,8,10,42\n",
+            "line 2: has 8 columns, not 9, and no row has more"},
+           {head + ",account,note\n0,2,a,insert,995,7,10,42,iceberg\n",
+            "line 2: has 9 columns, not 10, and no row has more"},
+           {head + ",\n" + row + ",\n0,1,a,insert,995,1,8,1,500\n",
+            "line 3: has a number in column 9, which has no name"},
        }) {
     const Answer<Trace> trace = parse_file(text);
     EXPECT_THAT(trace ? "taken" : trace.error(), testing::HasSubstr(cause)) << text;

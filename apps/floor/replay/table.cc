@@ -161,7 +161,10 @@ class Shifts {
       : header_(header),
         places_(places),
         needed_(std::ranges::max(places) + 1),
-        is_valid_(is_valid) {}
+        named_(header.names.size()),
+        is_valid_(is_valid) {
+    while (header.names[named_ - 1].empty()) --named_;
+  }
 
   void add(const Records& row) {
     std::string tail;
@@ -170,6 +173,7 @@ class Shifts {
     if (row.cells.size() < header_.names.size() && last != kText) {
       if_a_cell_is_missing_.try_emplace(last + tail, row.line);
     }
+    if (row.cells.size() > widest_.columns) widest_ = {row.cells.size(), row.line};
     Rows& alike = by_tail_.try_emplace(tail, Rows{.first_line = row.line}).first->second;
     const bool may_be_split = header_.separator == ',' && !tail.empty() && tail.front() != kText;
     alike.all_have_thousands =
@@ -208,6 +212,19 @@ class Shifts {
             "split; save numbers without separators, or leave that column out",
             rows.split_line, needed_ + 1);
       }
+      if (const size_t stray = tail.find(kNumber, named_ - needed_); stray != std::string::npos) {
+        return failure(
+            "line {}: has a number in column {}, which has no name, so a number may be split; save "
+            "numbers without separators, or name that column",
+            rows.split_line, needed_ + stray + 1);
+      }
+    }
+    // Without a whole row, nothing shows that it is the last column which the rows leave out.
+    if (widest_.line != 0 && widest_.columns < named_) {
+      return failure(
+          "line {}: has {} columns, not {}, and no row has more, so any cell may be the missing "
+          "one; give every row the header's columns",
+          widest_.line, widest_.columns, named_);
     }
     return {};
   }
@@ -254,6 +271,11 @@ class Shifts {
   const Header& header_;
   std::span<const size_t> places_;
   size_t needed_;  // The wanted columns are among the first so many.
+  size_t named_;   // Likewise for those that have names.
+  struct {
+    size_t columns = 0;
+    size_t line = 0;
+  } widest_;
   CellsTest is_valid_;
   std::map<std::string, Rows> by_tail_;
   std::map<std::string, size_t> if_a_cell_is_missing_;  // The first line that would have the tail.
