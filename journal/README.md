@@ -263,6 +263,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
 - [`replay` stored shifted values if every row lacked the same cell](bugs/replay-rows-all-short.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
+- [A stalled `floor` or `replay` overwrote a later run's report](bugs/report-of-a-stalled-run.md)
 - [`--fill-from` revived dropped lists](bugs/rescue-revives-dropped-lists.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)
 - [A restarted janitor left `janitor_down` behind](bugs/restarted-janitor.md)

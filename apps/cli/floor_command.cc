@@ -18,7 +18,7 @@ struct Arguments {
   std::vector<std::string> overrides;
   Outputs outputs;
   std::string part;
-  std::string part_file;
+  Output part_file;
 };
 
 Answer<floor::Part> parse_part(const std::string& text) {
@@ -49,8 +49,8 @@ Answer<Exit> deliver_part(const Arguments& arguments, floor::Results results,
   fmt::print("{}", violations);
   const Answer<std::string> bytes = floor::encode_part(std::move(results));
   FARLIST_TRY(bytes);
-  FARLIST_TRY(write_output(arguments.part_file, *bytes));
-  fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file);
+  FARLIST_TRY(arguments.part_file.write(*bytes));
+  fmt::print("Part {} is in {}, for `farlist merge`.\n", arguments.part, arguments.part_file.path);
   return is_right ? Exit::kOk : Exit::kFoundFault;
 }
 
@@ -68,14 +68,14 @@ Answer<Exit> run_and_check(const Arguments& arguments, const floor::Workload& wo
 }
 
 Answer<Exit> run(Arguments arguments) {
+  FARLIST_TRY(arguments.outputs.watch());
+  FARLIST_TRY(arguments.part_file.watch());
   if (!arguments.seed.empty()) arguments.overrides.push_back("seed=" + arguments.seed);
   const Answer<floor::Workload> workload =
       floor::load_workload(arguments.workload, arguments.overrides);
   FARLIST_TRY(workload);
   const Answer<floor::Part> part = parse_part(arguments.part);
   FARLIST_TRY(part);
-  FARLIST_TRY(arguments.outputs.check());
-  FARLIST_TRY(check_writable(arguments.part_file));
 
   floor::FloorOptions options = {.address = arguments.address, .part = *part};
   if (!arguments.transport.empty()) {
@@ -113,8 +113,8 @@ void add_floor(CLI::App& program) {
   arguments->outputs.add_options(command);
   CLI::Option* const part = command.add_option("--part", arguments->part,
                                                "I/N: runs one of N machines' shares, I from 0");
-  CLI::Option* const part_file =
-      command.add_option("--out", arguments->part_file, "Where a part leaves its file for `merge`");
+  CLI::Option* const part_file = command.add_option("--out", arguments->part_file.path,
+                                                    "Where a part leaves its file for `merge`");
   part->needs(cluster, part_file)->excludes("--report", "--html");
   part_file->needs(part);
 }

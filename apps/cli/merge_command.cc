@@ -12,8 +12,8 @@ struct Arguments {
   Outputs outputs;
 };
 
-Answer<Exit> run(const Arguments& arguments) {
-  FARLIST_TRY(arguments.outputs.check());
+Answer<Exit> run(Arguments arguments) {
+  FARLIST_TRY(arguments.outputs.watch());
   Answer<floor::Results> results = floor::merge_part_files(arguments.files);
   FARLIST_TRY(results);
   results->check(arguments.clock_error_us

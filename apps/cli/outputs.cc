@@ -1,5 +1,7 @@
 #include "cli/outputs.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "base/files.h"
@@ -7,41 +9,62 @@
 #include "floor/report/report.h"
 
 namespace farlist::cli {
+namespace {
 
-Answer<void> check_writable(const std::string& path) {
+// The permissions that the file would have if it were written in place.
+mode_t mode_for(const std::filesystem::path& file) {
+  struct stat status {};
+  if (lstat(file.c_str(), &status) == 0) return status.st_mode & DEFFILEMODE;
+  const mode_t mask = umask(S_IRWXG | S_IRWXO);
+  umask(mask);
+  return DEFFILEMODE & ~mask;
+}
+
+}  // namespace
+
+Answer<void> Output::watch() {
   if (path.empty()) return {};
-  if (const Answer<void> checked = check_output(path); !checked) {
-    return failure("cannot write {}: {}", path, checked.error());
-  }
+  const Answer<OutputPlace> place = check_output(path);
+  if (!place) return failure("cannot write {}: {}", path, place.error());
+  if (!place->file.empty()) watched_.emplace(place->file);
   return {};
 }
 
-Answer<void> write_output(const std::string& path, std::string_view contents) {
+Answer<void> Output::write(std::string_view contents) const {
+  const Answer<OutputPlace> place = check_output(path);
+  if (!place) return failure("cannot write {}: {}", path, place.error());
+  if (watched_ && place->is_replaceable) {
+    return watched_->replace([&](int draft) {
+      fchmod(draft, mode_for(watched_->path()));
+      return write_all(draft, contents, path);
+    });
+  }
+  if (watched_) FARLIST_TRY(watched_->check_not_overtaken());
   const Answer<Descriptor> file = open_output(path);
   if (!file) return failure("cannot write {}: {}", path, file.error());
   return write_all(file->get(), contents, path);
 }
 
 void Outputs::add_options(CLI::App& command) {
-  command.add_option("--report", report, "Writes every figure to this file, as JSON");
-  command.add_option("--html", html, "Writes a page of charts and verdicts to this file");
+  command.add_option("--report", report.path, "Writes every figure to this file, as JSON");
+  command.add_option("--html", html.path, "Writes a page of charts and verdicts to this file");
 }
 
-Answer<void> Outputs::check() const {
-  FARLIST_TRY(check_writable(report));
-  return check_writable(html);
+Answer<void> Outputs::watch() {
+  FARLIST_TRY(report.watch());
+  return html.watch();
 }
 
 Answer<Exit> Outputs::publish(const floor::Results& results) const {
   const floor::Report figures = floor::make_report(results);
   // The report comes first, since the reader of the summary may be gone.
   const Answer<void> written =
-      report.empty() ? Answer<void>() : write_output(report, floor::to_text(figures));
+      report.path.empty() ? Answer<void>() : report.write(floor::to_text(figures));
   fmt::print("{}", floor::summarize(figures));
   FARLIST_TRY(written);
-  if (!html.empty()) {
-    FARLIST_TRY(write_output(html, floor::make_page(figures)));
-    fmt::print("Charts: file://{}\n", std::filesystem::absolute(html).string());
+  if (!html.path.empty()) {
+    FARLIST_TRY(html.write(floor::make_page(figures)));
+    fmt::print("Charts: file://{}\n", std::filesystem::absolute(html.path).string());
   }
   return results.check_result.violations() == 0 ? Exit::kOk : Exit::kFoundFault;
 }

@@ -1,25 +1,36 @@
 // The output files of `floor`, `merge` and `replay`.
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "base/files.h"
 #include "cli/command.h"
 #include "floor/report/results.h"
 
 namespace farlist::cli {
 
+class Output {
+ public:
+  // Fails if the file cannot be written. Call it first, so that a long run is not wasted, and so
+  // that whatever another command writes there from now on is left alone (Q9).
+  Answer<void> watch();
+  Answer<void> write(std::string_view contents) const;
+
+  std::string path;  // Empty if none is wanted.
+
+ private:
+  std::optional<WatchedPath> watched_;  // Unless it is a device or a stream.
+};
+
 struct Outputs {
   void add_options(CLI::App& command);
-  // Fails if a file cannot be written. Call it first, so that a long run is not wasted.
-  Answer<void> check() const;
+  Answer<void> watch();
   // Writes the files, and prints a summary.
   Answer<Exit> publish(const floor::Results& results) const;
 
-  std::string report;
-  std::string html;
+  Output report;
+  Output html;
 };
-
-Answer<void> check_writable(const std::string& path);
-Answer<void> write_output(const std::string& path, std::string_view contents);
 
 }  // namespace farlist::cli

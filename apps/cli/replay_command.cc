@@ -27,8 +27,9 @@ Answer<void> check_last_row(const floor::Trace& trace, const std::string& path) 
   return {};
 }
 
-Answer<Exit> run(const Arguments& arguments) {
+Answer<Exit> run(Arguments arguments) {
   if (!(arguments.options.speed >= 0)) return failure("--speed must be 0 or more");
+  FARLIST_TRY(arguments.outputs.watch());
   const auto& address = arguments.options.address;
   const Answer<void> bound = bind_now(address.cluster, address.secret_file);
   std::ifstream file(arguments.trace);
@@ -36,7 +37,6 @@ Answer<Exit> run(const Arguments& arguments) {
   const Answer<floor::Trace> trace = floor::parse_trace(file, arguments.trace);
   FARLIST_TRY(trace);
   FARLIST_TRY(check_last_row(*trace, arguments.trace));
-  FARLIST_TRY(arguments.outputs.check());
   FARLIST_TRY(bound);
   const Answer<floor::Results> results = floor::run_replay(*trace, arguments.options);
   FARLIST_TRY(results);

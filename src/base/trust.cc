@@ -314,12 +314,18 @@ Answer<Descriptor> open_output(const path& path) {
   return std::move(file.handle);
 }
 
-Answer<void> check_output(const path& path) {
+Answer<OutputPlace> check_output(const path& path) {
   const Answer<Destination> to = find_destination(path);
   FARLIST_TRY(to);
-  if (faccessat(to->folder.handle.get(), to->exists ? to->name.c_str() : ".", W_OK, 0) == 0)
-    return {};
-  return failure("{}", std::generic_category().message(errno));
+  const int folder = to->folder.handle.get();
+  if (faccessat(folder, to->exists ? to->name.c_str() : ".", W_OK, 0) != 0)
+    return failure("{}", std::generic_category().message(errno));
+  OutputPlace place{to->folder.where / to->name, faccessat(folder, ".", R_OK | W_OK, 0) == 0};
+  struct statx status {};
+  if (statx(folder, to->name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) != 0) return place;
+  if (!S_ISREG(status.stx_mode)) return OutputPlace();
+  place.is_replaceable &= (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+  return place;
 }
 
 }  // namespace farlist

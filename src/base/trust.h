@@ -44,7 +44,12 @@ Answer<Descriptor> open_folder(const std::filesystem::path& path);
 // Creates or empties a file that the user named for a command's output, in anybody's folder. It may
 // be a device, or a stream such as /dev/stdout. Refuses another user's file, and a hard link.
 Answer<Descriptor> open_output(const std::filesystem::path& path);
+
+struct OutputPlace {
+  std::filesystem::path file;   // Free of symbolic links. Empty for a device, a pipe or a stream.
+  bool is_replaceable = false;  // Another file can be renamed to it.
+};
 // Fails if `open_output` would, and changes nothing.
-Answer<void> check_output(const std::filesystem::path& path);
+Answer<OutputPlace> check_output(const std::filesystem::path& path);
 
 }  // namespace farlist

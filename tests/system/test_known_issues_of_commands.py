@@ -114,20 +114,6 @@ def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
 
 
 @known_issue
-def test_a_stalled_replay_leaves_a_newer_report_alone(up, stall, tmp_path):  # noqa: F811
-    local, report = up(), tmp_path / "report.json"
-    for name, rows in ("earlier", 1), ("later", 2):
-        lines = [f"0,0,{name},insert,{price},0,0,1\n" for price in range(rows)]
-        (tmp_path / f"{name}.csv").write_text("at_ns,gateway,list,op,price,time,id,value\n" + "".join(lines))
-    earlier = stall(local, "replay", tmp_path / "earlier.csv", "--report", report, at=("read", "/earlier.csv"))
-    local.run("replay", tmp_path / "later.csv", "--report", report)
-    newer = report.read_text()
-    resume(earlier)
-    if report.read_text() != newer:
-        raise StillThere("the earlier run has overwritten the report of the later one")
-
-
-@known_issue
 def test_down_frees_the_memory_though_its_owner_file_has_a_second_name(up):
     local = up()
     maps = Path(f"/proc/{local.status()['nodes'][0]['pid']}/maps").read_text()

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import walk_lines
+from stall import resume, stall  # noqa: F401
 
 HEADER = "at_ns,gateway,list,op,price,time,id,value\n"
 CONVERTER = Path(__file__).parents[2] / "tools/lobster_to_trace.py"
@@ -75,3 +76,37 @@ def test_a_lobster_file_leaves_the_book_that_it_describes(up, tmp_path):
     cluster.run("replay", tmp_path / "trace.csv")
     assert cluster.script(["walk ACME.bid"]) == ["entry -5000 34200001000000 11 70", "end 1"]
     assert cluster.script(["walk ACME.ask"]) == walk_lines([])
+
+
+@pytest.mark.parametrize(
+    ("message", "cause"),
+    [
+        ("1,12,50,5100,0", "direction is 0"),
+        ("1,12,1,500,5100,1", "direction is 5100"),
+        ("1,11,50,5100,-1", "order 11 is submitted again"),
+        ("8,11,50,5000,1", "type is 8"),
+        ("2,11,-50,5000,1", "size is -50"),
+    ],
+)
+def test_a_doubtful_lobster_message_leaves_no_trace(message, cause):
+    messages = f"34200.001,1,11,100,5000,1\n34200.002,{message}\n"
+    done = subprocess.run([sys.executable, CONVERTER, "-", "--symbol=A"], input=messages, capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (2, "")
+    assert "line 2" in done.stderr and cause in done.stderr
+
+
+@pytest.mark.parametrize(("option", "name"), [("--report", "report"), ("--html", "link")])
+def test_a_stalled_replay_leaves_a_newer_report_alone(up, stall, tmp_path, option, name):  # noqa: F811
+    local, report = up(), tmp_path / name
+    (tmp_path / "link").symlink_to("report")
+    report.touch(0o640)
+    for run, rows in ("earlier", 1), ("later", 2):
+        lines = [f"0,0,{run},insert,{price},0,0,1\n" for price in range(rows)]
+        (tmp_path / f"{run}.csv").write_text(HEADER + "".join(lines))
+    earlier = stall(local, "replay", tmp_path / "earlier.csv", option, report, at=("read", "/earlier.csv"))
+    local.run("replay", tmp_path / "later.csv", option, report)
+    newer = report.read_text()
+    code, said = resume(earlier)
+    assert code == 2 and "left alone" in said
+    assert newer and report.read_text() == newer
+    assert (tmp_path / "link").is_symlink() and report.stat().st_mode & 0o777 == 0o640
