@@ -162,6 +162,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
 - [One client's finds of one key went back in time](bugs/finds-went-back-in-time.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
+- [`floor` stalled while its stderr was a full pipe](bugs/floor-full-stderr.md)
+- [`floor` reported `lost` for a list that was only out of reach](bugs/floor-lost-for-unavailable.md)
+- [The floor's gateways repeated updates that were in doubt](bugs/floor-repeats-doubts.md)
 - [Outcomes were forgotten while a fifth of the slots was free](bugs/forgotten-with-room.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)

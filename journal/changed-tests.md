@@ -301,6 +301,8 @@ Each verdict is of a second reader, who did not write the change. Most are from 
 | `test_nodes_do_not_believe_an_old_disk_*`, `test_a_node_that_has_read_a_write_*` | outdated: `drain` writes to no old etcd | as strict, though the second no longer awaits `survives_next_failure` |
 | `InOrder.O3_ThousandTakes*`, itself new | outdated once only the losers of a race queue | **looser:** two lost races for each take, and not none |
 | `test_a_backup_of_an_earlier_cluster_*`, itself new | wrong: it wanted another cluster's records deleted | as strict |
+| `test_a_list_that_ends_its_reader_*` | outdated: a full stderr no longer holds a reader up, so a preloaded library does | as strict |
+| `Ledger.ARepeatedInsert*`, and two lines of `Ledger.AnOrderInDoubt*` | outdated: gateways repeat no doubt | removed with the excuses that they tested |
 | Four `Limits` stories | asserted their bugs | expected failures |
 
 Seed 4180347771000001570 broke the witnesses' S4. A clone made a beat between a proof of the end and its fence, which S4 has always allowed. An heir then finished that fence, and was judged as if it had made a new proof.

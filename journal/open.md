@@ -129,5 +129,4 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
   whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
 - The closure of `down`, the runs of `restore`, the steps of `recover` on etcd, and openers that pause beside it are not in the simulator.
-- The floor's gateways repeat their updates in doubt, and do not resolve them.
 - Many known issues have no test yet. The README says which.

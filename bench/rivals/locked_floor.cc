@@ -52,18 +52,19 @@ class LockedCalls : public floor::UpdateCalls {
   explicit LockedCalls(AsyncClient& client)
       : UpdateCalls(client), memory_(client.engine().memory()) {}
 
-  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) override {
-    return locked(list, UpdateCalls::insert(list, key, value, cost), *cost);
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost,
+                              Doubt* doubt) override {
+    return locked(list, UpdateCalls::insert(list, key, value, cost, doubt), *cost);
   }
-  Task<Result<void>> cancel(List list, Key key, Cost* cost) override {
-    return locked(list, UpdateCalls::cancel(list, key, cost), *cost);
+  Task<Result<void>> cancel(List list, Key key, Cost* cost, Doubt* doubt) override {
+    return locked(list, UpdateCalls::cancel(list, key, cost, doubt), *cost);
   }
-  Task<Result<void>> cancel(Handle handle, Cost* cost) override {
-    return locked(handle.list, UpdateCalls::cancel(handle, cost), *cost);
+  Task<Result<void>> cancel(Handle handle, Cost* cost, Doubt* doubt) override {
+    return locked(handle.list, UpdateCalls::cancel(handle, cost, doubt), *cost);
   }
-  Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
-                                 Cost* cost) override {
-    return locked(list, UpdateCalls::replace(list, key, expected, value, cost), *cost);
+  Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value, Cost* cost,
+                                 Doubt* doubt) override {
+    return locked(list, UpdateCalls::replace(list, key, expected, value, cost, doubt), *cost);
   }
 
  private:

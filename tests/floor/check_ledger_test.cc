@@ -56,13 +56,6 @@ TEST(Ledger, AnOrderInDoubtIsWhollyThereOrWhollyNot) {
   EXPECT_EQ(violation_in({kInDoubt, kPresent}), "");
   EXPECT_EQ(violation_in({kInDoubt, kFilled}), "");
   EXPECT_EQ(violation_in({kInDoubt, kFilled, kPresent}), "ghost");
-  EXPECT_EQ(violation_in({kGoneInDoubt}), "");
-  EXPECT_EQ(violation_in({kGoneInDoubt, kPresent}), "ghost");
-}
-
-TEST(Ledger, ARepeatedInsertMayBeFilledOnceMoreButNotOutliveItsCancel) {
-  EXPECT_EQ(violation_in({kRepeated, kKept, kFilled, kPresent}), "");
-  EXPECT_EQ(violation_in({kRepeated, kPresent}), "ghost");
 }
 
 TEST(Ledger, AnOrderEndsWithTheValueOfItsLastReplace) {

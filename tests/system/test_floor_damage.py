@@ -1,6 +1,5 @@
 """Whatever befalls its lists or its workers, `floor` exits with 1 and reports what and where."""
 
-import fcntl
 import json
 import os
 import re
@@ -12,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required
-from harness import command_line, eventually, farlist, is_running, long, process_fields
+from harness import PATIENCE_S, command_line, eventually, farlist, is_running, long, process_fields, send
 from test_floor import await_trading, children_of, fault, start_idle_floor_and_hold_it, workload
 
 # In a slot the link comes just before the key (src/slots/slot.h and link.h).
@@ -112,45 +111,65 @@ def test_a_damaged_list_is_named_and_the_others_are_checked(workload, up, tmp_pa
     assert (check["final_lists"], check["unread_lists"]) == (9, 1)
 
 
-def waits_for_a_pipe(pid):
-    try:
-        return "pipe_w" in Path(f"/proc/{pid}/wchan").read_text()
-    except OSError:
-        return False
+@pytest.mark.long
+def test_a_list_that_is_only_out_of_reach_is_not_called_lost(workload, up, tmp_path):
+    cluster, report = up(nodes=4), tmp_path / "report.json"
+    options = ["--report", report, "--set=checkers.count=0", "--set=count_slots=0"]
+    floor = start_idle_floor_and_hold_it(cluster, workload(), *options)
+    with cluster.two_nodes_that_homes_need() as pair:
+        send(signal.SIGSTOP, pair)
+        floor.send_signal(signal.SIGCONT)
+        check = conviction(floor, report)
+        send(signal.SIGCONT, pair)
+    assert check["by_kind"]["lost"] == 0 and mentions(check, "were out of reach"), check["examples"]
 
 
-@pytest.mark.skipif(not Path("/proc/self/wchan").exists(), reason="this kernel shows no wchan")
+def test_a_full_stderr_holds_up_neither_the_floor_nor_its_workers(workload, up, tmp_path):
+    cluster, report = up(nodes=4), tmp_path / "report.json"
+    floor = start_idle_floor_and_hold_it(cluster, workload(), "--report", report, "--set=checkers.count=0")
+    damage(cluster, dangling)  # So that a worker has something to say.
+    with open(os.open(f"/proc/{floor.pid}/fd/2", os.O_WRONLY | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        while pipe.write(b"x"):
+            pass
+    floor.send_signal(signal.SIGCONT)
+    floor.wait(PATIENCE_S)
+    assert conviction(floor, report)["violations"] == 1
+
+
+STICKS_AS_IT_COMPLAINS = """
+#include <cstdio>
+#include <string_view>
+#include <sys/syscall.h>
+#include <unistd.h>
+extern "C" ssize_t write(int file, const void* bytes, size_t size) {
+  if (std::string_view(static_cast<const char*>(bytes), size).starts_with("Cannot read")) {
+    dprintf(file, "Stuck %d\\n", getpid());
+    for (;;) pause();
+  }
+  return syscall(SYS_write, file, bytes, size);
+}
+"""
+
+
 @pytest.mark.parametrize("fate, phrase", [("crash", "died of signal 6"), long("hang", "still at work")])
 def test_a_list_that_ends_its_reader_is_named_and_the_others_are_checked(
     workload, up, tmp_path, monkeypatch, fate, phrase
 ):
-    """The floor's stderr holds one line, so a reader sticks as it complains of the open list."""
-    cluster, report = up(nodes=4), tmp_path / "report.json"
+    """A reader is made to stick as it complains of the open list."""
+    cluster, report, library = up(nodes=4), tmp_path / "report.json", tmp_path / "sticks.so"
+    compiler = ["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, "-xc++", "-"]
+    subprocess.run(compiler, input=STICKS_AS_IT_COMPLAINS, text=True, check=True)
     monkeypatch.setenv("FARLIST_LOG", "off")
-    said, stderr = os.pipe2(os.O_DIRECT | os.O_CLOEXEC)
-    fcntl.fcntl(stderr, fcntl.F_SETPIPE_SZ, 1)
-    options = "gateways.count=0 checkers.count=0 seconds=0.1 warmup_seconds=1"
-    options = ["--report", report, *(f"--set={one}" for one in options.split())]
-    floor = cluster.start("floor", workload(), *options, stdout=subprocess.PIPE, stderr=stderr)
-    os.close(stderr)
-    with open(said, "rb", buffering=0) as pipe:
-        lines = iter(lambda: pipe.read(4096), b"")
-        assert any(line.startswith(b"Trading") for line in lines)
-        floor.send_signal(signal.SIGSTOP)
-        damage(cluster, dangling)
-        floor.send_signal(signal.SIGCONT)
-
-        def stuck_reader():
-            if waits_for_a_pipe(floor.pid):
-                next(lines)
-            return next(filter(waits_for_a_pipe, children_of(floor.pid)), None)
-
-        for ends_by_itself in (False, fate == "hang"):  # The reader of all lists, and of this one.
-            reader = eventually(stuck_reader)
-            if not ends_by_itself:
-                os.kill(reader, signal.SIGABRT)
-            eventually(lambda: not is_running(reader))
-        list(lines)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    floor = start_idle_floor_and_hold_it(cluster, workload(), "--report", report, "--set=checkers.count=0")
+    damage(cluster, dangling)
+    floor.send_signal(signal.SIGCONT)
+    stuck_readers = (int(line.split()[1]) for line in floor.stderr if line.startswith("Stuck"))
+    for ends_by_itself in (False, fate == "hang"):  # The reader of all lists, and of this one.
+        reader = next(stuck_readers)
+        if not ends_by_itself:
+            os.kill(reader, signal.SIGABRT)
+        eventually(lambda: not is_running(reader))
     check = conviction(floor, report)
     assert mentions(check, "reading the lists died of signal 6", " after: "), check["examples"]
     assert mentions(check, f"reading {VICTIM}, book 9", phrase), check["examples"]

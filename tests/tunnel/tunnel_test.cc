@@ -92,8 +92,8 @@ class ForgottenCancel final : public floor::UpdateCalls {
   using UpdateCalls::cancel;
   using UpdateCalls::UpdateCalls;
 
-  Task<Result<void>> cancel(Handle handle, Cost* cost) override {
-    return ++cancels_ == 10 ? pretend() : UpdateCalls::cancel(handle, cost);
+  Task<Result<void>> cancel(Handle handle, Cost* cost, Doubt* doubt) override {
+    return ++cancels_ == 10 ? pretend() : UpdateCalls::cancel(handle, cost, doubt);
   }
 
  private:
@@ -106,9 +106,10 @@ class VanishingOrder final : public floor::UpdateCalls {
  public:
   using UpdateCalls::UpdateCalls;
 
-  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) override {
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost,
+                              Doubt* doubt) override {
     const bool is_first = std::exchange(is_new_, false);
-    const Result<Handle> handle = co_await client().insert(list, key, value, cost);
+    const Result<Handle> handle = co_await client().insert(list, key, value, cost, doubt);
     if (handle && is_first) std::ignore = co_await client().cancel(*handle);
     co_return handle;
   }
@@ -116,6 +117,40 @@ class VanishingOrder final : public floor::UpdateCalls {
  private:
   bool is_new_ = true;
 };
+
+// Ends one insert of each gateway with `unknown`, though it is done, and names no doubt.
+class InsertInDoubt final : public floor::UpdateCalls {
+ public:
+  using UpdateCalls::UpdateCalls;
+
+  Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost,
+                              Doubt* doubt) override {
+    EXPECT_NE(doubted_, key) << "an insert in doubt was repeated";
+    const Result<Handle> handle = co_await client().insert(list, key, value, cost, doubt);
+    if (++inserts_ != 160) co_return handle;
+    doubted_ = key;
+    co_return tl::unexpected(Error::kUnknown);
+  }
+
+ private:
+  int inserts_ = 0;
+  std::optional<Key> doubted_;
+};
+
+TEST(Tunnel, AnUpdateThatStaysInDoubtIsNotRepeated) {
+  const Report report = blow({.calls = floor::make_update_calls<InsertInDoubt>});
+  EXPECT_GT(report["answers"]["unknown"], 0);
+  EXPECT_EQ(report["check"]["violations"], 0) << report["check"]["examples"];
+}
+
+// An insert that was done and is made again meets `exists`.
+TEST(Tunnel, UpdatesInDoubtAreResolved) {
+  const Stall stall = {.target = Stall::Target::kNetwork, .at_s = 1, .for_ms = 3000};
+  const Report report = blow({.weather = {.stall = stall}}, {"seconds=8", "gateways.rate=3000"});
+  EXPECT_GT(report["answers"]["unknown"], 0);
+  EXPECT_EQ(report["answers"]["exists"], 0);
+  EXPECT_EQ(report["check"]["violations"], 0) << report["check"]["examples"];
+}
 
 TEST(Tunnel, ConvictsACancelThatWasNotMade) {
   const Report report = blow({.calls = floor::make_update_calls<ForgottenCancel>});

@@ -26,22 +26,19 @@ class OrderLines {
       result.report(violation, fmt::format("order {} of book {} {}", about.order, about.book, why));
     };
     const int acknowledged = std::min(of(LineKind::kKept) + of(LineKind::kMissed), 1);
-    const int doubted = std::min(of(LineKind::kInDoubt) + of(LineKind::kGoneInDoubt), 1);
+    const int doubted = std::min(of(LineKind::kInDoubt), 1);
     const int least_entered = doubted > 0 ? 0 : acknowledged;
-    const int most_entered = std::max(acknowledged, doubted) + of(LineKind::kRepeated);
+    const int most_entered = std::max(acknowledged, doubted);
     const int accounted_for = of(LineKind::kFilled) + of(LineKind::kPresent);
 
     if (of(LineKind::kUnseen) > 0 && of(LineKind::kFilled) + of(LineKind::kFillInDoubt) == 0) {
       return report(Violation::kLost, "was acknowledged, but a walk did not reach it");
     }
-    // A repeated insert may have taken effect twice. That allows a second fill, but the order must
-    // still be gone once its gateway has cancelled it.
-    if (accounted_for > most_entered || of(LineKind::kPresent) > std::max(acknowledged, doubted)) {
+    if (accounted_for > most_entered) {
       report(Violation::kGhost, of(LineKind::kPresent) > 0
                                     ? "was cancelled or never inserted, but is there"
                                     : "was cancelled more often than inserted");
-    } else if (of(LineKind::kMissed) + of(LineKind::kGoneInDoubt) > 0 &&
-               of(LineKind::kPresent) > 0) {
+    } else if (of(LineKind::kMissed) > 0 && of(LineKind::kPresent) > 0) {
       report(Violation::kGhost, "is there, although an update said `absent`");
     } else if (accounted_for + of(LineKind::kFillInDoubt) < least_entered &&
                (list_was_read || of(LineKind::kMissed) > 0)) {
@@ -66,8 +63,9 @@ class OrderLines {
 CheckResult check_ledger(std::vector<LedgerLine> ledger) {
   absl::flat_hash_set<BookId> unread;
   std::erase_if(ledger, [&](const LedgerLine& line) {
-    if (line.kind == LineKind::kUnread) unread.insert(line.book);
-    return line.kind == LineKind::kUnread;
+    const bool is_unread = line.kind == LineKind::kUnread || line.kind == LineKind::kUnavailable;
+    if (is_unread) unread.insert(line.book);
+    return is_unread;
   });
   const auto subject = [](const LedgerLine& line) { return std::pair(line.order, line.book); };
   std::ranges::sort(ledger, {}, subject);

@@ -18,9 +18,10 @@ enum class Violation : uint8_t {
   kGhost,     // An order was there after its cancel, or before its insert, or was cancelled twice.
   kWrongAnswer,  // An error that cannot be true.
   kCrash,        // A process died or hung although no fault was injected into it.
+  kUnavailable,  // A list stayed out of reach at the end, so its contents are unchecked.
 };
-constexpr std::array<std::string_view, 7> kViolationNames = {
-    "lost", "skipped", "disorder", "garbage", "ghost", "wrong_answer", "crash"};
+constexpr std::array<std::string_view, 8> kViolationNames = {
+    "lost", "skipped", "disorder", "garbage", "ghost", "wrong_answer", "crash", "unavailable"};
 
 // What a process wrote before it failed, or before it ended after seeing a wrong answer.
 struct Testimony {

@@ -66,8 +66,6 @@ struct LedgerLine {
     kKept,            // Its insert was acknowledged, and its gateway never cancelled it.
     kMissed,          // Its insert was acknowledged, and its gateway later found it absent.
     kInDoubt,         // Its gateway does not know whether it left the order in the list.
-    kGoneInDoubt,     // Its gateway found it absent after a cancel that may have taken effect.
-    kRepeated,        // An insert in doubt was repeated, so the order may have lived once more.
     kFilled,          // A fill's cancel of it was acknowledged.
     kFillInDoubt,     // A fill's cancel of it may have taken effect.
     kReplaceInDoubt,  // Beside kKept: the order may be one revision further.
@@ -75,6 +73,7 @@ struct LedgerLine {
     kUnseen,          // A spot check missed it before its gateway began to cancel it.
     kVoid,            // A line to ignore: its fill's cancel changed nothing.
     kUnread,          // The last walk of `book` failed. `order` is unused.
+    kUnavailable,     // Likewise, but only since something was out of reach.
   };
 
   OrderId order = 0;

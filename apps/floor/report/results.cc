@@ -61,17 +61,20 @@ void Results::merge(Results&& part) {
 void Results::check(Nanos allowed_clock_error) {
   clock_error = allowed_clock_error;
   std::ranges::stable_sort(fault_records, {}, &FaultRecord::from);
-  std::vector<BookId> unread;
-  for (const LedgerLine& line : ledger) {
-    if (line.kind == LedgerLine::Kind::kUnread) unread.push_back(line.book);
-  }
-  check_result.lists = info.lists - unread.size();
-  if (!unread.empty() && !two_machines_failed_together(fault_records)) {
+  check_result.lists = info.lists;
+  const auto report_unread = [&](LedgerLine::Kind kind, Violation violation, std::string_view how) {
+    std::vector<BookId> unread;
+    for (const LedgerLine& line : ledger) {
+      if (line.kind == kind) unread.push_back(line.book);
+    }
+    check_result.lists -= unread.size();
+    if (unread.empty() || two_machines_failed_together(fault_records)) return;
     const std::span named(unread.data(), std::min(unread.size(), CheckResult::kMaxExamples));
-    check_result.report(Violation::kLost,
-                        fmt::format("{} lists could not be read at the end, among them books {}",
-                                    unread.size(), fmt::join(named, ", ")));
-  }
+    check_result.report(violation, fmt::format("{} lists {} at the end, among them books {}",
+                                               unread.size(), how, fmt::join(named, ", ")));
+  };
+  report_unread(LedgerLine::Kind::kUnread, Violation::kLost, "could not be read");
+  report_unread(LedgerLine::Kind::kUnavailable, Violation::kUnavailable, "were out of reach");
   check_result.merge(check_ledger(std::move(ledger)));
   const Nanos complete_until = history.complete_until;
   check_result.merge(check_history(std::move(history), clock_error));

@@ -5,6 +5,7 @@
 
 #include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
+#include "client/resolved.h"
 #include "cluster/status.h"
 #include "floor/run/drain_watch.h"
 #include "floor/workers/checked_walk.h"
@@ -37,9 +38,11 @@ Answer<void> for_share(AsyncClient& client, Part part, uint32_t count, size_t wi
 
 Task<Result<void>> remove(AsyncClient& client, List list, Key key) {
   for (int attempt = 1;; ++attempt) {
-    const Result<void> removed = co_await client.cancel(list, key);
+    Doubt doubt;
+    Result<void> removed = co_await client.cancel(list, key, nullptr, &doubt);
+    removed = co_await resolved(client, removed, doubt);
     if (removed || removed.error() == Error::kAbsent) co_return Result<void>();
-    if (!is_retryable(removed.error()) || attempt == kAttempts) co_return removed;
+    if (removed.error() != Error::kUnavailable || attempt == kAttempts) co_return removed;
   }
 }
 
@@ -249,13 +252,17 @@ Task<Result<void>> Fixture::read_book(AsyncClient& client, BookId book) {
       state_.ledger.append(
           {entry.key.id, book, LedgerLine::Kind::kPresent, revision_of(book, entry).value_or(0)});
     }
+    if (!walker.batch().empty()) failures = 0;
     if (outcome || (is_retryable(outcome.error()) && ++failures < kAttempts)) continue;
     fmt::print(stderr, "Cannot read {} beyond its first {} entries: {}.\n",
                shared_.market().name(book), walker.delivered(), explain(outcome.error()));
+    reading.broken |= !is_retryable(outcome.error());
     break;
   }
-  reading = {
-      .ended = true, .failed = reading.failed || !walker.at_end(), .entries = walker.delivered()};
+  reading = {.ended = true,
+             .failed = reading.failed || !walker.at_end(),
+             .broken = reading.broken || !walker.is_correct(),
+             .entries = walker.delivered()};
   if (walker.at_end() && shared_.market().instrument_of(book) == 0) {
     const auto levels = co_await client.depth(shared_.list(book), BookSide::kLevels);
     BookSide& side = state_.book[shared_.market().is_bid(book) ? 0 : 1];
@@ -303,8 +310,12 @@ void Fixture::report(Results& results) const {
   const std::span<const LedgerLine> lines = state_.ledger.items();
   results.ledger.insert(results.ledger.end(), lines.begin(), lines.end());
   for (BookId book = 0; book < readings_.size(); ++book) {
-    if (shared_.part().has(book) && (!readings_[book].ended || readings_[book].failed)) {
+    if (!shared_.part().has(book)) continue;
+    if (const Reading& reading = readings_[book];
+        !reading.ended || (reading.failed && reading.broken)) {
       results.ledger.push_back({0, book, LedgerLine::Kind::kUnread});
+    } else if (reading.failed) {
+      results.ledger.push_back({0, book, LedgerLine::Kind::kUnavailable});
     }
   }
 }

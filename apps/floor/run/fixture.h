@@ -50,6 +50,7 @@ class Fixture {
     bool open = false;    // A walk of it is under way, or was when its process died.
     bool ended = false;   // A walk of it has come to an end, of whatever kind.
     bool failed = false;  // Some walk did not reach the end of the list.
+    bool broken = false;  // And that was not just because something was out of reach.
     bool fatal = false;   // Its walk crashes or hangs, and is not tried again.
     uint64_t entries = 0;
   };

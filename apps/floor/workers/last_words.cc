@@ -6,7 +6,6 @@
 
 #include <csignal>
 #include <cstdio>
-#include <tuple>
 
 #include <absl/debugging/symbolize.h>
 #include <absl/strings/ascii.h>
@@ -14,6 +13,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "base/remark.h"
 
 namespace farlist::floor {
 namespace {
@@ -31,7 +31,7 @@ void LastWords::listen() {
   listener = this;
   const auto copy = [](void*, const char* bytes, size_t size) -> ssize_t {
     listener->add({bytes, size});
-    std::ignore = write(STDERR_FILENO, bytes, size);
+    write_or_drop(STDERR_FILENO, {bytes, size});
     return static_cast<ssize_t>(size);
   };
   if (FILE* const copying = fopencookie(nullptr, "w", {.write = copy})) {

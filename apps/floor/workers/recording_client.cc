@@ -21,6 +21,27 @@ Outcome outcome_of(Error error) {
   }
 }
 
+// Asks once what became of an update. One that was not done gives kUnavailable, and is no longer
+// in doubt. One that is forgotten stays in doubt, but has no `doubt` left to ask about.
+template <typename T>
+Task<Result<T>> resolve(AsyncClient& client, PendingUpdate& update) {
+  constexpr std::chrono::milliseconds kPause(10);
+  const Result<Resolution> resolution = co_await client.resolve(update.doubt, &update.cost);
+  if (!resolution) {
+    co_await client.sleep(kPause);
+    co_return tl::unexpected(resolution.error());
+  }
+  update.doubt = {};
+  if (resolution->verdict == Resolution::kForgotten) co_return tl::unexpected(Error::kUnknown);
+  update.in_doubt = false;
+  if (resolution->verdict == Resolution::kNotDone) co_return tl::unexpected(Error::kUnavailable);
+  if constexpr (std::is_void_v<T>) {
+    co_return Result<void>();
+  } else {
+    co_return std::get<T>(resolution->answer);
+  }
+}
+
 }  // namespace
 
 RecordingClient::RecordingClient(const SharedState& shared, GatewayState& state, UpdateCalls& calls)
@@ -42,17 +63,18 @@ void RecordingClient::begin_insert(PendingUpdate& update, const Order& order) {
 }
 
 Task<Result<Handle>> RecordingClient::send_insert(PendingUpdate& update) {
+  if (update.in_doubt) return resolve<Handle>(calls_.client(), update);
   log_call(Operation::Kind::kInsert, update);
   const Order& order = update.order;
-  return calls_.insert(update.list, order.key, value_of(order.book, order.key), &update.cost);
+  return calls_.insert(update.list, order.key, value_of(order.book, order.key), &update.cost,
+                       &update.doubt);
 }
 
 void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& answer) {
   open_orders_.prefetch(update.order.book, update.record);
   log_answer(update, answer);
-  if (answer || (update.in_doubt && answer.error() == Error::kExists)) {
-    open_orders_.set_resting(update.record,
-                             answer.value_or(Handle{.list = update.list, .key = update.order.key}));
+  if (answer) {
+    open_orders_.set_resting(update.record, *answer);
     state_.latest.add(update.record);
     update.status = PendingUpdate::Status::kDone;
     return;
@@ -60,11 +82,7 @@ void RecordingClient::on_insert(PendingUpdate& update, const Result<Handle>& ans
   if (answer.error() == Error::kExists) {
     report(Violation::kWrongAnswer, update.order, "was new, yet `exists`");
   }
-  if (fails_on(answer.error(), update)) {
-    if (!update.in_doubt) open_orders_.release(update.record);
-  } else if (answer.error() == Error::kUnknown) {
-    add_line(update.order, Line::kRepeated);
-  }
+  if (fails_on(answer.error(), update) && !update.in_doubt) open_orders_.release(update.record);
 }
 
 void RecordingClient::begin_cancel(PendingUpdate& update, RecordId id) {
@@ -73,18 +91,18 @@ void RecordingClient::begin_cancel(PendingUpdate& update, RecordId id) {
 }
 
 Task<Result<void>> RecordingClient::send_cancel(PendingUpdate& update, bool by_key) {
+  if (update.in_doubt) return resolve<void>(calls_.client(), update);
   log_call(Operation::Kind::kCancel, update);
-  return by_key ? calls_.cancel(update.list, update.order.key, &update.cost)
-                : calls_.cancel(open_orders_[update.record].handle, &update.cost);
+  return by_key ? calls_.cancel(update.list, update.order.key, &update.cost, &update.doubt)
+                : calls_.cancel(open_orders_[update.record].handle, &update.cost, &update.doubt);
 }
 
 void RecordingClient::on_cancel(PendingUpdate& update, const Result<void>& answer) {
   log_answer(update, answer);
   if (answer || answer.error() == Error::kAbsent) {
-    if (!answer) add_line(update.order, update.in_doubt ? Line::kGoneInDoubt : Line::kMissed);
+    if (!answer) add_line(update.order, Line::kMissed);
     open_orders_.release(update.record);
-    update.status =
-        answer || update.in_doubt ? PendingUpdate::Status::kDone : PendingUpdate::Status::kMissed;
+    update.status = answer ? PendingUpdate::Status::kDone : PendingUpdate::Status::kMissed;
   } else if (fails_on(answer.error(), update) && !update.in_doubt) {
     open_orders_.set_resting(update.record, open_orders_[update.record].handle);
   }
@@ -97,18 +115,19 @@ void RecordingClient::begin_replace(PendingUpdate& update, RecordId id) {
 }
 
 Task<Result<Replaced>> RecordingClient::send_replace(PendingUpdate& update) {
+  if (update.in_doubt) return resolve<Replaced>(calls_.client(), update);
   log_call(Operation::Kind::kReplace, update);
   const uint64_t value = value_of(update.order.book, update.order.key, update.revision);
-  return calls_.replace(update.list, update.order.key, value - 1, value, &update.cost);
+  return calls_.replace(update.list, update.order.key, value - 1, value, &update.cost,
+                        &update.doubt);
 }
 
 void RecordingClient::on_replace(PendingUpdate& update, const Result<Replaced>& answer) {
   log_answer(update, answer);
   if (answer) {
-    // Nobody else replaces this order. So only an earlier call that ended `unknown` can have
-    // changed its value, and only to the one that this call wants.
+    // Nobody else replaces this order.
     const uint64_t wanted = value_of(update.order.book, update.order.key, update.revision);
-    if (answer->value != wanted || !(answer->done || update.in_doubt)) {
+    if (answer->value != wanted || !answer->done) {
       report(Violation::kWrongAnswer, update.order,
              "did not have the value that its gateway last wrote");
     }
@@ -147,8 +166,7 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
       store_ordered(line.kind, Line::kFilled);
       update.status = PendingUpdate::Status::kDone;
     } else if (answer.error() == Error::kAbsent) {
-      update.status =
-          update.in_doubt ? PendingUpdate::Status::kDone : PendingUpdate::Status::kMissed;
+      update.status = PendingUpdate::Status::kMissed;
     } else {
       fails_on(answer.error(), update);
     }
@@ -159,11 +177,13 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   }
 }
 
-// Only an update in doubt is repeated: after any temporary error, until `give_up_at_`.
+// Only an update that has been in doubt goes on after a temporary error, until `give_up_at_`.
 bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
   update.error = error;
   update.in_doubt |= error == Error::kUnknown;
-  if (update.in_doubt && is_retryable(error) && update.clock < give_up_at_) return false;
+  update.was_in_doubt |= update.in_doubt;
+  const bool can_go_on = update.in_doubt ? update.doubt.id != 0 : update.was_in_doubt;
+  if (can_go_on && is_retryable(error) && update.clock < give_up_at_) return false;
   update.status = PendingUpdate::Status::kFailed;
   return true;
 }
@@ -203,7 +223,7 @@ void RecordingClient::log_answer(PendingUpdate& update, const Result<T>& answer)
     }
   }
   const Outcome outcome = answer ? Outcome::kOk : outcome_of(answer.error());
-  if (update.operation == nullptr || outcome == Outcome::kInDoubt) return;
+  if (update.operation == nullptr || outcome == Outcome::kInDoubt || update.in_doubt) return;
   update.operation->key = update.order.key;
   update.operation->revision = update.revision;
   update.operation->ended = update.clock;

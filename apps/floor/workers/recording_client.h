@@ -1,5 +1,5 @@
-// Makes a gateway's calls, decides from each answer whether the update must be repeated, and
-// records every call for the check.
+// Makes a gateway's calls, decides from each answer whether the update must be resolved or
+// made again, and records every call for the check.
 #pragma once
 
 #include <vector>
@@ -29,7 +29,9 @@ struct PendingUpdate {
   Revision revision = 0;           // The one that a replace writes, or that a fill found.
   Status status = Status::kPending;
   Error error = Error::kUnavailable;  // The last one.
-  bool in_doubt = false;              // One of its calls ended `unknown`.
+  bool in_doubt = false;              // It may have taken effect, so its next call is a `resolve`.
+  bool was_in_doubt = false;
+  Doubt doubt;
 };
 
 // The caller awaits the library's task itself, because a coroutine in between would cost cache
@@ -45,7 +47,7 @@ class RecordingClient {
   RecordingClient(const SharedState& shared, GatewayState& state, UpdateCalls& calls);
 
   const OpenOrders& open_orders() const { return open_orders_; }
-  // After `time`, an update whose outcome is unknown is no longer repeated.
+  // After `time`, an update whose outcome is unknown is no longer resolved.
   void give_up_at(Nanos time) { give_up_at_ = time; }
 
   void begin_insert(PendingUpdate& update, const Order& order);

@@ -16,18 +16,19 @@ class UpdateCalls {
 
   AsyncClient& client() const { return client_; }
 
-  virtual Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost) {
-    return client_.insert(list, key, value, cost);
+  virtual Task<Result<Handle>> insert(List list, Key key, uint64_t value, Cost* cost,
+                                      Doubt* doubt) {
+    return client_.insert(list, key, value, cost, doubt);
   }
-  virtual Task<Result<void>> cancel(List list, Key key, Cost* cost) {
-    return client_.cancel(list, key, cost);
+  virtual Task<Result<void>> cancel(List list, Key key, Cost* cost, Doubt* doubt) {
+    return client_.cancel(list, key, cost, doubt);
   }
-  virtual Task<Result<void>> cancel(Handle handle, Cost* cost) {
-    return client_.cancel(handle, cost);
+  virtual Task<Result<void>> cancel(Handle handle, Cost* cost, Doubt* doubt) {
+    return client_.cancel(handle, cost, doubt);
   }
   virtual Task<Result<Replaced>> replace(List list, Key key, uint64_t expected, uint64_t value,
-                                         Cost* cost) {
-    return client_.replace(list, key, expected, value, cost);
+                                         Cost* cost, Doubt* doubt) {
+    return client_.replace(list, key, expected, value, cost, doubt);
   }
 
  private:
