@@ -302,6 +302,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
 - [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
+- [With `--in-flight`, chance decided which inserts were `full`](bugs/shell-races-for-the-last-slots.md)
 - [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)

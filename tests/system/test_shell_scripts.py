@@ -1,11 +1,12 @@
 """The shell with scripts as people write them, and with many commands open."""
 
+import itertools
 import random
 import subprocess
 
 import pytest
 
-from harness import DEADLINE_MS, Shell, inserts, walk_lines
+from harness import DEADLINE_MS, Shell, cancels, inserts, walk_lines
 
 
 def overlapped(cluster, lines, in_flight=64):
@@ -38,6 +39,20 @@ def test_commands_that_overlap_get_the_answers_that_they_would_in_turn(up, trans
         by_key = [f"insert {name} {key} 1", f"replace {name} {key} 1 2", f"find {name} {key}", f"cancel {name} {key}"]
         lines.append(choose(by_key * 20 + [f"create {name}", f"walk {name}", f"walk {name} 3", "nonsense", "help"]))
     assert overlapped(up(transport=transport), lines) == up().script(lines)
+
+
+@pytest.mark.parametrize("in_flight", [64, 1024])
+def test_the_last_slots_go_to_the_earliest_inserts(up, transport, in_flight):
+    cluster = up(nodes=2, transport=transport)
+    cluster.perform(["create a"])
+    count = cluster.status()["slots"]["free"] + 100
+    prices = random.Random(1).sample(range(count), count)
+    for batch in prices, prices[:300], prices[:20]:
+        if batch is not prices:  # A new shell meets memory that is nearly full.
+            cluster.perform(cancels("a", batch[: len(batch) // 2]))
+            batch = [*batch[: len(batch) // 2], *range(count, count + len(batch))]
+        answers = [answer.removeprefix("error ")[:4] for answer in overlapped(cluster, inserts("a", batch), in_flight)]
+        assert [answer for answer, _ in itertools.groupby(answers)] == ["ok", "full"]
 
 
 def test_long_walks_that_overlap_are_printed_whole_and_in_order(up):
