@@ -204,6 +204,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A walk's later batches needed the head's home](bugs/later-batches-needed-the-head.md)
 - [The converter from LOBSTER guessed at doubtful messages](bugs/lobster-guesses.md)
+- [Any user of the machine could write to the etcd that `up` starts](bugs/local-etcd-open-to-all.md)
 - [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
 - [A machine that was long away could no longer stand in](bugs/long-absence.md)
 - [A long deadline used up the minute of resolve](bugs/long-deadline-used-up-the-minute.md)

@@ -20,6 +20,7 @@ void add_recover(CLI::App& program);
 void add_replay(CLI::App& program);
 void add_restart(CLI::App& program);
 void add_restore(CLI::App& program);
+void add_etcd_gate(CLI::App& program);
 void add_retire(CLI::App& program);
 void add_accept(CLI::App& program);
 void add_shell(CLI::App& program);

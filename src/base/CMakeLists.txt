@@ -1,4 +1,4 @@
-add_library(farlist_base STATIC cgroup.cc files.cc log.cc no_fork.cc proc.cc remark.cc trust.cc)
+add_library(farlist_base STATIC cgroup.cc files.cc log.cc no_fork.cc proc.cc remark.cc socket_owner.cc trust.cc)
 target_include_directories(farlist_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
 #include "base/files.h"
 #include "base/wait_until.h"
 #include "cluster/local_etcd.h"
+#include "cluster/private_network.h"
 #include "cluster/stop_signals.h"
 #include "directory/etcd_store.h"
 #include "directory/location.h"
@@ -26,7 +28,9 @@ std::string last_line_of(const std::filesystem::path& log) {
 }  // namespace
 
 Answer<std::string> Launcher::start_etcd() const {
-  const Answer<EtcdPlan> plan = plan_local_etcd(folder_.etcd_data(), kEtcdMembers);
+  const Process resident = make_private_network().value_or(Process());
+  const absl::Cleanup dismiss = [&] { std::ignore = kill_all({resident}); };
+  const Answer<EtcdPlan> plan = plan_gated_etcd(folder_.etcd_data(), kEtcdMembers, resident.pid());
   FARLIST_TRY(plan);
   FARLIST_TRY(trusted_folder(folder_.etcd_data(), IfMissing::kCreate));
   Starting members;
@@ -36,7 +40,15 @@ Answer<std::string> Launcher::start_etcd() const {
     FARLIST_TRY(member);
     members.emplace(index, *member);
   }
-  const Answer<std::unique_ptr<Store>> store = open_etcd_store(plan->url, {});
+  // Two would serve, but the third needs the resident too, until it has become etcd.
+  FARLIST_TRY(await(Role::kEtcd, members, [](Starting& starting) {
+    std::erase_if(starting, [](const auto& one) {
+      std::error_code error;
+      const std::string program = fmt::format("/proc/{}/exe", one.second.pid());
+      return !std::filesystem::equivalent(program, "/proc/self/exe", error) && !error;
+    });
+  }));
+  const Answer<std::unique_ptr<Store>> store = open_etcd_store(plan->url, {.is_local = true});
   FARLIST_TRY(store);
   FARLIST_TRY(await(Role::kEtcd, members, [&](Starting& starting) {
     if ((*store)->get("any key")) starting.clear();

@@ -198,8 +198,7 @@ Answer<void> LocalCluster::stop(const Folder& folder) {
   return folder.exclusively([&] { return tear_down(folder); });
 }
 
-// The pids come from the folder. Those in the directory may belong to another pid namespace, and
-// any user can write a local etcd.
+// The pids come from the folder. Those in the directory may belong to another pid namespace.
 Answer<std::vector<LocalNode>> LocalCluster::nodes() const {
   const Answer<std::vector<NodeInfo>> known =
       open_directory(address()).and_then([](const auto& directory) { return directory->nodes(); });

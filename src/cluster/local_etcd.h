@@ -1,6 +1,8 @@
 // An etcd cluster on this machine's loopback.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,6 +17,11 @@ struct EtcdPlan {
 };
 
 // Picks free ports for `members` members that keep their data under `folder`. Starts nothing.
+// Every user of the machine could reach them.
 Answer<EtcdPlan> plan_local_etcd(const std::filesystem::path& folder, size_t members);
+// The same for members behind gates (etcd_gate.h), in the private network of `resident` if that is
+// not zero. Requires that this program is `farlist`.
+Answer<EtcdPlan> plan_gated_etcd(const std::filesystem::path& folder, size_t members,
+                                 pid_t resident);
 
 }  // namespace farlist

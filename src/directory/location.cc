@@ -56,7 +56,7 @@ std::string Location::etcd_root() const { return etcd_root_of(store_address_); }
 
 // The etcd that `up` starts needs no credentials, so those in the environment are not used for it.
 EtcdAccess Location::etcd_access() const {
-  return folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{};
+  return folder_.empty() ? EtcdAccess::from_environment() : EtcdAccess{.is_local = true};
 }
 
 Answer<std::unique_ptr<Store>> Location::open_store(const std::string& secret_file,

@@ -137,7 +137,15 @@ class LocalCluster(Cluster):
                        "every node holds copies")
         for row in status.get("etcd_members", []):
             words = Path(f"/proc/{row['pid']}/cmdline").read_text().split("\0")[:-1]
-            self.adopt("etcd", row, lambda words=words: self.spawn("etcd", None, words).pid)
+            self.adopt("etcd", row, lambda words=words: self.restart_member(words))
+
+    def restart_member(self, words):
+        """Behind a gate, and where its peers are (src/cluster/etcd_gate.h)."""
+        url = next(word for word in words if word.startswith("--listen-client-urls"))
+        peers = [one.pid for one in self.with_role("etcd") if Path(f"/proc/{one.pid}/ns/net").exists()]
+        gate = ["etcd-gate", f"--port={url.split(':')[-1]}", f"--network-of={0 if 'unix:' in url else peers[0]}"]
+        there = ["env", "--chdir", self.address / "etcd", Path(self.options.programs, "farlist").resolve()]
+        return self.spawn("etcd", None, [*there, *gate, "--", *words]).pid
 
     def adopt(self, role, row, launch):
         name = f"{role}{row['id']}"

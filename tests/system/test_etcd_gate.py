@@ -1,0 +1,104 @@
+"""No other user of the machine can change a cluster through the etcd that `up` starts."""
+
+import contextlib
+import http.client
+import os
+import re
+import shutil
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+import harness
+from apart import fail_if_namespaces_are_required, unshare_command
+from harness import PATIENCE_S, Cluster, eventually, is_running, send
+from test_floor import children_of
+from test_trust import SMALL, STRANGER, as_root, sticky  # noqa: F401
+
+pytestmark = as_root
+OWNER = 65533
+NO_NETWORKS = 'echo 0 > /proc/sys/user/max_net_namespaces && exec "$@"'
+STARTERS = {
+    "root": (0, []),
+    "a user": (OWNER, ["setpriv", f"--reuid={OWNER}", f"--regid={OWNER}", "--clear-groups"]),
+    "no namespaces": (0, ["unshare", "--map-root-user", "sh", "-c", NO_NETWORKS, "sh"]),
+}
+
+
+def socket_of(user):
+    os.seteuid(user)
+    try:
+        return socket.socket()
+    finally:
+        os.seteuid(0)
+
+
+def is_answered(user, port):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection.sock = socket_of(user)
+        connection.sock.settimeout(PATIENCE_S)
+        try:
+            connection.sock.connect(("127.0.0.1", port))
+            connection.request("GET", "/version")
+            return b"etcdserver" in connection.getresponse().read()
+        except ConnectionError:
+            return False
+
+
+def port_of(member, kind):
+    return int(re.search(rf"--listen-{kind}-urls=[^\0]*:(\d+)", Path(f"/proc/{member['pid']}/cmdline").read_text())[1])
+
+
+@pytest.mark.parametrize("starter", STARTERS)
+def test_only_its_owner_reaches_it(sticky, monkeypatch, starter):  # noqa: F811
+    owner, wrapper = STARTERS[starter]
+    if "unshare" in wrapper and not unshare_command():
+        fail_if_namespaces_are_required("this host allows no user namespace")
+        pytest.skip("the other variants have no namespaces either")
+    monkeypatch.setattr(harness, "PROGRAM", shutil.copy(harness.PROGRAM, sticky))
+    monkeypatch.setattr(harness, "WRAPPER", wrapper)
+    cluster = Cluster(sticky / "cluster")
+    cluster.run("up", *SMALL, "--directory=etcd")
+    try:
+        cluster.perform(["create a"])
+        members = cluster.status()["etcd_members"]
+        gates = [gate for member in members for gate in children_of(member["pid"])]
+        for member in members:
+            eventually(lambda: is_answered(owner, port_of(member, "client")))
+            assert not is_answered(STRANGER, port_of(member, "client"))
+            assert not is_answered(STRANGER, port_of(member, "peer"))
+    finally:
+        cluster.run("down")
+    assert len(gates) == 3
+    eventually(lambda: not any(map(is_running, gates)))
+
+
+def test_a_caller_that_has_hung_up_is_not_taken_for_root(up):
+    member = up(directory="etcd").status()["etcd_members"][0]
+    port, gate = port_of(member, "client"), [{"pid": pid} for pid in children_of(member["pid"])]
+    send(signal.SIGSTOP, [member, *gate])
+    with socket_of(STRANGER) as caller:
+        caller.connect(("127.0.0.1", port))
+        caller.sendall(b"x" * 0x3039)
+    with socket.create_connection(("127.0.0.1", port)) as later:
+        later.sendall(b"x" * 0x303A)
+        send(signal.SIGCONT, gate)
+        queues = eventually(Path(f"/proc/{member['pid']}/net/tcp").read_text, lambda text: ":0000303A " in text)
+    assert queues.count(":0000303A ") == 1 and ":00003039 " not in queues  # The end of a stream counts as a byte.
+
+
+def test_a_stranger_at_the_port_of_a_dead_member_is_not_asked(up):
+    cluster = up(directory="etcd")
+    member = cluster.status()["etcd_members"][0]
+    port, gates = port_of(member, "client"), children_of(member["pid"])
+    send(signal.SIGKILL, [member])
+    eventually(lambda: not any(map(is_running, gates)))
+    with socket_of(STRANGER) as impostor:
+        impostor.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        impostor.bind(("127.0.0.1", port))
+        impostor.listen()
+        assert "another user listens there" in cluster.run("status")
+        with impostor.accept()[0] as call:
+            assert call.recv(1) == b""
