@@ -85,10 +85,10 @@ void restart_with_huge_pages(char** argv) {
   execv("/proc/self/exe", argv);  // If that fails, the run is only slower.
 }
 
-Answer<cli::Exit> run(const Arguments& arguments) {
+Answer<cli::Exit> run(Arguments arguments) {
   Answer<floor::Workload> workload = load_scene(arguments.scene, arguments.settings.weather);
   FARLIST_TRY(workload);
-  FARLIST_TRY(arguments.outputs.check());
+  FARLIST_TRY(arguments.outputs.watch());
   workload->ramp_seconds = arguments.ramp_s.value_or(workload->ramp_seconds);
   const Answer<floor::Results> results = run_tunnel(*workload, arguments.settings);
   FARLIST_TRY(results);
