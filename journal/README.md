@@ -101,6 +101,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
 - [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
 - [Asyncio refused cancels behind a healthy batch](bugs/asyncio-refuses-behind-a-batch.md)
+- [An exception from a signal's handler stranded the calls behind a long batch](bugs/asyncio-stranded-behind-a-batch.md)
 - [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
 - [A home was born lost](bugs/born-lost.md)

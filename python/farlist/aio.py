@@ -15,6 +15,7 @@ import functools
 import math
 import os
 import threading
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextvars import Context
 from typing import Any, TypeVar
@@ -122,6 +123,18 @@ class _Awaited(asyncio.Future[list[_calls.Reply]]):
             context.run(wake, self)
 
 
+class _Turn:
+    """A call's place among the calls for its keys."""
+
+    def __init__(self, keys: Iterable[bytes], loop: asyncio.AbstractEventLoop) -> None:
+        self.keys = keys
+        self.ahead: set[_Turn] = set()
+        self.behind: list[_Turn] = []
+        self.has_come = _Awaited(loop=loop)
+        self.has_returned = False
+        self.served_at = -math.inf  # When the last long batch up to here was.
+
+
 class Client:
     """From `connect`. It belongs to that event loop, and lasts until it is closed."""
 
@@ -131,7 +144,8 @@ class Client:
         self._loop = asyncio.get_running_loop()
         self._descriptor = connection.descriptor()
         self._open: dict[int, _Awaited] = {}
-        self._last_for_key: dict[bytes, asyncio.Future[float]] = {}  # The ends that `_call` awaits.
+        self._last_for_key: dict[bytes, _Turn] = {}
+        self._changed_turns: deque[_Turn] = deque()
         self._running = 0  # Calls, of which some take several requests in turn.
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._descriptor, self._poll)
@@ -208,20 +222,18 @@ class Client:
         if not is_long and not ahead:
             return await self._submit(requests)
 
-        ended = self._loop.create_future()
-        self._last_for_key.update(dict.fromkeys(keys, ended))
-        made_at, served_at = self._loop.time(), -math.inf
-
-        def release(_: object) -> None:
-            for key in keys:
-                if self._last_for_key.get(key) is ended:
-                    del self._last_for_key[key]
-            ended.set_result(max([served_at, *(end.result() for end in ahead)]))
-
+        turn, made_at = _Turn(keys, self._loop), self._loop.time()
         try:
+            for earlier in ahead:
+                earlier.behind.append(turn)
+                turn.ahead.add(earlier)
+            self._last_for_key.update(dict.fromkeys(keys, turn))
             if ahead:
-                await asyncio.wait(ahead)
-                if self._loop.time() - max(made_at, *(end.result() for end in ahead)) > self._longest_wait_s:
+                try:
+                    await turn.has_come
+                finally:
+                    turn.has_come.wakings = ()
+                if self._loop.time() - max(made_at, turn.served_at) > self._longest_wait_s:
                     return _calls.refusals(requests)
             replies: list[_calls.Reply] = []
             try:
@@ -229,9 +241,33 @@ class Client:
                 return replies
             finally:
                 if is_long and not _calls.ends_unanswered(replies):
-                    served_at = self._loop.time()
-        finally:  # If it was cancelled, those behind it must still wait for those ahead.
-            asyncio.gather(*ahead).add_done_callback(release)
+                    turn.served_at = self._loop.time()
+        finally:
+            turn.has_returned = True
+            try:
+                self._changed_turns.append(turn)
+                self._pass_turns()
+            except BaseException:
+                self._pass_turns()
+                raise
+
+    def _pass_turns(self) -> None:
+        """A signal's handler may raise between any two steps, so each can be repeated until `popleft`."""
+        while self._changed_turns:
+            turn = self._changed_turns[0]
+            # If it was cancelled, those behind it must still wait for those ahead.
+            if not turn.ahead and turn.has_returned:
+                for key in turn.keys:
+                    if self._last_for_key.get(key) is turn:
+                        del self._last_for_key[key]
+                for later in turn.behind:
+                    later.served_at = max(later.served_at, turn.served_at)
+                    later.ahead.discard(turn)
+                    self._changed_turns.append(later)
+                turn.behind.clear()
+            elif not turn.ahead and not turn.has_come.done():
+                turn.has_come.deliver([])
+            self._changed_turns.popleft()
 
     async def _submit(self, requests: bytes) -> list[_calls.Reply]:
         if not requests:

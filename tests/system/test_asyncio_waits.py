@@ -78,6 +78,44 @@ def test_a_call_can_be_cancelled_though_an_exception_from_a_signal_struck_as_it_
     run(story())
 
 
+def test_no_exception_from_a_signal_strands_the_calls_behind_a_batch(aio, up):
+    """It strikes at the first entry of a function of the client's after the batch's end, then at the second, ..."""
+    keys = [(995, n, n) for n in range(65)]
+
+    async def strikes(book, entries_left):
+        has_ended = False
+
+        def strike(frame, event, _):
+            nonlocal has_ended, entries_left
+            has_ended |= frame.f_code.co_name == "ends_unanswered"
+            if (
+                has_ended
+                and event == "call"
+                and aio.__file__ in (frame.f_code.co_filename, frame.f_back.f_code.co_filename)
+            ):
+                if (entries_left := entries_left - 1) < 0:
+                    raise InterruptedError
+
+        calls = [asyncio.create_task(call) for call in (book.find_many(keys), book.find_many(keys[:1]))]
+        sys.setprofile(strike)
+        await asyncio.wait(calls[:1])
+        await asyncio.sleep(0.01)
+        sys.setprofile(None)
+        calls[1].cancel()  # As `asyncio.run` would. The program may then still make calls to tidy up.
+        await asyncio.gather(*calls, return_exceptions=True)
+        assert await book.find_many(keys[:1]) == [None]
+        return entries_left < 0
+
+    async def story():
+        async with await aio.connect(up().address, deadline_s=PATIENCE_S) as client:
+            book, entries = await client.create("a"), 0
+            while await strikes(book, entries):
+                entries += 1
+            assert entries > 3
+
+    run(story())
+
+
 def test_the_wait_behind_a_batch_counts_towards_a_deadline(farlist, aio, up):
     cluster, keys = up(), [(995, n, n) for n in range(65)]
     cluster.perform(["create a"])
