@@ -130,6 +130,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Closing a Python client lost the outcome of another thread's batch](bugs/close-cuts-a-batch.md)
 - [A program with a closed output printed over the cluster](bugs/closed-streams.md)
 - [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
+- [`connect` gave the council one try, and blamed it for a lack of files](bugs/connect-tried-once.md)
 - [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
 - [`create` with `exist_ok` raised `NoSuchList`](bugs/create-meets-a-drop.md)
 - [Racing creates starved each other of the last slots](bugs/creates-starved-each-other.md)
@@ -234,6 +235,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A leftover janitor of an earlier version declared the homes of the upgraded cluster lost](bugs/old-leftover.md)
 - [Two openers freed each other's copies, and the home was lost](bugs/openers-free-each-others-copies.md)
 - [A walk that others outran never ended](bugs/outrun-walks.md)
+- [`down` left a cluster's memory if its `.owner` file had a second name](bugs/owner-file-with-two-names.md)
 - [A member of etcd with an empty disk showed as healthy](bugs/parted-member-shows-as-up.md)
 - [After a hiccup, `dump --partial` left out whole lists, and did not say so](bugs/partial-dump-passes-over-unread-homes.md)
 - [A new password file that everybody could read was ignored in silence](bugs/password-file-ignored.md)

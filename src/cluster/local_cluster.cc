@@ -1,5 +1,6 @@
 #include "cluster/local_cluster.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,7 +33,11 @@ std::string owner_path(const std::string& shm_name) { return "/dev/shm/" + shm_n
 void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
   std::error_code error;
   const std::string record = owner_path(shm_name);
-  const Answer<std::string> owner = read_own_file(record);
+  // Not `read_own_file`, which refuses it once anybody has given it a second name.
+  struct stat file {};
+  const bool is_ours = lstat(record.c_str(), &file) == 0 && S_ISREG(file.st_mode) &&
+                       is_caller_or_system(file.st_uid);
+  const Answer<std::string> owner = is_ours ? read_file(record) : failure("it is refused");
   if (std::filesystem::exists(record, error) && (!owner || owner != folder.identity())) {
     log::caution(
         fmt::format("{} is a copy of a cluster's folder, so /dev/shm/{}* is left to the original.",

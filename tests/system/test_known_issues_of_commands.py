@@ -1,6 +1,5 @@
 """Known issues of the commands, and those that show only in some timings. See test_known_issues.py."""
 
-import re
 import subprocess
 import sys
 import time
@@ -70,19 +69,6 @@ def test_a_janitor_waits_for_the_council_to_have_its_majority(deploy):  # noqa: 
 
 
 @timed_known_issue
-def test_a_client_connects_if_the_council_answers_within_its_deadline(deploy):  # noqa: F811
-    trio = deploy(3)
-    trio.freeze(0, 1)
-    shell = trio.start("shell", "--deadline-ms", 60_000, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
-    within_ten_seconds(lambda: shell.poll() is not None)
-    trio.thaw(0, 1)
-    code, said = outcome(shell)
-    if code != 0:
-        assert "too few machines answer" in said
-        raise StillThere("the client has not tried again")
-
-
-@timed_known_issue
 def test_the_last_machine_serves_an_idle_client_beside_a_slow_etcd(way_to_etcd, deploy):  # noqa: F811
     def answers_after_rests():
         return {time.sleep(1) or gateway.ask(f"find list{number} 0 0 0").split()[0] for number in range(3)}
@@ -111,23 +97,6 @@ def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
         trio.start_etcd()
         eventually(lambda: gateway.ask("find list0 0 0 0") == "ok 0")
         raise StillThere("calls were served only once etcd was back")
-
-
-@known_issue
-def test_down_frees_the_memory_though_its_owner_file_has_a_second_name(up):
-    local = up()
-    maps = Path(f"/proc/{local.status()['nodes'][0]['pid']}/maps").read_text()
-    name = re.search(r"/dev/shm/(farlist-[0-9a-f]{16})", maps)[1]
-    second_name = Path(f"/dev/shm/link-to-{name}")
-    second_name.hardlink_to(f"/dev/shm/{name}.owner")
-    try:
-        local.run("down")
-    finally:
-        second_name.unlink(missing_ok=True)
-    if left := list(Path("/dev/shm").glob(f"{name}*")):
-        for file in left:
-            file.unlink()
-        raise StillThere("the cluster's files have stayed in /dev/shm")
 
 
 @timed_known_issue

@@ -4,6 +4,7 @@ import fcntl
 import functools
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -303,3 +304,19 @@ def test_ordinary_outputs_work(replay, sticky, tmp_path, monkeypatch):
         assert "updates" in json.loads(Path(name).read_text())
     assert (sticky / "link").is_symlink()
     assert '"updates"' in replay("--report", "/dev/stdout")
+
+
+def test_down_frees_the_memory_though_its_owner_file_has_a_second_name(up):
+    local = up()
+    maps = Path(f"/proc/{local.status()['nodes'][0]['pid']}/maps").read_text()
+    name = re.search(r"/dev/shm/(farlist-[0-9a-f]{16})", maps)[1]
+    second_name = Path(f"/dev/shm/link-to-{name}")
+    second_name.hardlink_to(f"/dev/shm/{name}.owner")
+    try:
+        local.run("down")
+    finally:
+        second_name.unlink(missing_ok=True)
+    left = list(Path("/dev/shm").glob(f"{name}*"))
+    for file in left:
+        file.unlink()
+    assert not left
