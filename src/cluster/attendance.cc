@@ -229,7 +229,8 @@ Answer<void> forget_janitor(const std::string& cluster, const std::string& secre
 }
 
 Attended attend(const std::string& cluster, const std::string& secret_file,
-                const ClusterSettings& settings, const std::stop_token& stop) {
+                const ClusterSettings& settings, const ProcessControl& own,
+                const std::stop_token& stop) {
   Tombstone tombstone(cluster, settings.cluster_id);
   Answer<Attendant> attendant = Attendant::open(cluster, secret_file);
   while (!attendant || attendant->cluster_id != settings.cluster_id) {
@@ -250,7 +251,7 @@ Attended attend(const std::string& cluster, const std::string& secret_file,
         log::warn(limit, "`status` does not know this janitor yet: {}.", looked.error());
       }
     }
-    attendant->give_sign();
+    if (!own.hangs()) attendant->give_sign();
     signs = (signs + 1) % kSignsBetweenLooks;
   } while (sleep_unless_stopped(kTimeBetweenSigns, stop));
   return Attended::kUntilStopped;

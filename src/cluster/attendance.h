@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/control_block.h"
 #include "directory/cluster_directory.h"
 #include "directory/ledgers.h"
 
@@ -37,7 +38,9 @@ enum class Attended : uint8_t { kUntilStopped, kUntilRemoval };
 
 // Enrols this process, in the place of a janitor that is down if there is one, and gives its signs
 // of life until it is told to stop or the cluster is removed (removal.h). It outlasts any error.
+// It gives no sign while the main thread hangs.
 Attended attend(const std::string& cluster, const std::string& secret_file,
-                const ClusterSettings& settings, const std::stop_token& stop);
+                const ClusterSettings& settings, const ProcessControl& own,
+                const std::stop_token& stop);
 
 }  // namespace farlist

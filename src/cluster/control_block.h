@@ -7,6 +7,7 @@
 
 #include "base/answer.h"
 #include "base/descriptor.h"
+#include "base/time.h"
 #include "fabric/mapping.h"
 #include "fabric/server.h"
 
@@ -14,8 +15,16 @@ namespace farlist {
 
 // One process's part of the control block. While `cut_off` is set, it acts as if partitioned.
 struct ProcessControl {
+  // Of a janitor, whose main loop turns at least once a second.
+  bool hangs() const {
+    constexpr UnixTime kLongestTurn = 10;
+    const UnixTime turn = last_turn;
+    return turn != 0 && unix_now() > turn + kLongestTurn;
+  }
+
   fabric::ServerCounters counters;
   std::atomic<bool> cut_off = false;
+  std::atomic<UnixTime> last_turn = 0;
 };
 
 class ControlBlock {

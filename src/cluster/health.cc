@@ -24,8 +24,8 @@ class Diagnosis {
     judge_views_of_etcd(status);
     judge_homes(status);
     if (status.quorums) judge_quorums(*status.quorums);
-    for (const NodeStatus& node : status.nodes) judge_node(node);
-    for (const NodeStatus& witness : status.witnesses) judge_node(witness);
+    for (const NodeStatus& node : status.nodes) judge_node(node, status.quorums);
+    for (const NodeStatus& witness : status.witnesses) judge_node(witness, status.quorums);
     judge_janitors(status.janitors);
   }
 
@@ -92,11 +92,16 @@ class Diagnosis {
     }
   }
 
-  void judge_node(const NodeStatus& status) {
+  void judge_node(const NodeStatus& status, const std::optional<Quorums>& quorums) {
     const NodeInfo& node = status.registration.node;
     if (!status.is_missing()) return;
-    add(kAtRisk, "node_down", "Node {} of machine {} is down{}", node.id, node.machine,
-        since(status.down_since()));
+    // A node without a lease answers for its ledger alone.
+    const bool lacks_lease = quorums && includes(quorums->answering, node.ledger);
+    add(kAtRisk, "node_down", "Node {} of machine {} is down{}{}", node.id, node.machine,
+        since(status.down_since()),
+        lacks_lease
+            ? ". Its process answers but does not serve, as when it cannot dial its witnesses"
+            : "");
   }
 
   void judge_janitors(const std::vector<JanitorStatus>& janitors) {
@@ -120,6 +125,10 @@ class Diagnosis {
     if (etcd.is_down()) {
       add(kFailing, "etcd_down",
           "No member of etcd serves. Connected clients may trade on, but none can connect");
+    }
+    if (!etcd.alarms && !etcd.is_down()) {
+      add(kAtRisk, "etcd_alarms_unknown",
+          "etcd does not tell its alarms, so it may be refusing writes. See `etcdctl alarm list`");
     }
     for (const std::string& alarm : etcd.alarms.value_or(std::set<std::string>())) {
       add(kFailing, "etcd_alarm",

@@ -69,7 +69,8 @@ Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings&
       index ? Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open)
             : ControlBlock::unshared();
   FARLIST_TRY(control);
-  const std::atomic<bool>& cut_off = control->of_janitor(index.value_or(0)).cut_off;
+  ProcessControl& own = control->of_janitor(index.value_or(0));
+  const std::atomic<bool>& cut_off = own.cut_off;
   const Answer<std::unique_ptr<Engine>> engine =
       connect_engine(cluster, options, Purpose::kUpkeep, &cut_off);
   FARLIST_TRY(engine);
@@ -91,11 +92,13 @@ Answer<void> serve_as_janitor(const std::string& cluster, const ClusterSettings&
         supervise((*engine)->memory(), std::make_shared<Coroner>(std::move(*coroner))));
   } else {
     attendant = start_thread<std::jthread>([&](const std::stop_token& stop) {
-      is_removed = attend(cluster, options.secret_file, settings, stop) == Attended::kUntilRemoval;
+      is_removed =
+          attend(cluster, options.secret_file, settings, own, stop) == Attended::kUntilRemoval;
     });
     FARLIST_TRY(attendant);
   }
   while (!is_removed) {
+    own.last_turn = unix_now();
     if (!(*engine)->poll()) (*engine)->wait(kSecond);
   }
   return {};

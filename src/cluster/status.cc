@@ -111,14 +111,18 @@ Answer<void> StatusReader::add_quorums(ClusterStatus& status) {
   for (const Registration& one : observer_->witnesses()) {
     status.witnesses.push_back({one, includes(quorums->answering, one.node.ledger)});
   }
-  Seats asked = quorums->council;
-  std::erase_if(asked,
-                [&](const Seat& seat) { return !includes(quorums->answering, seat.ledger); });
-  Ledgers::Words views = observer_->ledgers()->read_all(asked, EtcdView::kOffset, kSecond);
+  const Seats& asked = quorums->answering;
+  // The council comes first, since thousands of new connections may take longer than this waits.
+  const Seats others = without(asked, quorums->council);
+  Ledgers& ledgers = *observer_->ledgers();
+  Ledgers::Words views = ledgers.read_all(without(asked, others), EtcdView::kOffset, kSecond);
+  views.merge(ledgers.read_all(others, EtcdView::kOffset, kSecond));
   for (const Seat& seat : asked) {
     if (views[seat.ledger] == EtcdView::kRefused) status.nodes_refusing_etcd.push_back(seat.node);
     if (views[seat.ledger] == EtcdView::kOutOfReach) status.nodes_without_etcd.push_back(seat.node);
   }
+  std::ranges::sort(status.nodes_refusing_etcd);
+  std::ranges::sort(status.nodes_without_etcd);
   status.quorums = std::move(*quorums);
   return {};
 }

@@ -66,7 +66,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   std::vector<NodeStatus> witnesses;  // The nodes that hold no lists.
   std::optional<Quorums> quorums;     // In a cluster with leases.
-  // By their own word. Only the nodes of the council are asked.
+  // By their own word.
   std::vector<NodeId> nodes_refusing_etcd;
   std::vector<NodeId> nodes_without_etcd;
   uint32_t homes = 0;

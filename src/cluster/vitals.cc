@@ -26,8 +26,12 @@ Answer<ClusterStatus> read_with_janitors(const std::string& cluster, const std::
   if (const Answer<LocalCluster> local = LocalCluster::open(cluster)) {
     const Answer<std::vector<Member>> members = local->janitors();
     FARLIST_TRY(members);
+    const Answer<ControlBlock> control =
+        Folder::open(cluster).and_then(&Folder::shm_name).and_then(ControlBlock::open);
     for (uint32_t id = 0; const Member& member : *members) {
-      status->janitors.push_back({id++, "localhost", member.process.identity(), member.is_up()});
+      const bool hangs = control && control->of_janitor(id).hangs();
+      status->janitors.push_back(
+          {id++, "localhost", member.process.identity(), member.is_up() && !hangs});
     }
   }
   status->janitors.insert(status->janitors.end(), enrolled.begin(), enrolled.end());

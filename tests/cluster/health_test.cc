@@ -1,0 +1,21 @@
+#include "cluster/health.h"
+
+#include <algorithm>
+
+#include <gtest/gtest.h>
+
+namespace farlist {
+namespace {
+
+TEST(Health, AlarmsThatEtcdDoesNotTellAreNotTakenForNone) {
+  const auto are_missed = [](const EtcdStatus& etcd) {
+    const std::vector<Problem> problems = find_problems({ClusterStatus(), etcd});
+    return std::ranges::count(problems, "etcd_alarms_unknown", &Problem::code) == 1;
+  };
+  EXPECT_TRUE(are_missed({{{"a:1", {}}}, std::nullopt}));
+  EXPECT_FALSE(are_missed({{{"a:1", {}}}, std::set<std::string>()}));
+  EXPECT_FALSE(are_missed({{{"a:1", failure("it is down")}}, std::nullopt}));
+}
+
+}  // namespace
+}  // namespace farlist
