@@ -280,6 +280,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)
 - [A plain `retire` made a restored etcd count if nobody was left to object](bugs/retire-without-a-voucher.md)
+- [A node that had been frozen with its clocks vouched for an old etcd](bugs/frozen-voucher.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)

@@ -11,7 +11,7 @@ A second restart since the backup did the same without a reboot. And after two r
 **Fix.** Each node keeps its mark on its disk. The heir acts only if that is of the very process which etcd names, and etcd has the write. `status` allows for heirs.
 A second tester then restored that disk with etcd, or made it read-only, and got the same wrong answers. So the half that vouches must also be in a [vigil](../../src/membership/vigil.h): it has read etcd without a gap since its last lease.
 
-**What remains.** `retire` reads the mark only if it runs as the node's user, with the unit's `$STATE_DIRECTORY`. A survivor that was frozen with its clocks sees no gap, so there only the disk objects.
+**Mended later.** [`retire` read the mark only as the node's user](retire-without-a-voucher.md), and [a survivor that was frozen with its clocks saw no gap](frozen-voucher.md).
 
 **Cost.** Up to two synced writes of 16 bytes a second on a council's machine while the directory changes, on a thread of their own. Such a reboot takes about 25 s. It still needs `retire` without a writable disk, or if the survivor lacked etcd for over 5 s meanwhile.
 

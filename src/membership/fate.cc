@@ -213,7 +213,7 @@ bool Coroner::has_lost_its_ledger(const NodeInfo& process) const {
 
 Answer<void> Coroner::check_may_forget(const Fate& fate) {
   if (!ledgers_ || !fate.hides_mark()) return {};
-  return check_etcd_current(*directory_, *ledgers_);
+  return check_etcd_current(*directory_, *ledgers_, unix_now);
 }
 
 Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {

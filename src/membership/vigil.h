@@ -1,12 +1,13 @@
 // How a node without a lease shows that the cluster has not gone on without it. To be given up, it
 // must miss a roll call and wait out a fence, which takes longer than the gap below. So it is
 // current if it has read its record without such a gap ever since it last had a lease. For as long
-// as that *vigil* lasts, it keeps changing a word of its own ledger.
+// as that *vigil* lasts, it keeps putting the time of day into a word of its own ledger.
 //
-// A machine that is frozen with its clocks sees no gap. But its time of day leaps when that is set
-// right, which ends the vigil.
+// A machine that is frozen with its clocks sees no gap. But its time of day is then behind that of
+// whoever reads the word, or it leaps when it is set right, which ends the vigil.
 #pragma once
 
+#include <cstdlib>
 #include <optional>
 
 #include "membership/lease.h"
@@ -17,6 +18,10 @@ class Vigil {
  public:
   static constexpr uint32_t kOffset = 48;  // Beside the words of directory/ledgers.h.
   static constexpr Nanos kLongestGap = 5 * kSecond;
+
+  static bool is_recent(uint64_t word, UnixTime time_of_day) {
+    return std::abs(static_cast<int64_t>(word - time_of_day)) <= kLongestGap / kSecond;
+  }
 
   // To be called after each reading of the record, with the lease's clock. Gives whether it lasts.
   bool note(Nanos now, bool has_lease, bool was_answered, UnixTime time_of_day = unix_now()) {

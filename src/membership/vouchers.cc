@@ -42,7 +42,8 @@ Answer<Vouchers> Vouchers::ask(ClusterDirectory& directory, Ledgers& ledgers) {
   return vouchers;
 }
 
-bool is_any_in_a_vigil(Ledgers& ledgers, const Seats& seats) {
+bool is_any_in_a_vigil(Ledgers& ledgers, const Seats& seats,
+                       const std::function<UnixTime()>& time_of_day) {
   constexpr Nanos kTimeBetweenLooks = 100 * kMillisecond;
   const Ledgers::Words before = ledgers.read_all(seats, Vigil::kOffset, kTimeToVouch);
   const Nanos until = ledgers.now() + Vigil::kLongestGap;
@@ -50,7 +51,7 @@ bool is_any_in_a_vigil(Ledgers& ledgers, const Seats& seats) {
     ledgers.pause(kTimeBetweenLooks);
     for (const auto& [ledger, word] : ledgers.read_all(seats, Vigil::kOffset, kTimeToVouch)) {
       const bool has_changed = before.contains(ledger) && before.at(ledger) != word;
-      if (has_changed) return true;
+      if (has_changed && Vigil::is_recent(word, time_of_day())) return true;
     }
   }
   return false;
@@ -90,18 +91,20 @@ Answer<void> check_marks_consent(ClusterDirectory& directory, Ledgers& ledgers, 
       id);
 }
 
-Answer<void> check_etcd_current(ClusterDirectory& directory, Ledgers& ledgers) {
+Answer<void> check_etcd_current(ClusterDirectory& directory, Ledgers& ledgers,
+                                const std::function<UnixTime()>& time_of_day) {
   const Answer<Vouchers> vouchers = Vouchers::ask(directory, ledgers);
   FARLIST_TRY(vouchers);
   const auto& [council, in_favour, ended, is_opposed] = *vouchers;
   if (council.is_carried_by(in_favour, {})) return {};
   if (!is_opposed && !in_favour.empty() &&
-      (council.is_carried_by(in_favour, ended) || is_any_in_a_vigil(ledgers, in_favour))) {
+      (council.is_carried_by(in_favour, ended) ||
+       is_any_in_a_vigil(ledgers, in_favour, time_of_day))) {
     return {};
   }
   return failure(
       "nothing shows that etcd is current: too few machines answer, and none of those has read "
-      "etcd without a gap since the others fell silent. "
+      "etcd without a gap since the others fell silent and has a clock within 5 s of this host's. "
       "Wake or reconnect the others. If they are gone, and etcd has not been restored, use "
       "`farlist "
       "retire --give-up-data`. Beside a restored etcd that loses updates");

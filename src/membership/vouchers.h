@@ -21,7 +21,8 @@ namespace farlist {
 Answer<void> check_marks_consent(ClusterDirectory& directory, Ledgers& ledgers, NodeId id,
                                  std::span<const Mark> marks);
 // V2
-Answer<void> check_etcd_current(ClusterDirectory& directory, Ledgers& ledgers);
+Answer<void> check_etcd_current(ClusterDirectory& directory, Ledgers& ledgers,
+                                const std::function<UnixTime()>& time_of_day);
 // V3
 bool are_only_lost_votes_missed(ClusterDirectory& directory, Ledgers& ledgers);
 

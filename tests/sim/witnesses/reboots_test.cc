@@ -103,7 +103,7 @@ TEST(Reboots, V1_WaitingHeirKeepsEvenAnOperatorFromMakingAnOldEtcdCount) {
 }
 
 TEST(Reboots, V2_NodeThatWasFrozenWithItsClocksDoesNotVouchForOldDisks) {
-  for (const bool is_set_right : {true}) {
+  for (const bool is_set_right : {false, true}) {
     Story story({.machines = 3});
     const auto disks = leave_a_stale_node(story, Is::kFrozen);
     if (is_set_right) story.node(2).set_time_of_day_right();

@@ -90,7 +90,8 @@ Stage::Directory Stage::open_directory(Process& process, Heed::Kind heed) {
 Answer<void> Stage::retire_process(Process& process, const Directory& directory,
                                    const NodeInfo& named, bool gives_up_data) {
   if (!gives_up_data) {
-    FARLIST_TRY(check_etcd_current(*directory, *open_ledgers(process)));
+    FARLIST_TRY(check_etcd_current(*directory, *open_ledgers(process),
+                                   [&] { return process.time_of_day(); }));
   }
   timeline.trace("the fence of node {} (process {}) begins", named.id, named.incarnation);
   judge.note_fence_begun(named);
