@@ -311,3 +311,7 @@ The judge now goes by the proof that began the fence, which is **looser**. Spari
 
 Nobody else has read these: the new test of the thinned index allows 100 round trips, after seeds gave up to 53 against its first limit of 30. `Seats.SuccessorOfACrash*` has gained an assertion, since rule G6 hid its mutation.
 `lock_of` now tells a node's own lock from a neighbour's.
+
+With [the turn from a fork](bugs/node-keeps-to-a-fork.md), the witnesses' S6 is **looser**: a mark may be replaced if neither its state nor the one that counts has the other. S5 is unchanged.
+`set_draining` now asks the council, so the stories of the council make their unheard writes by `set_leaving`. `test_a_node_that_has_read_a_write_*` makes its fork while all nodes are paused.
+The two tests of `test_etcd_disks.py` in which an old disk has overtaken the true one wrote to it by `drain --undo`. They now put the record, a trace and the head themselves, and are as strict.

@@ -89,8 +89,7 @@ Those waits are of the second freeze of one node, for which B14 lengthens the ti
   gives stale answers beside a healthy one. And a node that reaches no quorum makes no beats while its lease runs out, so the window is then 5 s. Shutting the gate sooner would stop three machines
   in every election of etcd's while one is down.
 - **Nearly all machines are gone for good.** Those that are left cannot tell that from a partition, so nothing can be retired. Few lists outlive that. Machines that only [reboot](bugs/most-machines-reboot.md) come back.
-- **A write to an old etcd that needs no hearing,** such as a drain or a node's start, begins a fork. A process that reads it refuses the true disks, and a mark that is raised to it objects to them.
-  Such a mark cannot be lowered safely, since it looks like a write that is just being heard.
+- **A write to an old etcd that needs no hearing,** such as a roll call, begins a fork. A client that reads it refuses the true disks. A node [turns back](bugs/node-keeps-to-a-fork.md).
 - **With three machines and one silent, a challenge takes about four requests to etcd.** At 60 ms for each, an idle client's first call took 0.6 s. At 120 ms its calls failed.
 - A `retire` that was made without the council's majority [can be undone](forgetting.md#what-is-left) if etcd then goes back. A clone that is started within a beat can serve a busy client until its lease ends.
 - A janitor that starts while the council lacks its majority exits, and relies on its service manager.

@@ -11,7 +11,7 @@
 #include "cluster/observer.h"
 #include "cluster/retirement.h"
 #include "cluster/stop_signals.h"
-#include "directory/council.h"
+#include "directory/etcd_history.h"
 #include "fabric/connect.h"
 #include "membership/vouchers.h"
 #include "mirror/roll_call.h"
@@ -107,7 +107,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       }
     }
     if (last && (last->ended || last->incarnation == 0))
-      last = check_etcd_not_old().map([&] { return *last; });
+      last = parts_.directory.check_not_gone_back().map([&] { return *last; });
     if (last) last = parts_.coroner.stop_twins(*last, fate).map([&] { return *last; });
     if (!last) {
       if (parts_.tombstone.explains(parts_.directory.store())) return failure("{}", last.error());
@@ -122,18 +122,10 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     if (parts_.gate != nullptr && self.node.ledger == last->ledger)
       parts_.gate->succeed(last->incarnation);
     if (last->incarnation != self.node.incarnation) parts_.lock.remove(last->incarnation);
+    // Not before, since the steps above must all be taken in one history.
+    etcd::Sightings::of_this_process().allow_turns();
     return self.node.ledger;
   }
-}
-
-// A process that has written to an old etcd refuses the true one (J2). The nodes' records need no
-// hearing, so a node with no predecessor's lease to read asks for one. Silence does not hold it
-// back, since its own vote may be what the council lacks.
-Answer<void> Succession::check_etcd_not_old() {
-  Store& store = parts_.directory.store();
-  const Answer<Record> heard = store.get(kCouncilKey);
-  if (store.condition() == Store::Condition::kGoneBack) FARLIST_TRY(heard);
-  return {};
 }
 
 // On shm the segment admits one server for each node, which this process now is.

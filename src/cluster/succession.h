@@ -46,7 +46,6 @@ class Succession {
   Answer<LedgerId> take_id(Registration self);
 
  private:
-  Answer<void> check_etcd_not_old();
   Fate fate_of(const NodeInfo& last, bool is_absent);
   LedgerId take_over_ledger(const NodeInfo& last, const Fate& fate, LedgerId fresh);
   Answer<void> check_silent(const NodeInfo& last);

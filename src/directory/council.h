@@ -4,6 +4,9 @@
 // C1: An answer about homes or leases counts only once a majority of the council has a mark that
 //     is the answer's latest write, or a later one.
 // C2: A mark is replaced only by a CAS, and only by a write of a state that has the old mark.
+//     Its own node also replaces it once a write has counted that was made after the mark was read,
+//     in a state without it. Neither has the other, so the mark can never count
+//     (membership/seating.h).
 // C3: So any two answers that have counted are of one history, and the later has the earlier. To
 //     all code above the store, a directory that has gone back is one that does not answer.
 // C4: The council changes in two writes. Between them it takes a majority of both councils.

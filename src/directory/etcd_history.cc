@@ -72,6 +72,9 @@ Sightings::Sightings(const Sightings& other) {
   by_origin_ = other.by_origin_;
   origins_ = other.origins_;
   clusters_ = other.clusters_;
+  allows_turns_ = other.allows_turns_;
+  counted_ = other.counted_;
+  last_turn_ = other.last_turn_;
 }
 
 Sighting& Sightings::entry_for(const std::string& url, const Sighting& sighting) {
@@ -123,6 +126,43 @@ uint64_t Sightings::cluster_of(uint64_t origin) {
   const std::scoped_lock lock(mutex_);
   const auto known = clusters_.find(origin);
   return known == clusters_.end() ? 0 : known->second;
+}
+
+void Sightings::allow_turns() {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  allows_turns_ = true;
+}
+
+void Sightings::note_counted(const Sighting& write) {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  const auto age = [](const Sighting& one) { return std::pair(one.generation(), one.revision); };
+  if (write.origin != counted_.origin || age(write) > age(counted_)) counted_ = write;
+}
+
+std::optional<Sighting> Sightings::owed_in_a_turn_from(const Sighting& latest) {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  const bool is_alike =
+      counted_.origin == latest.origin && counted_.generation() == latest.generation();
+  if (!allows_turns_ || counted_.is_empty() || !is_alike) return std::nullopt;
+  return counted_;
+}
+
+void Sightings::turn_to(const Sighting& sighting) {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  Sighting& latest = by_origin_[sighting.origin];
+  if (latest.generation() > sighting.generation()) return;
+  latest = sighting;
+  last_turn_ = {last_turn_.number + 1, sighting};
+}
+
+Sightings::Turn Sightings::last_turn() {
+  const NoFork no_fork;
+  const std::scoped_lock lock(mutex_);
+  return last_turn_;
 }
 
 }  // namespace farlist::etcd

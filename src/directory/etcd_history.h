@@ -22,6 +22,10 @@
 //     stands for every write of the earlier ones, whichever etcd it is in. An odd generation is
 //     *being rebuilt*: it has the nodes and their leases, and gives no answer about a home.
 //     A later generation of another cluster, as in a very old backup, stands for nothing.
+// J6: A node *turns* to a state that lacks its sighting, if that has every write which it has seen
+//     count, and a majority of the council vouches for it. The sighting is then of a fork, such as
+//     a write to an old disk. Clients never turn, since they keep nodes' records that have not
+//     counted.
 #pragma once
 
 #include <cstdint>
@@ -105,6 +109,18 @@ class Sightings {
   void note_cluster(uint64_t origin, uint64_t cluster);
   uint64_t cluster_of(uint64_t origin);
 
+  // The rest is for J6.
+  struct Turn {
+    uint64_t number = 0;  // Zero before the first.
+    Sighting to;
+  };
+  void allow_turns();
+  void note_counted(const Sighting& write);
+  // The write that a state must have to be turned to from `latest`. Nothing if no turn is allowed.
+  std::optional<Sighting> owed_in_a_turn_from(const Sighting& latest);
+  void turn_to(const Sighting& sighting);
+  Turn last_turn();
+
  private:
   Sighting& entry_for(const std::string& url, const Sighting& sighting);
 
@@ -112,6 +128,9 @@ class Sightings {
   std::map<uint64_t, Sighting> by_origin_;
   std::map<std::string, uint64_t> origins_;  // By URL.
   std::map<uint64_t, uint64_t> clusters_;    // By origin.
+  bool allows_turns_ = false;
+  Sighting counted_;
+  Turn last_turn_;
 };
 
 }  // namespace farlist::etcd

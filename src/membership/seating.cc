@@ -1,6 +1,7 @@
 #include "membership/seating.h"
 
 #include <algorithm>
+#include <array>
 
 #include "membership/lease.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Nanos kTimeToTurnUp = 500 * kMillisecond;
 constexpr size_t kMostCandidates = 8;
+constexpr Nanos kPauseForTheMark = 2 * kSecond;
 constexpr Nanos kLongestDispute = 60 * kSecond;
 
 // The pauses double while a node is new. They end at a second for those on the council, and for
@@ -76,6 +78,7 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
   wish(wanted);
   const Answer<Role> role =
       council ? tend_council(directory, *council, *nodes) : tend_deserted_council(directory);
+  if (role == Role::kSeated) std::ignore = tend_own_mark(directory.store());
 
   const auto count = static_cast<Nanos>(nodes->size());
   const Nanos longest = role != Role::kSeated
@@ -152,6 +155,38 @@ void Seating::note_unseated(const std::string& machine, const std::vector<NodeIn
   for (const NodeInfo& node : nodes) {
     if (node.machine == machine) unseating.processes.insert(node.incarnation);
   }
+}
+
+// C2. A mark that is of a fork would otherwise keep this seat from voting for good.
+Answer<void> Seating::tend_own_mark(Store& store) {
+  if (ledgers_->now() < next_look_at_mark_) return {};
+  next_look_at_mark_ = ledgers_->now() + kPauseForTheMark;
+  const Seat own = Seat::of(self_);
+  const Mark mark{ledgers_->read_all({own}, ledger::kMark, kTimeToTurnUp)[own.ledger]};
+  if (mark.word == sound_mark_.word) return {};
+  const Answer<bool> is_there = mark.is_in(store);
+  FARLIST_TRY(is_there);
+  if (*is_there) {
+    sound_mark_ = mark;
+    return {};
+  }
+
+  const Answer<Record> record = store.get(kCouncilKey);
+  const Answer<Council> council = record.and_then(Council::decode);
+  FARLIST_TRY(council);
+  const std::string renewed = fmt::format("{}\t{}", council->encode(), random_.next());
+  const Answer<Record> held = store.put(kCouncilKey, renewed, record->version);
+  FARLIST_TRY(held);
+  const Answer<etcd::Sighting> head = store.get(etcd::kHeadKey).and_then([](const Record& one) {
+    return etcd::Sighting::decode(0, std::array{etcd::Stored{one}});
+  });
+  FARLIST_TRY(head);
+  // `recover` voids a mark by the last count of a generation.
+  const bool is_void = etcd::generation_of(mark.count() + 1) > head->generation();
+  if (held->value != renewed || is_void) return {};
+  ledgers_->cas(own, ledger::kMark, mark.word, Mark::of(*head).word);
+  ledgers_->answering({own}, kTimeToTurnUp);  // That sends it.
+  return {};
 }
 
 // Nobody vouches for a council whose seats have all ended (C5), until the next one is written.

@@ -53,6 +53,7 @@ class Seating {
   Answer<Role> tend_council(ClusterDirectory& directory, Record record,
                             const std::vector<NodeInfo>& nodes);
   Answer<Role> tend_deserted_council(ClusterDirectory& directory);
+  Answer<void> tend_own_mark(Store& store);
 
   NodeInfo self_;
   std::unique_ptr<Ledgers> ledgers_;
@@ -60,6 +61,8 @@ class Seating {
   Seats council_;  // As last read.
   Random random_;
   Nanos pause_ = 0;
+  Nanos next_look_at_mark_ = 0;
+  Mark sound_mark_;  // The last that was found in the directory.
   // The machines that this node has taken off the council, and that have not answered it since.
   std::map<std::string, Unseating> unseated_;
 };

@@ -1,6 +1,7 @@
 """Members of etcd that come back with an empty disk or an old one, and answer as if nothing were amiss."""
 
 import json
+import random
 import secrets
 import shutil
 import signal
@@ -88,6 +89,24 @@ class Floor(Cluster):
             self.run("drain", "--node", node, "--undo")
             self.start_node(node)
             self.await_share(node)
+
+    def write_unheard(self, member, node):
+        """Puts the node's record again, with a trace and the head, as a process does that hears no objection."""
+
+        def get(key):
+            return self.etcdctl(member, "get", "--print-value-only", f"/farlist/floor/{key}").stdout.decode()[:-1]
+
+        origin, etcd, _, count, *rest = get("history/head").split("\t")
+        trace, count = random.randrange(1 << 16), int(count) + 1
+        puts = {
+            f"nodes/{node}": get(f"nodes/{node}"),
+            f"history/trace/{trace}": f"{count:020}",
+            "history/head": "\t".join([origin, etcd, str(trace), str(count), *rest]),
+        }
+        lines = [f"put /farlist/floor/{key} {json.dumps(value)}\n" for key, value in puts.items()]
+        line = ["etcdctl", f"--endpoints={self.members[member]}", "txn"]
+        subprocess.run(line, input="".join(["\n", *lines, "\n\n"]), text=True, check=True, stdout=subprocess.DEVNULL)
+        assert get("history/head") == puts["history/head"]
 
     def witnesses(self):
         return [{"pid": process.pid} for process in (*self.nodes.values(), self.janitor)]
@@ -231,14 +250,11 @@ def test_nodes_do_not_believe_an_old_disk_that_has_overtaken_the_true_one(floor)
 
     reached = revision()
     cluster.come_back(0, "old")
-    for _ in range(10):  # The versions of the nodes' records pass the true ones, too.
+    for _ in range(20):  # The versions of the nodes' records pass the true ones, too.
         for node in cluster.nodes:
-            key = f"/farlist/floor/nodes/{node}"  # `drain` itself refuses an old etcd.
-            fields = cluster.etcdctl(0, "get", "--print-value-only", key).stdout.decode().rstrip("\n").split("\t")
-            cluster.etcdctl(0, "put", key, "\t".join([*fields[:4], "true", *fields[5:]])).check_returncode()
-            cluster.run("drain", "--node", node, "--undo")
+            cluster.write_unheard(0, node)
     while revision() <= reached:
-        cluster.run("drain", "--node", 0, "--undo")
+        cluster.write_unheard(0, 0)
     send(signal.SIGCONT, cluster.witnesses())
     cluster.await_nodes_refusing()
 
@@ -305,7 +321,7 @@ def test_a_drain_does_not_believe_an_old_member_that_has_overtaken_a_true_one(fl
         return json.loads(cluster.etcdctl(member, "get", "any", "--write-out=json").stdout)["header"]["revision"]
 
     while revision(1) <= revision(0) + 10:
-        Cluster(f"etcd://{cluster.members[1]}/floor").run("drain", "--node", 1, "--undo")
+        cluster.write_unheard(1, 1)
     assert cluster.start("drain", "--node", 0, "--wait-s", 0).wait() == 2
     cluster.assert_new_clients_are_served()
 

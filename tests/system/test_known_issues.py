@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from apart import fail_if_namespaces_are_required, unshare_command
-from deployment import NAMES, deploy, outlast_leases  # noqa: F401
 from harness import PATIENCE_S, eventually
 from test_founding import cluster  # noqa: F401
 from test_succession import Newcomer, found_and_kill_node_0, reboot_node_0
@@ -51,29 +50,6 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
-
-
-@known_issue
-@pytest.mark.long
-def test_a_node_that_has_read_a_write_to_an_old_etcd_uses_the_true_one_again(deploy):  # noqa: F811
-    """It has slept since the backup, so nothing warns it. It then takes the true disk for the one that has gone back."""
-    trio = deploy(3)
-    trio.freeze(0)
-    trio.back_up_etcd("backup")
-    trio.await_mirrors()
-    trio.start_etcd("backup")
-    trio.thaw(0)
-    trio.run("drain", "--node", 0, "--undo")  # This write needs no hearing.
-    time.sleep(10)  # The node reads its record twice a second.
-    trio.start_etcd("disk")
-    trio.await_share(0)
-    trio.await_status(lambda status: not status["homes_without_mirror"] + status["homes_without_standby"])
-    trio.freeze(1)  # So node 0 needs the vote of its record.
-    outlast_leases()
-    gateway = trio.shell(deadline_ms=1000)
-    if not within_ten_seconds(lambda: all(gateway.ask(f"insert {name} 7 0 0 7") in ("ok", "exists") for name in NAMES)):
-        assert "gone back in time" in trio.log_of(0)
-        raise StillThere("a failure was not survived, though etcd had its true disk again")
 
 
 @known_issue

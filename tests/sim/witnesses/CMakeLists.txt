@@ -35,6 +35,10 @@ expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesComesBackFro
   "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused
   "a client believes the old etcd")
+expected_to_fail(witness_story_test Limits.DISABLED_NodeThatHasStartedOnAnOldEtcdTakesTheTrueOne
+  "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt
+  "the client refuses a current etcd")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent
   "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesDoNot

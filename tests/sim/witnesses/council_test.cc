@@ -20,7 +20,7 @@ const State& outdated_state(Story& story) {
 void write_unheard(Story& story) {
   story.await(story.run_once(kOtherClient, [&](Process& process) {
     const Stage::Directory directory = story.open_directory(process);
-    for (int i = 0; i < 10; ++i) EXPECT_TRUE(directory->set_draining(0, i % 2 == 0));
+    for (int i = 0; i < 10; ++i) EXPECT_TRUE(directory->set_leaving(story.node(0).info(), i + 1));
     return true;
   }));
 }
@@ -198,6 +198,34 @@ TEST(Council, J2_ProcessThatHasSeenAWriteNeedsNobodyToRefuseAnOldDisk) {
   EXPECT_EQ(story.await(is_believed), false);
 }
 
+// Node 0 sleeps from the backup on, so nothing warns it. Its mark, too, comes to be of the fork.
+TEST(Council, J6_NodeThatHasReadAForkVotesForTheTrueDiskAgain) {
+  Story story({.machines = 3});
+  const Cut cut = story.isolate(0, 0);
+  const State& old = story.etcd.state();
+  story.set_state(0, Is::kPaused);
+  ASSERT_EQ(story.raised_epoch(), 1);
+  story.run_for(2 * kSecond);
+  const State& latest = story.etcd.state();
+  const Cut from_etcd{only(1) | only(2), kEtcd};  // Or they would disown the fork.
+  story.network.cut(from_etcd);
+  story.run_for(30 * kSecond);
+  story.etcd.put_back(old);
+  write_unheard(story);
+  story.network.mend(cut);
+  story.set_state(0, Is::kRunning);
+  story.run_for(10 * kSecond);
+  ASSERT_FALSE(latest.has(story.etcd.state_of(story.node(0).memento().value().mark)));
+
+  story.etcd.put_back(latest);
+  story.network.mend(from_etcd);
+  story.run_for(20 * kSecond);
+  story.set_state(1, Is::kPaused);
+  story.run_for(2 * Lease::kLength);
+  EXPECT_TRUE(story.answers(0));
+  EXPECT_EQ(story.epoch(), 1);
+}
+
 // The slow call's answer is of the other history, and has the highest revision that the process
 // has seen. The first store must not go by that alone, and then replace the marks that it has left.
 TEST(Council, J2_StoreKeepsToItsOwnWriteThoughAnotherOfItsProcessHasMetAnOldDisk) {
@@ -214,7 +242,7 @@ TEST(Council, J2_StoreKeepsToItsOwnWriteThoughAnotherOfItsProcessHasMetAnOldDisk
     EXPECT_TRUE(own->advance(0, {1, {0, 0}, {1, 0}}));
     story.etcd.put_back(old);
     story.run_once(Cluster::kOperatorHost, [&](Process& other) {
-      return story.open_directory(other)->set_draining(0, true);
+      return story.open_directory(other)->set_leaving(story.node(0).info(), 1);
     });
     Fiber::sleep(2 * kSecond);
     return own->placement(0).has_value();

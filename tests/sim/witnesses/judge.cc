@@ -26,8 +26,12 @@ void Judge::note_copy(const Node& original) {
 }
 
 void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64_t left) {
+  const auto is_of_a_fork = [&](const State& state) {
+    return counted_ != nullptr && !counted_->has(state) && !state.has(*counted_);
+  };
   if (offset == ledger::kMark && found != 0 && left != found &&
-      !etcd_.state_of({left}).has(etcd_.state_of({found}))) {
+      !etcd_.state_of({left}).has(etcd_.state_of({found})) &&
+      !is_of_a_fork(etcd_.state_of({found}))) {
     timeline_.fail("S6: the mark of {} is replaced by one that lacks it", voter.name());
   }
   uint64_t& latest = words_[{voter.info().ledger, offset}];

@@ -8,7 +8,8 @@
 //     proof that began it.
 // S5: The directory's answers about homes, leases and the council are all of one history, and each
 //     has those that were given before it was asked for.
-// S6: A mark is replaced only by a write of a state that has it.
+// S6: A mark is replaced only by a write of a state that has it, unless its history has parted from
+// the one that counts.
 //
 // The rules promise nothing in these cases, which it only counts:
 //

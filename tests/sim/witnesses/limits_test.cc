@@ -183,6 +183,43 @@ TEST(Limits, DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused) {
   EXPECT_FALSE(is_believed_after(2 * kSecond)) << "a client believes the old etcd";
 }
 
+TEST(Limits, DISABLED_NodeThatHasStartedOnAnOldEtcdTakesTheTrueOne) {
+  const auto joins = [](bool etcd_goes_back) {
+    Story story({.machines = 3});
+    story.stop(0);
+    const State& old = story.etcd.state();
+    EXPECT_EQ(story.raised_epoch(), 1);
+    for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
+    story.run_for(kSecond);
+    const State& latest = story.etcd.state();
+    if (etcd_goes_back) story.etcd.put_back(old);
+    story.start(0);
+    story.run_for(10 * kSecond);
+    if (etcd_goes_back) story.etcd.put_back(latest);
+    for (const NodeId id : {1, 2}) story.set_state(id, Is::kRunning);
+    story.run_for(30 * kSecond);
+    return story.answers(0);
+  };
+  ASSERT_TRUE(joins(false));
+  EXPECT_TRUE(joins(true)) << "a healthy node does not answer";
+}
+
+TEST(Limits, DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt) {
+  const auto is_answered = [](bool etcd_goes_back) {
+    Story story({.machines = 3});
+    story.network.cut({kMachines, kEtcd});
+    const State& old = story.etcd.state();
+    return story.await(story.run_once(Cluster::kClientHost, [&](Process& process) {
+      const Stage::Directory directory = story.open_directory(process);
+      EXPECT_TRUE(directory->call(directory->node(0).value()));
+      if (etcd_goes_back) story.etcd.put_back(old);
+      return directory->placement(0) || directory->placement(0);
+    }));
+  };
+  ASSERT_EQ(is_answered(false), true);
+  EXPECT_EQ(is_answered(true), true) << "the client refuses a current etcd";
+}
+
 TEST(Limits, DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent) {
   const auto answers_beside_a_pause = [](Shape shape) {
     Story story(shape);

@@ -173,6 +173,7 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
       ++stage_.tally[Rare::kTakeOver];
     }
     has_joined_ = true;
+    sightings().allow_turns();
     return begin_keeping();
   }
 }
