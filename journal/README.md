@@ -282,6 +282,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A plain `retire` made a restored etcd count if nobody was left to object](bugs/retire-without-a-voucher.md)
 - [A node that had been frozen with its clocks vouched for an old etcd](bugs/frozen-voucher.md)
 - [A node that had read a write to an old etcd refused the true one](bugs/node-keeps-to-a-fork.md)
+- [A copy of etcd by `make-mirror` passed for the original](bugs/mirrored-etcd.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)

@@ -20,8 +20,7 @@ These could be losses or wrong answers:
 
 - Several empty nodes may end together just after a crash, if each weighs only its own vote. A node that cannot record its end because etcd fails just then counts as silent after a reboot.
 - In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
-- On shared memory there is no council, so a store still follows a later generation of another cluster (J5). Nor was a second process of a node tried there after /dev/shm was emptied.
-- On a copy that `etcdctl make-mirror` had made under the old id, repairs stopped and `recover` said "current". That was seen once, before `recover` asked every node.
+- On shared memory, a second process of a node was not tried after /dev/shm was emptied.
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
 - A search for slots that outlasts their wait for reuse may miss those that come free behind it, and say `full`. [A related fix](bugs/full-though-a-search-saw-retired-slots.md) did not rule that out.
 - Eras that a shortage hastens shorten the minute of `resolve`, while `status` can be healthy.

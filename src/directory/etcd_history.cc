@@ -19,25 +19,28 @@ Answer<Sighting> Sighting::decode(uint64_t etcd_id, std::span<const Stored> head
   Sighting sighting{.etcd_id = etcd_id};
   if (head.empty()) return sighting;
   sighting.revision = head.front().revision;
+  sighting.version = head.front().version;
   const std::vector<std::string> fields = absl::StrSplit(head.front().value, '\t');
   if (fields.size() < 4 || !parse_decimal(fields[0], sighting.origin) ||
       !parse_decimal(fields[1], sighting.written_in) || !parse_decimal(fields[2], sighting.trace) ||
-      !parse_decimal(fields[3], sighting.count)) {
+      !parse_decimal(fields[3], sighting.count) ||
+      (fields.size() > 4 && !parse_decimal(fields[4], sighting.least_version))) {
     return failure("the directory's record {} is damaged", kHeadKey);
   }
   return sighting;
 }
 
 std::string Sighting::head() const {
-  return fmt::format("{}\t{}\t{}\t{}", origin, written_in, trace, count);
+  return fmt::format("{}\t{}\t{}\t{}\t{}", origin, written_in, trace, count, least_version);
 }
 
 Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count, uint64_t new_origin) const {
-  return {
-      .origin = is_empty() ? new_origin : origin,
-      .written_in = is_empty() || generation_of(own_count) != generation() ? etcd_id : written_in,
-      .trace = own_trace,
-      .count = own_count};
+  const bool is_fresh = is_empty() || generation_of(own_count) != generation();
+  return {.origin = is_empty() ? new_origin : origin,
+          .written_in = is_fresh ? etcd_id : written_in,
+          .trace = own_trace,
+          .count = own_count,
+          .least_version = (is_fresh ? version : std::max(version, least_version)) + 1};
 }
 
 uint64_t next_count(uint64_t own, const Sighting& seen, const Record& first) {

@@ -5,7 +5,8 @@
 //
 //   history/trace/N   the highest count that was written with N. N is drawn by the writer, and kept
 //                     while its writes are answered. A count is above all that its writer has seen.
-//   history/head      the history's origin, etcd's id, and the N and the count of the latest write
+//   history/head      the history's origin, etcd's id, the N and the count of the latest write, and
+//                     the least version that this key can have
 //
 // J1: Every transaction reads the head. A *sighting* is the latest head that a process has read.
 // J2: A transaction does nothing unless the sighting's trace is there, with at least its count.
@@ -15,6 +16,7 @@
 // J3: No answer is taken from an etcd with another id than the sighting's. A state that was
 //     copied into another etcd shows as such, whatever is written to it, until it is rebuilt (J5).
 //     One that holds no cluster also stops being a copy when a cluster is founded in it.
+//     A copy that was made key by key shows even under the same id, since its versions begin anew.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
 // J5: A count's upper bits are its *generation*, which history/generation holds unless it is zero.
@@ -22,6 +24,7 @@
 //     stands for every write of the earlier ones, whichever etcd it is in. An odd generation is
 //     *being rebuilt*: it has the nodes and their leases, and gives no answer about a home.
 //     A later generation of another cluster, as in a very old backup, stands for nothing.
+//     On shared memory that is any which the host has not begun (host_copy.h).
 // J6: A node *turns* to a state that lacks its sighting, if that has every write which it has seen
 //     count, and a majority of the council vouches for it. The sighting is then of a fork, such as
 //     a write to an old disk. Clients never turn, since they keep nodes' records that have not
@@ -63,20 +66,24 @@ struct Sighting {
   uint64_t written_in = 0;  // The id of the etcd in which its cluster or generation began.
   uint32_t trace = 0;
   uint64_t count = 0;
+  uint64_t version = 0;  // Of the head.
+  uint64_t least_version = 0;
 
   bool operator==(const Sighting&) const = default;
 
   // `head` has the head's record, or nothing.
   static Answer<Sighting> decode(uint64_t etcd_id, std::span<const Stored> head);
   std::string head() const;
-  // What a write that leaves this trace makes of it, but for the revision. The first write gives
-  // the history `new_origin`.
+  // What a write that leaves this trace makes of it, but for revision and version. The first write
+  // gives the history `new_origin`.
   Sighting followed_by(uint32_t own_trace, uint64_t own_count, uint64_t new_origin) const;
 
   uint64_t generation() const { return generation_of(count); }
   bool is_empty() const { return revision == 0; }
-  // Otherwise the state is empty, or has been copied from another etcd by way of a snapshot.
-  bool is_native() const { return !is_empty() && written_in == etcd_id; }
+  // Otherwise the state is empty, or has been copied from another etcd.
+  bool is_native() const {
+    return !is_empty() && written_in == etcd_id && version >= least_version;
+  }
 };
 
 // The count of a write that begins with `first`, by a writer whose last had the count `own`. A put

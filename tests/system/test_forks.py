@@ -1,13 +1,15 @@
 """A write to an old etcd begins a fork. That must be rare, and must cost no vote once the true disk is back."""
 
+import signal
 import subprocess
 import time
 
 import pytest
 
-from deployment import deploy, outlast_leases  # noqa: F401
-from harness import eventually
+from deployment import Deployment, deploy, outlast_leases  # noqa: F401
+from harness import eventually, send
 from test_ledgers import record
+from test_local_etcd import LocalEtcd, by_url
 
 pytestmark = pytest.mark.long
 
@@ -50,3 +52,54 @@ def test_a_command_writes_nothing_to_an_old_etcd(deploy, words):  # noqa: F811
     eventually(lambda: command.poll() is not None or record(trio, "history/head") != head)
     assert record(trio, "history/head") == head
     assert "gone back in time" in command.communicate()[1]
+
+
+def copy_key_by_key(source, target):
+    def keys(member):
+        line = ["etcdctl", f"--endpoints={member}", "get", "--prefix", "--keys-only", "/farlist/"]
+        return subprocess.check_output(line)
+
+    mirror = subprocess.Popen(["etcdctl", f"--endpoints={source}", "make-mirror", target], stdout=subprocess.DEVNULL)
+    try:
+        eventually(lambda: keys(target) == keys(source))
+    finally:
+        mirror.kill()
+        mirror.wait()
+
+
+def test_a_copy_that_make_mirror_has_made_under_the_same_id_is_rebuilt(deploy):  # noqa: F811
+    trio = deploy(3)
+    trio.end_janitor_at_rest()
+    time.sleep(3)
+    other = Deployment(trio.folder)
+    try:
+        other.start_etcd("copy")
+        copy_key_by_key(trio.member, other.member)
+    finally:
+        other.end_children()
+    trio.start_etcd("copy")
+    assert "is rebuilt" in trio.run("recover")
+    trio.start_janitor()
+    trio.await_protection()
+    trio.kill(0)
+    trio.await_mirrors()
+    trio.trade()
+    trio.assert_whole()
+
+
+def test_on_shared_memory_nobody_follows_a_later_generation_of_another_cluster(up, tmp_path):
+    def member_of(cluster):
+        return by_url(cluster).address.split("/")[2].split(",")[0]
+
+    own, other = up(directory="etcd"), up(directory="etcd")
+    LocalEtcd(other).restart_from(tmp_path / "rebuilt")
+    assert "is rebuilt" in other.run("recover")
+    etcd = LocalEtcd(own)
+    etcd.restart_from(tmp_path / "strange")
+    copy_key_by_key(member_of(other), member_of(own))
+    time.sleep(5)
+    etcd.restart_from(etcd.disks)
+    send(signal.SIGKILL, own.nodes_of("m1"))
+    own.await_status(lambda status: status["nodes"][1]["retired"])
+    own.restart(1)
+    own.await_status(lambda status: not status["homes_without_mirror"] + status["homes_without_standby"])
