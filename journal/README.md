@@ -283,6 +283,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A node that had been frozen with its clocks vouched for an old etcd](bugs/frozen-voucher.md)
 - [A node that had read a write to an old etcd refused the true one](bugs/node-keeps-to-a-fork.md)
 - [A copy of etcd by `make-mirror` passed for the original](bugs/mirrored-etcd.md)
+- [Nodes that stopped together each counted on the other's vote](bugs/leavers-count-on-each-other.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)

@@ -18,7 +18,7 @@
 
 These could be losses or wrong answers:
 
-- Several empty nodes may end together just after a crash, if each weighs only its own vote. A node that cannot record its end because etcd fails just then counts as silent after a reboot.
+- A node that cannot record its end because etcd fails just then counts as silent after a reboot.
 - In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.

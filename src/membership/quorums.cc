@@ -122,14 +122,20 @@ Answer<Quorums> Quorums::survey(ClusterDirectory& directory, Ledgers& ledgers,
   const Nanos began = ledgers.now();
   answering = either_of(std::move(answering), ledgers.answering(to_confirm, kTimeToConfirm));
   answering = either_of(std::move(answering), ledgers.answering(doubtful, kTimeToAnswer));
-  Quorums quorums = of(held->council, held->nodes, held->leases, answering);
+  const auto count = [&] {
+    for (NodeInfo& node : held->nodes) {
+      node.ended |= as_if_ended && node.leaving != 0 && includes(answering, node.ledger);
+    }
+    const Seats ended = SeatNews::of(answering, held->nodes).ended;
+    return of(held->council, held->nodes, held->leases, without(answering, ended));
+  };
+  Quorums quorums = count();
   if (!quorums.survive_a_failure || ledgers.now() - began < kTimeToAnswer) return quorums;
 
   // It has waited for a silent node, which is just when seats change.
   held = Records::read(directory, as_if_ended);
   FARLIST_TRY(held);
-  const Seats ended = SeatNews::of(answering, held->nodes).ended;
-  return of(held->council, held->nodes, held->leases, without(answering, ended));
+  return count();
 }
 
 }  // namespace farlist

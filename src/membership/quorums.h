@@ -24,7 +24,7 @@ struct Quorums {
                     const std::map<NodeId, LeaseRecord>& leases, Seats answering);
   // Blocks. Of the nodes that the caller has just heard from, it asks only the council's. They may
   // have been heard through relays, which carry no votes. With `as_if_ended`, it tells how things
-  // would stand once that node had stopped in order.
+  // would stand once that node had stopped in order, and all that answer and are leaving too.
   static Answer<Quorums> survey(ClusterDirectory& directory, Ledgers& ledgers,
                                 std::span<const fabric::Incarnation> heard_from = {},
                                 std::optional<NodeId> as_if_ended = {});

@@ -155,5 +155,21 @@ TEST(WitnessSimulator, SeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 10; ++seed) EXPECT_EQ(run_schedule(seed), run_schedule(seed));
 }
 
+// Each could end alone. The dead machine still has its seat, since no node reaches etcd.
+TEST(Seats, NodeThatIsLeavingDoesNotCountOnAnotherThatIs) {
+  Story story({.machines = 5});
+  story.network.cut({kMachines, kEtcd});
+  story.set_state(4, Is::kVanished);
+  const auto may_end = [&](NodeId id) {
+    return story.await(story.run_once(Cluster::kOperatorHost, [&](Process& process) {
+      const Stage::Directory directory = story.open_directory(process);
+      EXPECT_TRUE(directory->set_leaving(story.node(id).info(), 1));
+      return Quorums::survey(*directory, *story.open_ledgers(process), {}, id).value().are_whole();
+    }));
+  };
+  EXPECT_EQ(may_end(0), true);
+  EXPECT_EQ(may_end(1), false);
+}
+
 }  // namespace
 }  // namespace farlist::witnesses
