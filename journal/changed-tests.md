@@ -315,3 +315,6 @@ Nobody else has read these: the new test of the thinned index allows 100 round t
 With [the turn from a fork](bugs/node-keeps-to-a-fork.md), the witnesses' S6 is **looser**: a mark may be replaced if neither its state nor the one that counts has the other. S5 is unchanged.
 `set_draining` now asks the council, so the stories of the council make their unheard writes by `set_leaving`. `test_a_node_that_has_read_a_write_*` makes its fork while all nodes are paused.
 The two tests of `test_etcd_disks.py` in which an old disk has overtaken the true one wrote to it by `drain --undo`. They now put the record, a trace and the head themselves, and are as strict.
+
+Once heirs testified in the simulator, seed 1932929889000000919 broke S4. A node was restored, two of its three witnesses rebooted, and the third was restored too. No memory of its later beats was left, which X3 excuses.
+But the judge knew of lost and restored ledgers only from records and live votes. It now counts testimonies as well, which is **looser**.

@@ -53,6 +53,7 @@ class Judge {
   const State* counted() const { return counted_; }
 
   void note_record(const Record& record);
+  void note_lost_ledger(LedgerId ledger) { gone_ledgers_.insert(ledger); }
   void note_copy(const Node& original);
   void note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64_t left);
   void note_witnesses(const Node& process, const Seats& witnesses);

@@ -11,6 +11,7 @@ namespace farlist::witnesses {
 namespace {
 
 constexpr size_t kLedgerBytes = 1024;  // Enough for the few nodes that there are.
+constexpr NodeId kMostNodes = 16;
 constexpr Nanos kPause = 100 * kMillisecond;
 constexpr Nanos kTimeToObject = 2 * kSecond;
 
@@ -117,6 +118,10 @@ bool Node::confirm_end(Stage& stage, Process& coroner, const Node& process,
   const Answer<Term> is_latest = check_latest(*directory, *stage.open_ledgers(coroner),
                                               process.info_, process.last_noted_, testimonies);
   if (testimonies != nullptr) {
+    for (NodeId about = 0; about < kMostNodes; ++about) {
+      const uint64_t beat = word_of(process.gate_.words(), ledger::beat_of(about));
+      stage.judge.note_vote(process, ledger::beat_of(about), beat, beat);
+    }
     std::ignore = testimonies->give(directory->store(), process.info_,
                                     process.gate_.words().region(0), coroner.now());
   }
@@ -181,6 +186,7 @@ void Node::take_id(const std::function<bool(const NodeInfo&)>& objects) {
 // As in Succession.
 void Node::retire_if_missed(const NodeInfo& last) {
   if (!std::exchange(is_testifying_, true)) {
+    stage_.judge.note_lost_ledger(last.ledger);
     stage_.spawn(*this, [this, last] {
       const Stage::Directory directory = stage_.open_directory(*this);
       for (Testimonies testimonies; !has_joined_; Fiber::sleep(Testimonies::kPeriod)) {
