@@ -200,6 +200,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An interrupted `accept --loss` stopped reuse everywhere](bugs/interrupted-accept-stops-reuse.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
+- [A killed `recover` left homes stopped](bugs/killed-recover-stops-homes.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
 - [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
@@ -295,6 +296,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Inserts that rush into an empty list failed without any fault](bugs/rush-into-an-empty-list.md)
 - [A save that ended after its mark could be neither repeated nor undone](bugs/save-cannot-be-finished.md)
+- [A suspended `down --save` closed the cluster again after an `--undo`](bugs/save-wakes-after-an-undo.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)
 - [With a password, one silent member of etcd blinded some scrapes](bugs/scrape-meets-a-silent-member.md)
 - [A home whose filling pair was sealed got no room for its second copy](bugs/sealed-failover-gets-no-room.md)

@@ -318,3 +318,5 @@ The two tests of `test_etcd_disks.py` in which an old disk has overtaken the tru
 
 Once heirs testified in the simulator, seed 1932929889000000919 broke S4. A node was restored, two of its three witnesses rebooted, and the third was restored too. No memory of its later beats was left, which X3 excuses.
 But the judge knew of lost and restored ledgers only from records and live votes. It now counts testimonies as well, which is **looser**.
+
+`Recover.RunThatIsKilledStopsNoHome` now kills at every step, and also needs every home. The monitors compare minimum eras without the bits of a closure, which no story had set before.

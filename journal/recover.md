@@ -34,7 +34,7 @@ The snapshot and the roster are the *chronicle*. It costs at most ten nodes thre
 - **Two generations.** The leases must come back before the keys can be read, and the homes must stay shut until they have been. So an odd generation answers about all but homes.
   The other way was to have nodes report their own keys through etcd. That is about 100 MB for 1,000 large nodes, and the keys could still not be changed.
 - **A pair moves in three steps.** The prototype went from epoch e to e + 2 in one CAS for each copy. If only one lands, a paused opener can open the other for e + 1, which
-  then fails over, and the stale copy has the higher key. Staying in e + 1 first leaves only states that the failover already knows.
+  then fails over, and the stale copy has the higher key. Staying in e + 1 first prevents that. [A fourth step](bugs/killed-recover-stops-homes.md) lets clients finish each.
 - **A copy that newly goes on alone is only sealed.** Two runs that each miss another machine could otherwise open two lone copies.
 - **Regions that were reserved for a new home become an empty home.** The lost directory may have accepted it. If they were freed, and the home made again in epoch 1, a paused maker would have the wrong pair in the right epoch.
 
@@ -71,6 +71,4 @@ These ran under the racing shells of `tests/system/traffic.py`, whose record was
 
 ## What is left
 
-- Paused openers are argued and not staged.
-- A run that is killed between the two CASes of a step leaves that home stopped until the next run. At most eight homes are under way.
 - If a backup lacks only a write that one gateway has seen, and no node, `recover` finds it current. That gateway must be started again.

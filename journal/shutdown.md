@@ -58,9 +58,6 @@ At first `down` only looked at all homes again once the file was on disk. A home
 
 ## What is left
 
-- The closure does not run in the simulator. It is tested with real processes: under load, with a frozen machine, across a failover, with a failing disk, and with `down` killed.
-- A `down --save` that is suspended across an `--undo` can close homes again before it fails. A fallback that was dropped while closed is still closed if it is recalled after an `--undo`.
-  Both were found by reading, and lose nothing: calls are `unavailable` until another `--undo`.
 - A refused gateway tries again at once until its deadline, and so loads the nodes during the dump.
 - If etcd is lost too, there is no tombstone. A node that slept through the loss then waits for `recover`, and must be stopped by hand.
 - A gateway of the old cluster gets errors until it connects again.

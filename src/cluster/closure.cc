@@ -29,9 +29,8 @@ Answer<Closure> Closure::connect(const std::string& cluster, const std::string& 
   auto engine = connect_engine(cluster, {.deadline = kTimeForADoor, .secret_file = secret_file},
                                Purpose::kUpkeep);
   FARLIST_TRY(engine);
-  Closure closure;
-  closure.directory_ = std::move(*directory);
-  closure.engine_ = std::move(*engine);
+  Closure closure(std::move(*directory), **engine, fabric::draw_id());
+  closure.own_engine_ = std::move(*engine);
   return closure;
 }
 
@@ -81,7 +80,7 @@ Answer<void> Closure::reopen(Whose closure) {
     }
     return reopening;
   }));
-  FARLIST_TRY(set_homes(Door::kOpen, reopening));
+  FARLIST_TRY(set_homes(door_opened_by(run_), reopening));
   return directory_->end_phase(reopening);
 }
 
@@ -89,16 +88,16 @@ Answer<void> Closure::reopen(Whose closure) {
 // link in an earlier home could lead to it.
 Answer<void> Closure::set_homes(Door door, const Phase& own) {
   Homes& homes = engine_->memory().homes();
-  Pass pass{door, {Door::kOpen, door_closed_by(run_)}, {}, {}};
+  Pass pass{door, {Door::kUntouched, door_closed_by(run_)}, {}, {}};
   for (size_t done = 0;;) {
     if (!engine_->run(homes.reload())) return failure("{}", homes.last_error());
     for (; done < homes.count(); ++done) {
       if (!homes.lost(done)) pass.due.push_back(done);
     }
     if (pass.due.empty()) break;
+    // Q6. A later run has yet to give its own tag to every home and door that this one has seen.
+    FARLIST_TRY(check_phase(own));
     engine_->run(set_all(pass));
-    // Q6: a door that was seen while the phase was still this run's is that of an earlier run.
-    if (!pass.strangers.empty()) FARLIST_TRY(check_phase(own));
     for (const auto& [home, stranger] : std::exchange(pass.strangers, {})) {
       pass.due.push_back(home);
       if (std::ranges::count(pass.replaced, stranger) == 0) pass.replaced.push_back(stranger);

@@ -14,6 +14,9 @@ namespace farlist {
 class Closure {
  public:
   static Answer<Closure> connect(const std::string& cluster, const std::string& secret_file);
+  // `run` is a number that no other run has.
+  Closure(std::unique_ptr<ClusterDirectory> directory, Engine& engine, uint64_t run)
+      : directory_(std::move(directory)), engine_(&engine), run_(run) {}
 
   // Keeps new clients out. After a failure, no home has been closed by this run, but clients may be
   // kept out until `reopen`. If an earlier run has saved the cluster, this one goes on under that
@@ -32,8 +35,6 @@ class Closure {
   Answer<void> reopen(Whose closure);
 
  private:
-  Closure() = default;
-
   // One try at some homes.
   struct Pass {
     Door wanted;
@@ -50,8 +51,9 @@ class Closure {
   Task<> set_some(Pass& pass);
 
   std::unique_ptr<ClusterDirectory> directory_;
-  std::unique_ptr<Engine> engine_;
-  uint64_t run_ = fabric::draw_id();
+  Engine* engine_;
+  std::unique_ptr<Engine> own_engine_;  // If `connect` has made it.
+  uint64_t run_;
   bool is_saved_already_ = false;
   size_t changes_ = 0;  // How often a copy was not found as it was wanted.
 };

@@ -106,14 +106,20 @@ Task<bool> Salvage::move_pair(Route next, Copy primary, Copy mirror) {
   // A copy that awaits its opening may still have the key of a filling pair, which is full.
   const bool fills =
       primary.key.stage() == Stage::kFilling && primary.key.epoch() == mirror.key.epoch();
-  bool is_ready = false;
   if (fills) {
-    is_ready = co_await filler_.fill(primary, mirror);
+    if (const bool full = co_await filler_.fill(primary, mirror); !full) co_return false;
   } else {
-    is_ready = co_await rekey_pair(primary, mirror, staying);
+    if (primary.key.epoch() != mirror.key.epoch()) {
+      const Route opened{staying.home, staying.at};
+      const bool is_mirror = primary.key.epoch() == opened.at.epoch;
+      co_await regions_.open(opened);
+      (is_mirror ? mirror : primary) = is_mirror ? opened.mirror() : opened.primary();
+    }
+    if (const bool stays = co_await rekey_pair(primary, mirror, staying); !stays) co_return false;
   }
-  if (!is_ready) co_return false;
   ++staying.at.epoch;
+  const Route between{staying.home, staying.at};
+  if (const bool opened = co_await rekey_pair(primary, mirror, between); !opened) co_return false;
   if (const bool stays = co_await rekey_pair(primary, mirror, staying); !stays) co_return false;
   co_return co_await rekey_pair(primary, mirror, next);
 }

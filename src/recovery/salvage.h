@@ -3,11 +3,11 @@
 // Clients fail homes over meanwhile, and whoever has paused may go on at any time. So each step is
 // a CAS from the key that the plan was made for (R2), and leaves keys from which plan.h can go on.
 //
-// A pair serves throughout. It stays (B8), stays in the next epoch, and is opened in the one after
-// that. The lost directory can have accepted only the same pair for the next epoch, so a paused
-// opener does no harm. A survivor is only sealed, and so is the second copy that is made of it.
-// They are opened like any others, once the directory names them, since nothing but the directory
-// keeps two survivors apart.
+// A pair serves throughout. Twice it stays (B8) and is opened in the next epoch, as in a renewal,
+// so clients can finish any step that is half done (B2). The lost directory can have accepted only
+// the same pair for the first of those epochs, so a paused opener does no harm. A survivor is only
+// sealed, and so is the second copy that is made of it. They are opened like any others, once the
+// directory names them, since nothing but the directory keeps two survivors apart.
 #pragma once
 
 #include <set>

@@ -36,7 +36,7 @@ void ReuseMonitor::on_effect(const Effect& effect) {
   if (access.writes() && access.on_primary()) check_writer(effect);
   if (!access.is_cas()) return;
   if (access.offset() == header::kEra && access.on_primary()) on_era(access);
-  if (access.offset() == header::kMinEra) note_if_safe(access.desired);
+  if (access.offset() == header::kMinEra) note_if_safe(without_closure(access.desired));
   if (access.at_link(world_.geometry())) on_link(access);
 
   const std::optional<Pointer> block = claimed_block(access);
@@ -210,7 +210,7 @@ bool ReuseMonitor::serves(HomeId home, Era era) {
     if (!site.exists()) return false;
     const FenceKey key = world_.node(site).key(site.region);
     if (key.state() < FenceKey::kPrimary || key.home() != home) return false;
-    const Era min_era = world_.words(site)[header::kMinEra / kWordBytes];
+    const Era min_era = without_closure(world_.words(site)[header::kMinEra / kWordBytes]);
     return min_era <= era && (min_era != 0 || used_homes_.contains(home));
   });
 }
