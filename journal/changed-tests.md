@@ -320,3 +320,6 @@ Once heirs testified in the simulator, seed 1932929889000000919 broke S4. A node
 But the judge knew of lost and restored ledgers only from records and live votes. It now counts testimonies as well, which is **looser**.
 
 `Recover.RunThatIsKilledStopsNoHome` now kills at every step, and also needs every home. The monitors compare minimum eras without the bits of a closure, which no story had set before.
+
+Four tests killed `down --save` by SIGXFSZ, which [was a bug](bugs/size-limit-shuts-the-floor.md). `kill_a_save` now stops it at the same write, and sends SIGKILL. Their demands are unchanged.
+A tester's script, `undo_opens_nothing.py`, set its scene in the same way. `test_a_quarter_of_the_lists_is_rescued_*` replaces it.

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <memory>
 
 #include "base/files.h"
@@ -95,6 +96,8 @@ Answer<Saved> close_and_dump(const Arguments& arguments, const std::string& file
 }
 
 Answer<Saved> save_lists(const Arguments& arguments, const std::string& file) {
+  // A write beyond `ulimit -f` then fails as on a full disk, and the cluster is reopened.
+  std::signal(SIGXFSZ, SIG_IGN);
   if (const Answer<void> possible = check_can_save(arguments, file); !possible) {
     return failure("{}. Nothing changed", possible.error());
   }

@@ -4,6 +4,8 @@
 
 **Cause.** SIGXFSZ killed it before it could reopen the cluster.
 
-**Fix.** None yet, and `down --undo` opens the cluster. Ignoring the signal in `down` mends it, and was tried. It was taken out again, since fault tests use that very signal to kill a save at its write. They need another way first.
+**Fix.** A save ignores the signal. The write then fails as on a full disk, and the cluster is reopened.
 
-**Test.** `test_a_limit_on_the_size_of_files_does_not_kill_a_save`, which is expected to fail.
+**Cost.** Fault tests had used that signal to kill a save at its write, and [now do so otherwise](../changed-tests.md). To die of the signal after the reopening would have kept their exit status, but they would then have tested nothing.
+
+**Test.** `test_a_save_that_fails_leaves_the_cluster_serving[default]`, which failed before.

@@ -4,6 +4,7 @@ import base64
 import http.client
 import http.server
 import json
+import re
 import signal
 import subprocess
 import threading
@@ -12,7 +13,7 @@ from deployment import deploy  # noqa: F401
 from harness import eventually, farlist, inserts, send
 from stall import resume, stall  # noqa: F401
 from test_dump import forged
-from test_shutdown import BACK, save_to_a_small_disk
+from test_shutdown import BACK, kill_a_save, save_to_a_small_disk
 from test_stalled_commands import BEFORE_THE_LOCK
 
 
@@ -82,15 +83,27 @@ def test_a_save_whose_first_write_gets_no_answer_lets_clients_in_again(deploy, t
     cluster.trade()
 
 
-def test_an_undo_opens_the_homes_that_are_in_reach(up, tmp_path):
+def test_an_undo_opens_the_homes_that_are_in_reach(up, stall, tmp_path):  # noqa: F811
     cluster, names = up(nodes=6, memory_mib=8), [f"book{number:02}" for number in range(60)]
     (tmp_path / "orders").write_bytes(forged(*((name.encode(), 5, range(5)) for name in names)))
     cluster.run("restore", tmp_path / "orders")
-    assert save_to_a_small_disk(cluster, tmp_path / "orders", "default")[1] == -signal.SIGXFSZ
+    kill_a_save(stall, cluster, tmp_path / "orders")
     with cluster.two_nodes_that_homes_need() as silent:
         send(signal.SIGSTOP, silent)
     assert "do not answer" in cluster.run("down", "--undo", exits=2)
     assert "Dumped 0 " not in cluster.run("dump", tmp_path / "rescued", "--partial", exits=1)
+
+
+def test_a_quarter_of_the_lists_is_rescued_after_a_killed_save(up, stall, tmp_path):  # noqa: F811
+    cluster = up(nodes=6, memory_mib=8, transport="tcp", directory="etcd")
+    (tmp_path / "orders").write_bytes(forged(*((b"book%02d" % number, 5, range(5)) for number in range(60))))
+    cluster.run("restore", tmp_path / "orders")
+    kill_a_save(stall, cluster, tmp_path / "saved")
+    with cluster.two_nodes_that_homes_need() as silent:
+        send(signal.SIGSTOP, silent)
+    assert "do not answer" in cluster.run("down", "--undo", exits=2)
+    said = cluster.run("dump", tmp_path / "rescued", "--partial", exits=1)
+    assert int(re.search(r"Dumped \d+ entries of (\d+) lists", said)[1]) >= 15
 
 
 def test_of_two_restores_the_one_that_founds_the_cluster_goes_on(deploy, stall, tmp_path):  # noqa: F811

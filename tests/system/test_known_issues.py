@@ -81,13 +81,3 @@ def test_a_child_can_connect_though_a_thread_was_resolving_a_name(farlist, tmp_p
     if ended == -signal.SIGALRM:
         raise StillThere("the child hangs")
     assert ended == 0
-
-
-@known_issue
-def test_a_limit_on_the_size_of_files_does_not_kill_a_save(up, tmp_path):
-    local, limited = up(), ["env", "--default-signal=XFSZ", "prlimit", "--fsize=1000", "--core=0"]
-    local.perform(["create a", *(f"insert a {price} 0 0 1" for price in range(200))])
-    if local.start("down", "--save", tmp_path / "dump", through=limited).wait() == -signal.SIGXFSZ:
-        local.run("down", "--undo")
-        raise StillThere("the cluster stayed closed until `down --undo`")
-    local.perform(["cancel a 0 0 0"])

@@ -10,6 +10,7 @@ import pytest
 
 from deployment import NAMES, deploy, pids  # noqa: F401
 from harness import eventually, inserts, is_running, send, walk_lines
+from stall import stall  # noqa: F401
 from test_dump import forged
 from test_twins import lock_of
 
@@ -116,30 +117,38 @@ def fill(cluster):
     cluster.perform(["create a", *inserts("a", range(2000))])
 
 
+def kill_a_save(stall, cluster, file):  # noqa: F811
+    """At its first write of entries, when every home is closed."""
+    down = stall(cluster, "down", "--save", file, at=("write", ".draft"))
+    down.kill()
+    assert down.wait() == -signal.SIGKILL and "Trading stops" in down.stderr.read()
+
+
 def save_to_a_small_disk(cluster, file, on_overflow):
-    """The trial file fits, and the dump does not. By default the kernel then kills its writer."""
+    """The trial file fits, and the dump does not."""
     through = ["env", f"--{on_overflow}-signal=XFSZ", "prlimit", "--fsize=1000", "--core=0"]
     down = cluster.start("down", "--save", file, through=through, stderr=subprocess.PIPE)
     return down.communicate()[1], down.returncode
 
 
-def test_a_save_that_fails_leaves_the_cluster_serving(up, tmp_path):
+@pytest.mark.parametrize("on_overflow", ["ignore", "default"])
+def test_a_save_that_fails_leaves_the_cluster_serving(up, tmp_path, on_overflow):
     cluster = up(transport="tcp", directory="etcd")
     fill(cluster)
     for file in tmp_path / "missing/dump", tmp_path, "", f"{cluster.address}/etcd/dump":
         assert "Nothing changed" in cluster.run("down", "--save", file, exits=2)
-    said, code = save_to_a_small_disk(cluster, tmp_path / "dump", "ignore")
+    said, code = save_to_a_small_disk(cluster, tmp_path / "dump", on_overflow)
     assert code == 2 and "serves again" in said
     cluster.perform(["cancel a 0 0 0"])
     cluster.await_tidy(1999)
 
 
-def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_undone(up, tmp_path):
+def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_undone(up, stall, tmp_path):  # noqa: F811
     cluster = up(nodes=4, transport="tcp", directory="etcd")
     fill(cluster)
     gateway = cluster.shell(deadline_ms=200)
     eventually(lambda: gateway.walk("a")[1] == "end 2000")
-    assert save_to_a_small_disk(cluster, tmp_path / "dump", "default")[1] == -signal.SIGXFSZ
+    kill_a_save(stall, cluster, tmp_path / "dump")
     send(signal.SIGKILL, cluster.status()["nodes"][:1])
     cluster.await_mirrors()
     assert all(gateway.ask(f"cancel a {price} 0 0").startswith("error unavailable") for price in range(0, 2000, 400))
@@ -192,7 +201,7 @@ def test_no_client_gets_into_a_cluster_whose_restore_was_cut_short(up, tmp_path)
     assert cluster.script(["count a"]) == ["ok 20000"]
 
 
-def test_an_undo_that_was_suspended_does_not_open_what_a_later_save_has_closed(up, tmp_path):
+def test_an_undo_that_was_suspended_does_not_open_what_a_later_save_has_closed(up, stall, tmp_path):  # noqa: F811
     cluster = up(latency_us=20_000)
     (tmp_path / "first").write_bytes(forged((b"a", 100, range(100))))
     cluster.run("restore", tmp_path / "first")
@@ -200,7 +209,7 @@ def test_an_undo_that_was_suspended_does_not_open_what_a_later_save_has_closed(u
     eventually(lambda: gateway.walk("a")[1] == "end 100")
 
     def close():
-        assert save_to_a_small_disk(cluster, tmp_path / "dump", "default")[1] == -signal.SIGXFSZ
+        kill_a_save(stall, cluster, tmp_path / "dump")
 
     def suspend_an_undo():
         """Gives nothing if it has ended between two looks."""
@@ -225,14 +234,15 @@ def test_an_undo_that_was_suspended_does_not_open_what_a_later_save_has_closed(u
 
 
 @pytest.mark.long
-def test_a_fallback_that_slept_through_the_closing_takes_no_update(up, tmp_path):
+def test_a_fallback_that_slept_through_the_closing_takes_no_update(up, stall, tmp_path):  # noqa: F811
     cluster = up(nodes=2)
     fill(cluster)
     gateway = cluster.shell(deadline_ms=1000)
     eventually(lambda: gateway.walk("a")[1] == "end 2000")
     survivor, sleeper = cluster.status()["nodes"]
     send(signal.SIGSTOP, [sleeper])
-    eventually(lambda: save_to_a_small_disk(cluster, tmp_path / "dump", "default")[1] == -signal.SIGXFSZ)
+    eventually(lambda: cluster.start("dump", tmp_path / "dump").wait() == 0)
+    kill_a_save(stall, cluster, tmp_path / "dump")
     send(signal.SIGKILL, [survivor])
     send(signal.SIGCONT, [sleeper])
     cluster.restart(survivor["id"])
