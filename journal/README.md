@@ -286,6 +286,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A copy of etcd by `make-mirror` passed for the original](bugs/mirrored-etcd.md)
 - [Nodes that stopped together each counted on the other's vote](bugs/leavers-count-on-each-other.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
+- [A node that started on an earlier cluster's backup waited for ever](bugs/node-waits-for-an-earlier-cluster.md)
 - [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A machine that was added in a retired one's place stayed drained](bugs/retired-node-stays-drained.md)
@@ -295,6 +296,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An orderly rolling restart destroyed the lists](bugs/rolling-restart.md)
 - [Beside a silent machine a client stopped measuring round trips](bugs/round-trip-beside-a-silent-machine.md)
 - [Inserts that rush into an empty list failed without any fault](bugs/rush-into-an-empty-list.md)
+- [`down --save` failed beside a member of etcd with an old disk](bugs/save-beside-a-parted-member.md)
 - [A save that ended after its mark could be neither repeated nor undone](bugs/save-cannot-be-finished.md)
 - [A suspended `down --save` closed the cluster again after an `--undo`](bugs/save-wakes-after-an-undo.md)
 - [Walks that shared a vector skipped entries, and reported success](bugs/scans-share-a-vector.md)

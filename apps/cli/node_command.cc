@@ -90,7 +90,7 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
   const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
-  if (!node && !StopSignals::pending() && tombstone.is_there())
+  if (!node && !StopSignals::pending() && tombstone.ends_the_wait())
     return Afterwards::kAwaitNextCluster;
   FARLIST_TRY(node);
   if (!machine_is_given) warn_of_shared_kernel(**directory, (*node)->info().machine);

@@ -6,6 +6,7 @@
 
 #include "base/decimal.h"
 #include "directory/binding.h"
+#include "directory/etcd_store.h"
 #include "directory/location.h"
 #include "directory/rebased_store.h"
 #include "directory/records.h"
@@ -16,6 +17,19 @@ namespace {
 Answer<std::unique_ptr<Store>> open_unheeding(const std::string& cluster) {
   return Location::resolve(cluster).and_then(
       [](const Location& location) { return location.open_store("", Heed::kNothing); });
+}
+
+// One for each member of etcd, if there are several.
+std::vector<std::string> urls_of_members(const std::string& url) {
+  std::vector<std::string> urls = Location::resolve(url).value_or(Location()).etcd_members();
+  if (urls.size() == 1) return {};
+  for (std::string& one : urls)
+    one = fmt::format("{}{}{}", kEtcdScheme, one, url.substr(url.rfind('/')));
+  return urls;
+}
+
+Answer<ClusterSettings> settings_in(Store& unheeding) {
+  return unheeding.get(records::kSettingsKey).map(without_base).and_then(records::decode_settings);
 }
 
 std::string tombstone_key(fabric::ClusterId id) {
@@ -39,9 +53,8 @@ Record note_ids(const std::vector<Record>& nodes) {
   return ids;
 }
 
-}  // namespace
-
-Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in) {
+Answer<fabric::ClusterId> remove_at(const std::string& url, const std::optional<Phase>& only_in,
+                                    std::optional<fabric::ClusterId> only = std::nullopt) {
   const auto store = open_unheeding(url);
   FARLIST_TRY(store);
   const Answer<Record> held = (*store)->get(records::kSettingsKey);
@@ -50,6 +63,7 @@ Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& 
   const Answer<ClusterSettings> settings = records::decode_settings(without_base(*held));
   FARLIST_TRY(settings);
   FARLIST_TRY(check_binding(settings->cluster_id));
+  if (only && settings->cluster_id != *only) return failure("another cluster has its name");
   if (only_in && settings->phase != *only_in) return failure("another command has taken over");
   std::vector<Record> lasting{{tombstone_key(settings->cluster_id)}};
   if (settings->bootstrapped) {
@@ -58,8 +72,24 @@ Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& 
     lasting.push_back(note_ids(*nodes));
   }
   FARLIST_TRY((*store)->replace_all(*held, lasting));
-  if (Tombstone(url, settings->cluster_id).is_there()) return {};
+  if (Tombstone(url, settings->cluster_id).is_there()) return settings->cluster_id;
   return failure("etcd has not confirmed that the cluster is removed");
+}
+
+}  // namespace
+
+// A store that heeds no council takes the member with the highest revision, which may have parted
+// from the others. A phase names its run, so only the state that the run has used can be in it. The
+// nodes may look for the tombstone in any state, so all others get it afterwards.
+Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in) {
+  const std::vector<std::string> members = urls_of_members(url);
+  Answer<fabric::ClusterId> removed = remove_at(url, only_in);
+  for (size_t i = 0; !removed && only_in && i < members.size(); ++i) {
+    if (const auto there = remove_at(members[i], only_in)) removed = there;
+  }
+  FARLIST_TRY(removed);
+  for (const std::string& member : members) std::ignore = remove_at(member, std::nullopt, *removed);
+  return {};
 }
 
 Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer) {
@@ -79,6 +109,13 @@ Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registratio
 bool Tombstone::is_there() {
   if (!unheeding_) unheeding_ = open_unheeding(cluster_).value_or(nullptr);
   return unheeding_ && unheeding_->get(tombstone_key(id_)).value_or(Record()).version != 0;
+}
+
+bool Tombstone::ends_the_wait() {
+  if (is_there()) return true;
+  if (!unheeding_) return false;
+  const Answer<ClusterSettings> settings = settings_in(*unheeding_);
+  return settings && settings->cluster_id != id_;
 }
 
 }  // namespace farlist

@@ -29,6 +29,9 @@ class Tombstone {
   bool explains(const Store& store) {
     return store.condition() == Store::Condition::kGoneBack && is_there();
   }
+  // Whether it is there, or etcd holds another cluster. That is reason enough to start over for a
+  // node that has not joined yet, and so has nothing to lose.
+  bool ends_the_wait();
 
  private:
   std::string cluster_;

@@ -110,7 +110,9 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       last = parts_.directory.check_not_gone_back().map([&] { return *last; });
     if (last) last = parts_.coroner.stop_twins(*last, fate).map([&] { return *last; });
     if (!last) {
-      if (parts_.tombstone.explains(parts_.directory.store())) return failure("{}", last.error());
+      const bool has_gone_back =
+          parts_.directory.store().condition() == Store::Condition::kGoneBack;
+      if (has_gone_back && parts_.tombstone.ends_the_wait()) return failure("{}", last.error());
       log::warn(limit, "Waiting: {}.", last.error());
       continue;
     }

@@ -91,8 +91,8 @@ Answer<void> check_no_other_cluster(Draft& draft, fabric::ClusterId own) {
   return failure(
       "etcd holds another cluster of this name than the nodes have joined. Leave them running: "
       "they have the only copies of their lists. If etcd is a backup from before the last `init`, "
-      "run `etcdctl del --prefix /farlist/NAME/`, run this again, and then restart any node that "
-      "was started on that backup. If `init` was run after etcd was lost, save and end the new "
+      "run `etcdctl del --prefix /farlist/NAME/`, and run this again. "
+      "If `init` was run after etcd was lost, save and end the new "
       "cluster with `farlist down --save FILE`, and run this again");
 }
 

@@ -9,10 +9,13 @@ import signal
 import subprocess
 import threading
 
+import pytest
+
 from deployment import deploy  # noqa: F401
-from harness import eventually, farlist, inserts, send
+from harness import eventually, farlist, free_address, inserts, send, walk_lines
 from stall import resume, stall  # noqa: F401
 from test_dump import forged
+from test_etcd_disks import PRICES, floor  # noqa: F401
 from test_shutdown import BACK, kill_a_save, save_to_a_small_disk
 from test_stalled_commands import BEFORE_THE_LOCK
 
@@ -115,3 +118,21 @@ def test_of_two_restores_the_one_that_founds_the_cluster_goes_on(deploy, stall, 
     code, said = resume(second)
     assert code == 2 and "another `init`" in said
     cluster.assert_whole()
+
+
+@pytest.mark.long
+def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path):  # noqa: F811
+    cluster = floor(listed=3, running=3)
+    cluster.await_status(lambda status: status["survives_next_failure"])
+    cluster.end_member(0)
+    cluster.await_member(1)
+    cluster.run("drain", "--node", 2, "--undo")  # A write that the member misses.
+    cluster.peers[0] = f"http://{free_address()}"  # Or its peers would hear that they are removed, and exit.
+    cluster.start_member(0, "disk0", "--force-new-cluster")
+    cluster.await_member(0)
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
+    for _ in range(200):  # Its revision is then the highest.
+        cluster.etcdctl(0, "put", "filler", "").check_returncode()
+    cluster.run("down", "--save", tmp_path / "orders")
+    assert [member.poll() for member in cluster.etcd.values()] == [None] * 3
+    eventually(lambda: all("has freed its memory" in cluster.log_of(node) for node in cluster.nodes))

@@ -8,9 +8,8 @@ from pathlib import Path
 import pytest
 
 from deployment import deploy, outlast_leases  # noqa: F401
-from harness import eventually, free_address, walk_lines
+from harness import eventually
 from stall import resume, stall  # noqa: F401
-from test_etcd_disks import PRICES, floor  # noqa: F401
 from test_known_issues import StillThere, known_issue, within_ten_seconds
 from test_slow_etcd import way_to_etcd  # noqa: F401
 
@@ -22,24 +21,6 @@ timed_known_issue = pytest.mark.xfail(strict=False, raises=StillThere, reason="a
 def outcome(command):
     said = command.communicate()[1]
     return command.returncode, said
-
-
-@timed_known_issue
-def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path):  # noqa: F811
-    cluster = floor(listed=3, running=3)
-    cluster.await_status(lambda status: status["survives_next_failure"])
-    cluster.end_member(0)
-    cluster.await_member(1)
-    cluster.run("drain", "--node", 2, "--undo")  # A write that the member misses.
-    cluster.peers[0] = f"http://{free_address()}"  # Or its peers would hear that they are removed, and exit.
-    cluster.start_member(0, "disk0", "--force-new-cluster")
-    cluster.await_member(0)
-    assert cluster.script(["walk a"]) == walk_lines(PRICES)
-    code, said = outcome(cluster.start("down", "--save", tmp_path / "orders", stderr=subprocess.PIPE))
-    assert [member.poll() for member in cluster.etcd.values()] == [None] * 3
-    if code != 0:
-        assert "the lists were saved" in said
-        raise StillThere(said)
 
 
 @known_issue

@@ -6,7 +6,6 @@ import time
 import pytest
 from harness import eventually, walk_lines
 from test_etcd_disks import PRICES
-from test_known_issues import StillThere, known_issue
 from test_recover import CHRONICLE_S, cluster  # noqa: F401
 
 
@@ -63,7 +62,6 @@ def test_a_node_does_not_register_in_a_backup_from_when_it_was_stopped(cluster, 
     assert cluster.nodes[3].poll() is None
 
 
-@known_issue
 @pytest.mark.long
 def test_a_node_that_starts_on_an_earlier_clusters_backup_joins_after_recover(cluster):  # noqa: F811
     cluster.start_etcd(1)
@@ -84,6 +82,6 @@ def test_a_node_that_starts_on_an_earlier_clusters_backup_joins_after_recover(cl
     cluster.recover()
     give_up = time.monotonic() + 10
     while "as incarnation" not in cluster.log_of(2):
-        if time.monotonic() > give_up:
-            raise StillThere("the node goes on waiting for the earlier cluster")
+        assert time.monotonic() < give_up, "the node goes on waiting for the earlier cluster"
         time.sleep(0.1)
+    cluster.await_share(2)
