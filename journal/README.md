@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
+- [The embedded directory never dropped a last machine's links](bugs/embedded-directory-keeps-links.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)
 - [The era could go back, and memory was then reused at once](bugs/era-going-back.md)
 - [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)

@@ -12,10 +12,13 @@
 //     theirs.
 // S4: A store may have a *mark* in a second file, which is the highest `end` that it has had. While
 //     its own is lower, an old copy has taken its place, and every call fails.
+// S5: A long value is appended behind the mapped part, and its record holds only its place. Whoever
+//     replaces it frees its pages. So a reader believes it only if its record is still the key's
+//     latest afterwards.
 //
 // So a put takes effect in one instruction, and a process that stops or dies anywhere costs at most
-// the space of one record. The price is that the file only grows, by 56 bytes or so for each repair
-// of a home. It has room for about twenty million.
+// the space of one record. The price is that the records only grow, by 56 bytes or so for each
+// repair of a home. There is room for about twenty million.
 #pragma once
 
 #include <filesystem>

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
@@ -178,15 +181,38 @@ TEST(EmbeddedStore, AFullFileSystemFailsAPutUntilThereIsRoomAgain) {
 }
 
 // A known issue. Only the latest value of the key is needed, as with the transcripts of a home.
-TEST(EmbeddedStore, DISABLED_TakesLongRecordsForAsLongAsTheyReplaceEachOther) {
+TEST(EmbeddedStore, TakesLongRecordsForAsLongAsTheyReplaceEachOther) {
   const std::string path = make_embedded_store();
   const auto store = open_embedded_store(path).value();
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::filesystem::remove(path);
   Record record{.key = "transcript", .value = std::string(size_t{8} << 20, 'x')};
   for (; record.version < 65; ++record.version) {
     const Answer<std::vector<Record>> put = store->put_each(std::span(&record, 1), {});
     ASSERT_TRUE(put) << put.error();
   }
+  EXPECT_TRUE(store->get(record.key) == record);
+  struct stat status {};
+  ASSERT_EQ(fstat(file.get(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, 16 << 20);
+}
+
+TEST(EmbeddedStore, S5_NobodyReadsALongValueThatIsBeingFreed) {
+  const std::string path = make_embedded_store();
+  const auto replace_often = [&](char letter) {
+    const auto store = open_embedded_store(path).value();
+    for (uint64_t version = 0; version < 2000;) {
+      const Record held = store->put("transcript", std::string(100'000, letter), version).value();
+      ASSERT_EQ(held.value.find('\0'), std::string::npos);
+      ASSERT_EQ(store->get(held.key)->value.find('\0'), std::string::npos);
+      version = held.version;
+    }
+  };
+  {
+    const std::jthread rival(replace_often, 'a');
+    replace_often('b');
+  }
+  std::filesystem::remove(path);
 }
 
 TEST(EmbeddedStore, RefusesAFileThatIsNotOne) {
