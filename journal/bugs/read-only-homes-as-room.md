@@ -8,6 +8,8 @@
 
 **Cost.** None that was measured. The census reads nothing more.
 
-**What remains.** A home counts as room until a repairer has recorded that it is alone. A restore that fits the other homes still stops if a name belongs in such a home.
+**The rest** (K23) was found by reading. A restore that fitted the other homes still stopped if a name belonged in such a home, or if no repairer had recorded the home as alone yet.
+It now first asks both copies of every home that is not lost, and refuses unless they answer. That costs a round trip for each 128 homes, and refuses some restores that would have been lucky. `--merge` still tries.
+`Restore.DoesNotBeginWhileSomeHomeTakesNoWrites` shows it.
 
 **Test.** `test_homes_that_take_no_writes_are_not_taken_for_room`, which failed before.

@@ -21,6 +21,13 @@ constexpr int kMissesInARow = 4;
 constexpr size_t kEntriesBesideHead = 720;
 constexpr size_t kShuffledAtOnce = 262'144;
 
+Task<Result<void>> ask_after(Attempt attempt, HomeId home) {
+  Round round(attempt.timeless());
+  round.read_era({home, header::kMinEra}, nullptr);
+  co_await round.run();
+  co_return Result<void>();
+}
+
 // Loads what it can in runs, and inserts the rest one by one.
 class Restorer {
  public:
@@ -40,6 +47,15 @@ class Restorer {
         "the list {} has entries already; nothing changed. --merge would add to it, even the "
         "entries that were cancelled since the dump",
         nonempty_list_);
+  }
+
+  // Any home may hold the link that a list's name needs.
+  Answer<void> require_writable_homes() {
+    const Result<void> writable =
+        for_each_concurrently(client_, client_.engine().memory().homes().count(), kInFlight,
+                              [&](size_t home) { return check_writable(home); });
+    if (writable) return {};
+    return failure("some homes take no writes; nothing changed. See `farlist status`");
   }
 
   Answer<Restored> write(std::string_view advice) {
@@ -86,6 +102,22 @@ class Restorer {
     return {};
   }
   bool is_lost(size_t index) const { return restored_.lost.contains(dump_.lists[index].name); }
+
+  // A home that is being repaired gets as long as an insert would give it.
+  Task<Result<void>> check_writable(HomeId home) {
+    Memory& memory = client_.engine().memory();
+    const auto body = [home](Attempt attempt) { return ask_after(attempt, home); };
+    Operation operation = memory.begin();
+    operation.deadline += (kAttempts - 1) * memory.deadline();
+    while (!memory.homes().lost(home)) {
+      const Result<void> answered = co_await memory.retry(memory.begin(), body);
+      if (answered && memory.homes().route(home).mirrored()) break;
+      if (memory.late(operation)) co_return tl::unexpected(Error::kUnavailable);
+      if (answered) memory.repair().start(home);
+      co_await memory.pause(operation, memory.deadline() / 20);
+    }
+    co_return Result<void>();
+  }
 
   Task<Result<void>> check_empty(size_t index) {
     progress_.tell("Looked for {} of {} lists.", index, lists_.size());
@@ -213,7 +245,10 @@ class Restorer {
 Answer<Restored> restore(AsyncClient& client, const Dump& dump, RestoreMode mode,
                          Progress progress) {
   Restorer restorer(client, dump, progress);
-  if (mode == RestoreMode::kIntoEmptyLists) FARLIST_TRY(restorer.require_empty_lists());
+  if (mode == RestoreMode::kIntoEmptyLists) {
+    FARLIST_TRY(restorer.require_empty_lists());
+    FARLIST_TRY(restorer.require_writable_homes());
+  }
   return restorer.write(mode == RestoreMode::kIntoNewCluster ? "" : "; --merge takes up the rest");
 }
 

@@ -11,7 +11,8 @@ constexpr size_t kLeastSteps = 20;
 // One list is long enough for a run, and the other's entries are inserted one by one.
 class Restoration {
  public:
-  Restoration() {
+  explicit Restoration(bool standbys = true)
+      : story({}, {.slots_per_home = 32, .standbys = standbys}) {
     const auto spool = EntryFile::spool_beside(testing::TempDir() + "dump").value();
     for (const auto& [name, count] : {std::pair("long", 20), std::pair("short", 2)}) {
       std::vector<Entry> entries;
@@ -23,12 +24,11 @@ class Restoration {
     }
   }
 
-  // Gives whether it has stalled. Only then may it fail.
+  // Gives whether it has stalled.
   bool run(
       RestoreMode mode, size_t step = Command::kNoStep, std::function<void()> meanwhile = [] {}) {
     Command command(story, step, std::move(meanwhile));
     command.run([&] { outcome = restore(command.process().client(), dump_, mode); });
-    EXPECT_TRUE(outcome || command.has_stalled()) << outcome.error();
     inserted += outcome ? outcome->inserted : 0;
     return command.has_stalled();
   }
@@ -58,7 +58,7 @@ class Restoration {
     EXPECT_LE(inserted, dump_.entries());
   }
 
-  Story story{{}, {.slots_per_home = 32, .standbys = true}};
+  Story story;
   std::map<std::string, Prices> wanted;
   Answer<Restored> outcome;  // Of the run that has ended last.
   size_t inserted = 0;       // As all runs together have reported.
@@ -73,6 +73,7 @@ TEST(Restore, RunThatIsInterruptedIsFinishedByAMerge) {
       Restoration all;
       const bool has_stalled = all.run(RestoreMode::kIntoEmptyLists, step, [&] {
         all.run(RestoreMode::kMerge);
+        EXPECT_TRUE(all.outcome) << all.outcome.error();
         if (stalls_for_long) all.expect_whole();  // Its slots have come free by then.
       });
       all.expect_whole();
@@ -91,6 +92,18 @@ TEST(Restore, OutlastsTheDeathOfAMachineAtAnyStep) {
     all.expect_whole();
     return has_stalled;
   });
+}
+
+TEST(Restore, DoesNotBeginWhileSomeHomeTakesNoWrites) {
+  Restoration all(/*standbys=*/false);
+  all.story.take_spares([] { return FenceKey::reserved(99, 2, 0); });
+  all.story.world().set_state(0, Node::kDead);
+  all.story.new_client().process().engine().become_janitor();
+  all.story.world().timeline().run_for(6 * kSecond);
+  all.run(RestoreMode::kIntoEmptyLists);
+  ASSERT_FALSE(all.outcome);
+  EXPECT_THAT(all.outcome.error(), testing::HasSubstr("take no writes; nothing changed"));
+  EXPECT_THAT(all.lists(), testing::IsEmpty());
 }
 
 }  // namespace
