@@ -201,6 +201,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An interrupted `accept --loss` stopped reuse everywhere](bugs/interrupted-accept-stops-reuse.md)
 - [A home whose merge was interrupted got no room for its second copy](bugs/interrupted-merge-gets-no-room.md)
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
+- [A killed node could not mend its `--machine` before the founding](bugs/killed-node-with-a-wrong-machine.md)
 - [A killed `recover` left homes stopped](bugs/killed-recover-stops-homes.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
@@ -288,6 +289,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Nodes that stopped together each counted on the other's vote](bugs/leavers-count-on-each-other.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [A node that started on an earlier cluster's backup waited for ever](bugs/node-waits-for-an-earlier-cluster.md)
+- [`recover` advised waking a machine that had rebooted](bugs/recover-advises-waking.md)
 - [After a plain `retire`, a restored etcd counted](bugs/retire-makes-old-etcd-count.md)
 - [`retire` ended healthy nodes that only the operator could not reach](bugs/retire-of-healthy-nodes.md)
 - [A machine that was added in a retired one's place stayed drained](bugs/retired-node-stays-drained.md)

@@ -58,7 +58,7 @@ Answer<LedgerId> Succession::take_id(Registration self) {
     disown_fallbacks();
     const Nanos asked_at = monotonic_now();
     Answer<NodeInfo> last = last_record(parts_.directory, id);
-    if (last && last->incarnation != 0 && (!last->ended || parts_.settings.bootstrapped)) {
+    if (last && last->incarnation != 0 && parts_.settings.bootstrapped) {
       FARLIST_TRY(check_succession(last.value(), self.node));
     }
     const bool is_absent = last && last->incarnation == claimed.incarnation &&
@@ -115,6 +115,12 @@ Answer<LedgerId> Succession::take_id(Registration self) {
       if (has_gone_back && parts_.tombstone.ends_the_wait()) return failure("{}", last.error());
       log::warn(limit, "Waiting: {}.", last.error());
       continue;
+    }
+    // Until the founding, a process that has ended ties its id to no machine or size (R19).
+    if (last->incarnation != 0 && !last->ended && fate.kind == Fate::kEnded &&
+        !check_succession(*last, self.node)) {
+      FARLIST_TRY(parts_.directory.declare_ended(*last));
+      last->ended = true;
     }
     self.node.ledger = take_over_ledger(*last, fate, self.node.incarnation);
     const Answer<bool> registered = parts_.directory.put_node(self, &*last);

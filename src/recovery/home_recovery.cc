@@ -170,9 +170,10 @@ Answer<NodeFinding> HomeRecovery::recall(const NodeInfo& node) const {
 Answer<void> HomeRecovery::check_safe(const std::vector<HomePlan>& plans) const {
   if (const std::string homes = name_homes(plans, Outcome::kNeedsSilent); !homes.empty()) {
     return failure(
-        "the current copies of the homes {} may be on machines that do not answer: {}. Wake or "
-        "reconnect those, and run this again. If they are gone for good, --give-up-data retires "
-        "them, and leaves those homes unproven or lost",
+        "the current copies of the homes {} may be on machines that do not answer: {}. If those "
+        "are paused or cut off, wake or reconnect them, and run this again. If they have rebooted "
+        "or are gone, --give-up-data retires their last processes, and leaves those homes unproven "
+        "or lost",
         homes, silent_machines());
   }
   const std::string homes = name_homes(plans, Outcome::kLeftNoCopy);
@@ -203,8 +204,8 @@ Answer<void> HomeRecovery::give_up_fallbacks() {
   if (!parts_.options.gives_up_data) {
     return failure(
         "the homes have too many entries to serve alone while these machines may only be paused: "
-        "{}. Wake or reconnect those, and run this again. If they are gone for good, "
-        "--give-up-data retires them",
+        "{}. If so, wake or reconnect them, and run this again. If they have rebooted or are gone, "
+        "--give-up-data retires their last processes",
         silent_machines());
   }
   FARLIST_TRY(retire_the_silent());

@@ -146,8 +146,12 @@ Answer<void> Members::check_enough(const Seats& present) const {
   for (const Seat& seat : council_.members()) {
     if (!includes(accounted_for, seat.ledger)) machines.insert(seat.peer.machine);
   }
-  return failure("too few machines answer. Wake or reconnect {}{}", fmt::join(machines, ", "),
-                 can_retire ? ". If they are gone for good, --give-up-data retires them" : "");
+  return failure(
+      "too few machines answer. Wake or reconnect {}, unless they have rebooted or are gone. In "
+      "that case {}",
+      fmt::join(machines, ", "),
+      can_retire ? "--give-up-data retires their last processes"
+                 : "the directory cannot be rebuilt");
 }
 
 // The reports may be out of date, and a process exits once its record names another.

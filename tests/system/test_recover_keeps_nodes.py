@@ -129,7 +129,8 @@ def test_a_fallback_is_not_taken_for_current_though_no_node_saw_its_roll_call(cl
     cluster.signal(signal.SIGKILL, 0)
     cluster.come_back(0, disk)
     cluster.signal(signal.SIGCONT, 1)
-    assert "may be on machines that do not answer" in cluster.start_recovering().stdout.read()
+    said = cluster.start_recovering().stdout.read()
+    assert "may be on machines that do not answer" in said and "If they have rebooted" in said
 
 
 @pytest.mark.long

@@ -36,6 +36,15 @@ def test_a_wrong_machine_can_be_mended_before_the_founding(cluster, tmp_path):  
     assert [node["machine"] for node in cluster.status()["nodes"]] == ["m0", "m1", "m2"]
 
 
+def test_a_wrong_machine_can_be_mended_after_a_kill(cluster, tmp_path):  # noqa: F811
+    for node in join(cluster, tmp_path, range(3), machine="localhost"):
+        node.process.kill()
+        node.process.wait()
+    join(cluster, tmp_path, range(3))
+    cluster.run("init", "--nodes", 3)
+    assert [node["machine"] for node in cluster.status()["nodes"]] == ["m0", "m1", "m2"]
+
+
 @pytest.mark.long
 def test_the_option_overrides_a_variable_that_names_no_secret(deploy, tmp_path, monkeypatch):  # noqa: F811
     trio, secret = deploy(3), ["--secret-file", tmp_path / "secret"]
