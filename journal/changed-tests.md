@@ -323,3 +323,5 @@ But the judge knew of lost and restored ledgers only from records and live votes
 
 Four tests killed `down --save` by SIGXFSZ, which [was a bug](bugs/size-limit-shuts-the-floor.md). `kill_a_save` now stops it at the same write, and sends SIGKILL. Their demands are unchanged.
 A tester's script, `undo_opens_nothing.py`, set its scene in the same way. `test_a_quarter_of_the_lists_is_rescued_*` replaces it.
+
+The witnesses' judge now knows of recoveries: a later generation has every earlier state (J5), and a void mark may only rise.

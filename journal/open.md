@@ -127,5 +127,5 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
   whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
-- The closure of `down`, the runs of `restore`, the steps of `recover` on etcd, and openers that pause beside it are not in the simulator.
+- The simulators run the steps of `recover` on etcd and those on the homes apart. The chroniclers, and the loop that joins those steps, run only in system tests.
 - Many known issues have no test yet. The README says which.

@@ -59,5 +59,6 @@ At first `down` only looked at all homes again once the file was on disk. A home
 ## What is left
 
 - A refused gateway tries again at once until its deadline, and so loads the nodes during the dump.
-- If etcd is lost too, there is no tombstone. A node that slept through the loss then waits for `recover`, and must be stopped by hand.
+- If etcd is lost too, there is no tombstone. A node that slept through the loss then waits for `recover`, and must be stopped by hand. That is no bug (K40). It finds an empty etcd, or one with another cluster,
+  and so does a node beside which `init` was run by mistake. That one may have the only copy of its lists, so neither may give up its memory (Q4).
 - A gateway of the old cluster gets errors until it connects again.

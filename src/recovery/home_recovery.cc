@@ -50,6 +50,21 @@ std::vector<Record> records_of(const SalvagedHomes& homes) {
   return wanted;
 }
 
+Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes) {
+  std::vector<Record> wanted = records_of(homes);
+  // The nodes may not have heard of the founding yet. It must not be begun again (R19).
+  Answer<ClusterSettings> settings =
+      draft.get(records::kSettingsKey).and_then(records::decode_settings);
+  FARLIST_TRY(settings);
+  settings->bootstrapped |= !homes.empty();
+  wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});
+  FARLIST_TRY(draft.put(wanted));
+  const Answer<uint64_t> generation = draft.generation();
+  FARLIST_TRY(generation);
+  if (!etcd::is_being_rebuilt(*generation)) return failure("etcd has changed under this run");
+  return draft.begin_generation(*generation + 1);
+}
+
 Answer<void> HomeRecovery::rehearse() {
   Answer<void> verdict;
   for (int looks = 0; looks < kLooksBeforeRefusing && !parts_.options.gives_up_data; ++looks) {
@@ -220,8 +235,6 @@ Answer<void> HomeRecovery::give_up_fallbacks() {
 
 Answer<Summary> HomeRecovery::record() {
   if (!silent_.empty() && !transcripts_fit(done_)) FARLIST_TRY(give_up_fallbacks());
-  std::vector<Record> wanted = records_of(done_);
-  Draft& draft = parts_.draft;
   Summary summary{
       .result = Summary::Result::kRebuilt, .homes = done_.size(), .silent = silent_machines()};
   for (const auto& [id, home] : done_) {
@@ -230,17 +243,7 @@ Answer<Summary> HomeRecovery::record() {
     summary.unproven += static_cast<size_t>(at.unproven);
     summary.alone += static_cast<size_t>(!at.lost() && !at.unproven && !at.mirror.exists());
   }
-  // The nodes may not have heard of the founding yet. It must not be begun again (R19).
-  Answer<ClusterSettings> settings =
-      draft.get(records::kSettingsKey).and_then(records::decode_settings);
-  FARLIST_TRY(settings);
-  settings->bootstrapped |= !done_.empty();
-  wanted.push_back({std::string(records::kSettingsKey), records::encode(*settings)});
-  FARLIST_TRY(draft.put(wanted));
-  const Answer<uint64_t> generation = draft.generation();
-  FARLIST_TRY(generation);
-  if (!etcd::is_being_rebuilt(*generation)) return failure("etcd has changed under this run");
-  FARLIST_TRY(draft.begin_generation(*generation + 1));
+  FARLIST_TRY(complete_directory(parts_.draft, done_));
   return summary;
 }
 

@@ -16,6 +16,8 @@ using SalvagedHomes = std::map<HomeId, Salvaged>;
 bool transcripts_fit(const SalvagedHomes& homes);
 // Each transcript comes before the placement that needs it (R14).
 std::vector<Record> records_of(const SalvagedHomes& homes);
+// Step 4 of recovery.h.
+Answer<void> complete_directory(Draft& draft, const SalvagedHomes& homes);
 
 class HomeRecovery {
  public:

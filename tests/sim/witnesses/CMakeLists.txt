@@ -13,8 +13,8 @@ add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 
 farlist_test(witness_story_test
-  SOURCES council_test.cc lease_test.cc limits_test.cc reboots_test.cc seats_test.cc
-  LIBRARIES witness_sim)
+  SOURCES council_test.cc lease_test.cc limits_test.cc reboots_test.cc recover_test.cc seats_test.cc
+  LIBRARIES witness_sim farlist_recovery)
 expected_to_fail(witness_story_test Limits.DISABLED_RestoreWithinABeatUndoesNoWrite
   "answers lack an acknowledged write")
 expected_to_fail(witness_story_test Limits.DISABLED_RestoreOfANodeThatWasCutOffUndoesNoWrite

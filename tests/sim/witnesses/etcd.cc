@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "directory/rebased_store.h"
 
 namespace farlist::witnesses {
 namespace {
@@ -25,6 +26,7 @@ std::string bytes_of(const json& object, const char* name) {
 }  // namespace
 
 bool State::has(const State& other) const {
+  if (generation > other.generation) return true;
   const State* state = this;
   while (state->revision > other.revision) state = state->before;
   return state == &other;
@@ -140,12 +142,16 @@ std::string Etcd::run(const Step& transaction, size_t member) {
   Puts puts;
   const std::string answer = evaluate(transaction, disk, puts);
   if (!puts.empty()) {
-    State& state = states_.emplace_back(State{
-        disk.state, disk.state->revision + 1, {puts.begin(), puts.end()}, disk.state->council});
+    State& state = states_.emplace_back(State{disk.state,
+                                              disk.state->revision + 1,
+                                              {puts.begin(), puts.end()},
+                                              disk.state->council,
+                                              disk.state->generation});
     disk.state = &state;
     for (const auto& [key, value] : state.puts) {
       disk.values[key] = &value;
-      const Record record{key.substr(kRoot.size()), value.bytes, value.version};
+      const Record record = without_base({key.substr(kRoot.size()), value.bytes, value.version});
+      if (record.key == etcd::kGenerationKey) state.generation = std::stoull(record.value);
       if (record.key == etcd::kHeadKey) {
         const etcd::Stored head{record, state.revision};
         marked_[Mark::of(etcd::Sighting::decode(1, {&head, 1}).value()).word] = &state;

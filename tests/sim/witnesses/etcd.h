@@ -25,8 +25,9 @@ struct State {
   uint64_t revision = 1;
   std::vector<std::pair<std::string, Value>> puts;
   Council council;
+  uint64_t generation = 0;
 
-  // Whether this is `other`, or has grown from it.
+  // Whether this is `other`, has grown from it, or was rebuilt after it (J5).
   bool has(const State& other) const;
 };
 

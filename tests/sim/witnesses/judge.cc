@@ -29,9 +29,15 @@ void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64
   const auto is_of_a_fork = [&](const State& state) {
     return counted_ != nullptr && !counted_->has(state) && !state.has(*counted_);
   };
-  if (offset == ledger::kMark && found != 0 && left != found &&
-      !etcd_.state_of({left}).has(etcd_.state_of({found})) &&
-      !is_of_a_fork(etcd_.state_of({found}))) {
+  // `recover` leaves such a mark, which no state has.
+  const auto is_void = [](Mark mark) {
+    return etcd::generation_of(mark.count() + 1) != etcd::generation_of(mark.count());
+  };
+  if (offset == ledger::kMark && (is_void({found}) || is_void({left}))) {
+    if (left < found) timeline_.fail("S6: the mark of {} goes back past a recovery", voter.name());
+  } else if (offset == ledger::kMark && found != 0 && left != found &&
+             !etcd_.state_of({left}).has(etcd_.state_of({found})) &&
+             !is_of_a_fork(etcd_.state_of({found}))) {
     timeline_.fail("S6: the mark of {} is replaced by one that lacks it", voter.name());
   }
   uint64_t& latest = words_[{voter.info().ledger, offset}];
