@@ -2,7 +2,7 @@
 
 **Found by** a tester of the backups.
 
-**How it showed.** One member had been restarted alone. The save wrote its file, said that another command had taken over, and left the cluster closed.
+**How it showed.** One member had been restarted alone. The save wrote its file, and then failed. The nodes kept their memory.
 
 **Cause.** The removal asks no council, since the nodes may be gone. So it took the member with the highest revision, as do the nodes when they look for the tombstone.
 

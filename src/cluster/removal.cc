@@ -72,7 +72,10 @@ Answer<fabric::ClusterId> remove_at(const std::string& url, const std::optional<
     lasting.push_back(note_ids(*nodes));
   }
   FARLIST_TRY((*store)->replace_all(*held, lasting));
-  if (Tombstone(url, settings->cluster_id).is_there()) return settings->cluster_id;
+  const auto has_it = [&](const std::string& one) {
+    return Tombstone(one, settings->cluster_id).is_there();
+  };
+  if (has_it(url) || std::ranges::any_of(urls_of_members(url), has_it)) return settings->cluster_id;
   return failure("etcd has not confirmed that the cluster is removed");
 }
 

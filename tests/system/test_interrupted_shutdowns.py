@@ -121,7 +121,8 @@ def test_of_two_restores_the_one_that_founds_the_cluster_goes_on(deploy, stall, 
 
 
 @pytest.mark.long
-def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("is_ahead", [False, True])
+def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path, is_ahead):  # noqa: F811
     cluster = floor(listed=3, running=3)
     cluster.await_status(lambda status: status["survives_next_failure"])
     cluster.end_member(0)
@@ -131,8 +132,10 @@ def test_a_save_passes_over_a_member_of_etcd_with_an_old_disk(floor, tmp_path): 
     cluster.start_member(0, "disk0", "--force-new-cluster")
     cluster.await_member(0)
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
-    for _ in range(200):  # Its revision is then the highest.
-        cluster.etcdctl(0, "put", "filler", "").check_returncode()
+    head = "/farlist/floor/history/head"
+    value = cluster.etcdctl(0, "get", head, "--print-value-only").stdout.strip()
+    for _ in range(100 if is_ahead else 0):  # Its revision is then the highest.
+        cluster.etcdctl(0, "put", head, value).check_returncode()
     cluster.run("down", "--save", tmp_path / "orders")
     assert [member.poll() for member in cluster.etcd.values()] == [None] * 3
     eventually(lambda: all("has freed its memory" in cluster.log_of(node) for node in cluster.nodes))

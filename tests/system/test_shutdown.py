@@ -143,7 +143,9 @@ def test_a_save_that_fails_leaves_the_cluster_serving(up, tmp_path, on_overflow)
     cluster.await_tidy(1999)
 
 
-def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_undone(up, stall, tmp_path):  # noqa: F811
+def test_a_save_that_is_cut_short_keeps_all_out_through_a_failover_until_it_is_undone(
+    up, stall, tmp_path  # noqa: F811
+):
     cluster = up(nodes=4, transport="tcp", directory="etcd")
     fill(cluster)
     gateway = cluster.shell(deadline_ms=200)
