@@ -169,6 +169,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`floor` reported `lost` for a list that was only out of reach](bugs/floor-lost-for-unavailable.md)
 - [The floor's gateways repeated updates that were in doubt](bugs/floor-repeats-doubts.md)
 - [Outcomes were forgotten while a fifth of the slots was free](bugs/forgotten-with-room.md)
+- [A forked child could still hang, and an exit could still crash](bugs/fork-and-exit-again.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)

@@ -304,6 +304,7 @@ Each verdict is of a second reader, who did not write the change. Most are from 
 | `test_a_list_that_ends_its_reader_*` | outdated: a full stderr no longer holds a reader up, so a preloaded library does | as strict |
 | `Ledger.ARepeatedInsert*`, and two lines of `Ledger.AnOrderInDoubt*` | outdated: gateways repeat no doubt | removed with the excuses that they tested |
 | `tests/outside/clusters.py` | outdated: a member of `up`'s etcd is restarted behind its gate | as strict |
+| `TlsSettings.ProcessMayExitWhile*` | outdated: it must now start OpenSSL itself to get a clean-up | as strict |
 | Four `Limits` stories | asserted their bugs | expected failures |
 
 Seed 4180347771000001570 broke the witnesses' S4. A clone made a beat between a proof of the end and its fence, which S4 has always allowed. An heir then finished that fence, and was judged as if it had made a new proof.

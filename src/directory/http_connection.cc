@@ -1,6 +1,5 @@
 #include "directory/http_connection.h"
 
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -13,9 +12,9 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
-#include "base/host_port.h"
 #include "base/log.h"
-#include "directory/openssl_use.h"
+#include "base/openssl_use.h"
+#include "base/resolver.h"
 
 namespace farlist {
 namespace {
@@ -34,12 +33,13 @@ Answer<void> await(const Descriptor& socket, short events, Nanos deadline) {
   return failure("it does not answer in time");
 }
 
-Answer<Descriptor> connect_to(const addrinfo& address) {
-  Descriptor stream(socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Answer<Descriptor> connect_to(const sockaddr_storage& address) {
+  Descriptor stream(socket(address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!stream) return system_failure("cannot open a socket");
   const int on = 1;
   setsockopt(stream.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  if (connect(stream.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
+  if (connect(stream.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
     return system_failure("cannot connect");
   }
   FARLIST_TRY(await(stream, POLLOUT, monotonic_now() + kConnectTimeout));
@@ -52,16 +52,11 @@ Answer<Descriptor> connect_to(const addrinfo& address) {
 
 // Tries each address of the name in turn.
 Answer<Descriptor> connect_to(const HostPort& server) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  const std::string port = std::to_string(server.port);
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(server.host.c_str(), port.c_str(), &hints, &found)) {
-    return failure("cannot resolve its name: {}", gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
-  for (const addrinfo* address = found;; address = address->ai_next) {
-    Answer<Descriptor> socket = connect_to(*address);
-    if (socket || address->ai_next == nullptr) return socket;
+  const Answer<std::vector<sockaddr_storage>> found = addresses_of(server);
+  if (!found) return failure("cannot resolve its name: {}", found.error());
+  for (size_t i = 0;; ++i) {
+    Answer<Descriptor> socket = connect_to((*found)[i]);
+    if (socket || i + 1 == found->size()) return socket;
   }
 }
 

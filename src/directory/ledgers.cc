@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "directory/openssl_use.h"
+#include "base/openssl_use.h"
 #include "fabric/gate.h"
 
 namespace farlist {

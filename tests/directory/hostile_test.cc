@@ -279,6 +279,8 @@ TEST(TlsSettings, ProcessMayExitWhileOtherThreadsLoadThem) {
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
       _exit(0);
     });
+    OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG,
+                        nullptr);  // As the application may have, so that there is a clean-up.
     static std::atomic<int> loads = 0;
     for (int i = 0; i < 4; ++i) {
       std::thread([] {

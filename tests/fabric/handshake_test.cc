@@ -6,7 +6,9 @@
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
+#include <atomic>
 #include <set>
+#include <thread>
 
 namespace farlist::fabric::tcp {
 namespace {
@@ -249,6 +251,28 @@ TEST_F(HandshakeTest, AConnectionMayOutliveOpenSsl) {
         _exit(sealed || late->cipher.seal(late->buffers.out, late->unsent) ? 1 : 0);
       },
       testing::ExitedWithCode(0), "");
+}
+
+TEST(Tls, ProcessMayExitWhileOtherThreadsShakeHands) {
+  const auto exit_meanwhile = [] {
+    // This runs after OpenSSL's clean-up, and leaves the threads time to stumble over that.
+    std::atexit([] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      _exit(0);
+    });
+    OPENSSL_init_ssl(0, nullptr);  // As the application may have.
+    static std::atomic<int> handshakes = 0;
+    for (int i = 0; i < 4; ++i) {
+      std::thread([] {
+        for (; openssl_is_running(); ++handshakes) std::ignore = TlsContext::create("secret");
+        pause();
+      }).detach();
+    }
+    while (handshakes < 20) std::this_thread::yield();
+    std::exit(1);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (int i = 0; i < 3; ++i) EXPECT_EXIT(exit_meanwhile(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

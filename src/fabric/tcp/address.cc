@@ -6,9 +6,8 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <memory>
 
-#include "base/host_port.h"
+#include "base/resolver.h"
 #include "base/thread.h"
 
 namespace farlist::fabric::tcp {
@@ -16,20 +15,11 @@ namespace farlist::fabric::tcp {
 Answer<SocketAddress> SocketAddress::look_up(const std::string& endpoint, int flags) {
   const std::optional<HostPort> parsed = HostPort::parse(endpoint);
   if (!parsed) return failure("'{}' is not HOST:PORT", endpoint);
-  const std::string& host = parsed->host;
-  const std::string port = std::to_string(parsed->port);
-
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    return failure("cannot resolve '{}': {}", host, gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
-  const addrinfo* chosen = found;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = found;
+  const Answer<std::vector<sockaddr_storage>> found = addresses_of(*parsed, flags);
+  if (!found) return failure("cannot resolve '{}': {}", parsed->host, found.error());
+  const auto v4 = std::ranges::find(*found, AF_INET, &sockaddr_storage::ss_family);
   SocketAddress address;
-  std::memcpy(&address.v6_, chosen->ai_addr, chosen->ai_addrlen);
+  std::memcpy(&address.v6_, v4 != found->end() ? &*v4 : found->data(), sizeof address.v6_);
   return address;
 }
 

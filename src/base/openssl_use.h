@@ -4,9 +4,10 @@
 
 namespace farlist {
 
-// OpenSSL frees its globals at exit. The directory's thread may be at work then, and a global
-// client is destroyed only later. So OpenSSL is called only while one of these exists and is true,
-// and an exit waits for that to end. It must not be held across a wait for the network.
+// OpenSSL frees its globals at exit, if the application has started it before farlist could turn
+// that off. Other threads may be at work then, and a global client is destroyed only later. So
+// OpenSSL is called only while one of these exists and is true, and an exit waits for that to end.
+// It must not be held across a wait for the network.
 class OpenSslUse {
  public:
   OpenSslUse();
