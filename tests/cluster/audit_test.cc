@@ -277,9 +277,14 @@ TEST_F(AuditTest, LinksTwoChangesApartAreNotLeftToTheUpkeep) {
   EXPECT_THAT(report.flaws, ElementsAre(HasSubstr("differs between its two copies")));
 }
 
-// A known issue: this looks like a change that a dead client has left half done.
-TEST_F(AuditTest, DISABLED_AWrongLinkWithTheNextVersionIsNotLeftToTheUpkeep) {
+// By its version, this could be a change that a dead client has left half done.
+TEST_F(AuditTest, AWrongLinkWithTheNextVersionIsNotLeftToTheUpkeep) {
   damage_mirror(entries_[4], Slot::kLinkWord, next_version(Link(entries_[0]).word()));
+  EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
+}
+
+TEST_F(AuditTest, ALinkThatSkipsAnEntryOnTheMirrorIsNotLeftToTheUpkeep) {
+  damage_mirror(entries_[1], Slot::kLinkWord, next_version(Link(entries_[3]).word()));
   EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
 }
 
