@@ -97,6 +97,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
+- [One amended order kept a distant client from reading or dropping its list](bugs/amended-order-outran-reads.md)
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
 - [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
 - [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
@@ -124,6 +125,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`check` passed a list that was broken for good, while other lists traded](bugs/check-and-a-reused-target.md)
 - [`check` called a damaged cluster sound](bugs/check-passes.md)
 - [The sweep missed a claim that was on the mirror alone](bugs/claim-on-the-mirror-alone.md)
+- [A clear of all lists cleared none if one name could not be read](bugs/clear-all-needed-every-name.md)
 - [A clear did a part of its work, and answered that nothing had changed](bugs/clear-hid-its-part.md)
 - [Many clears at once collapsed](bugs/clears-bypassed-admission.md)
 - [On shm, a client whose clock was behind the host's went deaf](bugs/clock-behind-the-hosts.md)
@@ -178,6 +180,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A cluster that was full of lists was called healthy](bugs/full-of-lists.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
 - [An insert said full while slots only awaited reuse](bugs/full-though-a-search-saw-retired-slots.md)
+- [An insert said `full` though slots had come free behind its search](bugs/full-though-freed-behind-a-search.md)
 - [A maker of homes left a gap in an old etcd, and no new client could connect](bugs/gap-in-home-numbers.md)
 - [A story blamed a mass cancel for what its own set-up had done](bugs/gaps-in-a-quiet-list.md)
 - [A walk could not pass a price that was being appended to](bugs/growing-price.md)
@@ -205,10 +208,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A killed node could not mend its `--machine` before the founding](bugs/killed-node-with-a-wrong-machine.md)
 - [A killed `recover` left homes stopped](bugs/killed-recover-stops-homes.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
+- [The last machine never got past a long run of deleted entries or fans](bugs/last-machine-began-each-run-anew.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)
 - [A running cluster of the last release was taken for dead](bugs/last-release-taken-for-dead.md)
 - [A late copy overwrote the note of an opened home, which then stayed sealed](bugs/late-copy-spoils-the-note.md)
 - [A walk's later batches needed the head's home](bugs/later-batches-needed-the-head.md)
+- [A `List` whose home does not exist was `unavailable` for ever](bugs/list-in-a-home-that-does-not-exist.md)
 - [The converter from LOBSTER guessed at doubtful messages](bugs/lobster-guesses.md)
 - [Any user of the machine could write to the etcd that `up` starts](bugs/local-etcd-open-to-all.md)
 - [A client that called `mlockall` took 1 GiB of /dev/shm for good](bugs/locked-client-fills-shm.md)
@@ -378,6 +383,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A secret that nobody needed left the floor shut](bugs/unused-secret-shuts-the-floor.md)
 - [The changelog's upgrade failed once the old cluster was gone](bugs/upgrade-steps.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)
+- [A list that was whole again went on answering `lost`](bugs/whole-list-stayed-closed.md)
+- [`check` took a wrong link on the mirror for a half-done change](bugs/wrong-mirrored-link-passed-for-half-done.md)
 
 ## Old words
 

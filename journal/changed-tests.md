@@ -326,3 +326,5 @@ Four tests killed `down --save` by SIGXFSZ, which [was a bug](bugs/size-limit-sh
 A tester's script, `undo_opens_nothing.py`, set its scene in the same way. `test_a_quarter_of_the_lists_is_rescued_*` replaces it.
 
 The witnesses' judge now knows of recoveries: a later generation has every earlier state (J5), and a void mark may only rise.
+
+`LostList.H8_NextListWithTheIdOfAClosedOneIsOpen` forged a closed list that was whole, which is now opened. Its list now also leads into the lost home. Its assertions are the same.

@@ -22,10 +22,8 @@ These could be losses or wrong answers:
 - In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
-- A search for slots that outlasts their wait for reuse may miss those that come free behind it, and say `full`. [A related fix](bugs/full-though-a-search-saw-retired-slots.md) did not rule that out.
-- Eras that a shortage hastens shorten the minute of `resolve`, while `status` can be healthy.
-- `names` fails while two machines are paused. By the code, a clear of all lists then clears none, and after a lost name never again. A repeated one may also abandon the same lists each time.
-- After a loss, a name whose `drop` succeeded can answer `lost` to every `create`. A `List` whose home does not exist answered `unavailable`, and not `no_such_list`.
+- Eras that a shortage hastens shorten the minute of `resolve` to as little as 13 s, while `status` can be healthy. P113 allows that, and the answer is then `forgotten` (K6).
+- After a loss, a name whose `drop` succeeded can answer `lost` to every `create`. That is true if the name before it is lost, since its link decides (`LostList.NameBehindALostOne*`).
 - A damaged link that only skips entries is not noticed.
 
 These could cost time or memory:

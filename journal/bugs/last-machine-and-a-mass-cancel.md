@@ -16,4 +16,4 @@ cancelled stretch, were `unavailable` from then on, and `dump` failed. A shell w
 **It is still open if only some homes lack a mirror.** A tester read that, and with a small machine added, so that half of the homes took writes, the dump failed in four runs of four.
 We gave it the longer deadline whenever one home took no writes, and let a trawl go on in all homes (1a78580). It then still failed in 4 runs of 21, each after two minutes, and another tester saw the same. The guess is that eras
 pass where some homes take writes, so that each attempt expires and loses its trawl. That attempt also made a hopeless dump take minutes to say so, and no test of it could be relied on, so it was undone.
-Enough memory for all mirrors ends the trouble. `VeryLongRunOnTheLastMachine.DISABLED_SearchGetsPastItOnce*` shows that the search fails.
+Enough memory for all mirrors ends the trouble. The guess was right, and [the cause is now mended](last-machine-began-each-run-anew.md).

@@ -15,9 +15,7 @@ Every client reads a head in the background with every 1,021st insert or replace
 **Cost.** One cancel of a lost entry now closes its list, where it used to take a cancel right behind the loss. There is one more round trip in 1,021 updates, for which no call waits.
 
 **What remains.** A client that suspects nothing may take about a thousand slots before it looks. A list in which nobody cancels grows like any other, since walks and finds close nothing.
-A list whose only lost entries were marked can become whole, if whoever marked them unlinks them late. If it was closed before that, it stays so
-(`LostList.DISABLED_ListThatIsWholeAgainIsOpened`). The closer cannot know that a lost entry was marked, and its marker may pause for any time. To open a list again would take a walk of every closed list
-by the sweep, and clients that forget a closing. That is not built.
+A list whose only lost entries were marked can become whole, if whoever marked them unlinks them late. If it was closed before that, it is now [opened again](whole-list-stayed-closed.md).
 
 **Test.** `LostList.H8_QueueWhoseCancelsAllAnswerLost*`, `H8_ListThatIsWholeAgain*`, `H8_ClientThatSuspectsNothing*` and `H8_ClientThatReadsTheHead*`. Each fails without its part of the fix.
 The simulator's monitor now fails any schedule in which a list that can be followed to its end is closed, unless an unlink has taken it past a loss.

@@ -40,7 +40,7 @@ bool Amender::may_wait_for_memory(const Operation& operation) {
 Task<Change> Amender::run_with_a_slot(Attempt attempt, List list, Key key, Body body) {
   Operation& operation = attempt.operation();
   if (closer_.may_be_closed(list)) [[unlikely]] {
-    co_await closer_.fail_if_closed(attempt, list);
+    co_await closer_.fail_if_closed(attempt, list, operation.slot_source != kStockOrFail);
   } else {
     closer_.note_update(list);
   }

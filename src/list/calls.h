@@ -13,7 +13,7 @@ namespace farlist {
 class Calls {
  public:
   Calls(Memory& memory, Allocator& slots, Locality& locality, Index& index, Search& search,
-        HarrisList& list, Paver& paver)
+        HarrisList& list, Paver& paver, Walker& walker)
       : memory_(memory),
         slots_(slots),
         locality_(locality),
@@ -22,7 +22,7 @@ class Calls {
         list_(list),
         paver_(paver),
         intake_(memory, index),
-        closer_(memory, search, list),
+        closer_(memory, search, list, walker),
         unlinker_(memory, slots, index, search, list, closer_),
         clearer_(memory, index, unlinker_),
         outcomes_(memory, list),
@@ -36,7 +36,8 @@ class Calls {
   Task<Result<Removed>> remove(Attempt attempt, List list, const Key& key,
                                std::optional<uint64_t> expected);
   Task<Result<Replaced>> replace(Attempt attempt, List list, const Entry& entry, uint64_t expected);
-  Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key);
+  // With an `outset`, which may be that of an earlier attempt, replaces cannot outrun it (H6).
+  Task<Result<uint64_t>> find(Attempt attempt, List list, const Key& key, Outset* outset = nullptr);
 
   Amender& amender() { return amender_; }
   Outcomes& outcomes() { return outcomes_; }

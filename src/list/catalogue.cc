@@ -93,48 +93,46 @@ Task<Result<List>> Catalogue::create_in(Attempt attempt, Name name, Slots& slots
 }
 
 Task<Result<std::vector<std::string>>> Catalogue::names(Nanos deadline) {
-  const Result<Listing> all = co_await read_all(deadline);
-  if (!all) co_return tl::unexpected(all.error());
+  const Listing all = co_await read_all(deadline);
+  if (!all.outcome) co_return tl::unexpected(all.outcome.error());
   std::vector<std::string> names;
-  for (const auto& [name, list] : *all) names.push_back(name.text());
+  for (const auto& [name, list] : all.names) names.push_back(name.text());
   std::ranges::sort(names);
   co_return names;
 }
 
-Task<Result<std::vector<List>>> Catalogue::lists(Nanos deadline) {
-  const Result<Listing> all = co_await read_all(deadline);
-  if (!all) co_return tl::unexpected(all.error());
-  std::vector<List> lists;
-  for (const auto& [name, list] : *all) lists.push_back(list);
-  co_return lists;
+Task<Result<void>> Catalogue::lists(Nanos deadline, std::vector<List>& lists) {
+  const Listing all = co_await read_all(deadline);
+  for (const auto& [name, list] : all.names) lists.push_back(list);
+  co_return all.outcome;
 }
 
 // The parts are read side by side, so that together they take no longer than one.
-Task<Result<Catalogue::Listing>> Catalogue::read_all(Nanos deadline) {
-  Result<Listing> names;
+Task<Catalogue::Listing> Catalogue::read_all(Nanos deadline) {
+  Listing listing;
   Group group(memory_.scheduler());
   for (uint32_t part = 0; part < Name::kParts; ++part)
-    group.spawn(add_names(part, deadline, names));
+    group.spawn(add_names(part, deadline, listing));
   co_await group.join();
-  co_return names;
+  co_return listing;
 }
 
 // No one deadline would suit catalogues of every size, so it grows with what has been read.
-Task<> Catalogue::add_names(uint32_t part, Nanos deadline, Result<Listing>& names) {
+Task<> Catalogue::add_names(uint32_t part, Nanos deadline, Listing& listing) {
   std::vector<Entry> entries;
-  for (Cursor cursor{Name{.part = part}.catalogue()}; cursor.from && names; entries.clear()) {
-    const auto earned = static_cast<Nanos>(names->size() / kNamesInADeadline);
+  for (Cursor cursor{Name{.part = part}.catalogue()}; cursor.from; entries.clear()) {
+    const auto earned = static_cast<Nanos>(listing.names.size() / kNamesInADeadline);
     const Nanos more = std::min(earned, INT64_MAX / 2 / memory_.deadline()) * memory_.deadline();
     const auto scan = [&](Attempt attempt) {
       return walker_.advance(attempt, cursor, SIZE_MAX, entries);
     };
     const Operation operation(memory_, deadline + more, Urgency::kNow);
     const Result<void> outcome = co_await memory_.retry(operation, scan);
-    if (names && !outcome) names = tl::unexpected(outcome.error());
-    if (!names) co_return;
     for (const Entry& entry : entries) {
-      names->emplace_back(Name{entry.key, part}, List::of(entry.value));
+      listing.names.emplace_back(Name{entry.key, part}, List::of(entry.value));
     }
+    if (listing.outcome) listing.outcome = outcome;
+    if (!outcome) co_return;
   }
 }
 

@@ -29,17 +29,21 @@ class Catalogue {
   Task<Result<List>> open(Attempt attempt, Name name);
   // These two get more time beyond `deadline` as they read more names.
   Task<Result<std::vector<std::string>>> names(Nanos deadline);
-  Task<Result<std::vector<List>>> lists(Nanos deadline);
+  // If it fails, `lists` has those whose names could be read.
+  Task<Result<void>> lists(Nanos deadline, std::vector<List>& lists);
 
  private:
-  using Listing = std::vector<std::pair<Name, List>>;
+  struct Listing {
+    std::vector<std::pair<Name, List>> names;
+    Result<void> outcome;
+  };
   struct Slots {
     Held head;
     std::optional<Held> name;  // Until its insert takes it over.
   };
 
-  Task<Result<Listing>> read_all(Nanos deadline);
-  Task<> add_names(uint32_t part, Nanos deadline, Result<Listing>& names);
+  Task<Listing> read_all(Nanos deadline);
+  Task<> add_names(uint32_t part, Nanos deadline, Listing& listing);
   Task<> move_head(Attempt attempt, Name name, Held& head);
   HomeId first_home_for(Name name);
   Task<Result<List>> create_in(Attempt attempt, Name name, Slots& slots, bool hurries);

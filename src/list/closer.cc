@@ -2,9 +2,14 @@
 
 #include "base/log.h"
 #include "list/tuning.h"
+#include "list/wholeness.h"
 
 namespace farlist {
 namespace {
+
+// Between two walks of a closed list by one client.
+constexpr Nanos kLeastRest = kSecond;
+constexpr Nanos kRestInWalks = 16;
 
 Task<Slot> read_head(Attempt attempt, List list) {
   Slot head{.self = head_of(list)};
@@ -26,6 +31,19 @@ Task<> close_head(Attempt attempt, List list) {
   co_await round.run();
   static log::RateLimit limit;
   log::error(limit, "The list {} takes no more entries, since a part of it is lost.", list.id);
+}
+
+// If this undoes a closing for another loss, the next unlink that fails repeats that.
+Task<Result<void>> open_head(Attempt attempt, List list) {
+  const Slot head = co_await read_head(attempt, list);
+  if (!head.heads(list) || !head.is_closed()) co_return Result<void>();
+  const uint64_t value = head.value & ~Slot::kClosed;
+  Round round(attempt);
+  round.write(slot_word(head.self, Slot::kValueWord), std::span(&value, 1));
+  co_await round.run();
+  static log::RateLimit limit;
+  log::info(limit, "The list {} is whole, and takes entries again.", list.id);
+  co_return Result<void>();
 }
 
 // As for closing, no answer rests on this note. If it overwrites the bit of a rival who has just
@@ -120,7 +138,7 @@ void Closer::glance_at(List list) {
   });
 }
 
-Task<> Closer::fail_if_closed(Attempt attempt, List list) {
+Task<> Closer::fail_if_closed(Attempt attempt, List list, bool can_do_without) {
   Knowledge& known = knowledge_of(list);
   // A list that is known to refuse updates may have been dropped since.
   const bool refuses = known.closed || known.blockage != Blockage();
@@ -131,12 +149,42 @@ Task<> Closer::fail_if_closed(Attempt attempt, List list) {
     // The next attempt does without the head only if that is out of reach.
     if (!head && head.error().home_count == 0) knowledge_of(list).updates_until_look = 0;
     if (!head) co_await attempt.interrupt(head.error());
-    if (head->is_closed()) knowledge_of(list).closed = true;
+    const bool was_closed = std::exchange(knowledge_of(list).closed_in_head, head->is_closed());
+    if (was_closed || head->is_closed()) knowledge_of(list).closed = head->is_closed();
     const Blockage noted(head->value);
     if (noted != Blockage()) knowledge_of(list).blockage = noted;
   }
+  if (knowledge_of(list).closed) co_await try_to_open(attempt, list, !can_do_without);
   if (knowledge_of(list).closed) co_await attempt.fail(Error::kLost);
   if (knowledge_of(list).blockage != Blockage()) co_await await_blocking_home(attempt, list);
+}
+
+// Interrupts the attempt if the list has been opened meanwhile. Without a loss it was closed for
+// damage, which a walk need not meet, and which nothing mends.
+Task<> Closer::try_to_open(Attempt attempt, List list, bool waits) {
+  Knowledge& known = knowledge_of(list);
+  if (!memory_.homes().some_may_be_lost() || memory_.scheduler().now() < known.broken_until)
+    co_return;
+  if (!std::exchange(known.opening, true)) memory_.scheduler().spawn(open_if_whole(list));
+  Operation& operation = attempt.operation();
+  while (waits && knowledge_of(list).opening &&
+         memory_.time_left(operation) > memory_.deadline() / 2) {
+    co_await memory_.pause(operation, std::max(kMillisecond, memory_.rtt().round_trip()));
+  }
+  if (!knowledge_of(list).closed) co_await attempt.interrupt();
+}
+
+Task<> Closer::open_if_whole(List list) {
+  const Nanos began = memory_.scheduler().active_time();
+  Result<void> is_open = co_await check_whole(memory_, walker_, list);
+  const auto open = [list](Attempt attempt) { return open_head(attempt, list); };
+  if (is_open) is_open = co_await memory_.retry(memory_.begin(), open);
+  Knowledge& known = lists_[list.id];
+  if (known.birth != list.birth) co_return;
+  known.opening = false;
+  known.closed &= !is_open;
+  const Nanos took = memory_.scheduler().active_time() - began;
+  known.broken_until = memory_.scheduler().now() + std::max(kLeastRest, kRestInWalks * took);
 }
 
 // Reads a word of that home, which interrupts the attempt unless the home serves again. So the

@@ -54,6 +54,8 @@ Task<Result<void>> Emptier::clear_all(std::vector<List> lists, Job& job) {
 // One of several workers.
 Task<> Emptier::clear_some(Progress& progress, Job& job) {
   while (!progress.left.empty()) {
+    // At random, so that a call which is repeated does not give up the same lists each time.
+    std::swap(progress.left.back(), progress.left[memory_.random().below(progress.left.size())]);
     const List list = progress.left.back();
     progress.left.pop_back();
     const size_t ended_before = progress.ended;
@@ -63,28 +65,6 @@ Task<> Emptier::clear_some(Progress& progress, Job& job) {
     // Nothing was within reach for a whole deadline. The rest would each wait out another.
     if (progress.ended == ended_before) progress.left.clear();
   }
-}
-
-Task<Result<void>> Emptier::check_whole(List list) {
-  const Job job;
-  Cursor cursor{list};
-  const auto body = [&](Attempt attempt) { return check_batch(attempt, cursor); };
-  Result<void> walked;
-  while (walked && cursor.from) walked = co_await memory_.retry(begin(job), body);
-  co_return walked;
-}
-
-// Inserts that outrun the walk end the check, since they must not prevent a drop (X3).
-Task<Result<void>> Emptier::check_batch(Attempt attempt, Cursor& cursor) {
-  std::vector<Entry> entries;
-  const Result<void> walked = co_await walker_.advance(attempt, cursor, SIZE_MAX, entries);
-  // What is out of reach interrupts the attempt, or uses up its time.
-  const bool is_outrun =
-      !walked && walked.error() == Error::kUnavailable && !memory_.late(attempt.operation());
-  if (!is_outrun || memory_.homes().some_may_be_lost()) co_return walked;
-  walker_.forget(cursor);
-  cursor.from.reset();
-  co_return Result<void>();
 }
 
 Task<Result<void>> Emptier::advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job) {

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "list/unlinker.h"
-#include "list/walker.h"
+#include "list/wholeness.h"
 
 namespace farlist {
 
@@ -48,8 +48,7 @@ class Emptier {
   Task<Result<void>> clear(List list, Job& job);
   // Goes on past lists that fail, and passes over those that have been dropped.
   Task<Result<void>> clear_all(std::vector<List> lists, Job& job);
-  // Changes nothing. Fails if the list cannot be followed to its end, unless inserts outrun it.
-  Task<Result<void>> check_whole(List list);
+  Task<Result<void>> check_whole(List list) { return farlist::check_whole(memory_, walker_, list); }
   // One attempt, after which the key has no entry that met the condition when it began.
   Task<Result<void>> cancel_if(Attempt attempt, List list, Key key, Condition condition, Job& job);
 
@@ -78,7 +77,6 @@ class Emptier {
   Task<> read_hinted_nodes(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> follow_links(Attempt attempt, const Stretch& stretch, std::vector<Slot>& nodes);
   Task<> mark(Era era, Slot& entry, bool hinted, Victims& victims, Job& job);
-  Task<Result<void>> check_batch(Attempt attempt, Cursor& cursor);
   Task<Result<void>> advance(Cursor& cursor, std::vector<Entry>& entries, const Job& job);
   Task<> cancel_all(List list, std::vector<Entry>& entries, Job& job, Result<void>& outcome);
 

@@ -16,6 +16,7 @@ constexpr size_t kFewGaps = 128;
 constexpr uint32_t kStonesWorthAChain = 12;
 constexpr uint32_t kWavesBeforeGuessingByFirstLinks = 2;
 constexpr uint32_t kLapsOfAChase = 8;
+constexpr uint32_t kLapsOfALongRun = 2 * tuning::kRoundTripsBetweenWaymarks;
 constexpr uint32_t kWavesBehindBeforeSearching = 6;
 constexpr uint32_t kLapsPastHorizonBeforeWidening = 2;
 constexpr size_t kGrowthOfAWindow = 8;
@@ -24,22 +25,17 @@ constexpr size_t kLeavesWorthSpreading = 16;
 constexpr size_t kMostCopiesForEachRead = 4;
 constexpr size_t kSpareCopies = 2048;  // For the fans of a short window.
 
-Task<> read_era(Attempt attempt, Eras& eras, std::shared_ptr<Era> era) {
-  co_await eras.read(attempt);
-  *era = attempt.memory().homes().era();
-}
-
 }  // namespace
 
 void Walk::begin(List list, const Key& from, const Key& to, const Way& way) {
   list_ = list;
   to_ = to;
-  era_word_.reset();
+  outset_ = {};
   patches_.clear(from, to);
   extent_ = {};
   ways_back_.assign(way.begin(), way.end());
   need_ = Need::kNewEra;
-  step_ = lap_ = 0;
+  step_ = lap_ = laps_in_vain_ = 0;
 }
 
 Task<> Walk::read(Attempt attempt, size_t limit, size_t most, bool is_eager) {
@@ -98,6 +94,7 @@ Walk::Way Walk::fans_up_to(const Key& key) {
 }
 
 void Walk::rest() {
+  if (patches_.ready() != 0) laps_in_vain_ = 0;
   flights_.end_lap();
   hints_.restore(era_);
   trawl_.reset();
@@ -155,7 +152,11 @@ Task<> Walk::step(Attempt attempt) {
   const Patch& first = patches_.first();
   const bool awaits_head = first.state == Patch::kAdrift && first.from == Key::min();
   laps_behind_ = first.is_behind() && !awaits_head ? laps_behind_ + new_laps() : 0;
-  if (in_waves(laps_behind_) > kWavesBehindBeforeSearching)
+  laps_in_vain_ = patches_.ready() == 0 ? laps_in_vain_ + new_laps() : 0;
+  const Era now = memory_.homes().era();
+  const bool chases_versions = first.state == Patch::kOpen && first.chase.is_on(now);
+  if (in_waves(laps_behind_) > kWavesBehindBeforeSearching || is_in_lasting_run() ||
+      (chases_versions && now > outset_.era()))
     co_return co_await search_for_first_gap(attempt);
   if (first.state == Patch::kOpen && in_waves(laps_since_bulk_) > kWavesOfMostGaps &&
       flights_.is_between_laps() &&
@@ -166,7 +167,9 @@ Task<> Walk::step(Attempt attempt) {
       co_return sweep();
     }
   }
-  if (laps_since_bulk_ >= kLapsOfAChase && limit_ > 1 && !era_word_) ask_for_era();
+  if (chases_versions || (laps_since_bulk_ >= kLapsOfAChase && limit_ > 1)) {
+    outset_.ask(memory_, eras_);
+  }
 
   plan();
   most_copies_ = std::max(most_copies_, flights_.copies().size());
@@ -190,15 +193,25 @@ Task<> Walk::step(Attempt attempt) {
   }
 }
 
-// Hints have given the first patch no anchor near its gap. A search also unlinks what is in the
-// way.
+// Whether it has long met no entry, where nobody can unlink. Only a search leaves the next call
+// less to do there (H13).
+bool Walk::is_in_lasting_run() const {
+  const HomeId home = patches_.first().at.home();  // If it is adrift, where it last stood.
+  return laps_in_vain_ >= kLapsOfALongRun && memory_.homes().read_only(home);
+}
+
+// Hints have given the first patch no anchor near its gap, or it has fallen behind the versions of
+// a key. A search also unlinks what is in the way.
 Task<> Walk::search_for_first_gap(Attempt attempt) {
   Position at(list_, patches_.first().from, Position::Goal::kGap);
+  at.outset = &outset_;
+  at.passes_all_marked = is_in_lasting_run();
   co_await harris_.find(attempt, at);
   search_.end(attempt, at);
   patches_.lead_first_to(at.next(), step_);
   if (at.next() && !at.next().is_stone()) take_from_outside(*at.copy_of(at.next()));
   laps_behind_ = 0;
+  if (at.passes_all_marked) laps_in_vain_ = 0;
   sweep();
 }
 
@@ -210,14 +223,6 @@ void Walk::take_from_outside(const Slot& entry) {
   copy.state = CopyNotes::kUsable;
   copy.read_by = step_;
   copy.next = nullptr;
-}
-
-// In the background, since the era's home may be out of service while the list's homes are not.
-void Walk::ask_for_era() {
-  era_word_ = std::make_shared<Era>(kTimeless);
-  memory_.try_in_background(
-      Urgency::kNow, kTimeless,
-      [&eras = eras_, era = era_word_](Attempt own) { return read_era(own, eras, era); });
 }
 
 // Books the reads of one step. Holes go first, since they need not validate themselves.
@@ -441,9 +446,8 @@ void Walk::sweep() {
     anchors_.push_back({entry->key, entry->self});
   }
   const Era now = memory_.homes().era();
-  const Patches::Terms terms{.era = era_,
-                             .era_word = era_word_ ? *era_word_ : kTimeless,
-                             .overdue = now - std::min(now, kLag)};
+  const Patches::Terms terms{
+      .era = era_, .outset = outset_.era(), .overdue = now - std::min(now, kLag)};
   patches_.sweep(copies, terms, anchors_);
   fresh_.clear();
   anchors_.clear();

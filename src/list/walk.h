@@ -77,9 +77,9 @@ class Walk {
   Task<> open_window(Attempt attempt, Need need);
   void drop_copies();
   Task<> step(Attempt attempt);
+  bool is_in_lasting_run() const;
   Task<> search_for_first_gap(Attempt attempt);
   void take_from_outside(const Slot& entry);
-  void ask_for_era();
 
   void plan();
   // One if the next step begins a lap, and otherwise zero.
@@ -107,8 +107,7 @@ class Walk {
   List list_;
   Key to_;
   Era era_ = 0;
-  std::shared_ptr<Era>
-      era_word_;  // Null until it is asked for, and then kTimeless until it is read.
+  Outset outset_;
   std::unique_ptr<Trawl> trawl_;
   Need need_ = Need::kNothing;
   bool is_eager_ = false;  // Time counts for more than cycles and messages.
@@ -126,6 +125,7 @@ class Walk {
   uint32_t laps_since_bulk_ = 0;  // Since the one that read what the window's leaves name.
   uint32_t laps_behind_ = 0;      // These two are of the first patch.
   uint32_t laps_past_horizon_ = 0;
+  uint32_t laps_in_vain_ = 0;  // Since it last had an entry to give.
 
   // What one step leaves for the next.
   std::vector<EntryCopy*> fresh_;

@@ -5,12 +5,8 @@
 namespace farlist {
 namespace {
 
-// Whether an entry was linked during the walk and within the era of its copies, and has a first
-// link (H6). The claim of a slot that was retired while it was being read has the era of that
-// retirement.
 bool is_newer_than_walk(const Slot& entry, const Patches::Terms& terms) {
-  return entry.claim.era() > terms.era_word && entry.claim.era() >= terms.era &&
-         entry.claim.held() && FirstLink(entry.extra).is_one();
+  return terms.outset != kTimeless && is_newer_than_call(entry, terms.outset, terms.era);
 }
 
 // H10. A stone's mark keeps its target. Another fan's linked bit would not do, since a carrier may
@@ -48,6 +44,7 @@ void join(Patch& patch, Patch& next) {
   patch.at = next.at;
   patch.led_by = next.led_by;
   patch.stone = next.stone;
+  patch.chase = next.chase;
 }
 
 }  // namespace
@@ -140,8 +137,13 @@ Patches::Passage Patches::pass_entries(Patch& patch, const EntryCopy* entry, con
   if (!arrives(patch, entry->key) || !entry->decided()) return Passage::kStopped;  // I3
   patch.at = entry->link.target();
   patch.led_by = std::max(patch.led_by, entry->read_by);
-  // A marked entry's link may lead to a replacement, which has to be found (M5).
-  if (entry->link.marked()) return Passage::kPassed;
+  // A signed mark may lead to a replacement, which has to be found unless this version will do
+  // (M5).
+  const bool is_signed = entry->link.mark() == Link::kSigned;
+  if (is_signed) patch.chase.pass(*entry);
+  const bool will_do = is_signed && is_newer_than_walk(*entry, terms);
+  if (entry->link.marked() && !will_do) return Passage::kPassed;
+  patch.chase.end();
 
   const Key to = patch.to.value_or(Key::max());
   const auto follows_plainly = [&](const EntryCopy* next) {
@@ -192,6 +194,7 @@ void Patches::lead_first_to(Pointer node, StepNumber step) {
   patch.reached = patch.from;
   patch.at = node;
   patch.led_by = step;
+  patch.chase.end();
 }
 
 void Patches::set_adrift() {

@@ -13,14 +13,15 @@
 // I2: That is a fact about keys, and outlives every era. Pointers do not. In a new era each patch
 // is
 //     *adrift* until it has a new anchor at or before `from`.
-// I3: An entry is found only if its own link is unmarked and decided (M1). Entries are given out
-//     only from the first patch, so that no gap lies before them.
+// I3: An entry is found only if its own link is decided (M1), and is unmarked or was so during
+//     the walk (H6). Entries are given out only from the first patch, so no gap lies before them.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "list/outset.h"
 #include "list/walk_copies.h"
 
 namespace farlist {
@@ -54,17 +55,16 @@ struct Patch {
   StepNumber led_by = 0;  // By the end of that step, the links that led to `at` had been read.
   Pointer stone;          // The last that it has passed, in any era.
   Era oldest_claim = kTimeless;  // Of the entries that it has found since it last gave out all.
+  VersionChase chase{};
 };
 
 class Patches {
  public:
   // What the copies are good for.
   struct Terms {
-    Era era = 0;  // Under which they were read.
-    // The era word at some time during the walk. No client's era was newer then, so an entry with a
-    // later claim was linked since (H6).
-    Era era_word = kTimeless;
-    Era overdue = 0;  // An entry with a claim no later than this should have a hint by now.
+    Era era = 0;             // Under which they were read.
+    Era outset = kTimeless;  // Of the walk (H6).
+    Era overdue = 0;         // An entry with a claim no later than this should have a hint by now.
   };
 
   // For a walk of the keys from `from` to `to`, both included.

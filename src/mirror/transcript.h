@@ -32,7 +32,8 @@ struct Transcript {
   // What it needs to know of a block's first word and its eighth. slots/slot.h has their layouts.
   static constexpr uint64_t use_of(uint64_t owner) { return Field<1, 16>::of(owner); }
   static constexpr bool is_held_for(uint64_t claim, uint64_t use) {
-    return Field<0, 1>::of(claim) != 0 && Field<48, 16>::of(claim) == use;
+    const bool is_held = Field<0, 1>::of(claim) != 0 && Field<47, 1>::of(claim) == 0;
+    return is_held && Field<48, 16>::of(claim) == use;
   }
 };
 

@@ -9,7 +9,8 @@ namespace farlist::sim {
 namespace {
 
 // One key is amended 200 times a second, and a client with a round trip of 20 ms makes a call.
-// A call passes one version of a key in each round trip, and finds the next one marked too.
+// Reads get past it (H6). An update needs the link of a version, which is marked before it is
+// there.
 class AmendedOrder : public testing::Test {
  protected:
   template <typename MakeCall>
@@ -44,11 +45,11 @@ class AmendedOrder : public testing::Test {
   }
 };
 
-TEST_F(AmendedOrder, DISABLED_IsPassedByASlowerWalk) {
+TEST_F(AmendedOrder, IsPassedByASlowerWalk) {
   expect_success([](Caller& slow, List list) { return slow.walk(list); });
 }
 
-TEST_F(AmendedOrder, DISABLED_IsFoundByASlowerClient) {
+TEST_F(AmendedOrder, IsFoundByASlowerClient) {
   expect_success([](Caller& slow, List list) { return slow.find(list, at(20)); });
 }
 

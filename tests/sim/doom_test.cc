@@ -70,6 +70,11 @@ TEST_F(Doom, X2_ListWithAnotherBirthIsRefusedThoughNoneWasEverDropped) {
   EXPECT_EQ(story_.run(holder_, client_.count(list_)), kEntries);
 }
 
+TEST_F(Doom, X1_ListInAHomeThatDoesNotExistIsRefused) {
+  const auto home = static_cast<HomeId>(story_.world().homes() + 5);
+  expect_no_such_list({Pointer(home, head_of(list_).index(), 0).block(), list_.birth});
+}
+
 TEST_F(Doom, X1_SameHeadHasAnotherBirthInAnotherCluster) {
   Engine& engine = holder_.process().engine();
   Catalogue of_another(engine.memory(), engine.slots(), engine.calls(), engine.walker(),

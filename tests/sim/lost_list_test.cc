@@ -181,8 +181,8 @@ TEST_F(LostList, H8_ListThatIsWholeAgainIsNotClosed) {
   EXPECT_EQ(insert(new_client()), "ok");
 }
 
-// A known issue. The same, but the unlink comes after the list has been closed.
-TEST_F(LostList, DISABLED_ListThatIsWholeAgainIsOpened) {
+// The same, but the unlink comes after the list has been closed.
+TEST_F(LostList, H8_ListThatIsWholeAgainIsOpened) {
   Process& client = new_client();
   ASSERT_EQ(cancel_a_lost_entry(client), "lost");
   run(client, client.client().settle());
@@ -193,6 +193,19 @@ TEST_F(LostList, DISABLED_ListThatIsWholeAgainIsOpened) {
   world_.timeline().run_for(10 * kSecond);
   const std::string_view end = insert(new_client());
   EXPECT_EQ(end, "ok") << "the insert ended " << end;
+}
+
+TEST_F(LostList, H8_ClientThatWasRefusedInsertsOnceTheListIsWhole) {
+  Process& client = new_client();
+  ASSERT_EQ(cancel_a_lost_entry(client), "lost");
+  run(client, client.client().settle());
+  Process& other = new_client();
+  ASSERT_EQ(insert(client), "lost");
+  world_.timeline().run_for(2 * kSecond);
+  ASSERT_EQ(insert(other), "lost");
+  lead_the_head_to(slot_of(handles_[0]));
+  EXPECT_EQ(insert(client), "ok");
+  EXPECT_EQ(insert(other), "ok");
 }
 
 // No node has ended, and the veteran never touches the lost home.
@@ -245,6 +258,64 @@ TEST_F(LostList, DropByAClientFromBeforeTheLossChangesNothing) {
   EXPECT_EQ(answer(run(client, client.client().create("queue"))), "exists");
 }
 
+TEST_F(LostList, ClearOfAllListsGoesOnPastNamesThatAreLost) {
+  Name lost{.part = 0};
+  while (lost.part == Name::parse("queue")->part || lost.part == Name::parse("other")->part)
+    ++lost.part;
+  const Pointer head = head_of(lost.catalogue());
+  const Pointer first = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(first).word());
+  Process& client = new_client();
+  ASSERT_TRUE(run(client, client.client().insert(other_, at(1), 0)));
+  EXPECT_EQ(answer(run(client, client.client().names())), "lost");
+  EXPECT_EQ(answer(run(client, client.client().clear_all())), "unknown");
+  EXPECT_EQ(run(client, client.client().count(other_)), 0U);
+}
+
+// Hints lead to the name, but only the link before it can say that it is absent.
+TEST_F(LostList, NameBehindALostOneCanBeDroppedButNotMadeAgain) {
+  Process& client = new_client();
+  std::map<Key, std::string> names;
+  for (int i = 0; names.size() < 20; ++i) {
+    const std::string text = fmt::format("book{}", i);
+    const Name name = *Name::parse(text);
+    if (name.part != Name::parse("other")->part) continue;
+    ASSERT_TRUE(run(client, client.client().create(names[name.key] = text)));
+  }
+  names[Name::parse("other")->key] = "other";
+  for (const auto& [key, text] : names) ASSERT_TRUE(run(client, client.client().open(text)));
+  run(client, client.client().settle());
+  const std::string first = names.begin()->second;
+  const Pointer head = head_of(Name::parse(first)->catalogue());
+  const Pointer lost = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(lost).word());
+  EXPECT_EQ(answer(run(client, client.client().drop(first))), "ok");
+  EXPECT_EQ(answer(run(client, client.client().create(first))), "lost");
+}
+
+// A known issue. A drop cannot unlink what lies behind the loss.
+TEST_F(LostList, DISABLED_SlotsOfADoomedListComeBack) {
+  const Slot head = *world_.on_mirror(head_of(queue_));
+  world_.forge(slot_word(head_of(queue_), Slot::kOwnerWord), head.owner.as_doomed().word());
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  world_.timeline().run_for(20 * kSecond);
+  const Handle last = handles_.at(kLength - 1);
+  EXPECT_NE(world_.on_mirror(slot_of(last))->claim.word(), last.claim) << "the slot is still held";
+}
+
+// A known issue. A client looks at the head only now and then.
+TEST_F(LostList, DISABLED_ClientThatHasJustLookedTakesNoSlotForAClosedList) {
+  Process& inserter = new_client();
+  ASSERT_EQ(insert(inserter), "ok");
+  Process& canceller = new_client();
+  ASSERT_EQ(cancel(canceller), "ok");
+  run(canceller, canceller.client().settle());
+  world_.timeline().run_for(10 * kSecond);
+  EXPECT_EQ(insert(inserter), "lost") << "the insert took a slot";
+}
+
 // As if the loss had come in the midst of a drop.
 TEST_F(LostList, X7_DoomedListGivesUpItsName) {
   const Slot head = *world_.on_mirror(head_of(queue_));
@@ -266,6 +337,8 @@ TEST_F(LostList, H8_NextListWithTheIdOfAClosedOneIsOpen) {
   const Pointer head = head_of(other_);
   Slot slot = *world_.on_mirror(head);
   world_.forge(slot_word(head, Slot::kValueWord), slot.value | Slot::kClosed);
+  const Pointer lost = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(head), slot.link.pointing_to(lost).word());
   for (int i = 0; i < 2; ++i) {
     ASSERT_EQ(answer(run(client, client.client().insert(other_, at(0), 0))), "lost");
   }
@@ -275,6 +348,7 @@ TEST_F(LostList, H8_NextListWithTheIdOfAClosedOneIsOpen) {
   world_.forge(slot_word(head, Slot::kClaimWord), slot.claim.word());
   world_.forge(slot_word(head, Slot::kOwnerWord), slot.owner.word());
   world_.forge(slot_word(head, Slot::kValueWord), slot.value);
+  world_.forge(link_of(head), slot.link.word());
   EXPECT_EQ(answer(run(client, client.client().insert(other_, at(0), 0))), "no_such_list");
   EXPECT_EQ(answer(run(client, client.client().insert(slot.headed_list(), at(0), 0))), "ok");
 }

@@ -196,6 +196,14 @@ TEST_F(LongSearch, A1_NoLongerCountsOnceMemoryAwaitsReuse) {
   EXPECT_EQ(take_slot(4 * kDeadline), "unavailable");
 }
 
+TEST_F(LongSearch, A1_CountsInLaterErasIfNoHomeHasChanged) {
+  story_.pass_eras(1);
+  ASSERT_EQ(take_slot(100 * kDeadline), "full");
+  story_.run_until([this] { return engine_.scheduler().background_tasks() == 0; });
+  story_.pass_eras(kLag + 2);
+  EXPECT_EQ(take_slot(kDeadline), "full");
+}
+
 // Each search is spread over several of its calls, and is too old by the time that it ends.
 TEST_F(LongSearch, DISABLED_BlockingClientThatSeldomInsertsIsToldFull) {
   std::string_view said = "unavailable";
@@ -228,6 +236,13 @@ TEST_P(FreedHome, A1_SearchThatWasInterruptedIsAsOldAsItsBeginning) {
   story_.insert(client_, 10);
   timeline_.run_for(20 * kMillisecond);
   expect_its_slots_to_be_found();
+}
+
+// The client is not away, and eras pass quickly beside its long searches.
+TEST_P(FreedHome, A1_SlotsThatComeFreeBehindASearchAreNotCalledFull) {
+  retire_slots(GetParam());
+  story_.pass_eras(kLag + 2);
+  EXPECT_EQ(first_definite_answer(), "ok");
 }
 
 INSTANTIATE_TEST_SUITE_P(Homes, FreedHome, testing::Values(20, 70, 120));

@@ -154,8 +154,8 @@ class WaymarksOnTheLastMachine : public Waymarks {
   WaymarksOnTheLastMachine() : Waymarks(2) { story_.world().set_state(0, Node::kDead); }
 };
 
-// A known issue. Nobody can leave a waymark or unlink anything, and no trawl finds fans.
-TEST_P(WaymarksOnTheLastMachine, DISABLED_WalkGetsPastTheStretch) {
+// Nobody can leave a waymark or unlink anything, and no trawl finds fans.
+TEST_P(WaymarksOnTheLastMachine, H13_WalkGetsPastTheStretch) {
   Caller& near = story_.new_client();
   ASSERT_EQ(answer(story_.run(near, near.walk(story_.list()))), "ok");
   near.process().crash();

@@ -69,6 +69,16 @@ TEST(Claim, IsFreeOnlyOnceTheMinimumEraHasPassedItsRetirement) {
   EXPECT_TRUE(held.retired_in(12).free(13));
 }
 
+TEST(Claim, OnlyABriefUseShowsWhenItWasClaimed) {
+  const Claim held = Claim().taken_in(10);
+  const Claim brief = held.retired_in(11, /*keep=*/false);
+  EXPECT_EQ(brief.least_era_of_claim(), 10U);
+  EXPECT_FALSE(brief.held() || brief.kept() || brief.free(11));
+  EXPECT_TRUE(brief.free(12));
+  EXPECT_EQ(held.retired_in(12, /*keep=*/false).least_era_of_claim(), 0U);
+  EXPECT_TRUE(held.retired_in(11, /*keep=*/true).kept());
+}
+
 TEST(Claim, EachUseHasANewGeneration) {
   constexpr Era kLatest = (Era{kMaxHomes} << 32) - 1;
   const Claim first = Claim().taken_in(kLatest);
