@@ -83,5 +83,44 @@ INSTANTIATE_TEST_SUITE_P(, AmendedOrders,
                                          Scene{40 * kMillisecond, 2 * kMillisecond, true}),
                          testing::PrintToStringParamName());
 
+// Replaces an order. Now and then it cancels or inserts that one, or the one just behind it.
+Task<> churn(Story& story, Caller& gateway, int64_t price, size_t& open) {
+  Dice& dice = story.world().timeline().dice();
+  std::array<std::optional<uint64_t>, 2> values{price, std::nullopt};
+  for (uint64_t value = 1000; value < 2500; ++value) {
+    const size_t i = dice.one_in(30) ? 1 : 0;
+    const Key key = at(price + static_cast<int64_t>(i));
+    const std::optional<uint64_t> old = std::exchange(values[i], value);
+    if (!old) {
+      co_await gateway.insert(story.list(), key, value);
+    } else if (i == 1 || dice.one_in(300)) {
+      co_await gateway.cancel(story.list(), key);
+      values[i].reset();
+    } else {
+      co_await gateway.replace(story.list(), key, *old, value);
+    }
+    co_await gateway.process().engine().scheduler().sleep(2 * kMillisecond);
+  }
+  --open;
+}
+
+// The history judges every answer.
+TEST(AmendedValues, H6_DistantClientReadsNoneThatIsOlderThanItsCall) {
+  Story story({10, 20, 30}, {.slots_per_home = 2000, .pages_per_home = 8});
+  story.new_client().process().engine().become_janitor();
+  Caller& slow = story.new_client({.latency = 4 * kMillisecond});
+  size_t open = 2;
+  for (const int64_t price : {10, 20}) {
+    Caller& gateway = story.new_client();
+    gateway.process().spawn(churn(story, gateway, price, open));
+  }
+  while (open != 0) {
+    for (const int64_t price : {10, 11, 20, 21}) {
+      EXPECT_NE(answer(story.run(slow, slow.find(story.list(), at(price)))), "unavailable");
+    }
+    EXPECT_EQ(answer(story.run(slow, slow.walk(story.list()))), "ok");
+  }
+}
+
 }  // namespace
 }  // namespace farlist::sim
