@@ -285,10 +285,14 @@ TEST_F(LostList, NameBehindALostOneCanBeDroppedButNotMadeAgain) {
   names[Name::parse("other")->key] = "other";
   for (const auto& [key, text] : names) ASSERT_TRUE(run(client, client.client().open(text)));
   run(client, client.client().settle());
-  const std::string first = names.begin()->second;
-  const Pointer head = head_of(Name::parse(first)->catalogue());
+  const Pointer head = head_of(Name::parse("other")->catalogue());
   const Pointer lost = world_.on_mirror(head_of(queue_))->link.target();
   world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(lost).word());
+  while (!names.empty() && !run(client, client.client().open(names.begin()->second))) {
+    names.erase(names.begin());
+  }
+  ASSERT_FALSE(names.empty());
+  const std::string first = names.begin()->second;
   EXPECT_EQ(answer(run(client, client.client().drop(first))), "ok");
   EXPECT_EQ(answer(run(client, client.client().create(first))), "lost");
 }
