@@ -328,3 +328,4 @@ A tester's script, `undo_opens_nothing.py`, set its scene in the same way. `test
 The witnesses' judge now knows of recoveries: a later generation has every earlier state (J5), and a void mark may only rise.
 
 `LostList.H8_NextListWithTheIdOfAClosedOneIsOpen` forged a closed list that was whole, which is now opened. Its list now also leads into the lost home. Its assertions are the same.
+`Council.C7_*` and `Lease.L4_*SlowClock` retire by the word of an operator, which is what `retire` did there before. The new check of a plain one hid their mutations.

@@ -165,7 +165,7 @@ TEST(Council, C7_NodeThatTheOldDiskGivesNoSeatDisownsIt) {
   story.etcd.put_back(old);
   story.network.mend(cut);
   story.run_for(3 * kSecond);
-  for (const NodeId id : {1, 2}) EXPECT_FALSE(story.retires(id));
+  for (const NodeId id : {1, 2}) EXPECT_FALSE(story.retires(id, /*gives_up_data=*/true));
   EXPECT_EQ(story.epoch(), 0);
 
   story.etcd.put_back(latest);

@@ -175,7 +175,7 @@ TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
   story.node(0).set_clock_rate(92);
   story.trade_busily(0);
   story.isolate(0, kClients);
-  ASSERT_TRUE(story.retires(0));
+  ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
   EXPECT_FALSE(story.trades_within(kSecond));
 }
 
