@@ -201,7 +201,7 @@ TEST(Council, J2_ProcessThatHasSeenAWriteNeedsNobodyToRefuseAnOldDisk) {
 // Node 0 sleeps from the backup on, so nothing warns it. Its mark, too, comes to be of the fork.
 TEST(Council, J6_NodeThatHasReadAForkVotesForTheTrueDiskAgain) {
   Story story({.machines = 3});
-  const Cut cut = story.isolate(0, 0);
+  const Cut cut = story.isolate(0, only(0) | kEtcd);  // Or late messages would warn it.
   const State& old = story.etcd.state();
   story.set_state(0, Is::kPaused);
   ASSERT_EQ(story.raised_epoch(), 1);
@@ -212,12 +212,12 @@ TEST(Council, J6_NodeThatHasReadAForkVotesForTheTrueDiskAgain) {
   story.run_for(30 * kSecond);
   story.etcd.put_back(old);
   write_unheard(story);
-  story.network.mend(cut);
   story.set_state(0, Is::kRunning);
   story.run_for(10 * kSecond);
   ASSERT_FALSE(latest.has(story.etcd.state_of(story.node(0).memento().value().mark)));
 
   story.etcd.put_back(latest);
+  story.network.mend(cut);
   story.network.mend(from_etcd);
   story.run_for(20 * kSecond);
   story.set_state(1, Is::kPaused);
