@@ -155,6 +155,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [While the era's home had no room for a mirror, reuse stopped everywhere](bugs/era-home-without-mirror.md)
 - [A client could not follow the era into a home that it had not heard of](bugs/era-in-an-unknown-home.md)
 - [The era of an unproven copy could miss its leap](bugs/era-misses-its-leap.md)
+- [Reuse still stopped if no region at all was left for the era's home](bugs/era-on-one-copy.md)
 - [`status` estimated 300 entries as 254](bugs/estimated-counts.md)
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)

@@ -329,3 +329,5 @@ The witnesses' judge now knows of recoveries: a later generation has every earli
 
 `LostList.H8_NextListWithTheIdOfAClosedOneIsOpen` forged a closed list that was whole, which is now opened. Its list now also leads into the lost home. Its assertions are the same.
 `Council.C7_*` and `Lease.L4_*SlowClock` retire by the word of an operator, which is what `retire` did there before. The new check of a plain one hid their mutations.
+
+`ShortOfMirrors.R22_LastRegionIsNotLeftToTheErasHomeForEver` went with the code that it tested. It demanded that a home waits four seconds for a spare region, for the era's sake. [No home waits any more](bugs/era-on-one-copy.md).

@@ -16,7 +16,7 @@ and then until its next try. It serves reads meanwhile.
 **Test.** `ShortOfMirrors.R22_ReuseGoesOnThoughOtherHomesAskFirst`. Without the fix the safe era stood still. `R22_LastRegionIsNotLeftToTheErasHomeForEver` shows the limit.
 With the fix, home 0 got its mirror in each of 16 of the tester's scenes.
 
-## What remains
+## What remained
 
 The era's home can still be left without a mirror, and reuse then stops until room is added:
 
@@ -24,5 +24,4 @@ The era's home can still be left without a mirror, and reuse then stops until ro
 - Room is short already when the machine dies. A home that has not gone on alone yet, or whose copy is sealed, serves nothing while it waits, so it leaves no region.
 - Its own repair is held up for more than five seconds, or a repairer does not know yet that it lacks a mirror.
 
-`EraWord.DISABLED_ReuseGoesOnThoughNoRoomIsLeftForTheErasHome` shows the first. The others are from reading the code. A whole cure would take a mirror from
-another home, or move the era out of a home that is not lost. Neither was tried.
+A story showed the first, and the others were from reading the code. [A later fix](era-on-one-copy.md) has replaced this one.

@@ -157,28 +157,7 @@ TEST_F(ShortOfMirrors, R22_ReuseGoesOnThoughOtherHomesAskFirst) {
   EXPECT_EQ(sound_homes(), 3U);
 }
 
-// Somebody seems to be at work on the era's home all the time, and never finishes.
-TEST_F(ShortOfMirrors, R22_LastRegionIsNotLeftToTheErasHomeForEver) {
-  world_.add_node(2, 1);
-  Caller& client = story_.new_puppet();
-  const Placement first = world_.record(0).at;
-  Random random(1);
-  const auto ask_for = [&](Nanos time) {
-    for (; time > 0; time -= 10 * Story::kLatency) {
-      world_.words(first.primary)[header::kIntent / kWordBytes] =
-          Intent(first.epoch, random).word();
-      if (!world_.sound(1)) memory(client).repair().start(1);
-      world_.timeline().run_for(10 * Story::kLatency);
-    }
-  };
-  ask_for(4 * kSecond);
-  EXPECT_EQ(sound_homes(), 0U);
-  ask_for(4 * kSecond);
-  EXPECT_TRUE(world_.sound(1));
-}
-
-// A known issue: no home gives up its mirror, and the era does not leave a home that has one copy.
-TEST(EraWord, DISABLED_ReuseGoesOnThoughNoRoomIsLeftForTheErasHome) {
+TEST(EraWord, R22_ReuseGoesOnThoughNoRoomIsLeftForTheErasHome) {
   Story story({10});
   World& world = story.world();
   const Site last = world.record(0).at.primary;
