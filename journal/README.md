@@ -381,6 +381,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [`recover` took a fallback for current if no node had seen its roll call](bugs/unseen-roll-call.md)
+- [A home that had never been used was called lost](bugs/unused-home-called-lost.md)
 - [A secret that nobody needed left the floor shut](bugs/unused-secret-shuts-the-floor.md)
 - [The changelog's upgrade failed once the old cluster was gone](bugs/upgrade-steps.md)
 - [With a long deadline, a walk on a busy core all but hung](bugs/walk-waits-for-its-core.md)

@@ -68,13 +68,13 @@ Task<std::vector<Commit>> commit_placements(Regions& regions, std::vector<Propos
 
 Draft::Draft(Homes& homes, HomeId home, uint32_t epoch, std::vector<Copy> regions)
     : spares(std::move(regions)) {
-  FARLIST_CHECK(spares.size() == 2 || spares.size() == 3);
+  FARLIST_CHECK(!spares.empty() && spares.size() <= 3);
   // A repairer that takes over such a reservation changes its fence key (R15), and so shuts out the
   // zeros of a maker that has paused.
   const uint32_t nonce =
       FenceKey::nonce_for_standby(homes.batcher().scheduler().random().below(FenceKey::kNonces));
-  const Site standby = spares.size() == 3 ? spares[2].site : Site();
-  proposal = {home, {epoch, spares[0].site, spares[1].site, nonce, standby}};
+  const auto site = [this](size_t i) { return i < spares.size() ? spares[i].site : Site(); };
+  proposal = {home, {epoch, site(0), site(1), nonce, site(2)}};
   for (size_t i = 0; i < spares.size(); ++i) proposal.donors.at(i) = homes.donor(spares[i].site);
 }
 
