@@ -75,7 +75,7 @@ Whatever counts up either cannot reach its end, or is made to wrap safely, or st
 
 | counter | width in bits | why that is enough |
 | --- | --- | --- |
-| The era | 46, of which 40 are the ticks of one home's word | It never wraps. At the fastest, 5 ms an era, one word lasts for 174 years, and the next home's then goes on (E7). Each leap uses up a 4,096th of a word. After the last of 63 words, or when a word is used up and all later homes are lost, reuse and upkeep stop, and inserts end in `full`. One schedule in eight begins just before the end of a word, or before 2^32. |
+| The era | 46, of which 40 are the ticks of one home's word | It never wraps. At the fastest, 5 ms an era, one word lasts for 174 years, and the next home's then goes on (E7). Each leap uses up a 4,096th of a word. From the 64th home on, a word has 2^26 ticks, which last for 38 days at 50 ms, and a leap uses it up. When a word is used up and all later homes are lost, reuse and upkeep stop, and inserts end in `full`. One schedule in eight begins just before the end of a word, or before 2^32. |
 | The period in the era's word | 8 | It counts in 4 ms, and stops at about a second. It only says how long others wait before they take over the upkeep. In a stand-in's word it asks for relief instead (U1). |
 | A home's note of the era that was released | 64 | It is an era, and rises only by a CAS. |
 | A home's minimum era | 64 | It is an era, and rises only by a CAS. |

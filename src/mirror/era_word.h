@@ -13,7 +13,7 @@ namespace farlist {
 
 // High to low: | ticks 40 | period 8 | homes that are counted 15 | advanced by a stand-in 1 |
 //
-// Each of the first homes has such a word, and its own range of eras, above that of the home before
+// Each home has such a word, and its own range of eras, above that of the home before
 // it. The word in force is the first that is neither lost nor used up. So the next one always takes
 // over ahead of every era that was ever handed out.
 //
@@ -27,8 +27,11 @@ struct EraWord {
   using HomeCount = Field<1, 15>;
   using StandIn = Field<0, 1>;
 
-  // So many homes have a range. That makes 46 bits, which other words have room for.
-  static constexpr HomeId kHomes = 63;
+  // An era has 46 bits, which other words have room for. So only the first homes use all their
+  // ticks, and the others share the rest. A short range lasts for 38 days at 50 ms, or one leap.
+  static constexpr HomeId kLongRanges = 63;
+  static constexpr Era kLongRange = Ticks::kMax + 1;
+  static constexpr Era kShortRange = kLongRange / kMaxHomes;
   // More eras than a copy can have missed: at 50 ms each, those of 155 days.
   static constexpr uint64_t kLeap = uint64_t{1} << 28;
   // So a period is announced as about a second at most.
@@ -37,9 +40,19 @@ struct EraWord {
   HomeId home = 0;
   uint64_t word = 0;
 
-  static constexpr HomeId home_of(Era era) { return static_cast<HomeId>(era / (Ticks::kMax + 1)); }
-  constexpr Era era() const { return Era{home} * (Ticks::kMax + 1) + Ticks::of(word) + kLag; }
-  constexpr bool used_up() const { return Ticks::of(word) == Ticks::kMax; }
+  static constexpr Era start_of_range(size_t home) {
+    const size_t long_ones = std::min<size_t>(home, kLongRanges);
+    return long_ones * kLongRange + (home - long_ones) * kShortRange;
+  }
+  static constexpr HomeId home_of(Era era) {
+    const Era in_long_ones = std::min(era, start_of_range(kLongRanges));
+    return static_cast<HomeId>(in_long_ones / kLongRange + (era - in_long_ones) / kShortRange);
+  }
+  constexpr Era era() const { return start_of_range(home) + Ticks::of(word) + kLag; }
+  constexpr uint64_t last_tick() const {
+    return (home < kLongRanges ? kLongRange : kShortRange) - 1;
+  }
+  constexpr bool used_up() const { return Ticks::of(word) >= last_tick(); }
   // Zero if nobody has advanced this word yet, or since it leapt.
   constexpr size_t homes() const { return HomeCount::of(word); }
   constexpr Nanos period() const {
@@ -63,7 +76,7 @@ struct EraWord {
   // What becomes of a word that may be out of date, and that lies `behind` some era that was seen.
   // Its count of homes may be out of date too, and is dropped (E7).
   constexpr EraWord after_leap(Era behind = 0) const {
-    return {home, Ticks::put(std::min(Ticks::kMax, Ticks::of(word) + behind + kLeap))};
+    return {home, Ticks::put(std::min(last_tick(), Ticks::of(word) + behind + kLeap))};
   }
 };
 

@@ -288,7 +288,7 @@ std::vector<HomePlan> plan_homes(const Findings& findings) {
     const FenceKey key = region.copy.key;
     by_home[key.home()].push_back(region);
     if (is_copy(key) || key.epoch() != 1) made = std::max<size_t>(made, key.home() + 1);
-    if (is_copy(key) && key.home() < EraWord::kHomes && region.era_word != kBlank) {
+    if (is_copy(key) && region.era_word != kBlank) {
       counted = std::max(counted, EraWord{key.home(), region.era_word}.homes());
     }
   }

@@ -43,6 +43,19 @@ TEST(EraWord, E7_EraGoesOnInTheNextHomeWhenItsTicksAreUsedUp) {
   expect_no_early_reuse(story);
 }
 
+TEST(EraWord, E7_EraGoesOnBeyondTheFirst63Homes) {
+  Story story({10, kLast}, {.pages_per_home = 0, .regions = 180});
+  ASSERT_GT(story.world().homes(), 65U);
+  for (HomeId home = 0; home < 63; ++home) set_ticks(story, home, EraWord::Ticks::kMax);
+  set_ticks(story, 63, (1 << 26) - 3);
+  story.new_client().process().engine().become_janitor();
+  story.world().timeline().run_for(5 * kSecond);
+  const std::span<const uint64_t> words = story.world().words(story.world().route(0).at.primary);
+  ASSERT_GT(words[header::kSafeEra / kWordBytes], EraWord{64}.era());
+  for (Process& process : story.world().processes()) process.crash();
+  expect_no_early_reuse(story);
+}
+
 TEST(EraWord, E7_ClientFollowsTheEraIntoAHomeThatItHasNotHeardOf) {
   Story story({10, kLast});
   World& world = story.world();
