@@ -35,7 +35,7 @@ These could cost time or memory:
 - Takes of different clients still race without a pause, which no load has tried. In a list without an index, the foothold of `Search::begin_at_head` may [lead out of reach](bugs/take-remembered-a-home.md) as a take's hint did.
 - Beside a stopped dropper of 50,000 entries, `create` of that name was `unavailable` at a round trip of 4 ms.
 - A drop whose check is outrun by inserts does not check what lies beyond them. In nearly full memory, one backlog of takes took 3 s to clear.
-- A slow janitor keeps the duty from a healthy one for as long as it advances the era. One that has just started counts every node as old, and so skips B16's wait.
+- A slow janitor keeps the duty from a healthy one for as long as it advances the era.
 - `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.
 - A node that is refused a thread at SIGTERM does not try again.
 - Two dumps to one file may both fail if they write in lockstep. A remark can still block if another process fills a shared pipe just then.

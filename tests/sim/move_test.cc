@@ -131,6 +131,17 @@ TEST_P(Balancing, B16_ClientsKnowAMachineThatHasReturnedOnceItHasStandbys) {
   world_.registry().down = false;
 }
 
+TEST_P(Balancing, B16_JanitorThatStartsWithTheMachineWaitsToo) {
+  let_a_machine_die_and_return();
+  for (Process& process : world_.processes()) process.crash();
+  story_.new_client().process().engine().become_janitor();
+  const Nanos returned = world_.timeline().now();
+  story_.run_until([&] { return is_needed(0); });
+  EXPECT_GE(world_.timeline().now() - returned, 1500 * kMillisecond);
+  world_.timeline().run_for(2 * kSecond);
+  EXPECT_EQ(copies_on(0), 0U);
+}
+
 TEST_P(Balancing, B16_NothingMovesJustAfterEveryHomeHasAStandbyAgain) {
   let_a_machine_die_and_return();
   story_.run_until([&] { return homes_that_cannot_fail_over() == 0 && is_needed(0); });
