@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A janitor kept busy while homes had no room for a mirror](bugs/janitor-busy-without-room.md)
 - [A killed node could not mend its `--machine` before the founding](bugs/killed-node-with-a-wrong-machine.md)
 - [A killed `recover` left homes stopped](bugs/killed-recover-stops-homes.md)
+- [A janitor that started while most machines were silent exited](bugs/janitor-exits-beside-silent-machines.md)
 - [After a mass cancel, the last machine could not dump a list](bugs/last-machine-and-a-mass-cancel.md)
 - [The last machine never got past a long run of deleted entries or fans](bugs/last-machine-began-each-run-anew.md)
 - [No command got the lists out of the last machine once etcd was lost](bugs/last-machine-without-etcd.md)

@@ -1,8 +1,10 @@
 #include <memory>
+#include <thread>
 
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/validators.h"
+#include "client/connect.h"
 #include "cluster/attendance.h"
 #include "cluster/bootstrap.h"
 #include "cluster/control_block.h"
@@ -19,17 +21,35 @@ struct Arguments {
   std::optional<uint32_t> to_forget;
 };
 
+bool directory_answers(const std::string& cluster) {
+  const auto directory = open_directory(cluster);
+  return directory && (*directory)->required_settings();
+}
+
+// Whether nothing but the directory or its council keeps a janitor from connecting. An observer
+// needs no council, but the same secret, versions and port for metrics.
+bool may_connect_later(const std::string& cluster, const Options& options) {
+  return !directory_answers(cluster) || connect_engine(cluster, options, Purpose::kObserve) ||
+         !directory_answers(cluster);
+}
+
 Answer<void> serve(const Arguments& arguments) {
   const auto& [cluster, options, index, to_forget] = arguments;
   if (to_forget) return forget_janitor(cluster, options.secret_file, *to_forget);
   const Answer<Location> location = Location::resolve(cluster);
   FARLIST_TRY(location);
   FARLIST_TRY(location->read_secret(options.secret_file));  // Before the wait, which may be long.
-  for (;;) {
+  for (log::RateLimit limit;;) {
     const Answer<ClusterSettings> settings = await_bootstrap(cluster, BootstrapStage::kDone);
     FARLIST_TRY(settings);
-    FARLIST_TRY(serve_as_janitor(cluster, *settings, options, index));
-    log::info("The cluster has been shut down.");
+    Answer<void> served = serve_as_janitor(cluster, *settings, options, index);
+    if (served) {
+      log::info("The cluster has been shut down.");
+      continue;
+    }
+    if (!may_connect_later(cluster, options)) return served;
+    log::warn(limit, "Waiting: {}.", served.error());
+    std::this_thread::sleep_for(std::chrono::seconds(1));
   }
 }
 

@@ -40,16 +40,6 @@ def test_an_embedded_directory_that_was_replaced_by_an_old_copy_is_rebuilt(up):
 
 
 @timed_known_issue
-def test_a_janitor_waits_for_the_council_to_have_its_majority(deploy):  # noqa: F811
-    trio = deploy(3)
-    trio.freeze(0, 1)
-    janitor = trio.start("janitor", stderr=subprocess.PIPE)
-    if within_ten_seconds(lambda: janitor.poll() is not None):
-        assert "too few machines answer" in outcome(janitor)[1]
-        raise StillThere("the janitor has exited")
-
-
-@timed_known_issue
 def test_the_last_machine_serves_an_idle_client_beside_a_slow_etcd(way_to_etcd, deploy):  # noqa: F811
     def answers_after_rests():
         return {time.sleep(1) or gateway.ask(f"find list{number} 0 0 0").split()[0] for number in range(3)}
