@@ -323,6 +323,20 @@ TEST(Planner, B16_NodeIsGivenOnlyWhatItsStandingAllows) {
   EXPECT_TRUE(plan_for(Standing::kKnown, false).moves.empty());
 }
 
+// A known issue. The other two machines grow meanwhile, and homes are never given back.
+TEST(Capacity, DISABLED_LateSuccessorOfASmallMachineHasRoomForEveryStandby) {
+  std::vector<NodeInfo> nodes{{.id = 0, .machine = "a", .regions = 32},
+                              {.id = 1, .machine = "b", .regions = 32},
+                              {.id = 2, .machine = "c", .regions = 16}};
+  const size_t before = homes_that_fit(nodes, [](NodeId /*node*/) { return true; });
+  ASSERT_GE(places_for(before, nodes), 3 * before);
+  nodes[2].given_up = true;
+  const size_t room = homes_that_fit(nodes, [](NodeId node) { return node != 2; });
+  const size_t homes = std::min(room, homes_needed(before, 0.92));
+  nodes[2].given_up = false;
+  EXPECT_GE(places_for(homes, nodes), 3 * homes) << "some homes get no standby";
+}
+
 TEST(Capacity, HomesAreAddedOnlyOnceSevenEighthsOfTheSlotsAreTaken) {
   EXPECT_EQ(homes_needed(96, 0.87), 96U);
   EXPECT_EQ(homes_needed(96, 0.875), 112U);
