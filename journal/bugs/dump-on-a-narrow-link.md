@@ -17,7 +17,11 @@ client, which rids the link of the replies that were still to come. A partial du
 
 **A tester of the fix** found that a partial dump then took 2.5 s for each long list that really was out of reach, since its next entry could be read. So a narrow pass now ends once its failures
 outnumber its successes by as many as it reads at once. The probe reads 64 entries, and only puts the lists that fail it last. `test_lists_that_are_out_of_reach_*` failed without that.
-If many lists are out of reach *and* the link is narrow, some sound ones can still be left out.
+If many lists are out of reach *and* the link is narrow, some sound ones could still be left out (K22).
 
 **A tester of that** found that lists which were *lost* counted as such failures, although they take no deadline. After a loss, a partial dump over 5 Mbit/s saved 11 of 46 sound lists.
 Only lists that are `unavailable` count now. `test_lost_lists_do_not_make_a_dump_*` failed without that.
+
+**K22** was found by reading, and staged with homes that have a copy in sight and cannot serve, so that they are not written off. A narrow pass gave up after a few of their lists, and the dump ended if that pass had got nowhere.
+It now goes on until each list that is left has failed alone, or without waiting. That costs a deadline for each such list, and a look at the homes for every two.
+`test_lists_that_wait_in_vain_*` failed in one of two runs before. It depends on the order of the lists.

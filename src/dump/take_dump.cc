@@ -38,6 +38,7 @@ struct Reading {
   Error error = Error::kUnavailable;     // Why that is left.
   bool is_dropped = false;               // Or is being dropped.
   bool has_outlasted_its_walk = false;
+  bool has_failed_by_itself = false;  // And not since others had clogged the link.
 };
 
 Answer<AsyncClient> connect_client(const DumpJob& job) {
@@ -167,6 +168,7 @@ struct Pass {
     const bool has_waited =
         reading.may_go_on() &&
         std::chrono::nanoseconds(monotonic_now() - called_at) > haul.job.options.deadline / 2;
+    reading.has_failed_by_itself |= !has_waited || (!had_company && open == 0);
     if (has_waited && unavailable++ == 0) {
       client.engine().memory().write_off(out_of_reach);
     }
@@ -229,7 +231,8 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
   std::vector<HomeId> out_of_reach;
   if (partial) out_of_reach = homes_out_of_reach(haul.job);
   for (bool is_first = true;; is_first = false) {
-    // Each list that really is out of reach takes a deadline, so a narrow pass cannot try them all.
+    // Each list that really is out of reach takes a deadline, so a narrow pass ends after a few,
+    // and the homes are looked at again.
     Pass pass{.client = client, .haul = haul, .spare_failures = std::nullopt};
     if (partial) pass.spare_failures = is_first ? left.size() : at_once;
     pass.out_of_reach = out_of_reach;
@@ -245,10 +248,12 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
     const bool is_stuck = !narrows && !pass.has_got_on;
     const bool waits = !left.empty() && !pass.was_outrun && (is_first || is_stuck) &&
                        begin_to_wait_for_votes(haul.job);
+    // A pass that has given up says nothing of the lists that it has not come to.
+    const bool owes_a_try = partial && !std::ranges::all_of(left, &Reading::has_failed_by_itself);
     if (!waits && !left.empty() && !has_been_patient && out_of_reach.empty() &&
         only_last_copies_serve(cluster, options)) {
       options.deadline = kDeadlineOnTheLastMachine;
-    } else if (!waits && !narrows && (left.empty() || !pass.has_got_on)) {
+    } else if (!waits && !narrows && !owes_a_try && (left.empty() || !pass.has_got_on)) {
       return failed;
     }
 

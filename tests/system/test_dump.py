@@ -5,6 +5,7 @@ import secrets
 import signal
 import struct
 import subprocess
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -289,6 +290,37 @@ def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(d
     distant.run("dump", tmp_path / "near", "--partial", exits=1)
     distant.move_to_the_office("5mbit")
     distant.run("dump", tmp_path / "far", "--partial", exits=1)
+    assert (tmp_path / "far").read_bytes() == (tmp_path / "near").read_bytes()
+
+
+@pytest.mark.long
+def test_lists_that_wait_in_vain_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(distant, tmp_path):
+    """Two nodes die while etcd takes no writes. So some homes have a copy in sight, and yet cannot serve."""
+    distant.found(nodes=8, dump=forged(*((b"list%03d" % n, 1500, range(1500)) for n in range(48))))
+    distant.await_status(lambda status: not status["homes_without_standby"])
+    read_only_proxy = f"""if True:
+        import asyncio
+        async def pipe(source, sink):
+            while (data := await source.read(65536)) and b"request_put" not in data:
+                sink.write(data)
+            sink.close()
+        async def serve(*client):
+            etcd = await asyncio.open_connection("{NEAR}", {ETCD.split(":")[-1]})
+            await asyncio.gather(pipe(client[0], etcd[1]), pipe(etcd[0], client[1]), return_exceptions=True)
+        async def main():
+            await (await asyncio.start_server(serve, "{NEAR}", 7399)).serve_forever()
+        asyncio.run(main())"""
+    distant.children.append(subprocess.Popen([*distant.floor, sys.executable, "-c", read_only_proxy]))
+    distant.janitor.kill()
+    distant.address = f"etcd://{NEAR}:7399/floor"
+    eventually(lambda: distant.start("status").wait() == 0)
+    line = f"etcdctl --endpoints={ETCD} get /farlist/floor/homes/9 --print-value-only"
+    fields = subprocess.check_output([*distant.floor, *line.split()]).split()
+    for node in fields[0], fields[5]:  # Its primary, and its standby.
+        distant.nodes[int(node)].kill()
+        near = distant.run("dump", tmp_path / "near", "--partial", exits=int(node == fields[5]))
+    distant.move_to_the_office("1500kbit")
+    assert distant.start("dump", tmp_path / "far", "--partial").wait() == 1 and "Dumped 0 " not in near
     assert (tmp_path / "far").read_bytes() == (tmp_path / "near").read_bytes()
 
 
