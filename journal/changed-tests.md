@@ -331,3 +331,5 @@ The witnesses' judge now knows of recoveries: a later generation has every earli
 `Council.C7_*` and `Lease.L4_*SlowClock` retire by the word of an operator, which is what `retire` did there before. The new check of a plain one hid their mutations.
 
 `ShortOfMirrors.R22_LastRegionIsNotLeftToTheErasHomeForEver` went with the code that it tested. It demanded that a home waits four seconds for a spare region, for the era's sake. [No home waits any more](bugs/era-on-one-copy.md).
+
+`Recover.OpenerThatHasPaused*`, itself new, could not set its scene with 6 seeds of 16. Its next standby is now on a node of its own.
