@@ -280,6 +280,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` took a last row that was cut off within its value](bugs/replay-cut-row.md)
 - [`replay` counted rows as failed that had taken effect](bugs/replay-fails-rows-in-effect.md)
 - [`replay` left rows out or misread them, and exited with 0](bugs/replay-guesses.md)
+- [`replay` stored a single row of the wrong width shifted](bugs/replay-one-odd-row.md)
 - [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
 - [`replay` stored shifted values if every row lacked the same cell](bugs/replay-rows-all-short.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)

@@ -90,6 +90,8 @@ TEST(Trace, WhatIsAmbiguousIsRefusedWithItsCause) {
 TEST(Trace, NoRowIsPassedOverOrShifted) {
   const std::string head = "at_ns,gateway,list,op,price,time,id,value";
   const std::string row = "0,2,a,insert,995,1,7,10";
+  const std::string list_last =
+      "at_ns,gateway,op,price,time,id,value,list,venue\n0,0,insert,995,1,1,100,a,XNAS";
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {head + ",note\n" + row + ",\"iceberg\" order\n" + row + ",\n", "line 2: a quoted cell"},
            {head + "\n# 16:00, \"closing\" auction\n" + row, "line 2: a quoted cell"},
@@ -100,18 +102,27 @@ TEST(Trace, NoRowIsPassedOverOrShifted) {
            {head + ",note\n0,1,a,insert,995,1,7,1,500,\n", "line 2: has 10 columns, not 9"},
            {head + "\n" + row + "\n1,1,a,cancel,1,500,1,7,\n", "line 3: has 9 columns, not 8"},
            {head + "\n1,1,a,cancel,99,5,1,7,\n" + row + "\n", "line 2: has 9 columns, not 8"},
-           {head + ",note\n" + row + "\n" + row + ",500\n", "and line 3 has 9"},
+           {head + ",note\n" + row + "\n" + row + ",500\n", "line 2: has 8 columns, not 9"},
            {head + ",note\n" + row + ",iceberg\n0,1,a,insert,995,1,8,1,500\n",
             "line 3: has a number in column 9"},
            {head + ",note,desk\n0,1,a,insert,995,1,8,1,500\n", "line 2: has 9 columns, not 10"},
            {head + ",account\n" + row + ",42\n2,0,a,insert,995,8,100,42\n",
             "line 3: has 8 columns"},
            {head + ",account\n0,2,a,insert,995,7,10,42\n0,2,a,insert,995,8,10,42\n",
-            "line 2: has 8 columns, not 9, and no row has more"},
+            "line 2: has 8 columns, not 9"},
            {head + ",account,note\n0,2,a,insert,995,7,10,42,iceberg\n",
-            "line 2: has 9 columns, not 10, and no row has more"},
+            "line 2: has 9 columns, not 10"},
            {head + ",\n" + row + ",\n0,1,a,insert,995,1,8,1,500\n",
             "line 3: has a number in column 9, which has no name"},
+           {head + ",account,note\n" + row + ",42,iceberg\n" + row + ",\n",
+            "line 3: has 9 columns, not 10"},
+           {head + ",desk,note\n" + row + ",,\n" + row + ",00,000,,\n",
+            "line 3: has 12 columns, not 10"},
+           {head + ",note\n" + row + ",iceberg\n" + row + ",50,\n",
+            "line 3: has 10 columns, not 9"},
+           {list_last + "\n0,0,insert,995,1,2,1,500,a,\n", "line 3: has 10 columns, not 9"},
+           {list_last + "\n0,0,cancel,995,1,1,a,XNAS\n", "line 3: has 8 columns, not 9"},
+           {"n," + head + "\n1," + row + "\n#2," + row + "\n", "line 3: begins with `#`"},
        }) {
     const Answer<Trace> trace = parse_file(text);
     EXPECT_THAT(trace ? "taken" : trace.error(), testing::HasSubstr(cause)) << text;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -169,11 +170,15 @@ class Shifts {
   void add(const Records& row) {
     std::string tail;
     for (const std::string& cell : std::span(row.cells).subspan(needed_)) tail += kind_of(cell);
-    const char last = kind_of(row.cells[needed_ - 1]);
-    if (row.cells.size() < header_.names.size() && last != kText) {
-      if_a_cell_is_missing_.try_emplace(last + tail, row.line);
+    const size_t width = row.cells.size();
+    if (width < named_) {
+      short_rows_.try_emplace(kind_of(row.cells[needed_ - 1]), Width{width, row.line});
+    } else if (!tail.empty()) {
+      kinds_of_next_column_.insert(tail.front());
     }
-    if (row.cells.size() > widest_.columns) widest_ = {row.cells.size(), row.line};
+    least_width_ = std::min(least_width_, width);
+    if (width > widest_.columns && tail.find_first_not_of(kEmpty) != std::string::npos)
+      widest_ = {width, row.line};
     Rows& alike = by_tail_.try_emplace(tail, Rows{.first_line = row.line}).first->second;
     const bool may_be_split = header_.separator == ',' && !tail.empty() && tail.front() != kText;
     alike.all_have_thousands =
@@ -184,14 +189,16 @@ class Shifts {
   }
 
   Answer<void> check() const {
-    for (const auto& [tail, line] : if_a_cell_is_missing_) {
-      const auto wider = by_tail_.find(tail);
-      if (wider == by_tail_.end()) continue;
-      return failure(
-          "line {}: has {} columns, and line {} has {}, so a cell may be missing or a number "
-          "split; give every row the header's columns",
-          line, needed_ + tail.size() - 1, wider->second.first_line, needed_ + tail.size());
+    // A short row is taken to lack just its last columns only if the whole rows show that its last
+    // wanted cell cannot be the next column's.
+    for (const auto& [last_kind, row] : short_rows_) {
+      if (kinds_of_next_column_.empty() || kinds_of_next_column_.contains(last_kind))
+        return refusal(row, named_);
     }
+    // In a row that is wider than the header and than others, whatever follows the wanted cells may
+    // have been pushed out of them.
+    if (widest_.columns > std::max(least_width_, header_.names.size()))
+      return refusal(widest_, header_.names.size());
     const bool has_notes = std::ranges::any_of(
         by_tail_, [](const auto& rows) { return rows.first.starts_with(kText); });
     for (const auto& [tail, rows] : by_tail_) {
@@ -219,13 +226,6 @@ class Shifts {
             rows.split_line, needed_ + stray + 1);
       }
     }
-    // Without a whole row, nothing shows that it is the last column which the rows leave out.
-    if (widest_.line != 0 && widest_.columns < named_) {
-      return failure(
-          "line {}: has {} columns, not {}, and no row has more, so any cell may be the missing "
-          "one; give every row the header's columns",
-          widest_.line, widest_.columns, named_);
-    }
     return {};
   }
 
@@ -240,6 +240,17 @@ class Shifts {
     bool all_have_thousands = true;
   };
 
+  struct Width {
+    size_t columns = 0;
+    size_t line = 0;
+  };
+
+  static tl::unexpected<std::string> refusal(Width row, size_t due) {
+    return failure(
+        "line {}: has {} columns, not {}, so a cell may be missing or a number split; give every "
+        "row the header's columns",
+        row.line, row.columns, due);
+  }
   static char kind_of(std::string_view cell) {
     if (cell.empty()) return kEmpty;
     return cell.find_first_not_of("+-.0123456789") == std::string_view::npos ? kNumber : kText;
@@ -272,13 +283,12 @@ class Shifts {
   std::span<const size_t> places_;
   size_t needed_;  // The wanted columns are among the first so many.
   size_t named_;   // Likewise for those that have names.
-  struct {
-    size_t columns = 0;
-    size_t line = 0;
-  } widest_;
   CellsTest is_valid_;
   std::map<std::string, Rows> by_tail_;
-  std::map<std::string, size_t> if_a_cell_is_missing_;  // The first line that would have the tail.
+  std::map<char, Width> short_rows_;     // The first for each kind of the last wanted cell.
+  std::set<char> kinds_of_next_column_;  // In the rows that are not short.
+  Width widest_;  // Of the rows that have something after their wanted cells.
+  size_t least_width_ = SIZE_MAX;
 };
 
 }  // namespace
@@ -309,6 +319,8 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
   Shifts shifts(header, *places, is_valid);
   // In a column that is not wanted, a row may begin with something like #12.
   const std::string_view remark_sign = std::ranges::min(*places) == 0 ? "#" : "# ";
+  size_t line_with_hash = 0;
+  bool hash_may_be_a_remark = false;
   for (Records records(clean, header.separator); records.next();) {
     FARLIST_TRY(check_quotes(records, is_like_a_row));
     if (records.line < header.line && !records.cells.front().starts_with(remark_sign) &&
@@ -323,6 +335,9 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       return failure("line {}: has {} columns, not {}", records.line, cells.size(),
                      header.names.size());
     }
+    const bool has_hash = cells.front().starts_with('#');
+    if (has_hash && line_with_hash == 0) line_with_hash = records.line;
+    hash_may_be_a_remark |= !has_hash || cells.front().starts_with("# ");
     TableRow row{.line = records.line, .cells = wanted};
     for (size_t i = 0; i < columns.size(); ++i) {
       wanted[i] = cells[(*places)[i]];
@@ -333,6 +348,11 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
     } else if (plain_names(cells) != header.names) {
       return failure("line {}: {}", records.line, taken.error());
     }
+  }
+  if (line_with_hash != 0 && hash_may_be_a_remark) {
+    return failure(
+        "line {}: begins with `#`, and may be a row or a remark; remove the line or the sign",
+        line_with_hash);
   }
   return shifts.check();
 }
