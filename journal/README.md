@@ -101,6 +101,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
 - [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
 - [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
+- [One long batch put an asyncio client's calls in line for good](bugs/asyncio-line-feeds-itself.md)
 - [Asyncio refused cancels behind a healthy batch](bugs/asyncio-refuses-behind-a-batch.md)
 - [An exception from a signal's handler stranded the calls behind a long batch](bugs/asyncio-stranded-behind-a-batch.md)
 - [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)

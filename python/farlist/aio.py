@@ -133,6 +133,7 @@ class _Turn:
         self.has_come = _Awaited(loop=loop)
         self.has_returned = False
         self.served_at = -math.inf  # When the last long batch up to here was.
+        self.failed_at = -math.inf  # When the last one ended that was not.
 
 
 class Client:
@@ -211,9 +212,9 @@ class Client:
     async def _call(self, requests: bytes) -> list[_calls.Reply]:
         """The library orders a key's calls as they begin (O1), and most of a long batch begins late.
 
-        So a later call for one of its keys waits here until it has ended, and holds up others in turn.
-        The wait counts towards its deadline only from the end of the last such batch that was served,
-        and each call hands that time on. One that is not served ends within a deadline by itself.
+        So a later call for one of its keys waits here until it has ended, and holds up others until it has begun.
+        Only the wait for batches that were not served counts towards its deadline, and each call hands those
+        times on. Such a batch ends within a deadline by itself.
         """
         self._check_loop()
         is_long = len(requests) > _native.OPEN_IN_A_BATCH * _native.REQUEST_BYTES
@@ -233,15 +234,18 @@ class Client:
                     await turn.has_come
                 finally:
                     turn.has_come.wakings = ()
-                if self._loop.time() - max(made_at, turn.served_at) > self._longest_wait_s:
+                if turn.failed_at - max(made_at, turn.served_at) > self._longest_wait_s:
                     return _calls.refusals(requests)
-            replies: list[_calls.Reply] = []
-            try:
-                replies = await self._submit(requests)
-                return replies
-            finally:
-                if is_long and not _calls.ends_unanswered(replies):
-                    turn.served_at = self._loop.time()
+            if is_long:
+                replies: list[_calls.Reply] = []
+                try:
+                    replies = await self._submit(requests)
+                    return replies
+                finally:
+                    if _calls.ends_unanswered(replies):
+                        turn.failed_at = self._loop.time()
+                    else:
+                        turn.served_at = self._loop.time()
         finally:
             turn.has_returned = True
             try:
@@ -250,6 +254,7 @@ class Client:
             except BaseException:
                 self._pass_turns()
                 raise
+        return await self._submit(requests)  # Before those behind it wake.
 
     def _pass_turns(self) -> None:
         """A signal's handler may raise between any two steps, so each can be repeated until `popleft`."""
@@ -262,6 +267,7 @@ class Client:
                         del self._last_for_key[key]
                 for later in turn.behind:
                     later.served_at = max(later.served_at, turn.served_at)
+                    later.failed_at = max(later.failed_at, turn.failed_at)
                     later.ahead.discard(turn)
                     self._changed_turns.append(later)
                 turn.behind.clear()

@@ -5,6 +5,7 @@ import contextlib
 import importlib
 import signal
 import sys
+import time
 
 import pytest
 
@@ -153,5 +154,35 @@ def test_calls_wait_out_a_batch_that_is_being_served(aio, up):
             book = await client.open("a")
             found, *_ = await asyncio.gather(book.find_many([*keys, key]), book.cancel(key), book.insert(key, 5))
             assert found[-1] == 100 and await book.find(key) == 5
+
+    run(story())
+
+
+def test_the_calls_behind_a_batch_overlap_once_it_has_ended(aio, up):
+    """Otherwise a busy client's line would never end. Each call shares one key with the next."""
+    keys = [(995, n, n) for n in range(65)]
+
+    async def story():
+        async with await aio.connect(up(latency_us=20_000).address, deadline_s=PATIENCE_S) as client:
+            book = await client.create("a")
+            calls = [asyncio.create_task(book.find_many(some)) for some in (keys, *zip(keys, keys[1:30]))]
+            await calls[20]
+            assert not client._last_for_key
+            await asyncio.gather(*calls)
+
+    run(story())
+
+
+def test_a_busy_loop_refuses_no_call_behind_a_batch_that_was_served(aio, up):
+    keys = [(995, n, n) for n in range(65)]
+
+    async def load(book):
+        await book.find_many(keys)
+        time.sleep(2)  # As if to pack the next batch.
+
+    async def story():
+        async with await aio.connect(up().address, deadline_s=2) as client:
+            book = await client.create("a")
+            assert await asyncio.gather(load(book), book.find_many(keys[:1])) == [None, [None]]
 
     run(story())
