@@ -325,6 +325,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`settle` overstayed in a loop that seldom polls](bugs/settle-on-a-timer.md)
 - [The shell carried out a line that its writer's death had cut off](bugs/shell-cut-line.md)
 - [The shell forgot all but its latest doubt](bugs/shell-drops-doubts.md)
+- [A forgotten doubt hid the shell's earlier ones](bugs/shell-forgotten-hides-doubts.md)
 - [With `--in-flight`, inserts missed the room that earlier commands made](bugs/shell-full-in-flight.md)
 - [The shell took an error in reading for the end of its input](bugs/shell-input-error.md)
 - [The shell printed a walk with gaps and torn entries](bugs/shell-output.md)
@@ -374,6 +375,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a restore of etcd, every token was ignored for half a minute](bugs/token-from-the-future.md)
 - [A task that was destroyed after its client wrote into freed memory](bugs/trawl-outlives-its-client.md)
 - [The tutorial hung in the interpreter that it starts](bugs/tutorial-at-the-prompt.md)
+- [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)

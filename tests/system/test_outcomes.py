@@ -11,6 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -201,3 +202,40 @@ def test_the_tutorial_gives_up_on_a_silent_cluster_and_keeps_its_doubt(farlist):
     with pytest.raises(farlist.Unknown) as raised:
         code["surely"](Client(), Client().take)
     assert raised.value is unknown
+
+
+def test_the_tutorial_gives_up_a_disconnect_and_names_an_order_that_it_leaves(farlist):
+    code, silent = tutorial_functions(), [farlist.Unavailable("silent")] * 10
+    code["PATIENCE_S"] = -1
+    with pytest.raises(farlist.Unavailable):
+        code["disconnect"](Mock(clear_all=Mock(side_effect=silent)), 1)
+    side = Mock(take=Mock(return_value=None), first=Mock(side_effect=silent))
+    with pytest.raises(farlist.Unavailable) as raised:
+        code["submit"](Mock(), {-1: side, 1: side}, 1, 1, 995, 10)
+    assert raised.value.resting == side.insert.call_args.args[0]
+
+
+@pytest.mark.long
+def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up):
+    cluster = up(transport="tcp", latency_us=5000)
+    nodes, shell, other = cluster.status()["nodes"], cluster.shell(1000, in_flight=64), cluster.shell(in_flight=1024)
+    cluster.perform(["create a", "create b"])
+
+    def doubts_of(lines, have_begun):
+        shell.tell("\n".join(lines))
+        while not have_begun() and not select.select([shell.process.stdout], [], [], 0)[0]:
+            pass
+        send(signal.SIGSTOP, nodes)
+        time.sleep(2.5)
+        send(signal.SIGCONT, nodes)
+        return sum(shell.hear().startswith("error unknown") for _ in lines)
+
+    def clear_is_in_doubt():
+        ask_all(other, inserts("b", random.sample(range(3000), 3000)))
+        return doubts_of(["clear b"], lambda: other.ask("find b 0 0 0") == "absent")
+
+    eventually(clear_is_in_doubt)
+    later = eventually(lambda: doubts_of(inserts("a", random.sample(range(10**9), 300)), lambda: False))
+    time.sleep(75)  # Outcomes are kept for a minute.
+    told = [eventually(lambda: shell.ask("resolve"), lambda one: "unavailable" not in one) for _ in range(later + 1)]
+    assert "a clear or a drop" in told[-1]
