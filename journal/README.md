@@ -350,6 +350,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` could not tell homes on their way from homes that lack a copy](bugs/status-and-homes-on-their-way.md)
 - [`status` could call a second death safe while a placement was on its way](bugs/status-and-late-placements.md)
 - [`status` counted the vote of a node that only relays reached](bugs/status-counts-relayed-votes.md)
+- [`status` left etcd's own quorum out](bugs/status-ignores-etcds-quorum.md)
 - [`status` did not name a busy list that needed a lost home](bugs/status-misses-a-lost-list.md)
 - [`status` missed four faults of processes that were running](bugs/status-misses-hidden-faults.md)
 - [On an old backup, `status` advised retiring the nodes that had the lists](bugs/status-on-an-old-backup.md)

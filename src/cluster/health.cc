@@ -122,6 +122,9 @@ class Diagnosis {
       if (why.starts_with(address + ": ")) why.remove_prefix(address.size() + 2);
       add(kAtRisk, "etcd_member_down", "The etcd member {} does not serve: {}", address, why);
     }
+    if (etcd.members.size() == 2) {
+      add(kAtRisk, "no_vote_to_spare", "etcd has two members, and stops if either fails");
+    }
     if (etcd.is_down()) {
       add(kFailing, "etcd_down",
           "No member of etcd serves. Connected clients may trade on, but none can connect");

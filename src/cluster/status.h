@@ -57,7 +57,7 @@ struct ClusterStatus {
   // Whether any one machine may fail now, and calls would go on by themselves where two are left.
   bool survives_next_failure() const {
     return homes_without_mirror == 0 && (!quorums || quorums->survive_a_failure) &&
-           nodes_refusing_etcd.empty() && nodes_without_etcd.empty();
+           nodes_refusing_etcd.empty() && nodes_without_etcd.empty() && !etcd_has_no_vote_to_spare;
   }
   // Without a council nobody can say whether etcd is current. These nodes suggest that it is not:
   // other processes answer at their addresses than etcd knows of.
@@ -87,7 +87,8 @@ struct ClusterStatus {
   FanCounts fans;
   std::vector<std::string> lists_affected;  // Those that need a lost home. Empty if sampled.
   bool list_names_lost = false;  // Then lists that can no longer be named may be affected too.
-  // `StatusReader::read` leaves these two to `Vitals::take`.
+  // `StatusReader::read` leaves these to `Vitals::take`.
+  bool etcd_has_no_vote_to_spare = false;
   std::vector<JanitorStatus> janitors;
   Phase phase;
 };

@@ -62,6 +62,8 @@ Answer<Vitals> Vitals::take(const std::string& cluster, const std::string& secre
   if (!etcd.valid()) return vitals;
   const Answer<EtcdStatus> surveyed = await(etcd);
   EtcdStatus& members = vitals.etcd.emplace(surveyed.value_or(EtcdStatus()));
+  if (vitals.cluster)
+    vitals.cluster->etcd_has_no_vote_to_spare = !surveyed || members.has_no_vote_to_spare();
   if (surveyed) return vitals;
   for (const std::string& member : location->etcd_members()) {
     members.members.push_back({member, tl::unexpected(surveyed.error())});

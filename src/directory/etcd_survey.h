@@ -22,6 +22,13 @@ struct EtcdStatus {
     return std::ranges::none_of(members, [](const Member& one) { return one.serves.has_value(); });
   }
 
+  // A lone member is taken to have a machine of its own, whose failure only delays repairs.
+  bool has_no_vote_to_spare() const {
+    const size_t serving =
+        std::ranges::count_if(members, [](const Member& one) { return one.serves.has_value(); });
+    return members.size() > 1 && serving <= members.size() / 2 + 1;
+  }
+
   std::vector<Member> members;  // Those in the URL, and in its order.
   // Such as NOSPACE and CORRUPT. Nothing if no member would tell.
   std::optional<std::set<std::string>> alarms;

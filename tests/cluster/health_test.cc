@@ -17,5 +17,13 @@ TEST(Health, AlarmsThatEtcdDoesNotTellAreNotTakenForNone) {
   EXPECT_FALSE(are_missed({{{"a:1", failure("it is down")}}, std::nullopt}));
 }
 
+TEST(Health, EtcdOfTwoMembersHasNoVoteToSpare) {
+  const EtcdStatus etcd{{{"a:1", {}}, {"b:1", {}}}};
+  EXPECT_TRUE(etcd.has_no_vote_to_spare());
+  EXPECT_EQ(std::ranges::count(find_problems({ClusterStatus(), etcd}), "no_vote_to_spare",
+                               &Problem::code),
+            1);
+}
+
 }  // namespace
 }  // namespace farlist

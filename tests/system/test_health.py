@@ -122,7 +122,7 @@ def test_etcd_loses_a_member_and_then_its_majority(up):
     members = await_health(cluster, url, "healthy")[0]["etcd_members"]
     send(signal.SIGKILL, members[:1])
     eventually(lambda: sorted(m["state"] for m in cluster.status()["etcd"]["members"]) == ["down", "up", "up"])
-    await_health(cluster, url, "at_risk", "etcd_member_down")
+    assert not await_health(cluster, url, "at_risk", "etcd_member_down")[0]["survives_next_failure"]
     send(signal.SIGSTOP, members[1:2])
     _, samples = await_health(cluster, url, "failing", "etcd_member_down", "etcd_down", "unreachable")
     assert samples["farlist_up"] == 0

@@ -4,10 +4,12 @@ import contextlib
 import ctypes
 import os
 import time
+from pathlib import Path
 
 import pytest
 
 from deployment import deploy, group_of  # noqa: F401
+from harness import Cluster
 from test_known_issues import StillThere, known_issue
 
 pytestmark = pytest.mark.long
@@ -73,3 +75,16 @@ def test_a_node_that_cannot_dial_out_is_down_for_that_reason(nft, deploy):  # no
     cluster.await_status(lambda s: s["nodes"][3]["state"] == "down" and "cannot dial its witnesses" in str(s))
     cluster.kill(3)
     assert "cannot dial" not in cluster.run("status")
+
+
+@known_issue
+def test_a_node_that_knows_only_one_member_of_etcd_is_a_risk(up):
+    cluster = up(transport="tcp", directory="etcd")
+    narrow = Cluster(Path(cluster.address, "directory").read_text().split(",")[0] + "/local")
+    options = ["--id=3", "--machine=m3", "--memory-mib=4", f"--secret-file={cluster.address}/secret"]
+    cluster.children.append(narrow.start("node", *options))
+    status = cluster.await_status(
+        lambda s: len(s["nodes"]) == 4 and all("etcd" in one["code"] for one in s["problems"])
+    )
+    if status["health"] == "healthy":
+        raise StillThere("the cluster counts as healthy")
