@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import re
+import select
 import signal
 import subprocess
 import sys
