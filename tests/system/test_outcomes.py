@@ -217,26 +217,39 @@ def test_the_tutorial_gives_up_a_disconnect_and_names_an_order_that_it_leaves(fa
 
 
 @pytest.mark.long
-def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up):
-    cluster = up(transport="tcp", latency_us=5000)
-    nodes, shell, other = cluster.status()["nodes"], cluster.shell(1000, in_flight=64), cluster.shell(in_flight=1024)
-    cluster.perform(["create a", "create b"])
+def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
+    """In full memory a cancel leaves no receipt, and is forgotten at once. Only some pauses catch one."""
+    quick = up()
+    prices = list(range(quick.status()["slots"]["free"] - 1500))
+    quick.perform(["create a", "create b", *inserts("a", prices)])
+    quick.run("down", "--save", tmp_path / "dump")
+    cluster = up(transport="tcp", latency_us=3000, restore=tmp_path / "dump")
+    nodes, shell = cluster.status()["nodes"], cluster.shell(deadline_ms=300, in_flight=256)
+    filler, more = cluster.shell(in_flight=256), itertools.count(len(prices))
+    random.shuffle(prices)
 
-    def doubts_of(lines, have_begun):
+    def doubts_of(lines, is_time_to_pause):
+        eventually(lambda: all("error" not in shell.ask(f"first {name}") for name in "ab"))
         shell.tell("\n".join(lines))
-        while not have_begun() and not select.select([shell.process.stdout], [], [], 0)[0]:
+        while not is_time_to_pause() and not select.select([shell.process.stdout], [], [], 0)[0]:
             pass
         send(signal.SIGSTOP, nodes)
-        time.sleep(2.5)
+        time.sleep(0.7)
         send(signal.SIGCONT, nodes)
         return sum(shell.hear().startswith("error unknown") for _ in lines)
 
+    def resolve():
+        return eventually(lambda: shell.ask("resolve"), lambda one: "error unavailable" not in one)
+
     def clear_is_in_doubt():
-        ask_all(other, inserts("b", random.sample(range(3000), 3000)))
-        return doubts_of(["clear b"], lambda: other.ask("find b 0 0 0") == "absent")
+        ask_all(filler, inserts("b", random.sample(range(1000), 1000)))
+        return doubts_of(["clear b"], lambda: filler.ask("find b 0 0 0") == "absent")
 
     eventually(clear_is_in_doubt)
-    later = eventually(lambda: doubts_of(inserts("a", random.sample(range(10**9), 300)), lambda: False))
-    time.sleep(75)  # Outcomes are kept for a minute.
-    told = [eventually(lambda: shell.ask("resolve"), lambda one: "unavailable" not in one) for _ in range(later + 1)]
-    assert "a clear or a drop" in told[-1]
+    for _ in range(25):
+        eventually(lambda: "error full" in ask_all(filler, inserts("a", itertools.islice(more, 70)))[-1])
+        lines = cancels("a", [prices.pop() for _ in range(60)])
+        doubts = doubts_of(lines, lambda: not time.sleep(random.uniform(0.01, 0.13)))
+        if "forgotten" in " ".join(resolve() for _ in range(doubts)):
+            break
+    assert "a clear or a drop" in resolve()
