@@ -40,6 +40,7 @@ class CheckedStore final : public Store {
     return store_->put_each(records, guards);
   }
 
+  Answer<void> put_untraced(const Record& record) override { return store_->put_untraced(record); }
   Condition condition() const override { return store_->condition(); }
   Answer<Record> get(std::string_view key) override { return store_->get(key); }
   Answer<std::vector<Record>> get_each(std::span<const std::string> keys) override {

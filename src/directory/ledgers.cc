@@ -13,14 +13,23 @@ constexpr size_t kLinksKept = 16;
 static_assert(ledger::sign_of_janitor(ledger::kJanitors) <=
               fabric::kLedgerBytes - fabric::kForebears * sizeof(uint64_t));
 
+struct [[gnu::packed]] Cas {
+  uint32_t verb;
+  uint64_t expected;
+  uint64_t desired;
+};
+
+Cas cas_of(uint32_t offset, Ledgers::Swap swap) {
+  return {fabric::Verb(fabric::Verb::kCas, offset).bits(), swap.expected, swap.desired};
+}
+
+template <size_t kVerbs>
 struct [[gnu::packed]] Request {
   uint32_t id;
   uint32_t reply_bytes = 64;
   fabric::ChainHeader address{.fence_key = 0, .era = 0, .region = fabric::kToTheLedger, .verbs = 0};
-  fabric::ChainHeader chain{.fence_key = 0, .era = 0, .region = 0, .verbs = 1};
-  uint32_t verb;
-  uint64_t expected;
-  uint64_t desired;
+  fabric::ChainHeader chain{.fence_key = 0, .era = 0, .region = 0, .verbs = kVerbs};
+  std::array<Cas, kVerbs> verbs;
 };
 
 struct [[gnu::packed]] Probe {
@@ -83,11 +92,14 @@ void Ledgers::poll() {
 }
 
 void Ledgers::cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t desired) {
-  const Request request{.id = next_id_,
-                        .verb = fabric::Verb(fabric::Verb::kCas, offset).bits(),
-                        .expected = expected,
-                        .desired = desired};
+  const Request<1> request{.id = next_id_, .verbs = {cas_of(offset, {expected, desired})}};
   send(seat, expected, std::as_bytes(std::span(&request, 1)));
+}
+
+void Ledgers::cas_two(const Seat& seat, uint32_t offset, Swap first, Swap next) {
+  const Request<2> request{
+      .id = next_id_, .verbs = {cas_of(offset, first), cas_of(offset + sizeof(uint64_t), next)}};
+  send(seat, first.expected, std::as_bytes(std::span(&request, 1)));
 }
 
 // Requires that the message bears the next id.
@@ -152,7 +164,10 @@ void Ledgers::on_reply(NodeId link, std::span<const uint64_t> words) {
   for (auto& open = links_[link].open; !open.empty();) {
     auto [id, reply] = std::move(open.front());
     open.pop_front();
-    if (id == words.front() && words.size() == kReplyWords) reply.found = words.back();
+    if (id == words.front() && words.size() >= kReplyWords) {
+      reply.found = words[kReplyWords - 1];
+      if (words.size() > kReplyWords) reply.found_next = words[kReplyWords];
+    }
     replies_.push_back(std::move(reply));
     if (id == words.front()) return;
   }

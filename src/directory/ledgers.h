@@ -17,10 +17,13 @@ namespace farlist {
 // The offsets of a ledger's words.
 namespace ledger {
 constexpr uint32_t kMark = 16;
-constexpr uint32_t beat_of(NodeId node) { return 64 + node * sizeof(uint64_t); }
+// The next word is that node's notch.
+constexpr uint32_t beat_of(NodeId node) { return 64 + 2 * sizeof(uint64_t) * node; }
 // See cluster/attendance.h.
 constexpr uint32_t kJanitors = 4000;
-constexpr uint32_t sign_of_janitor(uint32_t id) { return beat_of(fabric::kMaxNodes + id); }
+constexpr uint32_t sign_of_janitor(uint32_t id) {
+  return beat_of(fabric::kMaxNodes) + id * sizeof(uint64_t);
+}
 }  // namespace ledger
 
 // It is also the clock of those who use it, so that the simulator need replace only the transport.
@@ -33,6 +36,11 @@ class Ledgers final : private fabric::Receiver {
     uint64_t expected = 0;
     std::optional<uint64_t> found;  // Nothing if the connection broke.
     uint32_t round = 0;
+    uint64_t found_next = 0;  // Only after `cas_two`.
+  };
+  struct Swap {
+    uint64_t expected = 0;
+    uint64_t desired = 0;
   };
   using Words = std::map<LedgerId, uint64_t>;
 
@@ -46,6 +54,8 @@ class Ledgers final : private fabric::Receiver {
   // Replies bear the round in which they were asked for.
   uint32_t begin_round();
   void cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t desired);
+  // One for the word at `offset` and one for the next. Each succeeds or fails by itself.
+  void cas_two(const Seat& seat, uint32_t offset, Swap first, Swap next);
   void read(const Seat& seat, uint32_t offset) { cas(seat, offset, 0, 0); }
   // Waits at most `limit` for replies, and may return early with none.
   std::vector<Reply> collect(Nanos limit);

@@ -32,6 +32,7 @@ class RebasedStore final : public Store {
  public:
   explicit RebasedStore(std::unique_ptr<Store> raw) : raw_(std::move(raw)) {}
 
+  Answer<void> put_untraced(const Record& record) override { return raw_->put_untraced(record); }
   Condition condition() const override { return raw_->condition(); }
 
   Answer<Record> get(std::string_view key) override { return raw_->get(key).map(without_base); }

@@ -11,6 +11,8 @@
 // G5: So are probes that say so. They show fence keys that may be stale, and only `retire` asks.
 // G6: A ledger also answers those who ask for an earlier process that served it. Whoever goes by an
 //     old directory knows no other name, and must hear what the ledger remembers.
+// G7: The reply to any other message is *held* until the keeper has asked again, after the message
+//     has run. So witnesses have heard of all that a client has, whatever the clocks say.
 #pragma once
 
 #include <algorithm>
@@ -26,13 +28,13 @@ namespace farlist::fabric {
 constexpr RegionId kToTheLedger = 0xFFFE;
 // A message whose first chain names this one passes the gate, and must have no verbs.
 constexpr RegionId kOnlyProbes = 0xFFFD;
-constexpr size_t kLedgerBytes = size_t{64} << 10;
+constexpr size_t kLedgerBytes = size_t{128} << 10;
 constexpr size_t kForebears = 64;
 
 // The clock and the waking are left to host_gate.h, or to the simulator.
 class Gate {
  public:
-  using Ticket = uint64_t;  // Counts the challenges.
+  using Ticket = uint64_t;  // Counts the challenges, or the batches of held replies.
 
   explicit Gate(NodeMemory ledger) : ledger_(std::move(ledger)) {}
   virtual ~Gate() = default;
@@ -47,6 +49,16 @@ class Gate {
     return ticket;
   }
   bool admits(Ticket ticket) const { return answered_ >= ticket && now() < open_until_; }
+  // For a message that has run. Gives the batch that its reply joins.
+  Ticket hold() {
+    const Ticket batch = closed_batches_ + 1;
+    if (latest_batch_ != batch) {
+      latest_batch_ = batch;
+      wake_keeper();
+    }
+    return batch;
+  }
+  bool has_released(Ticket batch) const { return released_batches_ >= batch; }
 
   // The keeper's side. It takes the ticket and the time before it asks.
   Ticket asked() const { return asked_; }
@@ -60,6 +72,13 @@ class Gate {
     wake_server();
   }
   void shut() { open_until_ = 0; }
+  bool holds_replies() const { return !has_released(latest_batch_); }
+  // Later replies join the next batch.
+  Ticket close_batch() { return ++closed_batches_; }
+  void release(Ticket batch) {
+    released_batches_ = batch;
+    wake_server();
+  }
 
   // G6. To be called at most once, when this process has the id and the ledger of `last`.
   void succeed(Incarnation last) {
@@ -82,27 +101,10 @@ class Gate {
   std::atomic<Ticket> asked_ = 0;
   std::atomic<Ticket> answered_ = 0;
   std::atomic<Nanos> open_until_ = 0;
+  std::atomic<Ticket> latest_batch_ = 0;
+  std::atomic<Ticket> closed_batches_ = 0;
+  std::atomic<Ticket> released_batches_ = 0;
   std::atomic<bool> is_heir_ = false;
-};
-
-// One connection's way through the gate, if the node has one.
-class Pass {
- public:
-  enum class Reach : uint8_t { kAll, kLedger };  // G6
-
-  explicit Pass(Gate* gate = nullptr, Reach reach = Reach::kAll) : gate_(gate), reach_(reach) {}
-
-  bool reaches(RegionId first) const { return reach_ == Reach::kAll || first == kToTheLedger; }
-  void challenge() {
-    if (gate_ != nullptr) ticket_ = gate_->challenge();
-  }
-  bool is_valid() const { return gate_ == nullptr || gate_->admits(ticket_); }
-  NodeMemory* ledger() const { return gate_ != nullptr ? &gate_->ledger() : nullptr; }
-
- private:
-  Gate* gate_;
-  Reach reach_;
-  Gate::Ticket ticket_ = 0;
 };
 
 }  // namespace farlist::fabric

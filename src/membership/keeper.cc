@@ -14,6 +14,7 @@ struct Keeper::Mailbox {
     std::optional<RecordVisit> visit;
     std::optional<Seats> wish;
     std::optional<Nanos> seating_pause;
+    std::optional<Beat> logged;
   };
 
   template <typename T>
@@ -109,6 +110,7 @@ void Keeper::read_mail() {
   Mailbox::Mail mail = mailbox_->take();
   if (mail.wish) lease_.wish_for(std::move(*mail.wish));
   if (mail.seating_pause) tend_at_ = gate().now() + *mail.seating_pause;
+  if (mail.logged) lease_.hear_logged(*mail.logged);
   if (!mail.visit) return;
   lease_.hear(*mail.visit, gate().now());
   const std::scoped_lock lock(mutex_);
@@ -130,6 +132,12 @@ Nanos Keeper::tend_seats_if_due() {
                   seating->tend(static_cast<ClusterDirectory&>(plain), held, wish));
   };
   for_seating_->submit(std::move(job), [] {});
+  auto log = [mailbox = mailbox_, self = parts_.self,
+              beat = lease_.carried_beat()](Directory& plain) {
+    Store& store = static_cast<ClusterDirectory&>(plain).store();
+    mailbox->post(&Mailbox::Mail::logged, log_beat(store, self, beat));
+  };
+  for_seating_->submit(std::move(log), [] {});
   return Lease::kBeatPeriod;
 }
 

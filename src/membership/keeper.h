@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "directory/location.h"
@@ -53,10 +54,11 @@ class Keeper final : private Lease::Host {
   Ledgers& ledgers() override { return *ledgers_; }
   void begin_visit(RecordVisit visit) override;
   void note_beat(Beat beat) override { parts_.lock.note_beat(beat); }
-  uint64_t draw() override { return fabric::draw_id(); }
+  uint64_t draw() override { return entropy_(); }
 
   const Parts parts_;
   Lease lease_;
+  std::random_device entropy_;
   std::unique_ptr<Ledgers> ledgers_;
   std::shared_ptr<Seating> seating_;
   std::shared_ptr<Mailbox> mailbox_;

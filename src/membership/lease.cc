@@ -16,6 +16,12 @@ constexpr Nanos kLeastPatience = 3 * kMillisecond;
 constexpr Nanos kMostPatience = 500 * kMillisecond;
 constexpr Nanos kPatienceInReplyTimes = 4;
 
+// Says whether the ledger now has the desired word, and makes the swap expect what it has.
+bool settle(Ledgers::Swap& swap, uint64_t found) {
+  swap.expected = found == swap.expected ? swap.desired : found;
+  return swap.expected == swap.desired;
+}
+
 }  // namespace
 
 Nanos Lease::step(Host& host) {
@@ -32,9 +38,15 @@ Nanos Lease::step(Host& host) {
     end_round(gate, *round_);
     round_.reset();
   }
+  if (batch_ && is_released_by(batch_->in_favour)) {
+    gate.release(batch_->ticket);
+    batch_.reset();
+  }
   if (!round_) begin_round_if_due(host);
+  if (!batch_) begin_batch_if_due(host);
   const Nanos now = gate.now();
-  const Nanos due = round_ ? canvass(host, *round_, now) : next_beat_at_;
+  Nanos due = round_ || batch_ ? canvass(host, now) : next_beat_at_;
+  if (!round_) due = std::clamp(next_beat_at_, now, std::max(now, due));
   if (change_ == Change::kAwaitsRecord) visit_if_due(host, now, {});
   return due - now;
 }
@@ -42,6 +54,12 @@ Nanos Lease::step(Host& host) {
 bool Lease::is_carried_by(const Seats& in_favour, bool has_record) const {
   return is_quorum(witnesses_, in_favour, has_record, ended_) &&
          (change_ == Change::kNone || is_quorum(next_witnesses_, in_favour, has_record, ended_));
+}
+
+bool Lease::is_released_by(const Seats& in_favour) const {
+  const auto has_voted = [&](const Seat& deputy) { return includes(in_favour, deputy.ledger); };
+  return is_carried_by(in_favour, /*has_record=*/false) ||
+         (deputies_ && std::ranges::all_of(*deputies_, has_voted));
 }
 
 void Lease::enrol(Host& host, Nanos now) {
@@ -61,54 +79,75 @@ void Lease::take_up_wish() {
 // A challenge between two beats only has the last one confirmed.
 void Lease::begin_round_if_due(Host& host) {
   fabric::Gate& gate = host.gate();
-  const Round round{.began = gate.now(), .ticket = gate.asked()};
+  Round round{{ballots_ + 1, gate.asked()}, gate.now()};
   if (change_ == Change::kNone) take_up_wish();
   if (round.began >= next_beat_at_) {  // L2
     beat_ = beat_.next(host.draw());
     host.note_beat(beat_);
     next_beat_at_ = round.began + kBeatPeriod;
+    round.has_new_beat = true;
   } else if (!gate.is_challenged()) {
     return;
   }
-  ++rounds_;
+  ++ballots_;
   round_ = round;
   host.ledgers().begin_round();
 }
 
 void Lease::end_round(fabric::Gate& gate, const Round& round) {
+  carried_beat_ = beat_;
   gate.open(round.ticket, round.began + kLength);  // L3
   if (change_ == Change::kAwaitsQuorums) change_ = Change::kAwaitsRecord;
+  if (is_carried_by(round.in_favour, /*has_record=*/false)) {
+    deputies_.reset();
+  } else if (round.has_new_beat) {
+    deputies_ = round.in_favour;  // L8
+  }
+}
+
+void Lease::begin_batch_if_due(Host& host) {
+  if (!host.gate().holds_replies()) return;
+  batch_ = {++ballots_, host.gate().close_batch()};
+  notch_ = notch_.next(host.draw());  // L7
 }
 
 // Asks those who have not voted, and the record if they are unlikely to suffice. Gives the time at
 // which to look again.
-Nanos Lease::canvass(Host& host, const Round& round, Nanos now) {
+Nanos Lease::canvass(Host& host, Nanos now) {
   const Nanos patience =
-      host.gate().is_challenged()
+      batch_ || host.gate().is_challenged()
           ? std::clamp(kPatienceInReplyTimes * usual_reply_time_, kLeastPatience, kMostPatience)
           : kMostPatience;
   const Seats all = electorate();
-  Seats hoped = round.in_favour;
+  Seats prompt;
   Nanos due = now + kRetryPause;
   for (const Seat& witness : all) {
-    if (includes(round.in_favour, witness.ledger)) continue;
+    const auto lacks = [&](auto& one) { return one && !includes(one->in_favour, witness.ledger); };
+    if (!lacks(round_) && !lacks(batch_)) continue;
     Contact& contact = contacts_[witness.peer.incarnation];
     if (!contact.is_asked && (!contact.is_broken || now >= contact.sent_at + kRetryPause)) {
-      host.ledgers().cas(witness, ledger::beat_of(self_), contact.guess, beat_.word);
+      contact.beat.desired = beat_.word;
+      contact.notch.desired = notch_.word;
+      host.ledgers().cas_two(witness, ledger::beat_of(self_), contact.beat, contact.notch);
       contact.is_asked = true;
-      contact.sent = beat_;
-      contact.sent_in = rounds_;
+      contact.sent_in = ballots_;
       contact.sent_at = now;
       if (!contact.silent_since) contact.silent_since = now;
     }
     const Nanos overdue_at = contact.silent_since.value_or(now) + patience;
     if (contact.is_broken || now >= overdue_at) continue;
-    hoped.push_back(witness);
+    prompt.push_back(witness);
     due = std::min(due, overdue_at);
   }
+  if (batch_ && is_released_by(batch_->in_favour)) due = now;  // It needs nobody (L6).
+  if (!round_) {
+    if (!is_released_by(either_of(batch_->in_favour, prompt))) next_beat_at_ = now;  // L8
+    return due;
+  }
+  const Seats hoped = either_of(round_->in_favour, prompt);
   if (!is_carried_by(hoped, /*has_record=*/true)) {
     visit_if_due(host, now, all);  // Some may have ended (L6), or moved.
-  } else if (!round.has_record && !is_carried_by(hoped, /*has_record=*/false)) {
+  } else if (!round_->has_record && !is_carried_by(hoped, /*has_record=*/false)) {
     visit_if_due(host, now, {});
   }
   return due;
@@ -118,11 +157,12 @@ void Lease::visit_if_due(Host& host, Nanos now, Seats to_look_up) {
   if (is_visiting_ || now < next_visit_at_) return;
   is_visiting_ = true;
   const Seats& witnesses = change_ == Change::kAwaitsRecord ? next_witnesses_ : witnesses_;
-  host.begin_visit({rounds_, beat_, witnesses, std::move(to_look_up)});
+  host.begin_visit({ballots_, beat_, witnesses, std::move(to_look_up)});
 }
 
 void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   if (reply.found && beat_.is_outrun_by(*reply.found)) is_outrun_ = true;
+  if (reply.found && notch_.is_outrun_by(reply.found_next)) is_outrun_ = true;
   Contact& contact = contacts_[reply.seat.peer.incarnation];
   FARLIST_CHECK(contact.is_asked);
   contact.is_asked = false;
@@ -135,9 +175,14 @@ void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   contact.silent_since.reset();
   // An heir may have taken up a ledger that had ended.
   std::erase_if(ended_, [&](const Seat& seat) { return seat.ledger == reply.seat.ledger; });
-  const bool has_it = reply.found == reply.expected || reply.found == contact.sent.word;
-  contact.guess = has_it ? contact.sent.word : *reply.found;
-  if (has_it && round_ && contact.sent_in == rounds_) round_->in_favour.push_back(reply.seat);
+  const bool has_beat = settle(contact.beat, *reply.found);
+  if (!settle(contact.notch, reply.found_next) || !has_beat) return;
+  const auto count_in = [&](auto& ballot) {
+    if (!ballot || contact.sent_in < ballot->number) return;
+    if (!includes(ballot->in_favour, reply.seat.ledger)) ballot->in_favour.push_back(reply.seat);
+  };
+  count_in(round_);
+  count_in(batch_);
 }
 
 void Lease::hear(const RecordVisit& visit, Nanos now) {
@@ -152,8 +197,9 @@ void Lease::hear(const RecordVisit& visit, Nanos now) {
   recorded_beat_ = visit.beat;
   if (!is_enrolled()) {
     beat_ = visit.beat;
+    notch_ = Notch::first_for(beat_);
     witnesses_ = visit.witnesses;
-  } else if (round_ && visit.round == rounds_) {
+  } else if (round_ && visit.round >= round_->number) {
     round_->has_record = true;
   }
   if (change_ == Change::kAwaitsRecord && visit.witnesses == next_witnesses_) {

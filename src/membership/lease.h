@@ -6,7 +6,7 @@
 // them (lease_record.h).
 //
 // L1: A *quorum* is more than half of the witnesses, or else half of them and the record. So any
-//     two quorums meet, and not in the node's own machine. A sound cluster writes nothing to etcd.
+//     two quorums meet, and not in the node's own machine. A sound cluster needs no etcd.
 // L2: A beat's count rises only once a quorum has the last. A process that finds a beat which it
 //     has not made, with its own count or more, is *outrun*: it is an old copy of the node, and
 //     stops for good.
@@ -19,6 +19,14 @@
 //     change off, since a copy of it might complete that.
 // L6: If the others are known to have ended, the witnesses that are left and the record are a
 //     quorum.
+// L7: Each batch of held replies (G7) gets a *notch*, which goes into the ledgers beside the beat.
+//     A vote is always for both. The batch leaves once more than half of the witnesses have its
+//     notch, and only then is the next one made. A notch outruns a process as a beat does (L2).
+// L8: etcd is too slow to vote on each batch. So those who have carried a new beat together with
+//     the record are its *deputies*, and their votes release a batch too. They stay so until a
+//     round is carried without the record, or names others.
+// L9: Every few seconds a beat is *logged* in etcd, for the case that the witnesses are put back in
+//     time too. Nothing waits for that.
 #pragma once
 
 #include <map>
@@ -56,17 +64,21 @@ class Lease {
 
   explicit Lease(NodeId self) : self_(self) {}
 
-  // Does all that is due, and gives the time until more will be. It must also be called after each
-  // challenge, and after each of the next three.
+  // Does all that is due, and gives the time until more will be. It must also be called whenever
+  // the gate wakes the keeper, and after each of the next four.
   Nanos step(Host& host);
   void hear(const Ledgers::Reply& reply, Nanos now);
   void hear(const RecordVisit& visit, Nanos now);
+  void hear_logged(Beat logged) { is_outrun_ |= beat_.is_outrun_by(logged.word); }
   // The beats begin only after the first wish. Hundreds of new nodes would otherwise all beat in
   // etcd, and keep it too busy to take their witnesses.
   void wish_for(Seats witnesses) { wish_ = std::move(witnesses); }
 
   bool is_outrun() const { return is_outrun_; }
   Beat beat() const { return beat_; }
+  Beat carried_beat() const { return carried_beat_; }
+  bool has_batch() const { return batch_.has_value(); }
+  bool has_deputies() const { return deputies_.has_value(); }
   // These two are what the process has last put into its record.
   Beat recorded_beat() const { return recorded_beat_; }
   const Seats& witnesses() const { return witnesses_; }
@@ -77,20 +89,27 @@ class Lease {
   // L5
   enum class Change : uint8_t { kNone, kAwaitsQuorums, kAwaitsRecord };
 
-  struct Round {
-    Nanos began = 0;
+  // The votes that were asked for since it began.
+  struct Ballot {
+    uint64_t number = 0;
     fabric::Gate::Ticket ticket = 0;
     Seats in_favour;
+  };
+
+  struct Round : Ballot {
+    Nanos began = 0;
+    bool has_new_beat = false;
     bool has_record = false;
   };
 
-  // The dealings with one process. It is sent one CAS at a time.
+  // The dealings with one process. It is sent one message at a time.
   struct Contact {
-    uint64_t guess = 0;  // What its ledger holds.
+    // What was last sent. Once that is answered, `expected` is what the ledger holds.
+    Ledgers::Swap beat;
+    Ledgers::Swap notch;
     bool is_asked = false;
-    bool is_broken = false;  // As of the last CAS.
-    Beat sent;
-    uint64_t sent_in = 0;  // The round.
+    bool is_broken = false;  // As of the last message.
+    uint64_t sent_in = 0;    // The latest ballot.
     Nanos sent_at = 0;
     std::optional<Nanos> silent_since;
   };
@@ -98,18 +117,22 @@ class Lease {
   bool is_enrolled() const { return beat_ != Beat(); }
   Seats electorate() const { return either_of(witnesses_, next_witnesses_); }
   bool is_carried_by(const Seats& in_favour, bool has_record) const;
+  bool is_released_by(const Seats& in_favour) const;
 
   void enrol(Host& host, Nanos now);
   void take_up_wish();
   void begin_round_if_due(Host& host);
   void end_round(fabric::Gate& gate, const Round& round);
-  Nanos canvass(Host& host, const Round& round, Nanos now);
+  void begin_batch_if_due(Host& host);
+  Nanos canvass(Host& host, Nanos now);
   void visit_if_due(Host& host, Nanos now, Seats to_look_up);
   void forget_former_witnesses();
 
   NodeId self_;
   bool is_outrun_ = false;
   Beat beat_;
+  Notch notch_;
+  Beat carried_beat_;
   Beat recorded_beat_;
   Nanos next_beat_at_ = 0;
 
@@ -118,9 +141,12 @@ class Lease {
   Change change_ = Change::kNone;
   std::optional<Seats> wish_;
   Seats ended_;
+  std::optional<Seats> deputies_;  // L8
 
-  uint64_t rounds_ = 0;
-  std::optional<Round> round_;  // It lasts until it has its quorum.
+  uint64_t ballots_ = 0;
+  // Each lasts until it is carried. A round may wait for the record while batches come and go.
+  std::optional<Round> round_;
+  std::optional<Ballot> batch_;
   std::map<fabric::Incarnation, Contact> contacts_;
   Nanos usual_reply_time_ = 0;
   bool is_visiting_ = false;

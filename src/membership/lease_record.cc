@@ -83,6 +83,23 @@ Answer<SeatNews> look_up(Directory& directory, const Seats& seats) {
   return SeatNews::of(seats, nodes);
 }
 
+Beat log_beat(Store& store, const NodeInfo& self, Beat carried) {
+  constexpr uint64_t kBeatsBetweenWrites = 10;
+  Answer<Record> record = store.get(fmt::format("beats/{}", self.id));
+  if (!record) return {};
+  const std::string own = fmt::format("{}\t", self.incarnation);
+  Beat logged;
+  if (!record->value.starts_with(own) ||
+      !parse_decimal(std::string_view(record->value).substr(own.size()), logged.word)) {
+    logged = {};
+  }
+  if (Beat::Serial::of(carried.word) >= Beat::Serial::of(logged.word) + kBeatsBetweenWrites) {
+    record->value = fmt::format("{}{}", own, carried.word);
+    std::ignore = store.put_untraced(*record);
+  }
+  return logged;
+}
+
 void RecordVisit::run(ClusterDirectory& directory, const NodeInfo& self) {
   Answer<Enrolment> held = Enrolment::of(directory, self);
   if (!held) return;

@@ -1,6 +1,7 @@
 // What the directory knows of a node's lease (lease.h).
 //
 //   leases/ID   incarnation, the latest beat that needed the record, witnesses, the dying beat
+//   beats/ID    incarnation, a recent beat (L9)
 #pragma once
 
 #include "base/bits.h"
@@ -40,6 +41,30 @@ struct Beat {
   bool operator==(const Beat&) const = default;
 };
 
+// High to low: | count 44 | drawn at random 20 |. There are thousands in a second, so the count
+// wraps, and there is no room for a term. Instead each process begins far from the others, and only
+// close counts are compared. A copy that has got further than that has made a later beat too.
+struct Notch {
+  using Count = Field<20, 44>;
+  using Noise = Field<0, 20>;
+  static constexpr uint64_t kMostInALease = uint64_t{1} << 22;
+
+  uint64_t word = 0;
+
+  static Notch first_for(Beat beat) {
+    constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+    return {Beat::Term::of(beat.word) * kGoldenRatio};
+  }
+  Notch next(uint64_t random) const {
+    return {word - Noise::of(word) + Count::put(1) + Noise::of(random)};
+  }
+  // L7
+  bool is_outrun_by(uint64_t found) const {
+    const uint64_t lead = Count::of(found - (word - Noise::of(word)));
+    return found != word && found != 0 && lead < kMostInALease;
+  }
+};
+
 // L1 and L6.
 bool is_quorum(const Seats& witnesses, const Seats& in_favour, bool has_record, const Seats& ended);
 
@@ -72,6 +97,10 @@ struct Enrolment {
 
 // Fails unless the directory answers for all of them.
 Answer<SeatNews> look_up(Directory& directory, const Seats& seats);
+
+// L9. Gives the beat that has been logged for this process, if any. If that is some seconds older
+// than `carried`, which must have had a quorum, it logs this one.
+Beat log_beat(Store& store, const NodeInfo& self, Beat carried);
 
 // A lease's request for the record's vote. It blocks, so it runs beside the lease.
 struct RecordVisit {

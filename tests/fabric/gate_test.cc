@@ -36,7 +36,10 @@ class GateTest : public ::testing::Test {
   Caller::Reply open_and_hear(Caller& caller) {
     const size_t before = caller.replies(kNode).size();
     gate_.open(gate_.asked(), kForEver);
-    caller.poll_until([&] { return caller.replies(kNode).size() > before; });
+    caller.poll_until([&] {
+      if (gate_.holds_replies()) gate_.release(gate_.close_batch());
+      return caller.replies(kNode).size() > before;
+    });
     return caller.replies(kNode).size() > before ? caller.replies(kNode).back() : Caller::Reply();
   }
 
@@ -92,6 +95,29 @@ TEST_F(GateTest, G1_G3_MessageWaitsForTheLeaseAndThenRunsOnce) {
   EXPECT_THAT(caller.replies(kNode), IsEmpty());
   EXPECT_EQ(counters_.messages, 0);
   EXPECT_THAT(open_and_hear(caller), ElementsAre(0, kServed, 0));
+}
+
+TEST_F(GateTest, G7_ReplyLeavesOnlyWithItsOwnBatch) {
+  Caller caller = connect();
+  send_behind_a_challenge(caller, increment());
+  const auto have_run = [&](uint64_t messages) {
+    return caller.poll_until([&] {
+      gate_.open(gate_.asked(), kForEver);
+      return counters_.messages == messages;
+    });
+  };
+  ASSERT_TRUE(have_run(1));
+  const Gate::Ticket first = gate_.close_batch();
+  caller.send(kNode, increment());
+  ASSERT_TRUE(have_run(2));
+  caller.poll_for(kSilence);
+  EXPECT_THAT(caller.replies(kNode), IsEmpty());
+
+  gate_.release(first);
+  ASSERT_TRUE(caller.poll_until([&] { return !caller.replies(kNode).empty(); }));
+  caller.poll_for(kSilence);
+  EXPECT_EQ(caller.replies(kNode).size(), 1);
+  EXPECT_THAT(open_and_hear(caller), ElementsAre(0, kServed, 1));
 }
 
 TEST_F(GateTest, G4_LedgerIsServedWhileTheGateIsShut) {

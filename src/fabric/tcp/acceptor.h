@@ -14,6 +14,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "fabric/pass.h"
 #include "fabric/tcp/handshake.h"
 #include "fabric/tcp/socket.h"
 

@@ -147,7 +147,7 @@ class TcpServer final : public Server {
     // The messages before a malformed one have run, and get their replies.
     if (!connection.transmit() || served == Served::kUpToMalformed) return false;
     const bool waits = served == Served::kUpToTheGate;
-    if (waits) at_the_gate_.insert(tag);
+    if (waits || client.pass.held_bytes() != 0) at_the_gate_.insert(tag);
     const uint32_t wanted = !connection.all_sent() ? EPOLLOUT : waits ? EPOLLRDHUP : EPOLLIN;
     return std::exchange(client.watched, wanted) == wanted ||
            poller_.rewatch(connection.channel.socket(), wanted, tag);

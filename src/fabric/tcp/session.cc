@@ -3,6 +3,8 @@
 namespace farlist::fabric::tcp {
 namespace {
 
+constexpr size_t kMostHeldBytes = 16 * kMaxReplyBytes;  // For one connection.
+
 RegionId first_region_of(std::span<const std::byte> message) {
   ChainHeader first{};
   if (message.size() < sizeof(MessageHeader) + sizeof first) return 0;
@@ -10,10 +12,8 @@ RegionId first_region_of(std::span<const std::byte> message) {
   return first.region;
 }
 
-}  // namespace
-
-Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
-                    Pass& pass) {
+Served run_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
+                  Pass& pass) {
   for (; buffers.in.front_length() <= kMaxRequestFrameBytes; buffers.in.pop()) {
     const auto frame = buffers.in.front();
     if (!frame) return Served::kAll;
@@ -26,15 +26,25 @@ Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& 
     if (!pass.reaches(first)) break;
     const bool is_exempt = first == kToTheLedger || first == kOnlyProbes;  // G4, G5
     if (!is_exempt && !pass.is_valid()) return Served::kUpToTheGate;
+    // A reply that is not held must not overtake one that is.
+    if (pass.held_bytes() > (is_exempt ? 0 : kMostHeldBytes)) return Served::kUpToTheGate;
     NodeMemory& memory = first == kToTheLedger ? *pass.ledger() : regions;
     const std::optional<CheckedMessage> message = memory.check(*frame);
     if (!message || (first == kOnlyProbes && message->verbs != 0)) break;
-    std::byte* reply = buffers.out.reserve_frame(message->reply_words * sizeof(uint64_t));
-    const size_t words = memory.run(*message, reinterpret_cast<uint64_t*>(reply));
-    buffers.out.commit_frame(words * sizeof(uint64_t));
+    pass.run(memory, *message, is_exempt, buffers.out);
     if (!is_exempt) counters.add(1, message->verbs);
   }
   return Served::kUpToMalformed;
+}
+
+}  // namespace
+
+// A connection is neither closed nor handed on while it is owed replies.
+Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
+                    Pass& pass) {
+  pass.release(buffers.out);
+  const Served served = run_frames(buffers, regions, counters, pass);
+  return served != Served::kAll && pass.held_bytes() != 0 ? Served::kUpToTheGate : served;
 }
 
 void ClientSession::challenge_if_idle(Nanos now) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "fabric/frames.h"
+#include "fabric/pass.h"
 #include "fabric/server.h"
 #include "fabric/tcp/channel.h"
 #include "fabric/transport.h"
@@ -30,10 +31,11 @@ enum class Served : uint8_t {
   kAll,
   kUpToExtensionFrame,  // That frame is still in `in`.
   kUpToMalformed,       // Close the connection.
-  kUpToTheGate,         // Call again once the pass is valid.
+  kUpToTheGate,         // Read no more until the keeper has woken the server.
 };
 
-// A node's end. Answers every whole frame that has arrived.
+// A node's end. Runs every whole frame that has arrived, and sends what the gate has released.
+// While the pass holds replies, call it again whenever the keeper wakes the server.
 Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
                     Pass& pass);
 

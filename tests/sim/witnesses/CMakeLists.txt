@@ -13,20 +13,14 @@ add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 
 farlist_test(witness_story_test
-  SOURCES council_test.cc lease_test.cc limits_test.cc reboots_test.cc recover_test.cc seats_test.cc
+  SOURCES copies_test.cc council_test.cc lease_test.cc limits_test.cc reboots_test.cc
+    recover_test.cc seats_test.cc
   LIBRARIES witness_sim farlist_recovery)
-expected_to_fail(witness_story_test Limits.DISABLED_RestoreWithinABeatUndoesNoWrite
+expected_to_fail(witness_story_test Limits.DISABLED_RestoreAsTheDeputyFallsSilentUndoesNoWrite
   "answers lack an acknowledged write")
-expected_to_fail(witness_story_test Limits.DISABLED_RestoreOfANodeThatWasCutOffUndoesNoWrite
-  "answers lack an acknowledged write")
-expected_to_fail(witness_story_test Limits.DISABLED_NodesThatAreRestoredTogetherGiveNoStaleAnswer
+expected_to_fail(witness_story_test
+  Limits.DISABLED_NodesThatAreRestoredTogetherAnswerNobodyBeforeTheyAskEtcd
   "the node answers from its old memory")
-expected_to_fail(witness_story_test Limits.DISABLED_NodeThatIsClonedWithItsWitnessesGivesNoStaleAnswer
-  "the clone answers from its old memory")
-expected_to_fail(witness_story_test Limits.DISABLED_RetiredNodesOfAFrozenIslandAnswerNobody
-  "answers after its fence")
-expected_to_fail(witness_story_test Limits.DISABLED_OutrunTwinAnswersNoBusyClient
-  "both twins have answered")
 expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd
   "the retired node answers")
 expected_to_fail(witness_story_test Limits.DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack

@@ -141,7 +141,9 @@ std::string Etcd::run(const Step& transaction, size_t member) {
   Disk& disk = *members_[member];
   Puts puts;
   const std::string answer = evaluate(transaction, disk, puts);
-  if (!puts.empty()) {
+  if (puts.size() == 1 && puts.begin()->first.substr(kRoot.size()).starts_with("beats/")) {
+    disk.values[puts.begin()->first] = &logged_beats_.emplace_back(puts.begin()->second);
+  } else if (!puts.empty()) {
     State& state = states_.emplace_back(State{disk.state,
                                               disk.state->revision + 1,
                                               {puts.begin(), puts.end()},

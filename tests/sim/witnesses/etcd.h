@@ -117,6 +117,8 @@ class Etcd {
   Network& network_;
   Watcher watcher_;
   std::deque<State> states_{1};
+  // These leave no trace (L9), and so make no state. A disk that is put back loses them all.
+  std::deque<State::Value> logged_beats_;
   std::vector<std::shared_ptr<Disk>> members_;
   std::unordered_map<std::string, Step> requests_;  // Most are made again and again.
   std::unordered_map<uint64_t, const State*> marked_;

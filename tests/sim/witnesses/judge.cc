@@ -21,7 +21,9 @@ void Judge::note_record(const Record& record) {
 }
 
 void Judge::note_copy(const Node& original) {
-  life_of(original.info()).is_copied = true;
+  Life& life = life_of(original.info());
+  life.is_copied = true;
+  life.first_copied_at = std::min(life.first_copied_at, original.copied_at());
   copied_ledgers_.insert(original.info().ledger);
 }
 
@@ -49,7 +51,7 @@ void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64
   }
   if (offset == ledger::kMark) council_has_forgotten_ |= etcd_.has_been_put_back();
   for (auto& [incarnation, life] : lives_) {
-    if (offset != ledger::beat_of(life.node)) continue;
+    if (offset < ledger::beat_of(life.node) || offset >= ledger::beat_of(life.node + 1)) continue;
     life.is_forgotten |= life.is_copied || life.is_being_fenced;
   }
 }
@@ -63,6 +65,7 @@ void Judge::note_witnesses(const Node& process, const Seats& witnesses) {
 
 void Judge::note_quorum(const Node& process, Beat beat) {
   Life& life = life_of(process.info());
+  if (process.lease().has_deputies()) life.had_deputies_at = timeline_.now();
   const auto is_known = [&](const Quorum& quorum) { return quorum.beat == beat; };
   if (std::any_of(life.quorums.rbegin(), life.quorums.rend(), is_known)) return;
   if (is_stale(process) && !excuses_stale(life)) {
@@ -112,18 +115,20 @@ void Judge::check_swap(const Swap& swap, const Node& server, Nanos answered_at, 
                             (is_unheard && excuse(Rare::kUnheardRecord));
     if (!is_excused) timeline_.fail("S3: {} answers after its fence", server.name());
   }
+  const bool had_deputies = life.had_deputies_at >= life.first_copied_at;
   const std::optional<Quorum> stale = stale_since(server);
   if (stale && swap.asked_at > stale->moment) {
     // A copy's clock has stood still until it was woken.
     const Nanos lease_end =
         std::max(stale->time, server.woken_at()) + server.real_span(Lease::kLength);
-    const bool is_late = swap.busy_since < stale->moment && answered_at < lease_end;
+    const bool is_late = had_deputies && swap.busy_since < stale->moment && answered_at < lease_end;
     if (!(is_late && excuse(Rare::kLateAnswerOfATwin)) && !excuses_stale(life)) {
       timeline_.fail("S1: {} answers from stale memory", server.name());
     }
   } else if (!has(found, swap.owed)) {
-    if (!life.is_copied) timeline_.fail("S2: {} has lost a write", server.name());
-    excuse(Rare::kUnheardLoss);
+    const bool is_excused =
+        had_deputies ? excuse(Rare::kUnheardLoss) : life.is_copied && excuses_stale(life);
+    if (!is_excused) timeline_.fail("S2: {} has lost a write", server.name());
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // S1: A process is *stale* from the moment that a copy of it has a quorum for a beat which it
 //     lacks. It then answers nothing, and has no quorum for a beat of its own.
-// S2: An answer lacks an acknowledged write only if the node has been copied.
+// S2: No answer lacks an acknowledged write.
 // S3: No copy of a process answers what is asked once its fence is complete.
 // S4: The end of a stale process does not pass for the node's. Whoever finishes a fence goes by the
 //     proof that began it.
@@ -13,9 +13,10 @@
 //
 // The rules promise nothing in these cases, which it only counts:
 //
-// X1: A copy loses writes, but is not stale: no witness has heard of the original since.
-// X2: A stale process answers, within its lease, a client that has never been idle since before it
-//     became stale. This takes two copies that run within a beat of the copying.
+// X1: A copy loses writes, but is not stale: only deputies (L8) have heard of the original since.
+// X2: A stale process that has deputies answers, within its lease, a client that has never been
+// idle
+//     since before it became stale. This takes two copies that run within a beat of the copying.
 // X3: A vote is given from a ledger that has been put back, or most of the voters are gone for
 //     good.
 // X4: `retire` or a successor has gone by a record that the council has not confirmed, and etcd has
@@ -83,6 +84,8 @@ class Judge {
   struct Life {
     NodeId node = 0;
     bool is_copied = false;
+    Nanos first_copied_at = INT64_MAX;  // Of the copies that have run.
+    Nanos had_deputies_at = 0;
     bool is_being_fenced = false;
     bool is_forgotten = false;  // X3
     std::vector<Seats> witnesses;

@@ -15,10 +15,31 @@ const Node& outdated_snapshot(Story& story) {
   return snapshot;
 }
 
-TEST(Gate, G1_NodeWithoutWitnessesStopsAnsweringABusyClient) {
+// Node 0 then needs nobody for its replies (L8), so only the lease and the challenges stop it.
+void leave_one_machine(Story& story) {
+  for (const NodeId id : {2, 1}) {
+    story.set_state(id, Is::kVanished);
+    ASSERT_TRUE(story.retires(id));
+    story.run_for(2 * kSecond);
+  }
+}
+
+// Runs the story with three machines, and with the last of them.
+void with_and_without_witnesses(const std::function<void(Story&)>& tell) {
+  for (const bool is_alone : {false, true}) {
+    SCOPED_TRACE(is_alone ? "the last machine" : "three machines");
+    Story story({.machines = 3});
+    if (is_alone) leave_one_machine(story);
+    tell(story);
+  }
+}
+
+TEST(Gate, G1_NodeWithOnlyItsDeputyStopsAnsweringABusyClient) {
   Story story({.machines = 3});
   story.trade_busily(0);
-  story.isolate(0, kClients);
+  story.set_state(2, Is::kPaused);
+  story.run_for(kSecond);
+  story.network.cut({only(0), kEtcd});
   story.run_for(Lease::kLength - kSecond);
   EXPECT_TRUE(story.trades_within(100 * kMillisecond));
   story.run_for(kSecond);
@@ -26,34 +47,40 @@ TEST(Gate, G1_NodeWithoutWitnessesStopsAnsweringABusyClient) {
 }
 
 TEST(Gate, G2_RestoredNodeAnswersNoNewClient) {
-  Story story({.machines = 3});
-  const Node& snapshot = outdated_snapshot(story);
-  story.isolate(0, kClients);
-  EXPECT_TRUE(story.restore(snapshot).gate().is_open());
-  EXPECT_FALSE(story.answers(0));
+  with_and_without_witnesses([](Story& story) {
+    const Node& snapshot = outdated_snapshot(story);
+    story.isolate(0, kClients);
+    EXPECT_TRUE(story.restore(snapshot).gate().is_open());
+    EXPECT_FALSE(story.answers(0));
+  });
 }
 
 TEST(Gate, G2_RestoredNodeAnswersNoClientWhoseConnectionWasIdle) {
-  Story story({.machines = 3});
-  story.trade(story.node(0).info(), kOtherClient, [] { return 700 * kMillisecond; });
-  ASSERT_TRUE(story.trades_within(kSecond));
-  const Node& snapshot = outdated_snapshot(story);
-  story.isolate(0, kClients);
-  story.restore(snapshot);
-  EXPECT_FALSE(story.trades_within(500 * kMillisecond));
-  EXPECT_GT(story.tally[Rare::kStaleCopyAsked], 0);
+  with_and_without_witnesses([](Story& story) {
+    story.trade(story.node(0).info(), kOtherClient, [] { return 700 * kMillisecond; });
+    ASSERT_TRUE(story.trades_within(kSecond));
+    const Node& snapshot = outdated_snapshot(story);
+    story.isolate(0, kClients);
+    story.restore(snapshot);
+    EXPECT_FALSE(story.trades_within(500 * kMillisecond));
+    EXPECT_GT(story.tally[Rare::kStaleCopyAsked], 0);
+  });
 }
 
 TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
-  Story story({.machines = 3});
-  story.run_until_a_beat_is_sent(0);
-  story.set_state(0, Is::kFrozen);
-  ASSERT_TRUE(story.retires(0));
-  const auto swapped = story.swap(story.node(0).info());
-  story.run_for(100 * kMillisecond);
-  story.isolate(0, kClients);
-  story.set_state(0, Is::kRunning);
-  EXPECT_EQ(story.await(swapped), false);
+  with_and_without_witnesses([](Story& story) {
+    story.run_until_a_beat_is_sent(0);
+    if (story.node(0).lease().has_deputies()) {
+      story.run_until([&] { return story.node(0).has_an_answered_visit(); });
+    }
+    story.set_state(0, Is::kFrozen);
+    ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
+    const auto swapped = story.swap(story.node(0).info());
+    story.run_for(100 * kMillisecond);
+    story.isolate(0, kClients);
+    story.set_state(0, Is::kRunning);
+    EXPECT_EQ(story.await(swapped), false);
+  });
 }
 
 TEST(Gate, G3_MessageWaitsUntilTheWitnessesAreBack) {
@@ -92,7 +119,7 @@ TEST(Gate, G6_RetiredNodesMeetTheirFencesInTheHeirOfTheirWitness) {
   EXPECT_TRUE(story.node(1).lease().is_outrun());
 }
 
-TEST(Lease, L1_SoundClusterWritesNothingToEtcdAndNeedsNone) {
+TEST(Lease, L1_SoundClusterOnlyLogsBeatsInEtcdAndNeedsNone) {
   Story story({.machines = 4, .extra_nodes = 3});
   const size_t writes = story.etcd.states().size();
   story.trade(story.node(0).info(), kOtherClient, [] { return 300 * kMillisecond; });
@@ -170,13 +197,26 @@ TEST(Lease, L3_LateVotesDoNotLengthenTheLease) {
   EXPECT_FALSE(story.trades_within(kSecond));
 }
 
-TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
+TEST(Lease, L3_LateVoteOfTheRecordDoesNotLengthenTheLease) {
   Story story({.machines = 3});
-  story.node(0).set_clock_rate(92);
-  story.trade_busily(0);
+  leave_one_machine(story);
+  story.run_until([&] { return story.node(0).has_an_answered_visit(); });
+  story.set_state(0, Is::kPaused);
+  story.run_for(Lease::kLength);
   story.isolate(0, kClients);
-  ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
-  EXPECT_FALSE(story.trades_within(kSecond));
+  story.set_state(0, Is::kRunning);
+  story.run_for(kSecond);
+  EXPECT_FALSE(story.node(0).gate().is_open());
+}
+
+TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
+  with_and_without_witnesses([](Story& story) {
+    story.node(0).set_clock_rate(92);
+    story.trade_busily(0);
+    story.isolate(0, kClients);
+    ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
+    EXPECT_FALSE(story.trades_within(kSecond));
+  });
 }
 
 TEST(Lease, L4_FenceStopsANodeThatHasAllItsWitnessesButNoEtcd) {

@@ -39,13 +39,19 @@ uint32_t offset_in(std::span<const std::byte> message) {
 
 Node::Gate::Gate(Node& node) : fabric::Gate(make_memory(kLedgerBytes)), node_(node) {}
 
+// The copy gets one batch more, which has no replies.
+void Node::Gate::copy_batches(const Gate& original) {
+  while (original.has_released(hold())) release(close_batch());
+  if (node_.lease_.has_batch()) close_batch();
+}
+
 void Node::Gate::wake_keeper() {
   if (node_.is_keeping_) node_.timeline().wake(node_, 0);
 }
 
 void Node::Gate::wake_server() {
   if (!node_.is_keeping_) return;
-  node_.stage_.judge.note_quorum(node_, node_.lease_.beat());
+  node_.stage_.judge.note_quorum(node_, node_.lease_.carried_beat());
   for (Connection* connection : std::exchange(node_.at_the_gate_, {})) {
     if (!connection->is_hung_up()) node_.serve(*connection);
   }
@@ -67,7 +73,7 @@ Node::Node(const Node& original, witnesses::Host host)
       serial_(stage_.draw_serial()),
       info_(original.info_),
       name_(fmt::format("node {} (copy {} of process {})", info_.id, serial_, info_.incarnation)),
-      is_a_copy_(true),
+      copied_at_(original.copied_at_.value_or(timeline().now())),
       has_joined_(true),
       memory_(make_memory(2 * kWordOffset)),
       lease_(original.lease_),
@@ -84,8 +90,10 @@ Node::Node(const Node& original, witnesses::Host host)
   copy_words(original.gate_.words(), gate_.ledger());
   while (gate_.asked() < original.gate_.asked()) gate_.challenge();
   gate_.open(original.gate_.answered(), original.gate_.open_until());
+  gate_.copy_batches(original.gate_);
   for (Connection* connection : original.connections_) {
-    if (connection->is_hung_up() || !connection->buffers.in.empty()) continue;
+    const bool is_idle = connection->buffers.in.empty() && connection->pass.held_bytes() == 0;
+    if (connection->is_hung_up() || !is_idle) continue;
     idle_connections_.emplace_back(connection, connection->records());
   }
 }
@@ -226,6 +234,7 @@ void Node::begin_keeping() {
                    timeline().dice().next());
   for_visits_ = stage_.open_directory(*this);
   for_seating_ = stage_.open_directory(*this);
+  for_log_ = stage_.open_directory(*this);
   is_keeping_ = true;
   timeline().wake(*this, 0);
   stage_.spawn(*this, [this] { watch_own_record(); });
@@ -280,8 +289,13 @@ void Node::receive(Connection& connection, std::span<const std::byte> frame) {
     return serve(connection);
   }
   const uint32_t offset = offset_in(frame);
+  const uint32_t next = offset + sizeof(uint64_t);  // A beat has its notch there.
   const uint64_t found = word_of(gate_.ledger(), offset);
+  const uint64_t found_next = word_of(gate_.ledger(), next);
   serve(connection);
+  if (offset >= ledger::beat_of(0)) {
+    stage_.judge.note_vote(*this, next, found_next, word_of(gate_.ledger(), next));
+  }
   const uint64_t left = word_of(gate_.ledger(), offset);
   if (offset == ledger::kMark && left != found) {
     timeline().trace("{} has the mark {}/{}", name_, Mark{left}.trace(), Mark{left}.count());
@@ -294,7 +308,10 @@ void Node::serve(Connection& connection) {
   const uint64_t found = word;
   const fabric::tcp::Served served =
       serve_frames(connection.buffers, memory_, counters_, connection.pass);
-  if (served == fabric::tcp::Served::kUpToTheGate) at_the_gate_.push_back(&connection);
+  const bool waits =
+      served == fabric::tcp::Served::kUpToTheGate || connection.pass.held_bytes() != 0;
+  if (waits && std::ranges::count(at_the_gate_, &connection) == 0)
+    at_the_gate_.push_back(&connection);
   if (word != found) {
     stage_.judge.note_write(found, word);
     connection.answered_by = this;
@@ -334,9 +351,13 @@ Nanos Node::tend_seats_if_due() {
   const bool misses_another = missed > std::exchange(missed_witnesses_, missed);
   if (now() < *tend_at_ && !misses_another) return *tend_at_ - now();
   tend_at_.reset();
-  stage_.spawn(*this, [this, held = lease_.witnesses()] {
+  stage_.spawn(*this, [this, held = lease_.witnesses(), carried = lease_.carried_beat()] {
     const Nanos pause = seating_->tend(*for_seating_, held, std::bind_front(&Node::wish_for, this));
     tend_at_ = now() + pause;
+    timeline().wake(*this, 0);
+    if (std::exchange(is_logging_, true)) return;
+    lease_.hear_logged(log_beat(for_log_->store(), info_, carried));
+    is_logging_ = false;
     timeline().wake(*this, 0);
   });
   return Lease::kBeatPeriod;

@@ -38,7 +38,9 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   const Lease& lease() const { return lease_; }
   fabric::Gate& gate() override { return gate_; }
   bool has_joined() const { return has_joined_; }
-  bool is_a_copy() const { return is_a_copy_; }
+  bool has_an_answered_visit() const { return answered_visit_.has_value(); }
+  bool is_a_copy() const { return copied_at_.has_value(); }
+  Nanos copied_at() const { return copied_at_.value(); }
   Nanos woken_at() const { return woken_at_; }  // Zero unless it is a copy.
   bool has_made(Beat beat) const { return beats_.contains(beat.word); }
   bool is_visiting() const { return running_visit_.has_value(); }
@@ -56,6 +58,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   class Gate final : public fabric::Gate {
    public:
     explicit Gate(Node& node);
+    void copy_batches(const Gate& original);
     Nanos now() const override { return node_.now(); }
     const fabric::NodeMemory& words() const { return words_; }
 
@@ -90,7 +93,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   std::vector<Node*> remains_;
   std::optional<Memento> found_memento_;
   bool is_testifying_ = false;
-  bool is_a_copy_ = false;
+  std::optional<Nanos> copied_at_;  // When it, or what it is a copy of, was first copied.
   Nanos woken_at_ = 0;
   bool has_joined_ = false;
   bool is_keeping_ = false;
@@ -112,6 +115,8 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   std::optional<Seating> seating_;
   Stage::Directory for_visits_;
   Stage::Directory for_seating_;
+  Stage::Directory for_log_;
+  bool is_logging_ = false;
   std::optional<RecordVisit> running_visit_;
   std::optional<RecordVisit> answered_visit_;
   std::optional<Seats> wish_;

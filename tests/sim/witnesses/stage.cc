@@ -35,6 +35,9 @@ class JudgedStore final : public Store {
                                        std::span<const Record> guards) override {
     return judged(records.front().key, [&] { return shipped_->put_each(records, guards); });
   }
+  Answer<void> put_untraced(const Record& record) override {
+    return shipped_->put_untraced(record);
+  }
 
  private:
   template <typename Call>
