@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A drained or superseded node was given regions again](bugs/drained-again.md)
 - [A drop destroyed the rest of a damaged list, and never ended](bugs/drop-after-a-loss.md)
 - [A drop doomed a list that it could not check](bugs/drop-doomed-an-unchecked-list.md)
+- [After a loss, a dropped list's name was unusable, and a rescue revived the list](bugs/dropped-name-beside-a-lost-one.md)
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
@@ -176,6 +177,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A forked child could still hang, and an exit could still crash](bugs/fork-and-exit-again.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
+- [An insert said `full` after acknowledged cancels](bugs/full-after-acknowledged-cancels.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)

@@ -23,7 +23,6 @@ These could be losses or wrong answers:
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
 - Eras that a shortage hastens shorten the minute of `resolve` to as little as 13 s, while `status` can be healthy. P113 allows that, and the answer is then `forgotten` (K6).
-- After a loss, a name whose `drop` succeeded can answer `lost` to every `create`. That is true if the name before it is lost, since its link decides (`LostList.NameBehindALostOne*`).
 - A damaged link that only skips entries is not noticed.
 
 These could cost time or memory:

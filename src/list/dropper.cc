@@ -3,11 +3,35 @@
 #include "list/name.h"
 
 namespace farlist {
+namespace {
+
+// A name can be found though one of its neighbours is lost. If that name were cancelled, nobody
+// could tell that it is absent, so it could not be made anew, and a rescue would bring the list
+// back.
+Task<Result<void>> check_name(Attempt attempt, HarrisList& harris, List list) {
+  Slot head{.self = head_of(list)};
+  Round round(attempt);
+  read_slot(round, head);
+  co_await round.run();
+  if (!head.heads(list)) co_return tl::unexpected(Error::kNoSuchList);
+  const Name name = Name::of_head(head);
+  Position at(name.catalogue(), name.key, Position::Goal::kGap);
+  co_await harris.find(attempt, at);
+  // A search for the absent name would also have to read what follows it.
+  if (at.found() != nullptr && at.found()->link.target()) {
+    co_await attempt.memory().read(attempt, link_of(at.found()->link.target()));
+  }
+  co_return Result<void>();
+}
+
+}  // namespace
 
 Task<Result<void>> Dropper::drop(List list) {
   // A list that has lost a part could never be emptied, and is better left as it is. This client
   // need not have heard of the loss, and a part that is out of reach may yet prove lost.
-  const Result<void> whole = co_await emptier_.check_whole(list);
+  Result<void> whole = co_await emptier_.check_whole(list);
+  const auto check = [&](Attempt attempt) { return check_name(attempt, list_, list); };
+  if (whole) whole = co_await memory_.retry(memory_.begin(), check);
   if (!whole && whole.error() != Error::kNoSuchList) co_return whole;
   bool has_begun = false;
   const Result<void> done = co_await drop(list, has_begun);

@@ -42,6 +42,20 @@ TEST_F(LastSlots, RemovalsDoNotWaitForASearchOfAllMemory) {
   EXPECT_LT(story_.world().timeline().now() - began, 200 * Story::kLatency);
 }
 
+TEST_F(LastSlots, MemoryIsNotFullWhileACancelledSlotAwaitsItsRetirement) {
+  Caller& canceller = story_.new_puppet();
+  ASSERT_EQ(story_.cancel(canceller, 20), "ok");
+  canceller.process().pause();  // As a blocking client does between its calls.
+  Caller& client = story_.new_puppet();
+  const auto inserted = story_.start(client, client.insert(story_.list(), at(25), 25));
+  while (!*inserted) {
+    story_.world().timeline().run_for(50 * kMillisecond);
+    story_.pass_eras(1);
+  }
+  EXPECT_EQ(answer(**inserted), "unavailable");
+  canceller.process().resume();
+}
+
 TEST_F(LastSlots, RemovalWithFewRoundTripsDoesWithoutItsReceipt) {
   constexpr Nanos kRoundTrip = 10 * kMillisecond;
   Caller client(story_.world(), story_.world().add_process(

@@ -273,7 +273,7 @@ TEST_F(LostList, ClearOfAllListsGoesOnPastNamesThatAreLost) {
 }
 
 // Hints lead to the name, but only the link before it can say that it is absent.
-TEST_F(LostList, NameBehindALostOneCanBeDroppedButNotMadeAgain) {
+TEST_F(LostList, NameBehindALostOneIsNotDropped) {
   Process& client = new_client();
   std::map<Key, std::string> names;
   for (int i = 0; names.size() < 20; ++i) {
@@ -293,8 +293,19 @@ TEST_F(LostList, NameBehindALostOneCanBeDroppedButNotMadeAgain) {
   }
   ASSERT_FALSE(names.empty());
   const std::string first = names.begin()->second;
-  EXPECT_EQ(answer(run(client, client.client().drop(first))), "ok");
-  EXPECT_EQ(answer(run(client, client.client().create(first))), "lost");
+  EXPECT_EQ(answer(run(client, client.client().drop(first))), "lost");
+  EXPECT_EQ(answer(run(client, client.client().create(first))), "exists");
+}
+
+TEST_F(LostList, NameBeforeALostOneIsNotDropped) {
+  const Name name = *Name::parse("other");
+  Slot entry = *world_.on_mirror(head_of(name.catalogue()));
+  while (entry.key != name.key) entry = *world_.on_mirror(entry.link.target());
+  const Pointer lost = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(entry.self), entry.link.pointing_to(lost).word());
+  Process& client = new_client();
+  EXPECT_EQ(answer(run(client, client.client().drop("other"))), "lost");
+  EXPECT_EQ(run(client, client.client().open("other")), other_);
 }
 
 // A known issue. A drop cannot unlink what lies behind the loss.
