@@ -6,8 +6,9 @@
 
 **Cause.** It needed all names before it began, though it goes on past lists that fail.
 
-**Fix.** It clears the lists whose names it could read, and then fails as it does for a list. It takes them in random order, so that a repeated call does not give up the same ones.
+**Fix.** It clears the lists whose names it could read, and then fails as it does for a list. If names are lost, it also looks for heads in all memory, since two testers' scripts showed that most whole lists were missed otherwise.
+It takes the lists in random order, so that a repeated call does not give up the same ones.
 
-**Cost.** Such a call now ends `unknown` if it has cancelled anything. `names` still fails, as P12 demands.
+**Cost.** While names are lost, each such call reads three words of every slot. Such a call now ends `unknown` if it has cancelled anything. `names` still fails, as P12 demands.
 
-**Test.** `LostList.ClearOfAllListsGoesOnPastNamesThatAreLost`. None covers the order.
+**Test.** `LostList.ClearOfAllLists*`. None covers the order.

@@ -7,6 +7,36 @@ namespace {
 
 constexpr size_t kNamesInADeadline = 1000;
 constexpr Nanos kRoundTripsOfLeisure = 32;  // A create takes about a dozen.
+constexpr size_t kHomesSearchedAtOnce = 8;
+
+Task<Result<void>> add_heads(Attempt attempt, HomeId home, std::vector<List>& lists) {
+  const BlockScan scan = co_await BlockScan::take(
+      attempt, home, attempt.memory().geometry().slots(), BlockScan::kStates);
+  std::vector<Slot> heads;
+  for (size_t i = 0; i < scan.size(); ++i) {
+    const Held block = scan.block(i);
+    if (block.claim.held() && scan.owner(i).kind() == Owner::kHead)
+      heads.push_back({.self = block.pointer});
+  }
+  Round round(attempt);
+  read_hinted(round, heads);
+  co_await round.run();
+  for (const Slot& head : heads) {
+    if (head.heads(head.headed_list())) lists.push_back(head.headed_list());
+  }
+  co_return Result<void>();
+}
+
+// One of several workers, which look for heads in the homes from `next` on. They follow no link, so
+// they need no era. Each gives up at a home that is out of reach.
+Task<> search_homes(Memory& memory, size_t& next, std::vector<List>& lists) {
+  while (next < memory.homes().count()) {
+    const auto home = static_cast<HomeId>(next++);
+    const auto body = [&](Attempt attempt) { return add_heads(attempt.timeless(), home, lists); };
+    const Result<void> read = co_await memory.retry(memory.begin(), body);
+    if (!read && read.error() != Error::kLost) co_return;
+  }
+}
 
 }  // namespace
 
@@ -104,6 +134,14 @@ Task<Result<std::vector<std::string>>> Catalogue::names(Nanos deadline) {
 Task<Result<void>> Catalogue::lists(Nanos deadline, std::vector<List>& lists) {
   const Listing all = co_await read_all(deadline);
   for (const auto& [name, list] : all.names) lists.push_back(list);
+  if (all.outcome || all.outcome.error() != Error::kLost) co_return all.outcome;
+  // Whoever holds a list goes on trading in it without its name.
+  size_t next = 0;
+  Group group(memory_.scheduler());
+  for (size_t i = 0; i < kHomesSearchedAtOnce; ++i) group.spawn(search_homes(memory_, next, lists));
+  co_await group.join();
+  std::ranges::sort(lists, {}, &List::number);
+  lists.erase(std::ranges::unique(lists, {}, &List::number).begin(), lists.end());
   co_return all.outcome;
 }
 

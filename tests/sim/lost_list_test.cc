@@ -272,6 +272,16 @@ TEST_F(LostList, ClearOfAllListsGoesOnPastNamesThatAreLost) {
   EXPECT_EQ(run(client, client.client().count(other_)), 0U);
 }
 
+TEST_F(LostList, ClearOfAllListsReachesOneWhoseNameIsLost) {
+  const Pointer head = head_of(Name::parse("other")->catalogue());
+  const Pointer first = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(head), world_.on_mirror(head)->link.pointing_to(first).word());
+  Process& client = new_client();
+  ASSERT_TRUE(run(client, client.client().insert(other_, at(1), 0)));
+  EXPECT_EQ(answer(run(client, client.client().clear_all())), "unknown");
+  EXPECT_EQ(run(client, client.client().count(other_)), 0U);
+}
+
 // Hints lead to the name, but only the link before it can say that it is absent.
 TEST_F(LostList, NameBehindALostOneIsNotDropped) {
   Process& client = new_client();
