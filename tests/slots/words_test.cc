@@ -75,6 +75,7 @@ TEST(Claim, OnlyABriefUseShowsWhenItWasClaimed) {
   EXPECT_EQ(brief.least_era_of_claim(), 10U);
   EXPECT_FALSE(brief.held() || brief.kept() || brief.free(11));
   EXPECT_TRUE(brief.free(12));
+  EXPECT_TRUE(Claim(kBlank).held());
   EXPECT_EQ(held.retired_in(12, /*keep=*/false).least_era_of_claim(), 0U);
   EXPECT_TRUE(held.retired_in(11, /*keep=*/true).kept());
 }
