@@ -30,6 +30,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [forgetting](forgetting.md) | Seats that have ended, and ledgers that outlive a stop |
 | [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
+| [held-replies](held-replies.md) | No reply leaves a node before its witnesses have heard of it |
 | [operators](operators.md) | Advice that is safe to follow: retiring a node, and the way back from a lost home |
 | [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |
 | [update-cost](update-cost.md) | Counting an update's instructions, saving a third of them, and prefetching a cold turn |
@@ -381,6 +382,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
+- [A recent snapshot or a frozen island gave stale answers](bugs/recent-snapshot.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)

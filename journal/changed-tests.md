@@ -333,3 +333,10 @@ The witnesses' judge now knows of recoveries: a later generation has every earli
 `ShortOfMirrors.R22_LastRegionIsNotLeftToTheErasHomeForEver` went with the code that it tested. It demanded that a home waits four seconds for a spare region, for the era's sake. [No home waits any more](bugs/era-on-one-copy.md).
 
 `Recover.OpenerThatHasPaused*`, itself new, could not set its scene with 6 seeds of 16. Its next standby is now on a node of its own.
+
+## Held replies
+
+- `Gate.G1_*` demanded that a node without witnesses serves for 4 s, which was [the bug](bugs/recent-snapshot.md). It now demands the same times of a node that has only its deputy. `Copies.L7_RestoreOfANodeThatWasCutOff*` had that demand too, and now has the opposite.
+- Held replies alone would pass `Gate.G2_*` and `Lease.L4_*SlowClock`. So each runs a second time on a last machine, and `Lease.L3_*` has a second story.
+- `Lease.L1_Sound*` and the demand that etcd comes to rest overlook logged beats, if those leave no trace. That is looser, since the design has changed.
+- The judge excuses X1 and X2 only for a node that has had deputies. `GateTest` releases batches, and `test_twins.py` has the beats' new offsets.

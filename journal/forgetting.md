@@ -27,7 +27,7 @@ Testers made a restored etcd count in four ways ([more](bugs/retire-makes-old-et
 
 - While one of three machines is stopped, the others' beats go through etcd, as they do while one is silent. So calls stop if etcd goes too. Draining or retiring the stopped node ends that.
 - Two partners that crash together come back 5.5 s later.
-- A stopped node leaves 128 KiB in /dev/shm, until its next start or a reboot.
+- A stopped node leaves 192 KiB in /dev/shm, until its next start or a reboot.
 - None of it is on the path of a call.
 
 ## What is left

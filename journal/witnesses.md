@@ -85,9 +85,7 @@ Those waits are of the second freeze of one node, for which B14 lengthens the ti
 
 ## What is left
 
-- **The first impossible case is wider than the argument for it.** That needs the partner to die too. But nothing compares a restored node with its partner, so a restore of less than two beats
-  gives stale answers beside a healthy one. And a node that reaches no quorum makes no beats while its lease runs out, so the window is then 5 s. Shutting the gate sooner would stop three machines
-  in every election of etcd's while one is down.
+- Beats count time, and so missed a recent restore. [Held replies](held-replies.md) mend that.
 - **Nearly all machines are gone for good.** Those that are left cannot tell that from a partition, so nothing can be retired. Few lists outlive that. Machines that only [reboot](bugs/most-machines-reboot.md) come back.
 - **A write to an old etcd that needs no hearing,** such as a roll call, begins a fork. A client that reads it refuses the true disks. A node [turns back](bugs/node-keeps-to-a-fork.md).
 - **With three machines and one silent, a challenge takes about four requests to etcd.** At 60 ms for each, an idle client's first call took 0.6 s. At 120 ms its calls failed.

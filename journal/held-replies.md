@@ -1,0 +1,40 @@
+# Held replies
+
+## The problem
+
+[Witnesses](witnesses.md) heard of a node five times a second. What it acknowledged in between was known only to itself and the client, so [a restore could undo it](bugs/recent-snapshot.md).
+The partner cannot decide either: if the two copies differ, each value may have been the acknowledged one.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| A new beat for each challenge | Not built. It misses whatever a busy connection writes. |
+| Clients state how far the node had come | Not built. The client that knows may have ended, and others may ask first. |
+| A challenge before a standby is taken | Not built. It mends only the island's failovers. |
+| **No reply leaves before most witnesses have heard of it** (G7, L7) | Kept. It needs no clock. Reads are held too, and the server still sees only verbs. |
+| A beat for each batch, in place of a second word | Dropped on paper. The count would overflow in days. And a count that rises without the record could overtake a twin's in the record. |
+| Every batch goes through etcd while half of the witnesses are missing | Safer, but not kept. One dead machine of three would put a write to etcd's disk into every round trip, and each election would stop all calls. |
+| Half of the witnesses suffice as soon as the others are late | Unsafe. A witness that is 3 ms late before a restore, and the other after it, would do. |
+| **Half suffice once they have carried a new beat with the record** (L8) | Kept. A snapshot from before that is outrun in the record. |
+| Those deputies must also agree to their own end | Safer, but not kept. Three machines that die in turn would stop for good, against P44. |
+| A vote of the record every few seconds | Dropped. It counts as history, so every backup of etcd would be out of date at once. |
+| **A beat is logged in etcd, without a trace** (L9) | Kept, for nodes that are restored with their witnesses. |
+
+Challenges and leases stay. They are what stops a node that has deputies, or no witnesses left.
+
+## What it costs
+
+- Every round trip to a node includes one to its witnesses. Clusters on shared memory or with the embedded directory pay nothing.
+- When one of three machines falls silent, the other two answer nothing until each has made one write to etcd. If etcd's leader has died with it, that takes an election.
+- A node that lacks its quorum stops at once, and no longer after 5 s.
+- Each node reads etcd once more for each tending of its seats, and writes to it at most every 2 s.
+- A ledger has 128 KiB, and not 64.
+
+## What is left
+
+- **The deputies forget too.** C is cut off from A, which trades beside B. A is restored by less than two beats, and now reaches only C and etcd. Those see just what they would see if B had died as C came back,
+  which the cluster must outlast. Only a write to etcd for each batch could tell the two apart. A clone that reaches only C is the same case, and so is an island of A and B that is frozen while they lack C.
+- **Most witnesses go back with the node.** They see just what they saw before, and must trade on without etcd (P61). So only a later look at etcd can stop them, and only if that finds a beat which they have not made again.
+  A new connection could wait for such a look. That would narrow the case, and is not tried.
+- A notch has 20 random bits. A node that is put back by exactly one batch passes once in a million times.
