@@ -1,0 +1,257 @@
+// Stories of the README's known issues in which calls fail without any fault. Each asserts that a
+// milder load is served, and then has one expectation, which fails. Their calls are too many for
+// the history.
+#include <fmt/format.h>
+
+#include "sim/story.h"
+
+namespace farlist::sim {
+namespace {
+
+const Temperament kBusy{.latency = Story::kLatency, .time_of_a_step = 20 * kMicrosecond};
+constexpr Shape kRoomy{.slots_per_home = 8000, .pages_per_home = 250, .fans_per_home = 40};
+
+// A story with a janitor, and a near client that sets the scene.
+class Load : public Story {
+ public:
+  explicit Load(const Shape& shape = kRoomy) : Story({}, shape) {
+    Process& janitor = new_client().process();
+    janitor.engine().become_janitor();
+    run_until([&] { return janitor.stats().eras_advanced != 0; });
+  }
+
+  Caller& new_distant_client(Nanos round_trip) {
+    Caller& caller = new_client({.latency = round_trip / 2});
+    caller.process().is_steady = true;
+    caller.process().engine().memory().batcher().rtt().expect(round_trip);
+    return caller;
+  }
+
+  List fill(int64_t entries, Key (*key_of)(int64_t) = at, Nanos pause = 0) {
+    AsyncClient& client = filler_.process().client();
+    const List list = run(filler_, client.create(fmt::format("list{}", lists_++))).value();
+    for (int64_t i = 0; i < entries; ++i) {
+      EXPECT_EQ(answer(run(filler_, client.insert(list, key_of(i), 1))), "ok");
+      if (pause != 0) rest(pause);
+    }
+    run(filler_, client.settle());
+    return list;
+  }
+
+  void rest(Nanos time) { world().timeline().run_for(time); }
+
+  // Makes `call(client, i)` for each i below `calls`, all at once, and gives how many have failed.
+  int64_t failures(Caller& caller, int64_t calls, const auto& call) {
+    open_ = calls;
+    failed_ = 0;
+    Process& process = caller.process();
+    for (int64_t i = 0; i < calls; ++i) process.spawn(count(call(process.client(), i)));
+    run_until([this] { return open_ == 0; });
+    return failed_;
+  }
+
+ private:
+  template <typename T>
+  Task<> count(Task<Result<T>> call) {
+    const Result<T> result = co_await call;
+    EXPECT_THAT(answer(result), testing::AnyOf("ok", "unavailable", "unknown"));
+    failed_ += static_cast<int64_t>(!result);
+    --open_;
+  }
+
+  Caller& filler_ = new_client();
+  int lists_ = 0;
+  int64_t open_ = 0;
+  int64_t failed_ = 0;
+};
+
+// These two keep the name alive. `Load::fill` gives the same names.
+Task<Result<List>> create(AsyncClient& client, int64_t number) {
+  const std::string name = fmt::format("list{}", number);
+  co_return co_await client.create(name);
+}
+
+Task<Result<void>> drop(AsyncClient& client, int64_t number) {
+  const std::string name = fmt::format("list{}", number);
+  co_return co_await client.drop(name);
+}
+
+auto count_of(List list) {
+  return [list](AsyncClient& client, int64_t /*i*/) { return client.count(list); };
+}
+
+TEST(AllAtOnce, DISABLED_ThousandsOfClearsSucceed) {
+  const auto failures = [](int64_t count) {
+    Load load;
+    std::vector<List> lists(count);
+    for (List& list : lists) list = load.fill(6);
+    return load.failures(load.new_client(kBusy), count,
+                         [&](AsyncClient& client, int64_t i) { return client.clear(lists[i]); });
+  };
+  ASSERT_EQ(failures(100), 0);
+  EXPECT_EQ(failures(6000), 0) << "calls have failed";
+}
+
+TEST(AllAtOnce, DISABLED_ThousandsOfDropsSucceed) {
+  const auto failures = [](int64_t count) {
+    Load load;
+    for (int64_t i = 0; i < count; ++i) load.fill(0);
+    return load.failures(load.new_client(kBusy), count, drop);
+  };
+  ASSERT_EQ(failures(50), 0);
+  EXPECT_EQ(failures(9000), 0) << "calls have failed";
+}
+
+TEST(AllAtOnce, DISABLED_ThousandsOfCreatesSucceed) {
+  const auto failures = [](int64_t count) {
+    Load load;
+    return load.failures(load.new_client(kBusy), count, create);
+  };
+  ASSERT_EQ(failures(50), 0);
+  EXPECT_EQ(failures(8000), 0) << "calls have failed";
+}
+
+TEST(AllAtOnce, DISABLED_ReplacesOfOneKeySucceed) {
+  const auto failures = [](int64_t count) {
+    Load load;
+    const List list = load.fill(1);
+    return load.failures(load.new_client({}), count, [&](AsyncClient& client, int64_t /*i*/) {
+      return client.replace(list, at(0), 1, 1);
+    });
+  };
+  ASSERT_EQ(failures(50), 0);
+  EXPECT_EQ(failures(1000), 0) << "calls have failed";
+}
+
+TEST(AllAtOnce, DISABLED_LongClearsLeaveAPlaceForAFind) {
+  const auto find_beside_a_clear = [](size_t places) {
+    Load load;
+    const List large = load.fill(15'000);
+    const List small = load.fill(1);
+    Caller& caller = load.new_distant_client(20 * kMillisecond);
+    AsyncClient& client = caller.process().client();
+    client.limit_begun_calls(places);
+    const auto cleared = load.start(caller, client.clear(large));
+    const std::string_view end = answer(load.run(caller, client.find(small, at(0))));
+    EXPECT_EQ(answer(load.finish(cleared)), "ok");
+    return end;
+  };
+  ASSERT_EQ(find_beside_a_clear(2), "ok");
+  const std::string_view end = find_beside_a_clear(1);
+  EXPECT_EQ(end, "ok") << "the search ended " << end;
+}
+
+// Each node sends 20 Mbit/s.
+TEST(AllAtOnce, DISABLED_LongWalksShareANarrowLink) {
+  Load load;
+  const List list = load.fill(5000);
+  Caller& reader = load.new_distant_client(2 * kMillisecond);
+  load.world().network().time_of_a_byte = 400;
+  ASSERT_EQ(load.failures(reader, 1, count_of(list)), 0);
+  EXPECT_EQ(load.failures(reader, 128, count_of(list)), 0) << "calls have failed";
+}
+
+// Orders join the ends of ten prices. With a quarter of a real cluster's share of pages, the index
+// of so short a list is thinned several times.
+TEST(FromAfar, DISABLED_FindsSucceedInNearlyFullMemory) {
+  constexpr int64_t kOrders = 16'000;
+  const auto key_of = [](int64_t order) {
+    return Key{order % 10, static_cast<uint64_t>(order), 0};
+  };
+  const auto failures = [&](uint32_t pages) {
+    Load load({.slots_per_home = 2100, .pages_per_home = pages});
+    const List list = load.fill(kOrders, key_of, 2 * kMillisecond);
+    load.rest(10 * kSecond);
+    return load.failures(
+        load.new_distant_client(20 * kMillisecond), kOrders / 97,
+        [&](AsyncClient& client, int64_t i) { return client.find(list, key_of(97 * i)); });
+  };
+  ASSERT_EQ(failures(400), 0);
+  EXPECT_EQ(failures(16), 0) << "calls have failed";
+}
+
+// It enters twenty orders at one price, and runs for a tenth of each tick, as `poll` may.
+TEST(FromAfar, DISABLED_LoopThatPollsTenTimesASecondIsServed) {
+  const auto failures = [](Nanos tick) {
+    Load load;
+    const List list = load.fill(1000);
+    Caller& caller = load.new_distant_client(20 * kMillisecond);
+    Process& process = caller.process();
+    Timeline& timeline = load.world().timeline();
+    for (Nanos when = 0; when < 30 * kSecond; when += tick) {
+      timeline.after(when + tick / 10, [&process] { process.pause(); });
+      timeline.after(when + tick, [&process] { process.resume(); });
+    }
+    return load.failures(caller, 20, [&](AsyncClient& client, int64_t i) {
+      return client.insert(list, {500, static_cast<uint64_t>(i) + 1, 0}, 1);
+    });
+  };
+  ASSERT_EQ(failures(kMillisecond), 0);
+  EXPECT_EQ(failures(100 * kMillisecond), 0) << "calls have failed";
+}
+
+Task<> keep_inserting(AsyncClient& client, List list, uint64_t id) {
+  for (uint64_t time = 1;; ++time) {
+    const Key key{-1, time, id};
+    std::ignore = co_await client.insert(list, key, 1);
+    co_await client.sleep(std::chrono::milliseconds(100));
+  }
+}
+
+// Each node sends 100 Mbit/s.
+TEST(Crowd, DISABLED_OfInsertersInFullMemoryFailsNoWalk) {
+  const auto failures = [](bool is_full) {
+    Load load({.slots_per_home = 2048, .pages_per_home = 64});
+    const List list = load.fill(2000);
+    std::vector<List> books(400);
+    for (List& book : books) book = load.fill(0);
+    Caller& reader = load.new_client();
+    AsyncClient& client = reader.process().client();
+    for (int64_t price = 0;
+         is_full && answer(load.run(reader, client.insert(load.list(), at(price), 1))) != "full";)
+      ++price;
+    load.world().network().time_of_a_byte = 80;
+    std::vector<Process*> inserters(books.size());
+    for (Process*& inserter : inserters) inserter = &load.new_client({}).process();
+    for (size_t i = 0; i < books.size(); ++i) {
+      inserters[i]->spawn(keep_inserting(inserters[i]->client(), books[i], i));
+      load.rest(5 * kMillisecond);
+    }
+    int64_t failed = 0;
+    for (int i = 0; i < 5 && failed == 0; ++i) failed = load.failures(reader, 1, count_of(list));
+    return failed;
+  };
+  ASSERT_EQ(failures(false), 0);
+  EXPECT_EQ(failures(true), 0) << "calls have failed";
+}
+
+Task<> enter_order(AsyncClient& client, List list, Key key, std::vector<std::string_view>& ends) {
+  const Result<Handle> order = co_await client.insert(list, key, 1);
+  ends.push_back(answer(order));
+}
+
+// For a second, new gateways with a round trip of 20 ms enter orders at the end of one price.
+TEST(Crowd, DISABLED_AtOnePriceIsServedWithFewFans) {
+  const auto failures = [](uint32_t fans) {
+    constexpr size_t kOrders = 2000;
+    std::vector<std::string_view> ends;
+    Load load({.slots_per_home = 4000, .pages_per_home = 125, .fans_per_home = fans});
+    const List list = load.fill(10);
+    std::vector<Process*> gateways(50);
+    for (Process*& gateway : gateways)
+      gateway = &load.new_distant_client(20 * kMillisecond).process();
+    for (size_t order = 0; order < kOrders; ++order) {
+      Process& gateway = *gateways[order % gateways.size()];
+      const Key key{0, static_cast<uint64_t>(load.world().timeline().now()), order};
+      gateway.spawn(enter_order(gateway.client(), list, key, ends));
+      load.rest(kSecond / kOrders);
+    }
+    load.run_until([&] { return ends.size() == kOrders; });
+    return std::ranges::count(ends, "unavailable") + std::ranges::count(ends, "unknown");
+  };
+  ASSERT_EQ(failures(200), 0);
+  EXPECT_EQ(failures(1), 0) << "calls have failed";
+}
+
+}  // namespace
+}  // namespace farlist::sim
