@@ -302,6 +302,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A node that had read a write to an old etcd refused the true one](bugs/node-keeps-to-a-fork.md)
 - [A copy of etcd by `make-mirror` passed for the original](bugs/mirrored-etcd.md)
 - [Nodes that stopped together each counted on the other's vote](bugs/leavers-count-on-each-other.md)
+- [A stalled `retire` gave up a node that had woken](bugs/stalled-retire.md)
+- [A stalled `drain` called a node empty that held homes](bugs/stalled-drain.md)
+- [`status` named no way out of a waiting stop, or of a total power loss](bugs/status-names-no-way-out.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [A node that started on an earlier cluster's backup waited for ever](bugs/node-waits-for-an-earlier-cluster.md)
 - [`recover` advised waking a machine that had rebooted](bugs/recover-advises-waking.md)

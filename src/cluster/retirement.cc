@@ -56,7 +56,8 @@ bool has_current_copy(const Sighting& seen) {
 // For a node that cannot be fenced, as when most of its witnesses have died since it did. If
 // no home needs it, it can do no more harm than a superseded one, and is given up in the same steps
 // (R11). Only the whole council's word will do for that.
-Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, bool for_good) {
+Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, bool for_good,
+                             const CheckGrounds& check_grounds) {
   const auto require_unneeded = [&]() -> Answer<void> {
     const Answer<std::vector<Placement>> homes = directory.placements();
     FARLIST_TRY(homes);
@@ -68,6 +69,7 @@ Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, 
   const Answer<NodeInfo> claimed = directory.announce_heir(node);
   FARLIST_TRY(claimed);
   if (claimed->incarnation != node.incarnation) return failure("it has just been started again");
+  FARLIST_TRY(check_grounds());
   FARLIST_TRY(require_unneeded());
   return directory.declare_ended_as_heir(*claimed, for_good);
 }
@@ -136,10 +138,17 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   const auto [for_good, gives_up_data] = how;
   const NodeId id = node.id;
   ClusterDirectory& directory = coroner.directory();
+  // This process may stall after any check. So these are repeated once the node can no longer wake
+  // unnoticed. Only a cluster with leases gets that far.
+  const CheckGrounds check_grounds = [&]() -> Answer<void> {
+    FARLIST_TRY(coroner.check_silent(node));
+    if (how.gives_up_data) return {};
+    return require_dispensable(directory, *coroner.ledgers(), id);
+  };
   if (const Fate fate = coroner.fate_of(node);
       !node.is_reservation() && fate.kind == Fate::kEnded) {
     if (!gives_up_data) FARLIST_TRY(coroner.check_may_forget(fate));
-    return coroner.bring_to_an_end(node, for_good);  // Nothing is left to give up.
+    return coroner.bring_to_an_end(node, for_good, check_grounds);  // Nothing is left to give up.
   }
 
   Answer<Observer> observer = Observer::connect(cluster, secret_file);
@@ -162,12 +171,12 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
     if (fate.kind != Fate::kEnded) FARLIST_TRY(require_dispensable(directory, *ledgers, id));
     FARLIST_TRY(coroner.check_may_forget(fate));
   }
-  Answer<void> ended = coroner.bring_to_an_end(node, for_good);
+  Answer<void> ended = coroner.bring_to_an_end(node, for_good, check_grounds);
   if (ended || ledgers == nullptr) return ended;
   const auto strict = open_directory(cluster, secret_file);
   FARLIST_TRY(strict);
   FARLIST_TRY(compatible_settings(**strict));
-  return end_if_unneeded(**strict, node, for_good).or_else([&](const std::string&) {
+  return end_if_unneeded(**strict, node, for_good, check_grounds).or_else([&](const std::string&) {
     return ended;
   });
 }

@@ -15,29 +15,40 @@ namespace farlist {
 namespace {
 
 constexpr Nanos kTimeToTestify = kSecond;
+constexpr Nanos kTimeToVote = 300 * kMillisecond;
 
 // For a lease to run out, with a tenth more for a clock that runs slow.
 constexpr Nanos kTimeToExpire = Lease::kLength + Lease::kLength / 10;
 
-// Puts the last beat of the term into its witnesses' ledgers, until a quorum has it. Gives those.
-Seats end_term(Ledgers& ledgers, NodeId node, const Term& term) {
-  const uint32_t offset = ledger::beat_of(node);
-  const uint64_t last = term.record.beat.last_of_term().word;
+// Changes a word in the witnesses' ledgers, until a quorum has the change. Gives those that have.
+Seats change_in_quorum(Ledgers& ledgers, const Term& term, uint32_t offset,
+                       const std::function<uint64_t(uint64_t)>& changed) {
   const uint32_t round = ledgers.begin_round();
-  for (const Seat& witness : term.witnesses) ledgers.cas(witness, offset, 0, last);
-  Seats fenced;
+  for (const Seat& witness : term.witnesses) ledgers.cas(witness, offset, 0, changed(0));
+  Seats done;
   const Nanos until = ledgers.now() + 2 * kTimeToTestify;
-  while (!term.is_quorum(fenced) && ledgers.awaits_reply() && ledgers.now() < until) {
+  while (!term.is_quorum(done) && ledgers.awaits_reply() && ledgers.now() < until) {
     for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
       if (reply.round != round || !reply.found) continue;
-      if (*reply.found >= last || reply.found == reply.expected) {
-        fenced.push_back(reply.seat);
+      if (changed(*reply.found) == *reply.found || reply.found == reply.expected) {
+        done.push_back(reply.seat);
       } else {
-        ledgers.cas(reply.seat, offset, *reply.found, last);
+        ledgers.cas(reply.seat, offset, *reply.found, changed(*reply.found));
       }
     }
   }
-  return fenced;
+  return done;
+}
+
+Seats end_term(Ledgers& ledgers, NodeId node, const Term& term) {
+  const uint64_t last = term.record.beat.last_of_term().word;
+  return change_in_quorum(ledgers, term, ledger::beat_of(node),
+                          [last](uint64_t beat) { return std::max(beat, last); });
+}
+
+Seats summon(Ledgers& ledgers, NodeId node, const Term& term) {
+  return change_in_quorum(ledgers, term, ledger::beat_of(node) + sizeof(Beat),
+                          [](uint64_t notch) { return notch | Notch::kSummons; });
 }
 
 tl::unexpected<std::string> too_few(NodeId node, const Term& term, const Seats& answering) {
@@ -131,7 +142,8 @@ Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term ter
   return {};
 }
 
-Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process) {
+Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                   const CheckGrounds& check_grounds) {
   Answer<Term> term = Term::of(directory, process);
   FARLIST_TRY(term);
   term->excused = without(term->excused, term->bequeathed);  // Their heirs would vote for it.
@@ -142,6 +154,11 @@ Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo
         either_of(term->excused, Testimonies::lost_among(directory.store(), ledgers, silent));
   }
   if (!term->is_quorum(answering)) return too_few(process.id, *term, answering);
+  if (!term->record.is_fenced()) {
+    const Seats summoning = summon(ledgers, process.id, *term);
+    if (!term->is_quorum(summoning)) return too_few(process.id, *term, summoning);
+  }
+  FARLIST_TRY(check_grounds());
   FARLIST_TRY(stop_renewals(directory.store(), ledgers, process.id, *term));
   ledgers.pause(kTimeToExpire);
   return {};
@@ -237,6 +254,14 @@ Answer<void> Coroner::check_not_beating(const NodeInfo& process) {
       process.id, process.endpoint);
 }
 
+Answer<void> Coroner::check_silent(const NodeInfo& process) {
+  if (ledgers_ && process.ledger != 0 &&
+      !ledgers_->answering({Seat::of(process)}, kTimeToVote).empty()) {
+    return failure("node {} is running. To remove it, drain it and then stop it", process.id);
+  }
+  return check_not_beating(process);
+}
+
 // Its witnesses may be stopping in the same instant. So each serves its ledger until it has had its
 // own answer, and one that has gone gets a moment to record that.
 Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last, bool bequeaths,
@@ -289,11 +314,12 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
-Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good) {
+Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good,
+                                      const CheckGrounds& check_grounds) {
   FARLIST_TRY(check_remains_consent(process));
   const Fate fate = fate_of(process);
   if (fate.kind != Fate::kEnded && ledgers_) {
-    FARLIST_TRY(fence(*directory_, *ledgers_, process));
+    FARLIST_TRY(fence(*directory_, *ledgers_, process, check_grounds));
   } else if (fate.kind == Fate::kRunning) {
     return failure(
         "node {} is only paused or cut off: its process has not ended, and could serve again. "

@@ -39,8 +39,12 @@ Answer<Term> check_latest(ClusterDirectory& directory, Ledgers& ledgers, const N
                           Beat beat, Testimonies* testimonies = nullptr);
 // L4 without its wait. It can be repeated from any point.
 Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term term);
-// L4. It changes nothing unless enough witnesses answer, or all others have lost their ledgers.
-Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process);
+// Fails unless the reasons for a fence still hold.
+using CheckGrounds = std::function<Answer<void>()>;
+// L4 and L10. It changes nothing unless enough witnesses answer, or all others have lost their
+// ledgers. It fails if the process has renewed its lease since `check_grounds` began.
+Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
+                   const CheckGrounds& check_grounds);
 
 struct Fate {
   enum Kind : uint8_t {
@@ -83,6 +87,8 @@ class Coroner {
   bool has_lost_its_ledger(const NodeInfo& process) const;
   // Fails if the process `is_seen_beating`. For those who are about to do it harm.
   Answer<void> check_not_beating(const NodeInfo& process);
+  // Also fails if its ledger answers.
+  Answer<void> check_silent(const NodeInfo& process);
   // For the process itself, once it has stopped beating. It calls `stop_serving` in any case.
   // It `bequeaths` if its ledger lies in its lock's file.
   Answer<void> record_own_end(const NodeInfo& self, Beat last, bool bequeaths,
@@ -91,7 +97,8 @@ class Coroner {
   // It leaves the third of three machines to its next process, which inherits the vote.
   void record_end_if_seen(NodeId node, fabric::Incarnation process);
   // For an operator. It fences the process, or in a cluster without leases refuses a running one.
-  Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good);
+  Answer<void> bring_to_an_end(const NodeInfo& process, bool for_good,
+                               const CheckGrounds& check_grounds);
 
   // It fails to list the homes only if a seat objects.
   ClusterDirectory& directory() { return *directory_; }

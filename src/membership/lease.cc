@@ -47,7 +47,7 @@ Nanos Lease::step(Host& host) {
   const Nanos now = gate.now();
   Nanos due = round_ || batch_ ? canvass(host, now) : next_beat_at_;
   if (!round_) due = std::clamp(next_beat_at_, now, std::max(now, due));
-  if (change_ == Change::kAwaitsRecord) visit_if_due(host, now, {});
+  if (change_ == Change::kAwaitsRecord || is_summoned()) visit_if_due(host, now, {});
   return due - now;
 }
 
@@ -60,6 +60,11 @@ bool Lease::is_released_by(const Seats& in_favour) const {
   const auto has_voted = [&](const Seat& deputy) { return includes(in_favour, deputy.ledger); };
   return is_carried_by(in_favour, /*has_record=*/false) ||
          (deputies_ && std::ranges::all_of(*deputies_, has_voted));
+}
+
+bool Lease::is_summoned() const {
+  return std::ranges::any_of(
+      contacts_, [](const auto& entry) { return entry.second.summoned_in.has_value(); });
 }
 
 void Lease::enrol(Host& host, Nanos now) {
@@ -125,6 +130,7 @@ Nanos Lease::canvass(Host& host, Nanos now) {
     const auto lacks = [&](auto& one) { return one && !includes(one->in_favour, witness.ledger); };
     if (!lacks(round_) && !lacks(batch_)) continue;
     Contact& contact = contacts_[witness.peer.incarnation];
+    if (contact.summoned_in && (contact.notch.expected & Notch::kSummons) == 0) continue;  // L10
     if (!contact.is_asked && (!contact.is_broken || now >= contact.sent_at + kRetryPause)) {
       contact.beat.desired = beat_.word;
       contact.notch.desired = notch_.word;
@@ -157,7 +163,7 @@ void Lease::visit_if_due(Host& host, Nanos now, Seats to_look_up) {
   if (is_visiting_ || now < next_visit_at_) return;
   is_visiting_ = true;
   const Seats& witnesses = change_ == Change::kAwaitsRecord ? next_witnesses_ : witnesses_;
-  host.begin_visit({ballots_, beat_, witnesses, std::move(to_look_up)});
+  host.begin_visit({ballots_, beat_, witnesses, std::move(to_look_up), is_summoned()});
 }
 
 void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
@@ -175,8 +181,12 @@ void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   contact.silent_since.reset();
   // An heir may have taken up a ledger that had ended.
   std::erase_if(ended_, [&](const Seat& seat) { return seat.ledger == reply.seat.ledger; });
+  // The reply to the swap that removed a summons may have been lost.
+  if (((reply.found_next | contact.notch.expected) & Notch::kSummons) != 0) {
+    contact.summoned_in = ++ballots_;
+  }
   const bool has_beat = settle(contact.beat, *reply.found);
-  if (!settle(contact.notch, reply.found_next) || !has_beat) return;
+  if (!settle(contact.notch, reply.found_next) || !has_beat || contact.summoned_in) return;
   const auto count_in = [&](auto& ballot) {
     if (!ballot || contact.sent_in < ballot->number) return;
     if (!includes(ballot->in_favour, reply.seat.ledger)) ballot->in_favour.push_back(reply.seat);
@@ -195,6 +205,9 @@ void Lease::hear(const RecordVisit& visit, Nanos now) {
   if (!is_in_favour) return;
 
   recorded_beat_ = visit.beat;
+  for (auto& [process, contact] : contacts_) {
+    if (contact.summoned_in <= visit.round) contact.summoned_in.reset();
+  }
   if (!is_enrolled()) {
     beat_ = visit.beat;
     notch_ = Notch::first_for(beat_);

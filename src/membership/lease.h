@@ -27,6 +27,10 @@
 //     round is carried without the record, or names others.
 // L9: Every few seconds a beat is *logged* in etcd, for the case that the witnesses are put back in
 //     time too. Nothing waits for that.
+// L10: Whoever would fence a process for its silence reads its record, leaves a *summons* with a
+//     quorum, and only then judges it. A process that finds a summons removes it, and does without
+//     that witness until it has then rewritten its record. So a process that has woken makes the
+//     fence fail, however late that comes, or else learns of it before it serves.
 #pragma once
 
 #include <map>
@@ -107,6 +111,7 @@ class Lease {
     // What was last sent. Once that is answered, `expected` is what the ledger holds.
     Ledgers::Swap beat;
     Ledgers::Swap notch;
+    std::optional<uint64_t> summoned_in;  // A visit with this number or more answers it (L10).
     bool is_asked = false;
     bool is_broken = false;  // As of the last message.
     uint64_t sent_in = 0;    // The latest ballot.
@@ -127,6 +132,7 @@ class Lease {
   Nanos canvass(Host& host, Nanos now);
   void visit_if_due(Host& host, Nanos now, Seats to_look_up);
   void forget_former_witnesses();
+  bool is_summoned() const;
 
   NodeId self_;
   bool is_outrun_ = false;

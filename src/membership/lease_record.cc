@@ -112,7 +112,7 @@ void RecordVisit::run(ClusterDirectory& directory, const NodeInfo& self) {
     vote = Vote::kOutrun;
     return;
   }
-  if (held->is_new || record.beat != beat || record.witnesses != witnesses) {
+  if (answers_summons || held->is_new || record.beat != beat || record.witnesses != witnesses) {
     record.beat = beat;
     record.witnesses = witnesses;
     if (!record.put(directory.store(), self.id)) return;

@@ -41,25 +41,28 @@ struct Beat {
   bool operator==(const Beat&) const = default;
 };
 
-// High to low: | count 44 | drawn at random 20 |. There are thousands in a second, so the count
-// wraps, and there is no room for a term. Instead each process begins far from the others, and only
-// close counts are compared. A copy that has got further than that has made a later beat too.
+// High to low: | count 44 | summons 1 | drawn at random 19 |. There are thousands in a second, so
+// the count wraps, and there is no room for a term. Instead each process begins far from the
+// others, and only close counts are compared. A copy that has got further than that has made a
+// later beat too.
 struct Notch {
   using Count = Field<20, 44>;
-  using Noise = Field<0, 20>;
+  using Noise = Field<0, 19>;
+  static constexpr uint64_t kSummons = uint64_t{1} << 19;  // L10. It is set only in ledgers.
   static constexpr uint64_t kMostInALease = uint64_t{1} << 22;
 
   uint64_t word = 0;
 
   static Notch first_for(Beat beat) {
     constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-    return {Beat::Term::of(beat.word) * kGoldenRatio};
+    return {(Beat::Term::of(beat.word) * kGoldenRatio) & ~kSummons};
   }
   Notch next(uint64_t random) const {
     return {word - Noise::of(word) + Count::put(1) + Noise::of(random)};
   }
   // L7
   bool is_outrun_by(uint64_t found) const {
+    found &= ~kSummons;
     const uint64_t lead = Count::of(found - (word - Noise::of(word)));
     return found != word && found != 0 && lead < kMostInALease;
   }
@@ -110,6 +113,7 @@ struct RecordVisit {
   Beat beat;  // Zero enrols the process, and then this and `witnesses` become the record's.
   Seats witnesses;
   Seats to_look_up;
+  bool answers_summons = false;  // The record then gets a new version, even if it says the same.
 
   Vote vote = Vote::kNoAnswer;
   SeatNews news;

@@ -204,7 +204,8 @@ Answer<void> HomeRecovery::retire_the_silent() {
   FARLIST_TRY(coroner);
   for (const NodeInfo& node : parts_.members.silent()) {
     if (node.is_witness() && parts_.members.carry_the_council()) continue;
-    FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false));
+    const auto check_silent = [&] { return coroner->check_silent(node); };
+    FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false, check_silent));
   }
   return {};
 }

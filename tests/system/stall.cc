@@ -1,6 +1,7 @@
 // Preloaded into a command by stall.py. It stops the process, once, just before the call named by
 // $STALL_CALL on a file whose path contains $STALL_FILE. Of a rename that is the new name, with
-// a dollar sign at its end. Of a send it is the text that is sent.
+// a dollar sign at its end. Of a send it is the text that is sent. It passes over all calls
+// until it has seen one with $STALL_AFTER.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@
 
 namespace {
 
+std::atomic<bool> is_armed = false;
 std::atomic<bool> has_stalled = false;
 
 bool is_awaited(const char* call) {
@@ -21,7 +23,9 @@ bool is_awaited(const char* call) {
 }
 
 void stall_at(const char* call, const char* path) {
-  if (!is_awaited(call) || std::strstr(path, std::getenv("STALL_FILE")) == nullptr) return;
+  if (!is_awaited(call)) return;
+  if (std::strstr(path, std::getenv("STALL_AFTER")) != nullptr) is_armed = true;
+  if (!is_armed || std::strstr(path, std::getenv("STALL_FILE")) == nullptr) return;
   if (!has_stalled.exchange(true)) std::raise(SIGSTOP);
 }
 

@@ -6,7 +6,9 @@ import subprocess
 import pytest
 
 from deployment import NAMES, ask_all, deploy, group_of, on_machine, pids  # noqa: F401
-from harness import eventually, send
+from harness import eventually, long, send
+from stall import resume, stall  # noqa: F401
+from test_interrupted_shutdowns import as_etcd_spells
 from test_twins import clone_lock_of
 
 
@@ -48,6 +50,35 @@ def test_a_frozen_node_that_is_retired_costs_nothing_and_exits_when_it_wakes(dep
     cluster.thaw(0)
     assert cluster.nodes[0].wait() == 2 and "retired" in cluster.log_of(0)
     cluster.assert_whole()
+
+
+@pytest.mark.parametrize("options", [[], long(["--give-up-data"])], ids=["plain", "forced"])
+def test_a_stalled_retire_spares_a_node_that_has_woken(deploy, stall, options):  # noqa: F811
+    cluster = deploy(5)
+    cluster.freeze(1)
+    cluster.await_mirrors()
+    fence = f'"request_put":{{"key":"{as_etcd_spells("leases/1")}"'
+    retire = stall(cluster, "retire", "--node", 1, *options, at=("send", fence))
+    cluster.run("drain", "--node", 1)  # So it is not spared merely because homes need it.
+    cluster.thaw(1)
+    cluster.await_status(lambda status: status["nodes"][1]["state"] != "down")
+    code, said = resume(retire)
+    assert code == 2 and "renewed" in said, said
+    cluster.run("drain", "--node", 1, "--undo")
+    cluster.await_share(1)
+    cluster.assert_whole()
+
+
+def test_a_stalled_drain_does_not_go_by_what_it_saw_before_an_undo(deploy, stall):  # noqa: F811
+    cluster = deploy(3)
+    cluster.run("drain", "--node", 1)
+    record, homes = (f'"{as_etcd_spells(key)}"' for key in ("nodes/1", "homes/"))
+    drain = stall(cluster, "drain", "--node", 1, "--wait-s", 1, at=("send", record), after=homes)
+    cluster.run("drain", "--node", 1, "--undo")
+    cluster.end_janitor_at_rest()
+    cluster.run("drain", "--node", 1, "--wait-s", 0, exits=2)
+    code, said = resume(drain)
+    assert code == 2 and "still holds homes" in said, said
 
 
 def test_without_leases_retire_refuses_a_process_that_has_not_ended(up, transport):

@@ -219,6 +219,41 @@ TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
   });
 }
 
+// Node 0 is paused. Its retirement has found it so, and now stalls for ten seconds.
+auto stalled_retirement(Story& story) {
+  story.set_state(0, Is::kPaused);
+  story.run_for(kSecond);
+  const auto has_judged = std::make_shared<bool>();
+  story.check_grounds = [has_judged] {
+    *has_judged = true;
+    Fiber::sleep(10 * kSecond);
+    return Answer<void>();
+  };
+  auto retired = story.retire(0);
+  story.run_until([&] { return *has_judged; });
+  return retired;
+}
+
+TEST(Lease, L10_NodeThatHasWokenFoilsAStalledFence) {
+  Story story({.machines = 5});
+  const auto retired = stalled_retirement(story);
+  story.set_state(0, Is::kRunning);
+  story.run_for(kSecond);
+  EXPECT_TRUE(story.answers(0));
+  EXPECT_FALSE(story.await(retired)->has_value());
+  EXPECT_TRUE(story.answers(0));
+}
+
+TEST(Lease, L10_NodeThatCannotFoilAStalledFenceDoesNotServe) {
+  Story story({.machines = 5});
+  const auto retired = stalled_retirement(story);
+  story.network.cut({only(0), kEtcd});
+  story.set_state(0, Is::kRunning);
+  story.run_for(kSecond);
+  EXPECT_FALSE(story.answers(0));
+  EXPECT_TRUE(story.await(retired)->has_value());
+}
+
 TEST(Lease, L4_FenceStopsANodeThatHasAllItsWitnessesButNoEtcd) {
   Story story({.machines = 3});
   story.network.cut({only(0), kEtcd});

@@ -98,7 +98,7 @@ Answer<void> Stage::retire_process(Process& process, const Directory& directory,
   }
   timeline.trace("the fence of node {} (process {}) begins", named.id, named.incarnation);
   judge.note_fence_begun(named);
-  const Answer<void> fenced = fence(*directory, *open_ledgers(process), named);
+  const Answer<void> fenced = fence(*directory, *open_ledgers(process), named, check_grounds);
   timeline.trace("the fence of node {}: {}", named.id, fenced ? "complete" : fenced.error());
   if (!fenced) ++tally[Rare::kFenceRefused];
   FARLIST_TRY(fenced);

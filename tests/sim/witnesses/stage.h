@@ -39,6 +39,8 @@ class Stage {
   uint64_t draw_serial() { return ++serials_; }  // For a process.
   uint64_t draw_unique() { return ++draws_; }
 
+  // By default none are asked for, so that nodes are fenced in every state.
+  std::function<Answer<void>()> check_grounds = [] { return Answer<void>(); };
   Timeline timeline;
   Tally tally;
   Network network;
