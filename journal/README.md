@@ -338,6 +338,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
 - [With `--in-flight`, chance decided which inserts were `full`](bugs/shell-races-for-the-last-slots.md)
 - [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
+- [Without a stock of slots, `--in-flight` made every update in turn](bugs/shell-updates-in-turn.md)
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [A fan's signposts overwrote each other](bugs/signposts-overwrote-each-other.md)

@@ -2,11 +2,13 @@
 
 import itertools
 import random
+import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import DEADLINE_MS, Shell, cancels, inserts, walk_lines
+from harness import DEADLINE_MS, Shell, cancels, eventually, inserts, send, walk_lines
 
 
 def overlapped(cluster, lines, in_flight=64):
@@ -53,6 +55,32 @@ def test_the_last_slots_go_to_the_earliest_inserts(up, transport, in_flight):
             batch = [*batch[: len(batch) // 2], *range(count, count + len(batch))]
         answers = [answer.removeprefix("error ")[:4] for answer in overlapped(cluster, inserts("a", batch), in_flight)]
         assert [answer for answer, _ in itertools.groupby(answers)] == ["ok", "full"]
+
+
+def test_inserts_that_no_home_takes_fail_together(up):
+    cluster, count, deadline_ms = up(nodes=2), 60, 500
+    cluster.perform(["create a"])
+    send(signal.SIGKILL, cluster.status()["nodes"][:1])
+    shell = cluster.shell(deadline_ms=deadline_ms, in_flight=256)
+    eventually(lambda: shell.ask("count a") == "ok 0")
+    began = time.monotonic()
+    shell.tell("\n".join(inserts("a", range(count))))
+    assert {shell.hear().split()[1] for _ in range(count)} == {"unavailable"}
+    assert time.monotonic() - began < count * deadline_ms / 1000 / 2
+
+
+def test_cancels_overlap_in_full_memory(up, tmp_path):
+    quick, count, round_trip_s = up(), 2000, 0.004
+    quick.perform(["create a"])
+    entries = quick.status()["slots"]["free"] - 1500
+    assert set(overlapped(quick, inserts("a", range(entries)))) == {"ok"}
+    quick.run("down", "--save", tmp_path / "orders")
+    slow = up(latency_us=round_trip_s * 1e6, restore=tmp_path / "orders")
+    prices = itertools.count(entries)
+    eventually(lambda: overlapped(slow, inserts("a", itertools.islice(prices, 200)))[-1].startswith("error full"))
+    began = time.monotonic()
+    assert overlapped(slow, cancels("a", random.Random(1).sample(range(entries), count)), 256) == ["ok"] * count
+    assert time.monotonic() - began < count * round_trip_s
 
 
 def test_long_walks_that_overlap_are_printed_whole_and_in_order(up):
