@@ -286,8 +286,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`replay` left rows out or misread them, and exited with 0](bugs/replay-guesses.md)
 - [`replay` stored a single row of the wrong width shifted](bugs/replay-one-odd-row.md)
 - [`replay` refused sound traces, and still misread a split number](bugs/replay-refuses-sound-traces.md)
+- [`replay` refused numbered traces that were put end to end](bugs/replay-repeated-header-with-hash.md)
 - [`replay` stored shifted values if every row lacked the same cell](bugs/replay-rows-all-short.md)
 - [A hangup ended `replay` under `nohup`](bugs/replay-under-nohup.md)
+- [A report that replaced an earlier one lost its group](bugs/report-lost-its-group.md)
 - [A stalled `floor` or `replay` overwrote a later run's report](bugs/report-of-a-stalled-run.md)
 - [`--fill-from` revived dropped lists](bugs/rescue-revives-dropped-lists.md)
 - [`restart --janitor` of another version reported success](bugs/restart-of-another-version.md)

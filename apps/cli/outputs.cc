@@ -1,6 +1,7 @@
 #include "cli/outputs.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -11,13 +12,19 @@
 namespace farlist::cli {
 namespace {
 
-// The permissions that the file would have if it were written in place.
-mode_t mode_for(const std::filesystem::path& file) {
+// Gives `draft` the group and mode that `file` would have if it were written in place. Fails if
+// the caller may not give files to that group.
+bool copy_access(const std::filesystem::path& file, int draft) {
   struct stat status {};
-  if (lstat(file.c_str(), &status) == 0) return status.st_mode & DEFFILEMODE;
-  const mode_t mask = umask(S_IRWXG | S_IRWXO);
-  umask(mask);
-  return DEFFILEMODE & ~mask;
+  if (lstat(file.c_str(), &status) != 0) {
+    const mode_t mask = umask(S_IRWXG | S_IRWXO);
+    umask(mask);
+    status.st_mode = ~mask;
+  } else if (fchown(draft, static_cast<uid_t>(-1), status.st_gid) != 0) {
+    return false;
+  }
+  fchmod(draft, status.st_mode & DEFFILEMODE);
+  return true;
 }
 
 }  // namespace
@@ -34,10 +41,13 @@ Answer<void> Output::write(std::string_view contents) const {
   const Answer<OutputPlace> place = check_output(path);
   if (!place) return failure("cannot write {}: {}", path, place.error());
   if (watched_ && place->is_replaceable) {
-    return watched_->replace([&](int draft) {
-      fchmod(draft, mode_for(watched_->path()));
+    bool keeps_group = true;
+    Answer<void> replaced = watched_->replace([&](int draft) -> Answer<void> {
+      keeps_group = copy_access(watched_->path(), draft);
+      if (!keeps_group) return failure("cannot keep the group of {}", path);
       return write_all(draft, contents, path);
     });
+    if (keeps_group) return replaced;
   }
   if (watched_) FARLIST_TRY(watched_->check_not_overtaken());
   const Answer<Descriptor> file = open_output(path);

@@ -1,6 +1,7 @@
 """`replay`, and the converter from LOBSTER message files."""
 
 import json
+import os
 import random
 import subprocess
 import sys
@@ -110,3 +111,23 @@ def test_a_stalled_replay_leaves_a_newer_report_alone(up, stall, tmp_path, optio
     assert code == 2 and "left alone" in said
     assert newer and report.read_text() == newer
     assert (tmp_path / "link").is_symlink() and report.stat().st_mode & 0o777 == 0o640
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="giving a file to another group needs root")
+@pytest.mark.parametrize("through", [[], ["setpriv", "--bounding-set=-chown", "--inh-caps=-chown"]], ids=["root", "no member"])
+def test_a_report_keeps_the_group_of_the_one_before(up, tmp_path, through):
+    trace, report = tmp_path / "trace.csv", tmp_path / "report"
+    trace.write_text(HEADER + "0,0,a,insert,1,0,0,1\n")
+    report.touch(0o640)
+    os.chown(report, -1, 1234)
+    assert up().start("replay", trace, "--report", report, through=through).wait() == 0
+    assert json.loads(report.read_text())
+    assert (report.stat().st_gid, report.stat().st_mode & 0o777) == (1234, 0o640)
+
+
+@pytest.mark.parametrize(("column", "cell"), [("#", "1"), ("n", "#1")])
+def test_numbered_traces_can_be_put_end_to_end(up, tmp_path, column, cell):
+    cluster, trace = up(), tmp_path / "trace.csv"
+    trace.write_text("".join(f"{column},{HEADER}{cell},0,0,a,insert,{price},0,0,1\n" for price in (5, 6)))
+    cluster.run("replay", trace)
+    assert cluster.script(["walk a"]) == ["entry 5 0 0 1", "entry 6 0 0 1", "end 2"]

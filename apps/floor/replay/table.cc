@@ -335,9 +335,6 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       return failure("line {}: has {} columns, not {}", records.line, cells.size(),
                      header.names.size());
     }
-    const bool has_hash = cells.front().starts_with('#');
-    if (has_hash && line_with_hash == 0) line_with_hash = records.line;
-    hash_may_be_a_remark |= !has_hash || cells.front().starts_with("# ");
     TableRow row{.line = records.line, .cells = wanted};
     for (size_t i = 0; i < columns.size(); ++i) {
       wanted[i] = cells[(*places)[i]];
@@ -345,6 +342,9 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
     }
     if (const Answer<void> taken = visit(row)) {
       shifts.add(records);
+      const bool has_hash = cells.front().starts_with('#');
+      if (has_hash && line_with_hash == 0) line_with_hash = records.line;
+      hash_may_be_a_remark |= !has_hash || cells.front().starts_with("# ");
     } else if (plain_names(cells) != header.names) {
       return failure("line {}: {}", records.line, taken.error());
     }
