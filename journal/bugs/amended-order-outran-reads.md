@@ -14,5 +14,7 @@ By the time that a distant reader gets to a version, its slot is often retired, 
 **Cost.** Such a read waits for one or two eras. The note takes an unused combination of a claim's bits, which changes the layout.
 
 **What remains.** An update needs a CAS on the link of the current version, so a distant one still loses to the nearer client. P14 allows that.
+Reads are mended only beside a few amended orders. A tester of the clients amended 30 neighbours 60 times a second each. At 20 ms, finds, walks, counts, `dump` and `drop` still failed, against P25.
+No fix for that has been tried. `test_a_distant_client_reads_many_amended_neighbours` is expected to fail.
 
-**Test.** `AmendedOrder.IsPassedByASlowerWalk` and `IsFoundByASlowerClient`, which were expected to fail, and `AmendedOrders.H6_*`, which has drops, faster gateways and neighbouring orders.
+**Test.** `AmendedOrder.IsPassedByASlowerWalk` and `IsFoundByASlowerClient`, which were expected to fail, and `AmendedOrders.H6_*`, which has drops, faster gateways and two neighbouring orders.
