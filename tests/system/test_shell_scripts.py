@@ -69,6 +69,7 @@ def test_inserts_that_no_home_takes_fail_together(up):
     assert time.monotonic() - began < count * deadline_ms / 1000 / 2
 
 
+@pytest.mark.long
 def test_cancels_overlap_in_full_memory(up, tmp_path):
     quick, count, round_trip_s = up(), 2000, 0.004
     quick.perform(["create a"])
