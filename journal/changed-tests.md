@@ -334,6 +334,9 @@ The witnesses' judge now knows of recoveries: a later generation has every earli
 
 `Recover.OpenerThatHasPaused*`, itself new, could not set its scene with 6 seeds of 16. Its next standby is now on a node of its own.
 
+`VeryLongRunOnTheLastMachine.H13_WalkGetsPastItOnce*`, itself new, was made **looser** after it had failed (6097f541): the home of the entry before the run was to get no mirror. With seed 24 it got one all the same, and the story failed.
+The system has been [mended](bugs/last-machine-began-each-run-anew.md#if-the-node-before-the-run-takes-writes), and the story has its first scene back.
+
 ## Held replies
 
 - `Gate.G1_*` demanded that a node without witnesses serves for 4 s, which was [the bug](bugs/recent-snapshot.md). It now demands the same times of a node that has only its deputy. `Copies.L7_RestoreOfANodeThatWasCutOff*` had that demand too, and now has the opposite.

@@ -110,7 +110,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 
 ## Tests
 
-- `VeryLongRunOnTheLastMachine.H13_Walk*` fails with seed 24, the only one of the first 25. That is not explained.
+- `VeryLongRunOnTheLastMachine.H13_SearchGetsPastItOnce*` fails with seed 34, the only one of the first 48. Only its last four calls of ten are spent in the run, and they pass 29,000 of its 40,000 entries. What holds up the first six is not explained.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
 - `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
 - Limits that were set or changed from measurements: `Harlow/HotSpot` allows its busiest list a mean of 7.5 round trips and a p99 of 40,

@@ -11,7 +11,20 @@ It also remembers the node before the run, and the leaves that a lookup has pass
 
 **Cost.** Up to 256 runs for each client, of about 120 bytes each. The first calls of each new client can still fail.
 
-**What remains.** `dump` takes its longer deadline only if no home has a mirror, so it can still fail if some have. If the node before the run takes writes, readers unlink the run
-as they do anywhere, which without hints is only a few hundred entries in each call.
+**What remains.** `dump` takes its longer deadline only if no home has a mirror, so it can still fail if some have. `VeryLongRunOnTheLastMachine.DISABLED_*` shows the batch at which it would give up.
+A real dump did not fail in 39 runs, with half of 8,000 to 60,000 entries cancelled, round trips of 1 to 15 ms and a janitor. A third of them lacked the fix below, and a third had the longer deadline whenever one home lacked a mirror.
+That deadline was left out, since no run needed it, and it makes a hopeless dump take minutes.
 
 **Test.** `VeryLongRunOnTheLastMachine.H13_*` and `WaymarksOnTheLastMachine.H13_*`. All but the walk of the former were expected to fail.
+
+## If the node before the run takes writes
+
+**How it showed.** `H13_WalkGetsPastItOnce*` failed with seed 24, with which that node's home got a mirror. Ten calls passed 460 of 40,000 entries.
+
+**Cause.** The walk searched through the whole run only if it stood in a home without a mirror, and the search trawled and remembered only if the node before the run was in one. So the walk crawled, by a dozen entries in each attempt.
+
+**Fix.** A walk that has long met no entry does all three whenever some living home takes no writes.
+
+**Cost.** Such a walk may then read whole homes, though its own list has all its mirrors. It looks at every home's route in each further step.
+
+**Test.** That story, in its first and wider scene, passes with seeds 1 to 48.

@@ -193,11 +193,15 @@ Task<> Walk::step(Attempt attempt) {
   }
 }
 
-// Whether it has long met no entry, where nobody can unlink. Only a search leaves the next call
-// less to do there (H13).
+// Whether it has long met no entry, while some home takes no writes. The run may then be one that
+// nobody can unlink, and only a search leaves the next call less to do there (H13).
 bool Walk::is_in_lasting_run() const {
-  const HomeId home = patches_.first().at.home();  // If it is adrift, where it last stood.
-  return laps_in_vain_ >= kLapsOfALongRun && memory_.homes().read_only(home);
+  if (laps_in_vain_ < kLapsOfALongRun) return false;
+  const Homes& homes = memory_.homes();
+  for (size_t home = 0; home < homes.count(); ++home) {
+    if (!homes.lost(home) && homes.read_only(home)) return true;
+  }
+  return false;
 }
 
 // Hints have given the first patch no anchor near its gap, or it has fallen behind the versions of
