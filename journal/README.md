@@ -163,6 +163,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A member of etcd with an empty or an old disk was believed](bugs/etcd-old-or-empty-disk.md)
 - [One member of etcd that was rebuilt from a backup shut out the sound ones](bugs/etcd-rebuilt-member.md)
 - [The example gateways never ended after `down`](bugs/examples-resolve-for-ever.md)
+- [Exchanging a machine by the manual cost standbys in nearly full memory](bugs/exchange-when-nearly-full.md)
 - [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)

@@ -11,5 +11,6 @@
 **Cost.** About four round trips in each drop. Such a list can only be cleared.
 
 **What remains.** If the neighbour is lost after the drop, nothing shows that the name is absent, and a rescue still takes the list from an earlier dump.
+Leaving such lists out would lose those whose names and heads were lost. No fix has been tried. `test_a_rescue_takes_no_dropped_list_*` is expected to fail.
 
 **Test.** `LostList.NameBehindALostOneIsNotDropped` and `NameBeforeALostOneIsNotDropped`. None covers the line in `check`.

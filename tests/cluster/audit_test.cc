@@ -288,6 +288,44 @@ TEST_F(AuditTest, ALinkThatSkipsAnEntryOnTheMirrorIsNotLeftToTheUpkeep) {
   EXPECT_FALSE(audit(folder(), "", kSecond).value().awaits_upkeep);
 }
 
+// A known issue. An insert whose slot has since been retired can leave such a link too.
+TEST_F(AuditTest, DISABLED_ALinkToAFreeSlotOnTheMirrorIsNotLeftToTheUpkeep) {
+  damage(entries_[3], Slot::kLinkWord, Link().word());
+  damage(entries_[4], Slot::kOwnerWord, 0);
+  damage(entries_[4], Slot::kClaimWord, Claim().word());
+  damage_mirror(entries_[3], Slot::kLinkWord, next_version(Link(entries_[4]).word()));
+  const CheckReport report = audit(folder(), "", kSecond).value();
+  ASSERT_THAT(report.flaws, Contains(HasSubstr("differs between its two copies")));
+  EXPECT_FALSE(report.awaits_upkeep) << "the damage is left to the upkeep";
+}
+
+// A known issue. As under overload, the eras keep their pace and the sweep comes late.
+TEST_F(AuditTest, DISABLED_WhatALateSweepTakesBackIsNoLeak) {
+  const std::unique_ptr<Engine> dead = connect_engine(folder(), {}, Purpose::kObserve).value();
+  Operation operation = dead->memory().begin();
+  ASSERT_TRUE(dead->run(dead->slots().take(operation)));
+  const std::unique_ptr<Engine> janitor = connect_engine(folder(), {}, Purpose::kObserve).value();
+  const auto audit_beside = [this](const auto& work) {
+    auto report = std::async(std::launch::async, [this] { return audit(folder(), "", kSecond); });
+    while (report.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) work();
+    return report.get().value();
+  };
+  const auto tick = [&] { janitor->run(janitor->janitor().tick()); };
+  const auto tick_and_sweep = [&] {
+    tick();
+    janitor->run(janitor->sweep().pass(0));
+    janitor->run(janitor->settle());
+  };
+
+  const CheckReport early = audit_beside(tick);
+  CheckReport late = early;
+  for (int i = 0; i < 30 && !late.flaws.empty(); ++i) {
+    late = audit_beside(tick_and_sweep);
+  }
+  ASSERT_THAT(late.flaws, IsEmpty());
+  EXPECT_TRUE(early.awaits_upkeep || early.flaws.empty()) << "it was called a leak";
+}
+
 // A busy list has such a break in nearly every image.
 TEST_F(AuditTest, FindsALeakedFanBeyondABreak) {
   lay_fan(entries_[2], entries_[3], 2);

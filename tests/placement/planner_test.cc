@@ -337,6 +337,20 @@ TEST(Capacity, DISABLED_LateSuccessorOfASmallMachineHasRoomForEveryStandby) {
   EXPECT_GE(places_for(homes, nodes), 3 * homes) << "some homes get no standby";
 }
 
+// A known issue. Until the old machine is drained, janitors make homes for its room too.
+TEST(Capacity, DISABLED_EarlySuccessorHasRoomForEveryStandby) {
+  const auto all = [](NodeId /*node*/) { return true; };
+  std::vector<NodeInfo> nodes{{.id = 0, .machine = "a", .regions = 16},
+                              {.id = 1, .machine = "b", .regions = 16},
+                              {.id = 2, .machine = "c", .regions = 16}};
+  const size_t before = homes_that_fit(nodes, all);
+  ASSERT_GE(places_for(before, nodes), 3 * before);
+  nodes.push_back({.id = 3, .machine = "d", .regions = 16});
+  const size_t homes = std::min(homes_that_fit(nodes, all), homes_needed(before, 0.9));
+  nodes[0].draining = true;
+  EXPECT_GE(places_for(homes, nodes), 3 * homes) << "some homes get no standby";
+}
+
 TEST(Capacity, HomesAreAddedOnlyOnceSevenEighthsOfTheSlotsAreTaken) {
   EXPECT_EQ(homes_needed(96, 0.87), 96U);
   EXPECT_EQ(homes_needed(96, 0.875), 112U);

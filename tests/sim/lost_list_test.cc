@@ -318,6 +318,33 @@ TEST_F(LostList, NameBeforeALostOneIsNotDropped) {
   EXPECT_EQ(run(client, client.client().open("other")), other_);
 }
 
+// A known issue. Beside a lost home a marked slot may be stranded, so none counts as coming free.
+TEST_F(LostList, DISABLED_MemoryIsNotFullAfterACancel) {
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  Process& filler = new_client();
+  int64_t price = 0;
+  const auto insert_by = [&](Process& process) {
+    return answer(run(process, process.client().insert(other_, at(price++), 0)));
+  };
+  while (insert_by(filler) != "full") ASSERT_LT(price, 100 * kLength);
+  world_.timeline().run_for(10 * kSecond);  // What others had claimed comes back.
+  while (insert_by(filler) != "full") ASSERT_LT(price, 100 * kLength);
+
+  janitor.crash();  // Its sweep would soon retire the slot.
+  filler.crash();
+  Process& canceller = new_client();
+  Process& inserter =
+      world_.add_process({.latency = Story::kLatency, .deadline = 20 * kMillisecond});
+  run(inserter, inserter.engine().memory().homes().reload());
+  ASSERT_EQ(answer(run(canceller, canceller.client().cancel(other_, at(0)))), "ok");
+  canceller.pause();  // As a blocking client does between its calls.
+  const std::string_view said = insert_by(inserter);
+  EXPECT_NE(said, "full") << "the insert ended " << said;
+  canceller.resume();
+}
+
 // A known issue. A drop cannot unlink what lies behind the loss.
 TEST_F(LostList, DISABLED_SlotsOfADoomedListComeBack) {
   const Slot head = *world_.on_mirror(head_of(queue_));

@@ -204,6 +204,15 @@ TEST_F(LongSearch, A1_CountsInLaterErasIfNoHomeHasChanged) {
   EXPECT_EQ(take_slot(kDeadline), "full");
 }
 
+// A known issue. The call is shorter than a search, and goes by the last one.
+TEST_F(LongSearch, DISABLED_NoLongerCountsOnceASlotIsGivenBack) {
+  ASSERT_EQ(take_slot(100 * kDeadline), "full");
+  Engine& hoarder = hoarder_.process().engine();
+  hoarder.slots().retire(slots_.front());
+  story_.run(hoarder_, hoarder.slots().flush_retired());
+  EXPECT_NE(take_slot(kDeadline), "full") << "the insert ended full";
+}
+
 // Each search is spread over several of its calls, and is too old by the time that it ends.
 TEST_F(LongSearch, DISABLED_BlockingClientThatSeldomInsertsIsToldFull) {
   std::string_view said = "unavailable";

@@ -2,10 +2,14 @@
 
 import signal
 
+import pytest
+
 from deployment import pids
 from harness import eventually, send
 from test_disasters import NAMES, fill, lose_two_machines, names_after
 from test_dump import forged
+from test_known_issues import StillThere
+from test_known_issues_of_commands import timed_known_issue
 
 ENTRIES = 15_000
 
@@ -44,3 +48,21 @@ def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
     assert not gone & names_after("Lists that are saved as they were", said)
     new = up(restore=tmp_path / "rescued")
     assert set(NAMES[1::2]) <= {line.split()[1] for line in new.script(["names"])[:-1]} <= set(NAMES) - gone
+
+
+@pytest.mark.long
+@timed_known_issue
+def test_a_rescue_takes_no_dropped_list_whose_neighbour_is_lost(up, tmp_path):
+    last, dropped = tmp_path / "last", NAMES[::2]
+    while True:  # Until such a neighbour is lost, which depends on where the homes were put.
+        cluster = up(nodes=4, memory_mib=16)
+        fill(cluster, range(2))
+        cluster.run("dump", last)
+        cluster.perform(f"drop {name}" for name in dropped)
+        if lose_two_machines(cluster)["list_names_lost"]:
+            if any(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in dropped)):
+                break
+        cluster.run("down")
+    said = cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
+    if revived := set(dropped) & names_after("Lists that are saved as they were", said):
+        raise StillThere(f"{len(revived)} dropped lists are back")
