@@ -390,6 +390,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [A recent snapshot or a frozen island gave stale answers](bugs/recent-snapshot.md)
+- [One challenge led to the next](bugs/challenge-after-challenge.md)
 - [Two janitors took both regions of a new home](bugs/two-janitors-and-a-slow-maker.md)
 - [Tests took it for granted that nodes 0 and 1 share a home](bugs/two-nodes-in-a-test.md)
 - [A repairer that paused while etcd went back brought a stale copy back](bugs/two-placements-of-an-epoch.md)

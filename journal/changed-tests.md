@@ -343,3 +343,4 @@ The system has been [mended](bugs/last-machine-began-each-run-anew.md#if-the-nod
 - Held replies alone would pass `Gate.G2_*` and `Lease.L4_*SlowClock`. So each runs a second time on a last machine, and `Lease.L3_*` has a second story.
 - `Lease.L1_Sound*` and the demand that etcd comes to rest overlook logged beats, if those leave no trace. That is looser, since the design has changed.
 - The judge excuses X1 and X2 only for a node that has had deputies. `GateTest` releases batches, and `test_twins.py` has the beats' new offsets.
+- The judge's client is busy for 200 ms after an answer, and not after its question, [as the session now is](bugs/challenge-after-challenge.md).

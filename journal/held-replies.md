@@ -26,7 +26,8 @@ Challenges and leases stay. They are what stops a node that has deputies, or no 
 ## What it costs
 
 - Every round trip to a node includes one to its witnesses. Clusters on shared memory or with the embedded directory pay nothing.
-- When one of three machines falls silent, the other two answer nothing until each has made one write to etcd. If etcd's leader has died with it, that takes an election.
+- When one of three machines falls silent, the other two answer nothing until each has made one write to etcd. If etcd's leader has died with it, that takes an election: a tester saw 1.2 to 2.7 s, against under 30 ms before.
+  Deputies could do without the record when that is late too. A frozen pair of three would then answer again after it was retired, so they do not.
 - A node that lacks its quorum stops at once, and no longer after 5 s.
 - Each node reads etcd once more for each tending of its seats, and writes to it at most every 2 s.
 - A ledger has 128 KiB, and not 64.

@@ -127,7 +127,7 @@ void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
     (to_server ? server : client.buffers()).in.append(piece);
     Pass pass;
     return to_server ? serve_frames(server, memory, counters, pass) == tcp::Served::kAll
-                     : client.deliver(0, reader);
+                     : client.deliver(0, reader, /*now=*/0);
   });
 }
 

@@ -48,9 +48,10 @@ Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& 
 }
 
 void ClientSession::challenge_if_idle(Nanos now) {
-  if (now >= trusted_until_) {
+  const bool has_rested = !awaits_reply() && now >= answered_at_ + kIdleAfter;
+  if (has_rested || now >= trusted_until_) {
     buffers_.out.push({});
-    trusted_until_ = now + kIdleAfter;
+    trusted_until_ = now + kLongestWait;
   }
   if (replies_until_timed_ != 0) return;
   replies_until_timed_ = unanswered_ + 1;
@@ -63,14 +64,15 @@ void ClientSession::send(std::span<const std::byte> message) {
   ++unanswered_;
 }
 
-bool ClientSession::deliver(NodeId node, Receiver& receiver) {
+bool ClientSession::deliver(NodeId node, Receiver& receiver, Nanos now) {
   for (; buffers_.in.front_length() <= kMaxReplyFrameBytes; buffers_.in.pop()) {
     const auto frame = buffers_.in.front();
     if (!frame) return true;
     if (!awaits_reply() || frame->empty() || frame->size() % sizeof(uint64_t) != 0) return false;
     --unanswered_;
+    answered_at_ = now;
     if (replies_until_timed_ != 0 && --replies_until_timed_ == 0) {
-      trusted_until_ = std::max(trusted_until_, timed_sent_at_ + kIdleAfter);
+      trusted_until_ = std::max(trusted_until_, timed_sent_at_ + kLongestWait);
     }
     receiver.on_reply(
         node, {reinterpret_cast<const uint64_t*>(frame->data()), frame->size() / sizeof(uint64_t)});

@@ -41,8 +41,11 @@ Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& 
 
 class ClientSession {
  public:
-  // A connection is idle if no message that was sent within this time has been answered.
+  // A connection is idle if it has awaited no reply for this long.
   static constexpr Nanos kIdleAfter = 200 * kMillisecond;
+  // So it is if nothing that was sent within this time has been answered. That is longer, or the
+  // wait for one challenge would lead to the next. But it is far less than a fence takes.
+  static constexpr Nanos kLongestWait = 2 * kSecond;
 
   // To be called before each `send`.
   void challenge_if_idle(Nanos now);
@@ -51,7 +54,7 @@ class ClientSession {
   void send(std::span<const std::byte> message);
 
   // Hands over every whole frame that has arrived. False means close the connection.
-  bool deliver(NodeId node, Receiver& receiver);
+  bool deliver(NodeId node, Receiver& receiver, Nanos now);
 
   size_t unanswered() const { return unanswered_; }
   bool awaits_reply() const { return unanswered_ > 0; }
@@ -60,6 +63,7 @@ class ClientSession {
  private:
   size_t unanswered_ = 0;
   Nanos trusted_until_ = 0;
+  Nanos answered_at_ = 0;
   Nanos timed_sent_at_ = 0;  // One message at a time is timed.
   uint32_t replies_until_timed_ = 0;
   PlainBuffers buffers_;

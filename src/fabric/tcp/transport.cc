@@ -246,7 +246,7 @@ class TcpTransport final : public DirectTransport {
     for (bool more = closing || (events & EPOLLIN) != 0; more;) {
       const Answer<size_t> count =
           connection.channel.receive(connection.session.buffers().in, {scratch_.get(), kReadBytes});
-      if (!count || !connection.session.deliver(node, receiver)) return false;
+      if (!count || !connection.session.deliver(node, receiver, now())) return false;
       more = closing ? *count > 0 : *count == kReadBytes;
     }
     if (held_back_ && connection.unflushed != 0 && connection.channel.established()) {

@@ -34,9 +34,8 @@ class Cluster::Trader final : private fabric::Receiver {
     const Moment busy_since = swap_.busy_since;
     swap_ = cluster_.judge.begin_swap(target_);
     // The time is not the session's constant, so that a change of that is noticed.
-    const bool is_busy = has_answer_ && now - asked_at_ < 200 * kMillisecond;
+    const bool is_busy = has_answer_ && now - answered_at_ < 200 * kMillisecond;
     if (is_busy && link_.connection(0) != nullptr) swap_.busy_since = busy_since;
-    asked_at_ = now;
     has_answer_ = false;
     const SwapMessage message{.value = swap_.value};
     link_.send(0, std::as_bytes(std::span(&message, 1)));
@@ -49,6 +48,7 @@ class Cluster::Trader final : private fabric::Receiver {
  private:
   void on_reply(NodeId /*number*/, std::span<const uint64_t> reply) override {
     has_answer_ = true;
+    answered_at_ = cluster_.timeline.now();
     ++cluster_.swaps_answered_;
     cluster_.judge.check_swap(swap_, *connection_->answered_by, connection_->answered_at,
                               reply.back());
@@ -60,7 +60,7 @@ class Cluster::Trader final : private fabric::Receiver {
   const fabric::Incarnation target_;
   const Connection* connection_ = nullptr;
   Judge::Swap swap_;
-  Nanos asked_at_ = 0;
+  Nanos answered_at_ = 0;
   bool has_answer_ = false;
 };
 

@@ -184,6 +184,20 @@ TEST(Limits, DISABLED_RestoreAsTheDeputyFallsSilentUndoesNoWrite) {
   EXPECT_EQ(losses_as_the_cut_moves(5 * kSecond), 0U) << "answers lack an acknowledged write";
 }
 
+// As during an election, if etcd's leader was on the machine that has died.
+TEST(Limits, DISABLED_OneOfThreeMachinesFailsWithoutAWaitForEtcd) {
+  const auto trades_if_etcd_is = [](Etcd::Health health) {
+    Story story({.machines = 3});
+    story.trade_busily(0);
+    story.etcd.health = health;
+    story.set_state(2, Is::kVanished);
+    story.run_for(10 * kMillisecond);
+    return story.trades_within(kSecond);
+  };
+  ASSERT_TRUE(trades_if_etcd_is(Etcd::Health::kSound));
+  EXPECT_TRUE(trades_if_etcd_is(Etcd::Health::kSilent)) << "a healthy node does not answer";
+}
+
 TEST(Limits, DISABLED_NodesThatAreRestoredTogetherAnswerNobodyBeforeTheyAskEtcd) {
   Story story({.machines = 3});
   const std::vector<const Node*> snapshots = old_snapshots(story);

@@ -241,7 +241,8 @@ Answer<void> Etcd::Caller::ask(const Request& request, Nanos timeout) {
   }
   const HttpAnswer answer{.status = 200, .body = etcd_.run(transaction, member_)};
   const State& state = etcd_.state(member_);
-  const Nanos delay = network.draw_delay() + (transaction.may_put ? 2 * kMillisecond : 0);
+  const Nanos delay =
+      network.draw_delay() + etcd_.slowness + (transaction.may_put ? 2 * kMillisecond : 0);
   if (delay >= timeout) return time_out();
   Fiber::sleep(delay);
   if (!network.carries_reply(process_.host(), kHost)) return time_out();

@@ -81,6 +81,7 @@ class Etcd {
   // That member then goes on by itself, until all are put back.
   void put_back_one(size_t member, const State& state);
 
+  Nanos slowness = 0;  // Added to each request.
   Health health = Health::kSound;
 
  private:

@@ -83,6 +83,17 @@ TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
   });
 }
 
+TEST(Gate, G2_WaitForOneChallengeDoesNotLeadToTheNext) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  story.etcd.slowness = 80 * kMillisecond;
+  story.set_state(2, Is::kPaused);
+  story.run_for(5 * kSecond);
+  const uint64_t before = story.swaps_answered();
+  story.run_for(kSecond);
+  EXPECT_GT(story.swaps_answered() - before, 30U);
+}
+
 TEST(Gate, G3_MessageWaitsUntilTheWitnessesAreBack) {
   Story story({.machines = 3});
   const Cut cut = story.isolate(0, kClients);

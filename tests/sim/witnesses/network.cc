@@ -141,7 +141,7 @@ void Link::poll(fabric::Receiver& receiver) {
   for (NodeId number = 0; number < lines_.size(); ++number) {
     Line& line = lines_[number];
     if (!line.session.awaits_reply()) continue;
-    FARLIST_CHECK(line.session.deliver(number, receiver));
+    FARLIST_CHECK(line.session.deliver(number, receiver, now()));
     if (checks_silence && ++line.silent_checks > kSilentChecksAllowed) disconnect(number);
     if (!std::exchange(line.is_broken, false)) continue;
     if (line.session.awaits_reply()) receiver.on_broken(number);
