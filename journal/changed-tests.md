@@ -344,3 +344,4 @@ The system has been [mended](bugs/last-machine-began-each-run-anew.md#if-the-nod
 - `Lease.L1_Sound*` and the demand that etcd comes to rest overlook logged beats, if those leave no trace. That is looser, since the design has changed.
 - The judge excuses X1 and X2 only for a node that has had deputies. `GateTest` releases batches, and `test_twins.py` has the beats' new offsets.
 - The judge's client is busy for 200 ms after an answer, and not after its question, [as the session now is](bugs/challenge-after-challenge.md).
+- **Looser:** S6 lets a mark move into a fork that X3 has already let count. It failed there with seeds 630068925000001077 and 1333624254000001765 of commit 4a8344f.

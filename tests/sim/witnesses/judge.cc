@@ -31,6 +31,10 @@ void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64
   const auto is_of_a_fork = [&](const State& state) {
     return counted_ != nullptr && !counted_->has(state) && !state.has(*counted_);
   };
+  // X3. A second history counts, of which the first is then a fork.
+  const auto is_believed = [&](const State& state) {
+    return is_of_a_fork(state) && council_has_forgotten_ && tally_[Rare::kCouncilForgot] != 0;
+  };
   // `recover` leaves such a mark, which no state has.
   const auto is_void = [](Mark mark) {
     return etcd::generation_of(mark.count() + 1) != etcd::generation_of(mark.count());
@@ -39,7 +43,7 @@ void Judge::note_vote(const Node& voter, uint32_t offset, uint64_t found, uint64
     if (left < found) timeline_.fail("S6: the mark of {} goes back past a recovery", voter.name());
   } else if (offset == ledger::kMark && found != 0 && left != found &&
              !etcd_.state_of({left}).has(etcd_.state_of({found})) &&
-             !is_of_a_fork(etcd_.state_of({found}))) {
+             !is_of_a_fork(etcd_.state_of({found})) && !is_believed(etcd_.state_of({left}))) {
     timeline_.fail("S6: the mark of {} is replaced by one that lacks it", voter.name());
   }
   uint64_t& latest = words_[{voter.info().ledger, offset}];
