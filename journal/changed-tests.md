@@ -345,3 +345,14 @@ The system has been [mended](bugs/last-machine-began-each-run-anew.md#if-the-nod
 - The judge excuses X1 and X2 only for a node that has had deputies. `GateTest` releases batches, and `test_twins.py` has the beats' new offsets.
 - The judge's client is busy for 200 ms after an answer, and not after its question, [as the session now is](bugs/challenge-after-challenge.md).
 - **Looser:** S6 lets a mark move into a fork that X3 has already let count. It failed there with seeds 630068925000001077 and 1333624254000001765 of commit 4a8344f.
+
+A second reader found that `L4_*SlowClock` no longer caught its mutation, that nothing bounded the logged beats, and that a clone's first answers had lost their expected failure. Each has a story again.
+The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fail. `L3_LateVotes*` no longer catches its mutation, which `L3_LateVoteOfTheRecord*` does.
+
+## What second readers said of other changes
+
+- The judge notes a lost ledger before any testimony is written, and that excuses S1, S2 and S5 too. It should be narrowed.
+- The saboteur always retires with `gives_up_data`, so no random schedule tries an operator's plain `retire`.
+- Two stories of L4 could have been refused for want of a vigil. They now give up data, so that only the fence refuses.
+- The monitors overlook the bits of a closure, and so would miss one that is wrongly cleared.
+- The first test of `test_etcd_disks.py` no longer changes the records' contents. The scenes that replace the kill by SIGXFSZ are as strict.

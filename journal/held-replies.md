@@ -38,4 +38,4 @@ Challenges and leases stay. They are what stops a node that has deputies, or no 
   which the cluster must outlast. Only a write to etcd for each batch could tell the two apart. A clone that reaches only C is the same case, and so is an island of A and B that is frozen while they lack C.
 - **Most witnesses go back with the node.** They see just what they saw before, and must trade on without etcd (P61). So only a later look at etcd can stop them, and only if that finds a beat which they have not made again.
   A new connection could wait for such a look. That would narrow the case, and is not tried.
-- A notch has 20 random bits. A node that is put back by exactly one batch passes once in a million times.
+- A notch has 19 random bits. A node that is put back by exactly one batch passes once in half a million times.

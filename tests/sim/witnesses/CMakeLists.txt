@@ -23,6 +23,11 @@ expected_to_fail(witness_story_test
   "the node answers from its old memory")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfThreeMachinesFailsWithoutAWaitForEtcd
   "a healthy node does not answer")
+expected_to_fail(witness_story_test Limits.DISABLED_NodesThatAreRestoredTogetherByAMomentNoticeIt
+  "the node answers from its old memory")
+expected_to_fail(witness_story_test
+  Limits.DISABLED_NodeThatIsClonedWithItsWitnessesAnswersNobodyBeforeItAsksEtcd
+  "the clone answers from its old memory")
 expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd
   "the retired node answers")
 expected_to_fail(witness_story_test Limits.DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack

@@ -206,5 +206,23 @@ TEST(Limits, DISABLED_NodesThatAreRestoredTogetherAnswerNobodyBeforeTheyAskEtcd)
   EXPECT_FALSE(story.answers(0)) << "the node answers from its old memory";
 }
 
+TEST(Limits, DISABLED_NodeThatIsClonedWithItsWitnessesAnswersNobodyBeforeItAsksEtcd) {
+  Story story({.machines = 3});
+  const std::vector<const Node*> snapshots = old_snapshots(story);
+  const Hosts callers = (kMachines << Cluster::kCloneHosts) | only(kClientOfCopies);
+  story.etcd.health = Etcd::Health::kSilent;
+  for (const Node* snapshot : snapshots) story.clone(*snapshot, callers);
+  EXPECT_FALSE(story.answers(0, kClientOfCopies)) << "the clone answers from its old memory";
+}
+
+TEST(Limits, DISABLED_NodesThatAreRestoredTogetherByAMomentNoticeIt) {
+  Story story({.machines = 3});
+  const std::array snapshots{&story.snapshot(0), &story.snapshot(1), &story.snapshot(2)};
+  ASSERT_TRUE(story.answers(0));
+  for (const Node* snapshot : snapshots) story.restore(*snapshot);
+  story.run_for(2 * Lease::kLength);
+  EXPECT_FALSE(story.answers(0)) << "the node answers from its old memory";
+}
+
 }  // namespace
 }  // namespace farlist::witnesses

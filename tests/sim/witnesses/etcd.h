@@ -69,6 +69,7 @@ class Etcd {
   // `watcher` is told of each record that is put.
   Etcd(Timeline& timeline, Network& network, size_t members, Watcher watcher);
 
+  size_t logged_beats() const { return logged_beats_.size(); }
   const std::deque<State>& states() const { return states_; }
   const State& state(size_t member = 0) const { return *members_[member]->state; }
   size_t members() const { return members_.size(); }

@@ -1,4 +1,5 @@
 // The rules of the gate (fabric/gate.h) and of the lease (membership/lease.h).
+#include "membership/fate.h"
 #include "sim/witnesses/story.h"
 
 namespace farlist::witnesses {
@@ -133,9 +134,11 @@ TEST(Gate, G6_RetiredNodesMeetTheirFencesInTheHeirOfTheirWitness) {
 TEST(Lease, L1_SoundClusterOnlyLogsBeatsInEtcdAndNeedsNone) {
   Story story({.machines = 4, .extra_nodes = 3});
   const size_t writes = story.etcd.states().size();
+  const size_t logged = story.etcd.logged_beats();
   story.trade(story.node(0).info(), kOtherClient, [] { return 300 * kMillisecond; });
   story.run_for(10 * kSecond);
   EXPECT_EQ(story.etcd.states().size(), writes);
+  EXPECT_LE(story.etcd.logged_beats() - logged, 6 * story.nodes());
   story.etcd.health = Etcd::Health::kSilent;
   story.run_for(2 * Lease::kLength);
   EXPECT_TRUE(story.answers(1));
@@ -230,6 +233,24 @@ TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
   });
 }
 
+// The steps of `retire` before the fence would hide a wait that is too short.
+TEST(Lease, L4_FenceOutlastsALeaseThatWasJustRenewedByASlowClock) {
+  Story story({.machines = 3});
+  story.node(0).set_clock_rate(92);
+  story.network.cut({only(0), kEtcd});
+  const auto cut_off = [&]() -> Answer<void> {
+    story.isolate(0, kClients);
+    return {};
+  };
+  const auto fenced = story.run_once(Cluster::kOperatorHost, [&](Process& process) {
+    return fence(*story.open_directory(process, Heed::kObjections), *story.open_ledgers(process),
+                 story.node(0).info(), cut_off)
+        .has_value();
+  });
+  ASSERT_EQ(story.await(fenced), true);
+  EXPECT_FALSE(story.node(0).gate().is_open());
+}
+
 // Node 0 is paused. Its retirement has found it so, and now stalls for ten seconds.
 auto stalled_retirement(Story& story) {
   story.set_state(0, Is::kPaused);
@@ -286,7 +307,7 @@ TEST(Lease, L4_FenceStopsANodeThatHasTheOtherWitnessAndEtcd) {
 TEST(Lease, L4_FenceThatReachesTooFewWitnessesChangesNothing) {
   Story story({.machines = 4});
   story.isolate(Cluster::kOperatorHost, only(1) | kEtcd);
-  EXPECT_FALSE(story.retires(0));
+  EXPECT_FALSE(story.retires(0, /*gives_up_data=*/true));
   story.set_state(2, Is::kPaused);
   EXPECT_TRUE(story.answers(0));
 }
@@ -310,7 +331,7 @@ TEST(Lease, L4_FenceWaitsForWitnessesWhoseHeirsWouldVote) {
   story.network.cut({only(3), kEtcd | only(2)});
   story.run_for(5 * kSecond);
   for (const NodeId id : {0, 1}) story.stop(id);
-  EXPECT_FALSE(story.retires(3));
+  EXPECT_FALSE(story.retires(3, /*gives_up_data=*/true));
   for (const NodeId id : {0, 1}) story.start(id);
   story.run_for(3 * kSecond);
   ASSERT_TRUE(story.retires(3));
