@@ -301,9 +301,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)
 - [A plain `retire` made a restored etcd count if nobody was left to object](bugs/retire-without-a-voucher.md)
+- [In a cluster of `up`, a plain `retire` always needed a majority](bugs/no-vigil-in-a-folder.md)
 - [A node that had been frozen with its clocks vouched for an old etcd](bugs/frozen-voucher.md)
 - [A node that had read a write to an old etcd refused the true one](bugs/node-keeps-to-a-fork.md)
 - [A copy of etcd by `make-mirror` passed for the original](bugs/mirrored-etcd.md)
+- [One rebuilt member of etcd made the sound ones pass for copies](bugs/rebuilt-member-makes-copies.md)
 - [Nodes that stopped together each counted on the other's vote](bugs/leavers-count-on-each-other.md)
 - [A stalled `retire` gave up a node that had woken](bugs/stalled-retire.md)
 - [A stalled `drain` called a node empty that held homes](bugs/stalled-drain.md)

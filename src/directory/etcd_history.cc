@@ -40,7 +40,7 @@ Sighting Sighting::followed_by(uint32_t own_trace, uint64_t own_count, uint64_t 
           .written_in = is_fresh ? etcd_id : written_in,
           .trace = own_trace,
           .count = own_count,
-          .least_version = (is_fresh ? version : std::max(version, least_version)) + 1};
+          .least_version = is_fresh && !is_native() ? 1 : least_version + 1};  // J4
 }
 
 uint64_t next_count(uint64_t own, const Sighting& seen, const Record& first) {

@@ -19,6 +19,7 @@
 //     A copy that was made key by key shows even under the same id, since its versions begin anew.
 // J4: No transaction tests a revision. Each member makes the comparisons for itself, and one that
 //     has replayed the log on top of a backup has the same records under higher revisions.
+//     Its head has a higher version too, so the least version is counted, and never read off that.
 // J5: A count's upper bits are its *generation*, which history/generation holds unless it is zero.
 //     A directory that is rebuilt from the nodes gets a later one (recovery/recovery.h). It then
 //     stands for every write of the earlier ones, whichever etcd it is in. An odd generation is
