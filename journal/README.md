@@ -403,6 +403,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [While a home awaited `accept`, no drain finished](bugs/unproven-home-stops-moves.md)
 - [One unproven home in time stopped inserts into every list](bugs/unproven-home-stops-reuse.md)
 - [`recover` took a fallback for current if no node had seen its roll call](bugs/unseen-roll-call.md)
+- [`recover` left every home of an untouched last machine unproven](bugs/survivor-left-unproven.md)
 - [A home that had never been used was called lost](bugs/unused-home-called-lost.md)
 - [A secret that nobody needed left the floor shut](bugs/unused-secret-shuts-the-floor.md)
 - [The changelog's upgrade failed once the old cluster was gone](bugs/upgrade-steps.md)

@@ -73,6 +73,11 @@ Answer<void> Chronicle::read(Store& store, const NodeInfo& self) {
   const bool has_changed = own == memory_.latest.end() || own->second.version != self.revision;
   if (monotonic_now() < read_at_ && !has_changed) return {};
   const Answer<std::vector<Record>> held = store.get_each(keys);
+  if (!held && !memory_.snapshot.empty() && store.condition() == Store::Condition::kSound) {
+    FARLIST_TRY(follow_unheard(store));
+  } else {
+    unheard_.clear();
+  }
   FARLIST_TRY(held);
   const Answer<Council> council = Council::decode(held->front());
   FARLIST_TRY(council);
@@ -88,17 +93,32 @@ Answer<void> Chronicle::read(Store& store, const NodeInfo& self) {
   return {};
 }
 
+// Hearings raise the mark even while too few seats answer for any to succeed. This needs none.
+Answer<void> Chronicle::follow_unheard(Store& store) {
+  if (!mark_.is_in(store).value_or(false)) return {};
+  const Answer<std::vector<Record>> nodes = store.list(records::kNodePrefix);
+  FARLIST_TRY(nodes);
+  FARLIST_TRY(note_calls(*nodes, unheard_.empty() ? memory_.latest : unheard_));
+  for (const Record& record : *nodes) unheard_[record.key] = record;
+  note_followed();
+  read_at_ = monotonic_now() + pause_after(memory_.latest);
+  return {};
+}
+
+void Chronicle::note_followed() {
+  memory_.followed_marks = {mark_.word};
+  timely_until_ = mark_noted_at_ + kTimeWithoutAbsence;
+}
+
 // The leases come second, since it is their hearing that makes the nodes' records count.
 Answer<void> Chronicle::read_all(Store& store) {
   const Answer<std::vector<Record>> nodes = store.list(records::kNodePrefix);
   FARLIST_TRY(nodes);
-  Answer<std::set<NodeId>> called = note_calls(*nodes);
+  Answer<std::set<NodeId>> called = note_calls(*nodes, memory_.latest);
   FARLIST_TRY(called);
   const Answer<std::vector<Record>> leases = store.list(records::kLeasePrefix);
-  // Hearings raise the mark even while too few seats answer for any to succeed.
   if (leases || (store.condition() == Store::Condition::kSound && mark_.is_in(store) == true)) {
-    memory_.followed_marks = {mark_.word};
-    timely_until_ = mark_noted_at_ + kTimeWithoutAbsence;
+    note_followed();
   }
   FARLIST_TRY(leases);
   for (const Record& record : *nodes) {
@@ -117,16 +137,17 @@ Answer<void> Chronicle::read_all(Store& store) {
   return {};
 }
 
-// Remembers the nodes that may have been absent since the last reading, or may be so before the
+// Remembers the nodes that may have been absent since the reading `before`, or may be so before the
 // next. Gives the latter.
-Answer<std::set<NodeId>> Chronicle::note_calls(const std::vector<Record>& nodes) {
+Answer<std::set<NodeId>> Chronicle::note_calls(const std::vector<Record>& nodes,
+                                               const Records& before) {
   std::set<NodeId> called;
   for (const Record& record : nodes) {
     const Answer<Registration> one = records::decode_registration(record);
     FARLIST_TRY(one);
     if (is_being_called(one->node) && !one->node.ended) called.insert(one->node.id);
-    const auto last = memory_.latest.find(record.key);
-    const uint64_t puts = last == memory_.latest.end() ? 0 : record.version - last->second.version;
+    const auto last = before.find(record.key);
+    const uint64_t puts = last == before.end() ? 0 : record.version - last->second.version;
     const bool was_rebuilt = puts > kSpareVersions / 2;
     if (puts > RollCall::kCallsUntilAbsent / 2 && !was_rebuilt) memory_.called.insert(one->node.id);
   }

@@ -44,14 +44,17 @@ class Chronicle {
   }
   bool is_asked_in(Store& heeding);
   Answer<void> read(Store& store, const NodeInfo& self);
+  Answer<void> follow_unheard(Store& store);
+  void note_followed();
   Answer<void> read_all(Store& store);
-  Answer<std::set<NodeId>> note_calls(const std::vector<Record>& nodes);
+  Answer<std::set<NodeId>> note_calls(const std::vector<Record>& nodes, const Records& before);
   Answer<void> take_snapshot(Store& store, const std::vector<Record>& nodes);
   Answer<void> report_if_asked(Store::Condition condition, const LeaseRecord& lease);
 
   const NodeId self_;
   const std::unique_ptr<Store> unheeding_;
   Report memory_;
+  Records unheard_;  // The nodes' records as last read, if that reading has not counted.
   Record answered_;  // The latest request.
   Mark mark_;
   Nanos mark_noted_at_ = 0;

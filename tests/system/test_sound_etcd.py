@@ -1,13 +1,15 @@
-"""An etcd that has lost nothing must not be taken for an old one, or for a copy."""
+"""An etcd or a node that has missed nothing must not be taken for an old one, or for a copy."""
 
 import json
 import signal
+import time
 
 import pytest
 
+from deployment import deploy  # noqa: F401
 from harness import Cluster, inserts, send, walk_lines
 from test_etcd_disks import floor  # noqa: F401
-from test_ledgers import give_the_seats_time_to_pass
+from test_ledgers import give_the_seats_time_to_pass, power_off
 
 pytestmark = pytest.mark.long
 
@@ -56,3 +58,16 @@ def test_a_plain_retire_needs_no_majority_in_a_cluster_of_up(up):
     cluster.run("retire", "--node", 1)
     cluster.await_status(lambda status: status["nodes"][0]["state"] == "up")
     assert cluster.script(["walk a"]) == walk_lines(range(50))
+
+
+def test_recover_saves_the_lists_of_a_survivor_that_has_followed_etcd_without_a_majority(deploy):  # noqa: F811
+    cluster = deploy(2)
+    give_the_seats_time_to_pass()
+    power_off(cluster, 1)
+    time.sleep(6)
+    cluster.start("drain", "--node", 0, "--undo").wait()  # Such a write cannot count, but it raises the mark.
+    time.sleep(6)
+    cluster.start_etcd("empty")
+    assert "unproven" not in cluster.run("recover", "--give-up-data")
+    cluster.await_status(lambda status: status["nodes"][0]["state"] == "up")
+    cluster.assert_whole()
