@@ -27,7 +27,8 @@ Challenges and leases stay. They are what stops a node that has deputies, or no 
 
 - Every round trip to a node includes one to its witnesses. Clusters on shared memory or with the embedded directory pay nothing.
 - When one of three machines falls silent, the other two answer nothing until each has made one write to etcd. If etcd's leader has died with it, that takes an election: a tester saw 1.2 to 2.7 s, against under 30 ms before.
-  Deputies could do without the record when that is late too. A frozen pair of three would then answer again after it was retired, so they do not.
+  Deputies could do without the record when that is late too. A frozen pair of three would then answer again after it was retired, so they do that only for a witness
+  whose address refuses connections. Without that exception, a crash while etcd was away stopped all calls at once, against P61.
 - A node that lacks its quorum stops at once, and no longer after 5 s.
 - Each node reads etcd once more for each tending of its seats, and writes to it at most every 2 s.
 - A ledger has 128 KiB, and not 64.
@@ -35,7 +36,7 @@ Challenges and leases stay. They are what stops a node that has deputies, or no 
 ## What is left
 
 - **The deputies forget too.** C is cut off from A, which trades beside B. A is restored by less than two beats, and now reaches only C and etcd. Those see just what they would see if B had died as C came back,
-  which the cluster must outlast. Only a write to etcd for each batch could tell the two apart. A clone that reaches only C is the same case, and so is an island of A and B that is frozen while they lack C.
+  which the cluster must outlast. Only a write to etcd for each batch could tell the two apart. A clone that reaches only C is the same case, and so is an island of A and B that is frozen while they lack C, or whose calls to C are then refused and not dropped.
 - **Most witnesses go back with the node.** They see just what they saw before, and must trade on without etcd (P61). So only a later look at etcd can stop them, and only if that finds a beat which they have not made again.
   A new connection could wait for such a look. That would narrow the case, and is not tried.
 - A notch has 19 random bits. A node that is put back by exactly one batch passes once in half a million times.

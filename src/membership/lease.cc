@@ -56,10 +56,22 @@ bool Lease::is_carried_by(const Seats& in_favour, bool has_record) const {
          (change_ == Change::kNone || is_quorum(next_witnesses_, in_favour, has_record, ended_));
 }
 
+// The first failure may be that of an old connection.
+Seats Lease::refusing() const {
+  Seats seats = electorate();
+  std::erase_if(seats, [&](const Seat& witness) {
+    const auto contact = contacts_.find(witness.peer.incarnation);
+    return contact == contacts_.end() || contact->second.refusals < 2;
+  });
+  return seats;
+}
+
 bool Lease::is_released_by(const Seats& in_favour) const {
   const auto has_voted = [&](const Seat& deputy) { return includes(in_favour, deputy.ledger); };
   return is_carried_by(in_favour, /*has_record=*/false) ||
-         (deputies_ && std::ranges::all_of(*deputies_, has_voted));
+         (deputies_ && std::ranges::all_of(*deputies_, has_voted)) ||
+         (is_carried_by(in_favour, /*has_record=*/true) && !refusing().empty() &&
+          without(electorate(), either_of(in_favour, refusing())).empty());
 }
 
 bool Lease::is_summoned() const {
@@ -173,6 +185,8 @@ void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   FARLIST_CHECK(contact.is_asked);
   contact.is_asked = false;
   contact.is_broken = !reply.found;
+  const bool is_refused = contact.is_broken && now - contact.sent_at < kRetryPause;
+  contact.refusals = is_refused ? contact.refusals + 1 : 0;
   if (!reply.found) return;
 
   constexpr Nanos kSamplesInMean = 8;

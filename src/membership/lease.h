@@ -24,7 +24,8 @@
 //     notch, and only then is the next one made. A notch outruns a process as a beat does (L2).
 // L8: etcd is too slow to vote on each batch. So those who have carried a new beat together with
 //     the record are its *deputies*, and their votes release a batch too. They stay so until a
-//     round is carried without the record, or names others.
+//     round is carried without the record, or names others. Half of the witnesses need no record
+//     for that if the others' addresses refuse connections, as after a crash.
 // L9: Every few seconds a beat is *logged* in etcd, for the case that the witnesses are put back in
 //     time too. Nothing waits for that.
 // L10: Whoever would fence a process for its silence reads its record, leaves a *summons* with a
@@ -82,7 +83,7 @@ class Lease {
   Beat beat() const { return beat_; }
   Beat carried_beat() const { return carried_beat_; }
   bool has_batch() const { return batch_.has_value(); }
-  bool has_deputies() const { return deputies_.has_value(); }
+  bool has_deputies() const { return deputies_ || !refusing().empty(); }
   // These two are what the process has last put into its record.
   Beat recorded_beat() const { return recorded_beat_; }
   const Seats& witnesses() const { return witnesses_; }
@@ -116,12 +117,14 @@ class Lease {
     bool is_broken = false;  // As of the last message.
     uint64_t sent_in = 0;    // The latest ballot.
     Nanos sent_at = 0;
+    uint32_t refusals = 0;  // Messages in a row that failed at once, and so not for silence.
     std::optional<Nanos> silent_since;
   };
 
   bool is_enrolled() const { return beat_ != Beat(); }
   Seats electorate() const { return either_of(witnesses_, next_witnesses_); }
   bool is_carried_by(const Seats& in_favour, bool has_record) const;
+  Seats refusing() const;
   bool is_released_by(const Seats& in_favour) const;
 
   void enrol(Host& host, Nanos now);

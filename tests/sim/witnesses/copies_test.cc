@@ -169,6 +169,15 @@ uint64_t losses_as_the_cut_moves(Nanos cut_before_the_snapshot) {
 
 TEST(Copies, L8_DeputiesTakeANewBeat) { EXPECT_EQ(losses_as_the_cut_moves(0), 0U); }
 
+TEST(Copies, L8_CrashOfOneOfThreeNeedsNoEtcdWhileTheLeaseLasts) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  story.etcd.health = Etcd::Health::kSilent;
+  story.set_state(2, Is::kEnded);
+  story.run_for(10 * kMillisecond);
+  EXPECT_TRUE(story.trades_within(300 * kMillisecond));
+}
+
 TEST(Copies, L8_DeputiesEndOnceTheWitnessIsBack) {
   Story story({.machines = 3});
   story.trade_busily(0);

@@ -187,6 +187,31 @@ TEST(Lease, L2_RestoredNodeDoesNotCatchUpWhileItIsCutOff) {
   EXPECT_TRUE(restored.lease().is_outrun());
 }
 
+// Nobody trades, so no notch can tell, and etcd is out of reach.
+TEST(Lease, L2_BeatsAloneStopACopyThatWasCutOffForAWhile) {
+  Story story({.machines = 3});
+  const Node& snapshot = story.snapshot(0);
+  story.run_for(kSecond);
+  story.network.cut({only(0), kEtcd});
+  const Cut cut = story.isolate(0, 0);
+  const Node& restored = story.restore(snapshot);
+  story.run_for(3 * kSecond);
+  story.network.mend(cut);
+  story.run_for(2 * kSecond);
+  EXPECT_TRUE(restored.lease().is_outrun());
+}
+
+TEST(Lease, L2_CopyDoesNotMakeTheSameBeatAgain) {
+  Story story({.machines = 3});
+  story.run_until_a_beat_is_sent(0);
+  story.run_for(10 * kMillisecond);
+  const Node& snapshot = story.snapshot(0);
+  story.run_for(Lease::kBeatPeriod);
+  const Node& restored = story.restore(snapshot);
+  story.run_for(kSecond);
+  EXPECT_TRUE(restored.lease().is_outrun());
+}
+
 TEST(Lease, L2_OnlyOneOfTwoTwinsWithTheSameCountGoesOn) {
   Story story({.machines = 4});
   story.run_until_a_beat_is_sent(0);
