@@ -349,6 +349,12 @@ The system has been [mended](bugs/last-machine-began-each-run-anew.md#if-the-nod
 A second reader found that `L4_*SlowClock` no longer caught its mutation, that nothing bounded the logged beats, and that a clone's first answers had lost their expected failure. Each has a story again.
 The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fail. `L3_LateVotes*` no longer catches its mutation, which `L3_LateVoteOfTheRecord*` does.
 
+## Mutations that a second defence hid
+
+- `LostList.H8_ListThatIsWholeAgainIsNotClosed` also demands that the head is open before any insert, since an insert now opens a list that was wrongly closed.
+- `Upkeep.SlowMakersHomeIsNotBornLost` also demands that the maker keeps a region, since an unused home that has lost both is now made anew.
+- The mutations of `FreedHome.A1_Old*` and `A1_SearchThatWasInterrupted*` also take out `check_search`, which ages a search by eras. The stories are unchanged, so neither shows that the limit by the clock is needed beside it.
+
 ## What second readers said of other changes
 
 - The judge notes a lost ledger before any testimony is written, and that excuses S1, S2 and S5 too. It should be narrowed.

@@ -177,6 +177,8 @@ TEST_F(LostList, H8_ListThatIsWholeAgainIsNotClosed) {
   ASSERT_EQ(cancel_a_lost_entry(client), "lost");
   lead_the_head_to(slot_of(handles_[0]));
   run(client, client.client().settle());
+  // An insert would open it again.
+  EXPECT_FALSE(world_.on_mirror(head_of(queue_))->is_closed());
   EXPECT_EQ(insert(client), "ok");
   EXPECT_EQ(insert(new_client()), "ok");
 }
