@@ -362,3 +362,4 @@ The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fai
 - Two stories of L4 could have been refused for want of a vigil. They now give up data, so that only the fence refuses.
 - The monitors overlook the bits of a closure, and so would miss one that is wrongly cleared.
 - The first test of `test_etcd_disks.py` no longer changes the records' contents. The scenes that replace the kill by SIGXFSZ are as strict.
+- S6's new excuse is wider than needed: once X3 has been used, a mark may move into any fork. The judge's busy client is looser too, since it lacks the session's bound of 2 s, which no story tests.

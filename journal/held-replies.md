@@ -25,6 +25,20 @@ Challenges and leases stay. They are what stops a node that has deputies, or no 
 
 ## What it costs
 
+On a quiet machine of 32 cores, over TCP and etcd, 3b0f8eb against 4a8344f, alternately. Each floor ran for 6 s with 5,000 instruments and no checkers, and none had an error.
+Four of the six runs timed out in a further row, so their clusters may have lingered into the next.
+
+| | before | after |
+| --- | --- | --- |
+| thousand updates/s flat out, 8 nodes and 16 gateways | 1293, 1383, 1423 | 666, 740, 697 |
+| p50 at 2,000 updates/s, µs | 158, 120, 135 | 631, 598, 582 |
+| its p99, µs | 1130, 868, 1049 | 2064, 1999, 1737 |
+| longest wait at 50,000 updates/s while one of five dies, ms | 7, 7, 7 | 30, 28, 21 |
+| while one of three freezes | 13, 8, 8 | 86, 56, 81 |
+| thousand updates/s after one of three has died | 529, 468, 515 | 375, 430, 434 |
+
+A try at measuring "every batch goes through etcd" failed: its batches almost surely did not. So that option's cost is only argued.
+
 - Every round trip to a node includes one to its witnesses. Clusters on shared memory or with the embedded directory pay nothing.
 - When one of three machines falls silent, the other two answer nothing until each has made one write to etcd. If etcd's leader has died with it, that takes an election: a tester saw 1.2 to 2.7 s, against under 30 ms before.
   Deputies could do without the record when that is late too. A frozen pair of three would then answer again after it was retired, so they do that only for a witness

@@ -460,3 +460,18 @@ The host's load was between 40 and 300 on 32 cores, so no wait was judged.
 
 The other three under the sanitizer ran out of their two minutes while 17 more clusters shared their cores: `test_every_machine_is_killed_*[apart-tcp-etcd]`, `test_a_dozen_shells_*[shm]` and `test_eight_matchers_*[tcp]`.
 The same program passed them once it had the cores. Starvation is the likely cause, but their logs were not kept.
+
+## 9 January 2027, with held replies
+
+The host's load was between 50 and 210, so no wait was judged.
+
+| commit | check | result |
+| --- | --- | --- |
+| 166c345 | A tester's 48 recorded runs: 5.58M calls and 331 faults | The judge found no violation. Directed scenes found four bugs. |
+| 166c345 | 89 random sequences of stops, crashes and reboots | No list was read wrongly. Seven stayed stuck, and two failed in the driver. |
+| e151515 | CI | One system test, ten under the thread sanitizer for a data race, eight mutations and one story's seed failed. |
+| c862647 | 24 scenarios of shells, seed 482128: 1.68M calls | 61 promises held, and none broke. |
+| c862647 | The 78 fault scripts | `blank_price` showed [a true regression](held-replies.md#what-it-costs). `hello_requests`, `janitor_stops_sweep`, `stall_and_dead_etcd` and `sweep_floods_link` missed their times. On quiet cores, with the regression mended, the first four passed. |
+| e568d04 | The system tests under the thread sanitizer | Three of 58 ran out of time. They passed on quiet cores. |
+
+`superseded_pair` and `superseded_same_address` can no longer set their scenes, in which a cut-off minority must acknowledge inserts. Nor can `undo_opens_nothing`, in which a limit on files must kill a save.

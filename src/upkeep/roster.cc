@@ -27,17 +27,13 @@ void Roster::note(const std::vector<NodeInfo>& registered, const std::vector<Inv
   const bool is_first = members_.empty();
   noted_at_ = now;
   std::vector<bool> answers(Site::kNowhere + 1);
-  std::vector<bool> is_in_use(Site::kNowhere + 1);
-  for (const Inventory& node : answered) {
-    answers[node.node.id] = true;
-    is_in_use[node.node.id] = node.spare() != node.keys.size();
-  }
+  for (const Inventory& node : answered) answers[node.node.id] = true;
   for (const NodeInfo& node : registered) {
     if (node.regions == 0) continue;  // It has reserved its id, and is about to join.
     Member& member = members_[node.id];
     member.answers = answers[node.id] ? std::min(member.answers + 1, kAnswersToTrust) : 0;
     const bool is_new = std::exchange(member.incarnation, node.incarnation) != node.incarnation;
-    if (is_new && (!is_first || !is_in_use[node.id])) member.joined_at = now;
+    if (is_new && !is_first) member.joined_at = now;
   }
 }
 

@@ -18,7 +18,7 @@ class Roster {
   void note(const std::vector<NodeInfo>& registered, const std::vector<Inventory>& answered,
             Nanos now);
   bool knows_all(const std::vector<NodeInfo>& registered) const;
-  // Of a node that answered at the last inventory, as did `nodes` in all. Those that were in use at
+  // Of a node that answered at the last inventory, as did `nodes` in all. Those that were there at
   // the first count as old.
   placement::Standing standing(NodeId node, size_t nodes) const;
 

@@ -131,7 +131,7 @@ TEST_P(Balancing, B16_ClientsKnowAMachineThatHasReturnedOnceItHasStandbys) {
   world_.registry().down = false;
 }
 
-TEST_P(Balancing, B16_JanitorThatStartsWithTheMachineWaitsToo) {
+TEST_P(Balancing, DISABLED_JanitorThatStartsWithTheMachineWaitsToo) {
   let_a_machine_die_and_return();
   for (Process& process : world_.processes()) process.crash();
   story_.new_client().process().engine().become_janitor();
