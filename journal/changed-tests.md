@@ -354,6 +354,14 @@ The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fai
 - `LostList.H8_ListThatIsWholeAgainIsNotClosed` also demands that the head is open before any insert, since an insert now opens a list that was wrongly closed.
 - `Upkeep.SlowMakersHomeIsNotBornLost` also demands that the maker keeps a region, since an unused home that has lost both is now made anew.
 - The mutations of `FreedHome.A1_Old*` and `A1_SearchThatWasInterrupted*` also take out `check_search`, which ages a search by eras. The stories are unchanged, so neither shows that the limit by the clock is needed beside it.
+- `Gate.G2_WaitFor*` and `Lease.L2_CopyDoesNot*` keep their scenes, and each has a second. With deputies a busy client never meets a first challenge, and a copy's first notch shows it the original's beat before it makes its own.
+- The fence's last beat in the ledgers is now shown by `Gate.G6_RetiredNodes*`, since in `L4_*NoEtcd` the summons stops the node too. That a search on the last machine tries no unlink is shown by `WaymarksOnTheLastMachine`.
+
+## Two tests that blamed the system wrongly
+
+- `test_a_cluster_of_another_version_is_not_touched_*` compared all of etcd before and after the refused commands. The cluster's own nodes log their beats meanwhile (L9), so it now leaves out `beats/`.
+- `Recover.EmptyEtcdIsRebuiltBesideASilentNode` seemed to break S5 with seeds 8 and 15. The store had its answer from the true state, at revision 27. It then asked which cluster a member has, just after the old disk came back.
+  That request also begins with the council's key, so the simulated etcd told the judge that the old state had given the answer. It now goes only by the store's real transactions. Both seeds stay in the story.
 
 ## What second readers said of other changes
 

@@ -13,7 +13,6 @@
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200. So did one cancel during an orderly restart of all nodes.
 - On overloaded cores, a walk was once `unavailable` for 25 s after one crash in a healthy cluster, and 14 repeats passed. Once no shell could connect for 10 s after a long pause of two of four nodes.
 - Twice, on crowded cores, a scene that restores 300,000 entries outlasted 88 s. With 36 starved nodes, `recover` took 148 s.
-- `Recover.DISABLED_EmptyEtcd*` breaks S5 with seeds 8 and 15. With 8, a node that has just woken believes the lost disk about the council. Neither is traced to its cause, nor tried on real processes.
 - Once, at a load of 190, `accept --last-copy` left one of twelve homes unproven, and 36 repeats passed. That home probably waited in vain for the era. The command now tries such homes again after the others, which no test shows.
 
 ## Leads that testers had no time for

@@ -1,9 +1,11 @@
 """Who may talk to whom: reused addresses, rivals for a node's id, secrets and other versions."""
 
+import json
 import secrets
 import signal
 import subprocess
 import time
+from base64 import b64decode
 from pathlib import Path
 
 import pytest
@@ -89,11 +91,17 @@ def test_a_cluster_of_another_version_is_not_touched_but_can_be_stopped(up, tran
     def etcdctl(*words):
         return subprocess.check_output(["etcdctl", f"--endpoints={members}", *words], text=True)
 
+    def records():
+        """All but the beats, which the running nodes of that version go on logging."""
+        held = json.loads(etcdctl("get", "--prefix", f"/farlist/{name}/", "--write-out=json"))["kvs"]
+        values = {b64decode(record["key"]).decode(): record.get("value") for record in held}
+        return {key: value for key, value in values.items() if not key.startswith(f"/farlist/{name}/beats/")}
+
     key = f"/farlist/{name}/settings"
     fields = etcdctl("get", "--print-value-only", key).rstrip("\n").split("\t")
     fields[field] = "999"
     etcdctl("put", key, "\t".join(fields))
-    before = etcdctl("get", "--prefix", f"/farlist/{name}/")
+    before = records()
 
     for command in (
         ["shell"],
@@ -112,7 +120,7 @@ def test_a_cluster_of_another_version_is_not_touched_but_can_be_stopped(up, tran
     ):
         complaint = cluster.run(*command, exits=2)
         assert "another version of farlist" in complaint and "version 999" in complaint
-    assert etcdctl("get", "--prefix", f"/farlist/{name}/") == before
+    assert records() == before
     cluster.run("down")
 
 

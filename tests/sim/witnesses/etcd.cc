@@ -82,8 +82,9 @@ Etcd::Step Etcd::parse(const json& transaction) {
   };
   each("success", [&](const json& step) { whole.success.push_back(step_of(step)); });
   each("failure", [&](const json& step) { whole.failure.push_back(step_of(step)); });
-  // A transaction goes by the key that it reads first.
-  whole.key = whole.success.empty() ? "" : whole.success.front().key;
+  // A transaction goes by the key that it reads first. One that is not ready for a refusal (J2)
+  // only looks at which cluster a member has, and the store gives out nothing of that.
+  whole.key = whole.success.empty() || whole.failure.empty() ? "" : whole.success.front().key;
   return whole;
 }
 

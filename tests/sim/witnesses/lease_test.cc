@@ -85,14 +85,21 @@ TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
 }
 
 TEST(Gate, G2_WaitForOneChallengeDoesNotLeadToTheNext) {
-  Story story({.machines = 3});
-  story.trade_busily(0);
-  story.etcd.slowness = 80 * kMillisecond;
-  story.set_state(2, Is::kPaused);
-  story.run_for(5 * kSecond);
-  const uint64_t before = story.swaps_answered();
-  story.run_for(kSecond);
-  EXPECT_GT(story.swaps_answered() - before, 30U);
+  // Only one that comes late is sure to wait for a first challenge.
+  for (const bool comes_late : {false, true}) {
+    Story story({.machines = 3});
+    if (!comes_late) story.trade_busily(0);
+    story.etcd.slowness = 80 * kMillisecond;
+    story.set_state(2, Is::kPaused);
+    if (comes_late) {
+      story.run_for(kSecond);
+      story.trade_busily(0);
+    }
+    story.run_for(5 * kSecond);
+    const uint64_t before = story.swaps_answered();
+    story.run_for(kSecond);
+    EXPECT_GT(story.swaps_answered() - before, 30U);
+  }
 }
 
 TEST(Gate, G3_MessageWaitsUntilTheWitnessesAreBack) {
@@ -202,14 +209,23 @@ TEST(Lease, L2_BeatsAloneStopACopyThatWasCutOffForAWhile) {
 }
 
 TEST(Lease, L2_CopyDoesNotMakeTheSameBeatAgain) {
-  Story story({.machines = 3});
-  story.run_until_a_beat_is_sent(0);
-  story.run_for(10 * kMillisecond);
-  const Node& snapshot = story.snapshot(0);
-  story.run_for(Lease::kBeatPeriod);
-  const Node& restored = story.restore(snapshot);
-  story.run_for(kSecond);
-  EXPECT_TRUE(restored.lease().is_outrun());
+  // Only one that is cut off is sure to make its beat before it sees the original's.
+  for (const bool is_cut_off : {false, true}) {
+    Story story({.machines = 3});
+    story.run_until_a_beat_is_sent(0);
+    story.run_for(10 * kMillisecond);
+    const Node& snapshot = story.snapshot(0);
+    story.run_for(Lease::kBeatPeriod);
+    const Node& restored = story.restore(snapshot);
+    if (is_cut_off) {
+      const Cut cut = story.isolate(0, 0);
+      story.run_for(Lease::kBeatPeriod);
+      story.network.mend(cut);
+      story.run_for(kSecond);
+    }
+    story.run_for(kSecond);
+    EXPECT_TRUE(restored.lease().is_outrun());
+  }
 }
 
 TEST(Lease, L2_OnlyOneOfTwoTwinsWithTheSameCountGoesOn) {

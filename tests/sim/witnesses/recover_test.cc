@@ -141,7 +141,7 @@ TEST(Recover, EmptyEtcdIsRebuiltHoweverARunIsInterrupted) {
   stall_at_each_step({}, /*has_backup=*/false, /*one_is_silent=*/false);
 }
 
-TEST(Recover, DISABLED_EmptyEtcdIsRebuiltBesideASilentNode) {
+TEST(Recover, EmptyEtcdIsRebuiltBesideASilentNode) {
   const int given = GTEST_FLAG_GET(random_seed);
   for (const int seed : {given, 8, 15}) {
     GTEST_FLAG_SET(random_seed, seed);
