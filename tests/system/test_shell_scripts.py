@@ -57,6 +57,26 @@ def test_the_last_slots_go_to_the_earliest_inserts(up, transport, in_flight):
         assert [answer for answer, _ in itertools.groupby(answers)] == ["ok", "full"]
 
 
+def test_the_last_slots_go_to_the_earliest_inserts_after_an_outage(up):
+    cluster = up(nodes=2, transport="tcp")
+    cluster.perform(["create a"])
+    status = cluster.status()
+    count = status["slots"]["free"] - 300
+    assert set(overlapped(cluster, inserts("a", range(0, 2 * count, 2)))) == {"ok"}
+    shell = cluster.shell(deadline_ms=3000, in_flight=1024)
+    assert shell.ask("count a") == f"ok {count}"
+    send(signal.SIGSTOP, status["nodes"])
+    assert shell.ask("insert a 1 0 0 1").startswith("error unavailable")
+    send(signal.SIGCONT, status["nodes"])
+    cluster.await_mirrors()
+    eventually(lambda: shell.ask("count a") == f"ok {count}")
+    time.sleep(0.1)
+    prices = random.Random(1).sample(range(1, 2 * count, 2), 400)
+    shell.tell("\n".join(inserts("a", prices)))
+    answers = [shell.hear().removeprefix("error ")[:4] for _ in prices]
+    assert [answer for answer, _ in itertools.groupby(answers)] == ["ok", "full"]
+
+
 def test_inserts_that_no_home_takes_fail_together(up):
     cluster, count, deadline_ms = up(nodes=2), 60, 500
     cluster.perform(["create a"])
