@@ -344,6 +344,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With `--in-flight`, chance decided which inserts were `full`](bugs/shell-races-for-the-last-slots.md)
 - [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
 - [Without a stock of slots, `--in-flight` made every update in turn](bugs/shell-updates-in-turn.md)
+- [After an outage, the shell's inserts raced for the last slots](bugs/shell-remembers-an-outage.md)
+- [race-on-own-mark](bugs/race-on-own-mark.md): a node read its own mark in a data race.
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [A fan's signposts overwrote each other](bugs/signposts-overwrote-each-other.md)

@@ -3,6 +3,21 @@
 [The README](../README.md#known-issues) lists the open bugs. This page has the rest: leads, what is not explained, promises that are still narrow, missed aims, and weak tests.
 [docs/performance.md](../docs/performance.md) has the figures.
 
+## Fixes that are written, but not in the product
+
+Each is in [patches](patches), against 732135e or its parent. None has passed a full run of CI.
+
+| patch | what it mends | what it lacks |
+| --- | --- | --- |
+| `look-before-serving` | Nodes that are restored with their witnesses answer no new connection, if etcd is prompt. | It passes the witnesses' stories with 16 seeds, and has not run on real processes. A new connection can wait 250 ms, which may cause needless failovers. |
+| `full-after-a-cancel` | Both wrong answers `full`. | `Deadline.D1_SearchOfAllMemory*` then fails with seeds 1 to 15, probably for `check_rest`. Its changed story was not seen to fail without it. |
+| `spare-blocks` | A paused machine of many nodes no longer blocks clients. | A new wire version, the sanitizers, and `kBytesThatANodeMaps` in `check_host`. The sparse file grows to 1.1 TiB. |
+| `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
+| `way-back` | The advice of `status` after a power loss. A rebooted node answers before it is known as an heir, which looks like an old etcd. | It also names `down --give-up-data` on a truly old etcd, beside living nodes. |
+| `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
+| `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
+| `superseded-islands` | It replaces two scenes that needed a cut-off minority to acknowledge inserts. | It has passed only once. |
+
 ## Not explained
 
 - Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
@@ -19,6 +34,8 @@
 
 These could be losses or wrong answers:
 
+- The tutorial's `match` does not name the resting order if its insert stays in doubt, and its `surely` does not look at the time after `NotDone`.
+- A named tuple with foreign names goes by position, so a row of pandas' `itertuples()` could store its index as the price.
 - A node that cannot record its end because etcd fails just then counts as silent after a reboot.
 - In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.
@@ -28,6 +45,9 @@ These could be losses or wrong answers:
 
 These could cost time or memory:
 
+- In two runs with up to 400 calls open, 59 to 92% of three clients' takes failed after the faults had ended. One was on overloaded cores. Neither was repeated alone.
+- What a dead client leaves: `Unlinker::try_as_remembered` erases a hint before its CAS has won, and a replace can erase the old hint while the new one is still queued. Tokens for marks would probably make more cancels fail.
+- `in_steps` holds one place of the admission for a whole clear, and a drop is admitted twice.
 - An idle client whose connections were silently dropped suspects every node, and repairs healthy homes. One whose connection is reset while DNS is away would be cut off.
 - The failures of a loop that polls every 10 ms may also strike an asyncio or epoll loop whose handlers take that long. Those beside an amended order may strike a client on a crowded core.
 - With `cache_bytes` of 64 KiB, a client's heap grew by 7.3 MiB over 30,000 lists, and another by 6 MB over 32,000 creates and drops. `RecentInserts`, `Sightings` and the takers' hints are outside that limit.
@@ -127,4 +147,5 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
   whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
 - The simulators run the steps of `recover` on etcd and those on the homes apart. The chroniclers, and the loop that joins those steps, run only in system tests.
+- The old scenes of `test_when_both_copies_are_gone_*` and `Upkeep.JanitorWithShortRoundTrips*` should come back as expected failures. A second reader confirmed `PriceLevel.SlotsComeBackSoon*`, but not `Protection.OutlastsAnySequence*`.
 - Many known issues have no test yet. The README says which.

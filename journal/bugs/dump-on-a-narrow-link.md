@@ -25,3 +25,6 @@ Only lists that are `unavailable` count now. `test_lost_lists_do_not_make_a_dump
 **K22** was found by reading, and staged with homes that have a copy in sight and cannot serve, so that they are not written off. A narrow pass gave up after a few of their lists, and the dump ended if that pass had got nowhere.
 It now goes on until each list that is left has failed alone, or without waiting. That costs a deadline for each such list, and a look at the homes for every two.
 `test_lists_that_wait_in_vain_*` failed in one of two runs before. It depends on the order of the lists.
+
+**That did not mend K22.** The test still failed in two runs of three, in which the distant dump lacked 7 of 21 and 2 of 28 sound lists. The cause is not known, and there are two untried guesses.
+`has_failed_by_itself` stays set after any quick failure, even one that a clogged link has caused. And `homes_out_of_reach` looks through the same link, so it may have sound homes written off.
