@@ -265,6 +265,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Python aborted at exit while a daemon thread was dropping a client](bugs/python-exit.md)
 - [Python refused an array of price, time, id and quantity](bugs/python-field-called-quantity.md)
 - [Python stored ids as prices, and dropped an account](bugs/python-field-names.md)
+- [Python stored a data frame's index as the price](bugs/python-index-as-price.md)
 - [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
 - [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
@@ -345,6 +346,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
 - [Without a stock of slots, `--in-flight` made every update in turn](bugs/shell-updates-in-turn.md)
 - [After an outage, the shell's inserts raced for the last slots](bugs/shell-remembers-an-outage.md)
+- [As an outage ended, the shell's inserts raced for the last slots](bugs/shell-races-as-an-outage-ends.md)
+- [A repeated `resolve` of the shell told of another update](bugs/shell-resolves-another-update.md)
 - [race-on-own-mark](bugs/race-on-own-mark.md): a node read its own mark in a data race.
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
@@ -392,6 +395,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial hung in the interpreter that it starts](bugs/tutorial-at-the-prompt.md)
 - [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
+- [The tutorial did not name an order that might rest](bugs/tutorial-hides-a-resting-order.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [A recent snapshot or a frozen island gave stale answers](bugs/recent-snapshot.md)
 - [One challenge led to the next](bugs/challenge-after-challenge.md)

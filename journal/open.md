@@ -34,8 +34,6 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 
 These could be losses or wrong answers:
 
-- The tutorial's `match` does not name the resting order if its insert stays in doubt, and its `surely` does not look at the time after `NotDone`.
-- A named tuple with foreign names goes by position, so a row of pandas' `itertuples()` could store its index as the price.
 - A node that cannot record its end because etcd fails just then counts as silent after a reboot.
 - In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.

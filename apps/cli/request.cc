@@ -79,6 +79,7 @@ constexpr auto kForms = std::to_array<Form>({
     {"replace LIST PRICE TIME ID OLD NEW", FARLIST_REPLACE, Reach::kKey, kUpdates, ok},
     {"take LIST LIMIT_PRICE QUANTITY [ACCOUNT]", FARLIST_TAKE, Reach::kList, kUpdates, ok_taken},
     {"resolve", FARLIST_RESOLVE, Reach::kEveryList, kUpdates, ok_resolved},
+    {"dismiss", FARLIST_RESOLVE, Reach::kEveryList, kUpdates, ok},
     {"walk LIST [LIMIT]", FARLIST_ADVANCE, Reach::kList, kReads, end_count, entry_lines},
     {"range LIST LOW HIGH", FARLIST_RANGE, Reach::kList, kReads, end_count, entry_lines},
     {"depth LIST LEVELS", FARLIST_DEPTH, Reach::kList, kReads, end_count, level_lines},

@@ -6,10 +6,8 @@
 
 **Cause.** After a failure the shell [disregards its stock of slots](shell-updates-in-turn.md), so that inserts fail together. Only an `ok` or a `full` ended that, however old the failure was.
 
-**Fix.** It also ends if no such update is in flight and the last failure is 20 ms old.
+**Fix.** It also ends if no such update is in flight and the last failure is 20 ms old. [A later fix](shell-races-as-an-outage-ends.md) replaced that.
 
 **Cost.** After a rest within an outage, the first failure takes a deadline of its own again.
-
-**What remains.** Updates that are in flight as an outage ends still race.
 
 **Test.** `test_the_last_slots_go_to_the_earliest_inserts_after_an_outage`, which failed before.

@@ -106,7 +106,8 @@ def _places(names: tuple[str, ...], is_tuple: bool) -> Sequence[int]:
     if sorted(given) == sorted(wanted):
         return [given.index(name) for name in wanted]
     renamed = {meant: name for name, meant in zip(given, wanted) if name != meant}
-    is_clear = not any(name in ours for name in renamed.values())  # The order counts, unless a name contradicts it.
+    # The order counts, unless a name contradicts it. pandas puts a row's index before its columns.
+    is_clear = not any(name in ours for name in renamed.values()) and given[:1] != ["index"]
     # An array's columns may come from a file in any order, unless they have numpy's names for nameless ones.
     # One other name can only mean the number that is left. A fifth field could be anything.
     if not is_tuple and given != [f"f{place}" for place in range(len(given))]:

@@ -118,6 +118,40 @@ def test_the_shell_resolves_each_of_several_doubts(up):
     assert 0 <= untold <= sum(answer.startswith("error") for answer in told)
 
 
+def test_a_repeated_resolve_of_the_shell_tells_of_the_same_update(up):
+    cluster = up(transport="tcp", latency_us=5000)
+    cluster.perform(["create asks", "insert asks 995 1 7 100000", "create b"])
+    nodes, shell, other = cluster.status()["nodes"], cluster.shell(deadline_ms=400), cluster.shell(in_flight=256)
+
+    def ends_unknown(line, await_the_moment):
+        eventually(lambda: all("error" not in shell.ask(f"first {name}") for name in ("asks", "b")))
+        shell.tell(line)
+        await_the_moment()
+        send(signal.SIGSTOP, nodes)
+        answer = shell.hear()
+        send(signal.SIGCONT, nodes)
+        return answer.startswith("error unknown")
+
+    def await_the_first_cancel():
+        while other.ask("find b 0 0 0") != "absent" and not select.select([shell.process.stdout], [], [], 0)[0]:
+            pass
+
+    def clear_ends_unknown():
+        ask_all(other, inserts("b", random.sample(range(1000), 1000)))
+        return ends_unknown("clear b", await_the_first_cancel)
+
+    eventually(lambda: ends_unknown("take asks 995 1", lambda: time.sleep(random.uniform(0.005, 0.03))))
+    eventually(clear_ends_unknown)
+    assert all("a clear or a drop" in shell.ask("resolve") for _ in range(3))
+    assert shell.ask("dismiss") == "ok"
+    told = eventually(lambda: shell.ask("resolve"), lambda one: "error unavailable" not in one)
+    # On a crowded host the take may be over a minute old.
+    assert told.startswith(("ok 995 1 7 1 ", "not_done", "error forgotten")) and "a clear" not in told
+    if told.startswith("error"):
+        assert shell.ask("dismiss") == "ok"
+    assert shell.ask("dismiss").startswith("error invalid")
+
+
 def test_a_batch_whose_client_is_closed_tells_what_took_effect(farlist, up):
     cluster, orders = up(memory_mib=16, latency_us=5000), [(n % 1000, n, n, 1) for n in range(30_000)]
     with farlist.connect(cluster.address, deadline_s=PATIENCE_S) as observer, ThreadPoolExecutor(1) as pool:
@@ -216,6 +250,27 @@ def test_the_tutorial_gives_up_a_disconnect_and_names_an_order_that_it_leaves(fa
     assert raised.value.resting == side.insert.call_args.args[0]
 
 
+def test_the_tutorial_names_an_order_whose_insert_stays_in_doubt(farlist):
+    code, silent = tutorial_functions(), farlist.Unavailable("silent")
+    code["PATIENCE_S"] = -1
+    side = Mock(take=Mock(return_value=None), insert=Mock(side_effect=farlist.Unknown("in doubt")))
+    with pytest.raises(farlist.Unknown) as raised:
+        code["submit"](Mock(resolve=Mock(side_effect=silent)), {-1: side, 1: side}, 1, 1, 995, 10)
+    assert raised.value.resting == side.insert.call_args.args[0]
+    side.insert.side_effect = silent
+    with pytest.raises(farlist.Unavailable) as raised:
+        code["submit"](Mock(), {-1: side, 1: side}, 1, 1, 995, 10)
+    assert not hasattr(raised.value, "resting")
+
+
+def test_the_tutorial_gives_up_a_call_that_is_never_done(farlist):
+    code = tutorial_functions()
+    code["PATIENCE_S"] = -1
+    call = Mock(side_effect=[farlist.Unknown("in doubt")] * 10)
+    with pytest.raises(farlist.Unavailable):
+        code["surely"](Mock(resolve=Mock(side_effect=farlist.NotDone("not done"))), call)
+
+
 @pytest.mark.long
 def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
     """In full memory a cancel leaves no receipt, and is forgotten at once. Only some pauses catch one."""
@@ -241,6 +296,12 @@ def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
     def resolve():
         return eventually(lambda: shell.ask("resolve"), lambda one: "error unavailable" not in one)
 
+    def resolve_or_dismiss():
+        answer = resolve()
+        if answer.startswith("error"):
+            assert shell.ask("dismiss") == "ok"
+        return answer
+
     def clear_is_in_doubt():
         ask_all(filler, inserts("b", random.sample(range(1000), 1000)))
         return doubts_of(["clear b"], lambda: filler.ask("find b 0 0 0") == "absent")
@@ -250,6 +311,6 @@ def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
         eventually(lambda: "error full" in ask_all(filler, inserts("a", itertools.islice(more, 70)))[-1])
         lines = cancels("a", [prices.pop() for _ in range(60)])
         doubts = doubts_of(lines, lambda: not time.sleep(random.uniform(0.01, 0.13)))
-        if "forgotten" in " ".join(resolve() for _ in range(doubts)):
+        if "forgotten" in " ".join(resolve_or_dismiss() for _ in range(doubts)):
             break
     assert "a clear or a drop" in resolve()

@@ -44,6 +44,14 @@ def test_fields_whose_meaning_is_in_doubt_are_refused(farlist, book):
     assert not book
 
 
+@pytest.mark.parametrize("names", ["Index px ts oid", "Index px ts oid qty"])
+def test_the_index_of_a_data_frame_is_not_taken_for_the_price(farlist, book, names):
+    row = namedtuple("Pandas", names)(*range(len(names.split())))
+    with pytest.raises(farlist.Invalid, match="not Index, px"):
+        book.insert_many([row])
+    assert not book
+
+
 def test_a_changed_entry_keeps_its_account(book):
     book.insert((995, 1, 7), 100, account=42)
     old = book.first()

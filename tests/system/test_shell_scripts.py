@@ -77,6 +77,29 @@ def test_the_last_slots_go_to_the_earliest_inserts_after_an_outage(up):
     assert [answer for answer, _ in itertools.groupby(answers)] == ["ok", "full"]
 
 
+def test_the_last_slots_go_to_the_earliest_inserts_as_an_outage_ends(up):
+    cluster = up(nodes=2, transport="tcp")
+    cluster.perform(["create a"])
+    status = cluster.status()
+    count = status["slots"]["free"] - 300
+    assert set(overlapped(cluster, inserts("a", range(0, 2 * count, 2)))) == {"ok"}
+    shell = cluster.shell(deadline_ms=3000, in_flight=1024)
+    assert shell.ask("count a") == f"ok {count}"
+    first, *others = inserts("a", random.Random(1).sample(range(1, 2 * count, 2), 901))
+    send(signal.SIGSTOP, status["nodes"])
+    shell.tell(first)
+    time.sleep(2.5)
+    shell.tell("\n".join(others[:500]))
+    assert shell.hear().startswith("error unavailable")
+    time.sleep(0.1)
+    send(signal.SIGCONT, status["nodes"])
+    answers = [shell.hear() for _ in others[:500]]
+    shell.tell("\n".join(others[500:]))  # On a crowded host those may all have run out of time.
+    answers += [shell.hear() for _ in others[500:]]
+    definite = [answer.removeprefix("error ")[:4] for answer in answers if not answer.startswith("error un")]
+    assert [answer for answer, _ in itertools.groupby(definite)] == ["ok", "full"]
+
+
 def test_inserts_that_no_home_takes_fail_together(up):
     cluster, count, deadline_ms = up(nodes=2), 60, 500
     cluster.perform(["create a"])

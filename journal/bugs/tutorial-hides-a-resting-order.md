@@ -1,0 +1,11 @@
+# The tutorial did not name an order that might rest
+
+**Found by** a tester of the clients, as a lead.
+
+**How it showed.** If the insert of an order's rest stayed in doubt, the error had no `resting`, so a caller could submit that rest twice. And `surely` never gave up a call whose every try ended `not_done`.
+
+**Cause.** The insert stood before the `try`, and only `Unavailable` looked at the time.
+
+**Fix.** Every error names the order, unless the insert is known to have failed. `surely` looks at the time after `NotDone` too. That costs nothing.
+
+**Test.** `test_the_tutorial_names_an_order_whose_insert_*` and `test_the_tutorial_gives_up_a_call_*`, which failed before.
