@@ -298,6 +298,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A restarted janitor left `janitor_down` behind](bugs/restarted-janitor.md)
 - [A `restore` that was cut off brought cancelled orders back](bugs/restore-repeats-a-doubt.md)
 - [`status` was healthy while every node refused etcd](bugs/restored-etcd-passes-for-healthy.md)
+- [Machines that were restored together answered until their next routine look at etcd](bugs/restored-together.md)
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)

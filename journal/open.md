@@ -9,7 +9,6 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 
 | patch | what it mends | what it lacks |
 | --- | --- | --- |
-| `look-before-serving` | Nodes that are restored with their witnesses answer no new connection, if etcd is prompt. | It passes the witnesses' stories with 16 seeds, and has not run on real processes. A new connection can wait 250 ms, which may cause needless failovers. |
 | `full-after-a-cancel` | Both wrong answers `full`. | `Deadline.D1_SearchOfAllMemory*` then fails with seeds 1 to 15, probably for `check_rest`. Its changed story was not seen to fail without it. |
 | `spare-blocks` | A paused machine of many nodes no longer blocks clients. | A new wire version, the sanitizers, and `kBytesThatANodeMaps` in `check_host`. The sparse file grows to 1.1 TiB. |
 | `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |

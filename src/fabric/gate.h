@@ -13,6 +13,7 @@
 //     old directory knows no other name, and must hear what the ledger remembers.
 // G7: The reply to any other message is *held* until the keeper has asked again, after the message
 //     has run. So witnesses have heard of all that a client has, whatever the clocks say.
+// G8: A new connection's messages run only once the keeper has *vetted* it (L11).
 #pragma once
 
 #include <algorithm>
@@ -34,7 +35,7 @@ constexpr size_t kForebears = 64;
 // The clock and the waking are left to host_gate.h, or to the simulator.
 class Gate {
  public:
-  using Ticket = uint64_t;  // Counts the challenges, or the batches of held replies.
+  using Ticket = uint64_t;  // Counts the challenges, the connections, or the batches.
 
   explicit Gate(NodeMemory ledger) : ledger_(std::move(ledger)) {}
   virtual ~Gate() = default;
@@ -49,6 +50,12 @@ class Gate {
     return ticket;
   }
   bool admits(Ticket ticket) const { return answered_ >= ticket && now() < open_until_; }
+  Ticket arrive() {
+    const Ticket ticket = ++arrivals_;
+    wake_keeper();
+    return ticket;
+  }
+  bool has_vetted(Ticket arrival) const { return vetted_ >= arrival; }
   // For a message that has run. Gives the batch that its reply joins.
   Ticket hold() {
     const Ticket batch = closed_batches_ + 1;
@@ -72,6 +79,12 @@ class Gate {
     wake_server();
   }
   void shut() { open_until_ = 0; }
+  Ticket arrivals() const { return arrivals_; }
+  void vet(Ticket arrival) {
+    if (has_vetted(arrival)) return;
+    vetted_ = arrival;
+    wake_server();
+  }
   bool holds_replies() const { return !has_released(latest_batch_); }
   // Later replies join the next batch.
   Ticket close_batch() { return ++closed_batches_; }
@@ -100,6 +113,8 @@ class Gate {
   NodeMemory ledger_;
   std::atomic<Ticket> asked_ = 0;
   std::atomic<Ticket> answered_ = 0;
+  std::atomic<Ticket> arrivals_ = 0;
+  std::atomic<Ticket> vetted_ = 0;
   std::atomic<Nanos> open_until_ = 0;
   std::atomic<Ticket> latest_batch_ = 0;
   std::atomic<Ticket> closed_batches_ = 0;

@@ -9,13 +9,16 @@ class Pass {
  public:
   enum class Reach : uint8_t { kAll, kLedger };  // G6
 
-  explicit Pass(Gate* gate = nullptr, Reach reach = Reach::kAll) : gate_(gate), reach_(reach) {}
+  explicit Pass(Gate* gate = nullptr, Reach reach = Reach::kAll)
+      : gate_(gate), reach_(reach), arrival_(gate != nullptr ? gate->arrive() : 0) {}
 
   bool reaches(RegionId first) const { return reach_ == Reach::kAll || first == kToTheLedger; }
   void challenge() {
     if (gate_ != nullptr) ticket_ = gate_->challenge();
   }
-  bool is_valid() const { return gate_ == nullptr || gate_->admits(ticket_); }
+  bool is_valid() const {
+    return gate_ == nullptr || (gate_->has_vetted(arrival_) && gate_->admits(ticket_));
+  }
   NodeMemory* ledger() const { return gate_ != nullptr ? &gate_->ledger() : nullptr; }
 
   // Runs the message. Its reply goes into `out`, but only by `release` if it is to be held (G7).
@@ -34,6 +37,7 @@ class Pass {
  private:
   Gate* gate_;
   Reach reach_;
+  Gate::Ticket arrival_;
   Gate::Ticket ticket_ = 0;
   HeldReplies held_;
 };

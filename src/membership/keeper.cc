@@ -14,7 +14,8 @@ struct Keeper::Mailbox {
     std::optional<RecordVisit> visit;
     std::optional<Seats> wish;
     std::optional<Nanos> seating_pause;
-    std::optional<Beat> logged;
+    std::optional<Answer<Beat>> logged;
+    std::optional<Answer<Beat>> look;
   };
 
   template <typename T>
@@ -111,6 +112,7 @@ void Keeper::read_mail() {
   if (mail.wish) lease_.wish_for(std::move(*mail.wish));
   if (mail.seating_pause) tend_at_ = gate().now() + *mail.seating_pause;
   if (mail.logged) lease_.hear_logged(*mail.logged);
+  if (mail.look) lease_.hear_look(*mail.look);
   if (!mail.visit) return;
   lease_.hear(*mail.visit, gate().now());
   const std::scoped_lock lock(mutex_);
@@ -139,6 +141,14 @@ Nanos Keeper::tend_seats_if_due() {
   };
   for_seating_->submit(std::move(log), [] {});
   return Lease::kBeatPeriod;
+}
+
+void Keeper::begin_look() {
+  auto job = [mailbox = mailbox_, self = parts_.self](Directory& plain) {
+    Store& store = static_cast<ClusterDirectory&>(plain).store();
+    mailbox->post(&Mailbox::Mail::look, log_beat(store, self, Beat()));
+  };
+  for_visits_->submit(std::move(job), [] {});
 }
 
 void Keeper::begin_visit(RecordVisit visit) {

@@ -53,6 +53,7 @@ class Keeper final : private Lease::Host {
   fabric::Gate& gate() override { return *parts_.gate; }
   Ledgers& ledgers() override { return *ledgers_; }
   void begin_visit(RecordVisit visit) override;
+  void begin_look() override;
   void note_beat(Beat beat) override { parts_.lock.note_beat(beat); }
   uint64_t draw() override { return entropy_(); }
 

@@ -15,6 +15,8 @@ constexpr Nanos kRetryPause = 100 * kMillisecond;
 constexpr Nanos kLeastPatience = 3 * kMillisecond;
 constexpr Nanos kMostPatience = 500 * kMillisecond;
 constexpr Nanos kPatienceInReplyTimes = 4;
+// Enough to connect to etcd again, and to log in.
+constexpr Nanos kLongestLook = 250 * kMillisecond;
 
 // Says whether the ledger now has the desired word, and makes the swap expect what it has.
 bool settle(Ledgers::Swap& swap, uint64_t found) {
@@ -48,7 +50,38 @@ Nanos Lease::step(Host& host) {
   Nanos due = round_ || batch_ ? canvass(host, now) : next_beat_at_;
   if (!round_) due = std::clamp(next_beat_at_, now, std::max(now, due));
   if (change_ == Change::kAwaitsRecord || is_summoned()) visit_if_due(host, now, {});
-  return due - now;
+  return std::min(due - now, vet_arrivals(host));
+}
+
+// L11. Gives the time until it should be called again.
+Nanos Lease::vet_arrivals(Host& host) {
+  fabric::Gate& gate = host.gate();
+  const Nanos now = gate.now();
+  if (look_ && (look_->is_answered || now >= look_->overdue_at)) {
+    was_look_late_ = now >= look_->overdue_at;
+  }
+  if (look_ && look_->is_answered) {
+    gate.vet(look_->arrival);
+    look_.reset();
+  }
+  const fabric::Gate::Ticket latest = gate.arrivals();
+  if (!gate.has_vetted(latest) && !look_ && !lacks_the_log_) {
+    look_ = {latest, now + kLongestLook};
+    host.begin_look();
+  }
+  // Clients take a node that keeps them waiting, while others do not, for failed.
+  if (lacks_the_log_ || was_look_late_) gate.vet(latest);
+  return look_ && now < look_->overdue_at ? look_->overdue_at - now : kBeatPeriod;
+}
+
+void Lease::hear_logged(const Answer<Beat>& logged) {
+  lacks_the_log_ = !logged;
+  if (logged && beat_.is_outrun_by(logged->word)) is_outrun_ = true;
+}
+
+void Lease::hear_look(const Answer<Beat>& logged) {
+  hear_logged(logged);
+  if (look_) look_->is_answered = true;
 }
 
 bool Lease::is_carried_by(const Seats& in_favour, bool has_record) const {

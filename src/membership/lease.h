@@ -32,6 +32,8 @@
 //     quorum, and only then judges it. A process that finds a summons removes it, and does without
 //     that witness until it has then rewritten its record. So a process that has woken makes the
 //     fence fail, however late that comes, or else learns of it before it serves.
+// L11: A restore breaks every connection that has been used since the snapshot. So a new connection
+//     waits for a *look* at the logged beat, unless etcd is away or slow.
 #pragma once
 
 #include <map>
@@ -58,6 +60,8 @@ class Lease {
     virtual Ledgers& ledgers() = 0;
     // Has the visit run, and then handed to `hear`.
     virtual void begin_visit(RecordVisit visit) = 0;
+    // Has the logged beat read, and then handed to `hear_look`.
+    virtual void begin_look() = 0;
     // Told of each beat before that is sent.
     virtual void note_beat(Beat beat) = 0;
     // Random bits that do not follow from this process's memory, so that its copies get others.
@@ -70,11 +74,12 @@ class Lease {
   explicit Lease(NodeId self) : self_(self) {}
 
   // Does all that is due, and gives the time until more will be. It must also be called whenever
-  // the gate wakes the keeper, and after each of the next four.
+  // the gate wakes the keeper, and after each of the next five.
   Nanos step(Host& host);
   void hear(const Ledgers::Reply& reply, Nanos now);
   void hear(const RecordVisit& visit, Nanos now);
-  void hear_logged(Beat logged) { is_outrun_ |= beat_.is_outrun_by(logged.word); }
+  void hear_logged(const Answer<Beat>& logged);
+  void hear_look(const Answer<Beat>& logged);
   // The beats begin only after the first wish. Hundreds of new nodes would otherwise all beat in
   // etcd, and keep it too busy to take their witnesses.
   void wish_for(Seats witnesses) { wish_ = std::move(witnesses); }
@@ -83,6 +88,7 @@ class Lease {
   Beat beat() const { return beat_; }
   Beat carried_beat() const { return carried_beat_; }
   bool has_batch() const { return batch_.has_value(); }
+  bool awaits_look() const { return look_ && !look_->is_answered; }
   bool has_deputies() const { return deputies_ || !refusing().empty(); }
   // These two are what the process has last put into its record.
   Beat recorded_beat() const { return recorded_beat_; }
@@ -107,6 +113,12 @@ class Lease {
     bool has_record = false;
   };
 
+  struct Look {
+    fabric::Gate::Ticket arrival = 0;
+    Nanos overdue_at = 0;
+    bool is_answered = false;
+  };
+
   // The dealings with one process. It is sent one message at a time.
   struct Contact {
     // What was last sent. Once that is answered, `expected` is what the ledger holds.
@@ -128,6 +140,7 @@ class Lease {
   bool is_released_by(const Seats& in_favour) const;
 
   void enrol(Host& host, Nanos now);
+  Nanos vet_arrivals(Host& host);
   void take_up_wish();
   void begin_round_if_due(Host& host);
   void end_round(fabric::Gate& gate, const Round& round);
@@ -158,6 +171,9 @@ class Lease {
   std::optional<Ballot> batch_;
   std::map<fabric::Incarnation, Contact> contacts_;
   Nanos usual_reply_time_ = 0;
+  std::optional<Look> look_;
+  bool lacks_the_log_ = false;  // As of the last try.
+  bool was_look_late_ = false;
   bool is_visiting_ = false;
   Nanos next_visit_at_ = 0;
 };

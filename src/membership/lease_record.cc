@@ -83,10 +83,10 @@ Answer<SeatNews> look_up(Directory& directory, const Seats& seats) {
   return SeatNews::of(seats, nodes);
 }
 
-Beat log_beat(Store& store, const NodeInfo& self, Beat carried) {
+Answer<Beat> log_beat(Store& store, const NodeInfo& self, Beat carried) {
   constexpr uint64_t kBeatsBetweenWrites = 10;
   Answer<Record> record = store.get(fmt::format("beats/{}", self.id));
-  if (!record) return {};
+  FARLIST_TRY(record);
   const std::string own = fmt::format("{}\t", self.incarnation);
   Beat logged;
   if (!record->value.starts_with(own) ||

@@ -103,7 +103,7 @@ Answer<SeatNews> look_up(Directory& directory, const Seats& seats);
 
 // L9. Gives the beat that has been logged for this process, if any. If that is some seconds older
 // than `carried`, which must have had a quorum, it logs this one.
-Beat log_beat(Store& store, const NodeInfo& self, Beat carried);
+Answer<Beat> log_beat(Store& store, const NodeInfo& self, Beat carried);
 
 // A lease's request for the record's vote. It blocks, so it runs beside the lease.
 struct RecordVisit {

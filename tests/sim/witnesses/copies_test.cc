@@ -82,6 +82,44 @@ TEST(Copies, L9_NodeThatIsClonedWithItsWitnessesGivesNoStaleAnswer) {
   EXPECT_FALSE(answers_after_cloning(3)) << "the clone answers from its old memory";
 }
 
+// A copy's first routine look at the log comes too late for these clients.
+TEST(Copies, L11_NodesThatAreRestoredTogetherAnswerNoNewConnection) {
+  Story story({.machines = 3});
+  story.trade_busily(0);
+  const std::vector<const Node*> snapshots = old_snapshots(story);
+  story.etcd.slowness = 50 * kMillisecond;
+  for (const Node* snapshot : snapshots) story.restore(*snapshot);
+  EXPECT_FALSE(story.answers(0));
+  EXPECT_FALSE(story.trades_within(Lease::kLength));
+}
+
+TEST(Copies, L11_NewConnectionsSoonStopWaitingForASilentEtcd) {
+  Story story({.machines = 3});
+  const auto wait_for_an_answer = [&] {
+    const Nanos began = story.timeline.now();
+    EXPECT_TRUE(story.answers(0));
+    return story.timeline.now() - began;
+  };
+  story.etcd.health = Etcd::Health::kSilent;
+  EXPECT_LT(wait_for_an_answer(), 300 * kMillisecond);
+  for (int second = 0; second < 60; ++second) {
+    EXPECT_LT(wait_for_an_answer(), 50 * kMillisecond) << second;
+    story.run_for(kSecond);
+  }
+}
+
+TEST(Copies, L11_OnlyTheFirstConnectionWaitsForASlowEtcd) {
+  Story story({.machines = 3});
+  story.etcd.slowness = 400 * kMillisecond;
+  EXPECT_TRUE(story.answers(0));
+  for (int turn = 0; turn < 10; ++turn) {
+    story.run_for(2 * kSecond);
+    const Nanos began = story.timeline.now();
+    EXPECT_TRUE(story.answers(0));
+    EXPECT_LT(story.timeline.now() - began, 50 * kMillisecond) << turn;
+  }
+}
+
 // Two nodes and a busy client stand still with their clocks, so the leases seem to last and the
 // connection seems never to have been idle. Here it is the judge that complains.
 TEST(Copies, L7_RetiredNodesOfAFrozenIslandAnswerNobody) {

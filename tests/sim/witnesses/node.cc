@@ -51,7 +51,8 @@ void Node::Gate::wake_keeper() {
 
 void Node::Gate::wake_server() {
   if (!node_.is_keeping_) return;
-  node_.stage_.judge.note_quorum(node_, node_.lease_.carried_beat());
+  const Beat carried = node_.lease_.carried_beat();
+  if (carried != Beat()) node_.stage_.judge.note_quorum(node_, carried);
   for (Connection* connection : std::exchange(node_.at_the_gate_, {})) {
     if (!connection->is_hung_up()) node_.serve(*connection);
   }
@@ -90,6 +91,9 @@ Node::Node(const Node& original, witnesses::Host host)
   copy_words(original.gate_.words(), gate_.ledger());
   while (gate_.asked() < original.gate_.asked()) gate_.challenge();
   gate_.open(original.gate_.answered(), original.gate_.open_until());
+  while (gate_.arrivals() < original.gate_.arrivals()) {
+    if (const Gate::Ticket one = gate_.arrive(); original.gate_.has_vetted(one)) gate_.vet(one);
+  }
   gate_.copy_batches(original.gate_);
   for (Connection* connection : original.connections_) {
     const bool is_idle = connection->buffers.in.empty() && connection->pass.held_bytes() == 0;
@@ -115,6 +119,7 @@ void Node::wake(bool has_the_address) {
   for (const fabric::Incarnation debtor : debtors_) {
     lease_.hear(Ledgers::Reply{.seat = {.peer = {.incarnation = debtor}}}, now());
   }
+  if (lease_.awaits_look()) begin_look();
   if (running_visit_) begin_visit(*running_visit_);
 }
 
@@ -235,6 +240,7 @@ void Node::begin_keeping() {
   for_visits_ = stage_.open_directory(*this);
   for_seating_ = stage_.open_directory(*this);
   for_log_ = stage_.open_directory(*this);
+  for_looks_ = stage_.open_directory(*this);
   is_keeping_ = true;
   timeline().wake(*this, 0);
   stage_.spawn(*this, [this] { watch_own_record(); });
@@ -375,6 +381,13 @@ void Node::begin_visit(RecordVisit visit) {
     visit.run(*for_visits_, info_);
     running_visit_.reset();
     answered_visit_ = std::move(visit);
+    timeline().wake(*this, 0);
+  });
+}
+
+void Node::begin_look() {
+  stage_.spawn(*this, [this] {
+    lease_.hear_look(log_beat(for_looks_->store(), info_, Beat()));
     timeline().wake(*this, 0);
   });
 }

@@ -83,6 +83,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   Nanos tend_seats_if_due();
   Ledgers& ledgers() override { return *ledgers_; }
   void begin_visit(RecordVisit visit) override;
+  void begin_look() override;
   void note_beat(Beat beat) override;
   uint64_t draw() override { return serial_; }
 
@@ -116,6 +117,7 @@ class Node final : public Process, private Lease::Host, private sim::Actor {
   Stage::Directory for_visits_;
   Stage::Directory for_seating_;
   Stage::Directory for_log_;
+  Stage::Directory for_looks_;
   bool is_logging_ = false;
   std::optional<RecordVisit> running_visit_;
   std::optional<RecordVisit> answered_visit_;
