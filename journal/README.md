@@ -266,6 +266,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Python refused an array of price, time, id and quantity](bugs/python-field-called-quantity.md)
 - [Python stored ids as prices, and dropped an account](bugs/python-field-names.md)
 - [Python stored a data frame's index as the price](bugs/python-index-as-price.md)
+- [A child that was forked beside a line of the log hung](bugs/python-fork-beside-the-log.md)
+- [On Python 3.14, sets did not find walked entries](bugs/python-hash-of-an-entry.md)
 - [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
 - [Python threads that shared a client waited for many deadlines](bugs/python-turns.md)
 - [The simulator's own test could fail by chance](bugs/rare-events-of-the-simulator.md)
@@ -382,6 +384,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)
 - [A take kept reading a hint into a home that was out of reach](bugs/take-remembered-a-home.md)
+- [Takes starve behind cancels of the oldest orders (open)](bugs/takes-behind-cancels.md)
 - [One client's takes started a retry storm](bugs/takes-raced-each-other.md)
 - [Takes waited in line without need](bugs/takes-waited-in-line.md)
 - [A debug build stopped if a task was destroyed just before its client](bugs/task-destroyed-before-its-client.md)
@@ -396,6 +399,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [The tutorial hung in the interpreter that it starts](bugs/tutorial-at-the-prompt.md)
 - [The tutorial's `disconnect` never gave up, and `match` hid a resting order](bugs/tutorial-disconnect.md)
 - [The tutorial's matcher lost fills](bugs/tutorial-loses-fills.md)
+- [Ctrl-C lost a fill of the tutorial's matcher](bugs/tutorial-ctrl-c.md)
 - [The tutorial did not name an order that might rest](bugs/tutorial-hides-a-resting-order.md)
 - [The end of a node's twin passed for its own](bugs/twins.md)
 - [A recent snapshot or a frozen island gave stale answers](bugs/recent-snapshot.md)

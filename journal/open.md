@@ -42,7 +42,6 @@ These could be losses or wrong answers:
 
 These could cost time or memory:
 
-- In two runs with up to 400 calls open, 59 to 92% of three clients' takes failed after the faults had ended. One was on overloaded cores. Neither was repeated alone.
 - What a dead client leaves: `Unlinker::try_as_remembered` erases a hint before its CAS has won, and a replace can erase the old hint while the new one is still queued. Tokens for marks would probably make more cancels fail.
 - `in_steps` holds one place of the admission for a whole clear, and a drop is admitted twice.
 - An idle client whose connections were silently dropped suspects every node, and repairs healthy homes. One whose connection is reset while DNS is away would be cut off.

@@ -263,6 +263,18 @@ def test_the_tutorial_names_an_order_whose_insert_stays_in_doubt(farlist):
     assert not hasattr(raised.value, "resting")
 
 
+def test_the_tutorial_keeps_a_fill_that_ctrl_c_meets(farlist):
+    def take(*_):
+        signal.raise_signal(signal.SIGINT)
+        return farlist.Taken(farlist.Key(995, 1, 7), 10, 0, 0)
+
+    side, handler = Mock(take=take), signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt) as raised:
+        tutorial_functions()["submit"](Mock(), {-1: side, 1: side}, 1, -1, 995, 10)
+    signal.signal(signal.SIGINT, handler)
+    assert raised.value.fills == [(995, 10)]
+
+
 def test_the_tutorial_gives_up_a_call_that_is_never_done(farlist):
     code = tutorial_functions()
     code["PATIENCE_S"] = -1
