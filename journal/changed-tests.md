@@ -379,3 +379,32 @@ Each of these failed in one full run of two, and may fail until its cause is fou
 ## The shell's `dismiss`
 
 `test_a_forgotten_doubt_hides_no_earlier_one_*` now gives `dismiss` after each `forgotten`, since [`resolve` no longer moves on by itself](bugs/shell-resolves-another-update.md). Its scene and its last demand are unchanged.
+
+## Old scenes that came back
+
+A reader who wrote none of these changes held each against its original.
+
+| change | verdict |
+| --- | --- |
+| `test_when_both_copies_are_gone_*` lets the sweep finish (8903323) | **Looser,** since it moved the fault. The old scene is back as `test_when_both_copies_are_gone_before_*`, which may fail by a slot that awaits reuse for 10 s, and by nothing else. |
+| `Upkeep.JanitorWithShortRoundTrips*` kills just after an advance (02756c5) | **Looser,** for the same reason. The old scene is back, with its 4 s, as `Upkeep.DISABLED_JanitorWithShortRoundTrips*`. That wait now holds with seeds 0 to 4,999, but the cause remains. So that story goes on with a janitor that is twice as slow. Of 100 seeds, its successor was late with none after a whole advance, with 4 after a death at a chance moment, and with 44 after a half-done advance. |
+| `Protection.OutlastsAnySequence*` lost its full count (dd58e27) | The old one was wrong, since it demanded homes that nobody needs, which was [a bug](bugs/exchanged-machine.md). But the new one was **looser** than it had to be: no life showed that all homes can still be made. Each now ends with a growth, and demands the full count again. As `farlist grow` does, that repeats while it makes homes, since one pass fell short in 7 lives of 1,000. 3,000 lives pass. |
+
+`DISABLED_CancelCanBeResolved` now shares its scene with a take, and is otherwise the same.
+
+## A second reader of 732135e
+
+All are accepted, by reading.
+
+| change | why it is as strict |
+| --- | --- |
+| `test_identity.py` leaves out `beats/` | The cluster's own nodes write those keys meanwhile, and nothing else does. Every other key and value is still compared. |
+| The simulated etcd takes no transaction without a `failure` branch for an answer | Every call that gives the caller a record goes through `send`, which always has that branch. `learn_cluster_of` has none, and keeps only the cluster's number. Seeds 8 and 15 stay. |
+| `Gate.G2_WaitFor*` and `Lease.L2_CopyDoesNot*` gain a scene | The first turn of each loop is the old story, with its limits. |
+| Two mutations move to `Waymark*LastMachine*` and `Gate.G6_RetiredNodes*` | Their edits are the same. The first filter includes the old one. `L4_*NoEtcd` still runs, but no longer shows by itself that the last beat is needed. |
+
+## Two cut-off nodes and their newcomers
+
+Somebody who did not write [held replies](held-replies.md) ran `superseded_pair` and `superseded_same_address`. Both stop at "the gateway could insert nothing", as G7 demands of two machines among five.
+`test_superseded_islands.py` has their cuts, newcomers and final walks. Its gateway's inserts are acknowledged just before the cut, and none may be once the leases have ended.
+As they did, it waits at most 25 s for the mirrors, and then walks with the default deadline. In five runs of both scenes that wait took under a second. It was not tried against a planted fault.

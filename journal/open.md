@@ -15,10 +15,10 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 | `way-back` | The advice of `status` after a power loss. A rebooted node answers before it is known as an heir, which looks like an old etcd. | It also names `down --give-up-data` on a truly old etcd, beside living nodes. |
 | `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
 | `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
-| `superseded-islands` | It replaces two scenes that needed a cut-off minority to acknowledge inserts. | It has passed only once. |
 
 ## Not explained
 
+- One overloaded run of the prototypes failed its check, and its report was lost, so nothing says what a test should do. [4,097 more runs](overload.md) did not repeat that. It has not been tried since.
 - Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
 - Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
@@ -28,6 +28,17 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 - On overloaded cores, a walk was once `unavailable` for 25 s after one crash in a healthy cluster, and 14 repeats passed. Once no shell could connect for 10 s after a long pause of two of four nodes.
 - Twice, on crowded cores, a scene that restores 300,000 entries outlasted 88 s. With 36 starved nodes, `recover` took 148 s.
 - Once, at a load of 190, `accept --last-copy` left one of twelve homes unproven, and 36 repeats passed. That home probably waited in vain for the era. The command now tries such homes again after the others, which no test shows.
+
+## Known issues, or parts of them, that no test shows
+
+| what the README said | why it has no test |
+| --- | --- |
+| A flood at the port for metrics delays scrapes by seconds. | Not reproduced. Beside one process that connected as fast as it could, the slowest of 173 scrapes took 40 ms. A flood that fills the kernel's backlog was not tried, and stays a limit of P77. |
+| After a stall in nearly full memory, `replay` fails a row whose outcome is forgotten, unless its key is as the row would leave it. | No bug, by reading. That row is not in effect, so the report is true, and [to repeat it](bugs/replay-fails-rows-in-effect.md) could bring a cancelled order back. P113 allows `forgotten` there. |
+| An eavesdropper sees the times of messages. | No bug. No promise hides them, and docs/deploy.md says so. |
+| `dump` can fail after a mass cancel while only some homes lack a mirror. | The story shows the walk at which it would give up. [39 real dumps](bugs/last-machine-began-each-run-anew.md) did not fail. |
+| A few of 50,000 cancels fail straight after a rush. | Not reproduced in 19 simulated runs whose client took 2 to 7 µs for a step. From 10 µs on thousands fail unless they come in rising order, which is the story. |
+| Two to eight updates in a million fail at the target load, and a slow machine's walks can fail. | That load takes 200 machines. The wind tunnel's tests have five, with a slow machine or a cold start. In one of three seeds a walk failed, so its test goes by the time. |
 
 ## Leads that testers had no time for
 
@@ -55,7 +66,7 @@ These could cost time or memory:
 - `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.
 - A node that is refused a thread at SIGTERM does not try again.
 - Two dumps to one file may both fail if they write in lockstep. A remark can still block if another process fills a shared pipe just then.
-- A forked child keeps its parent's port for metrics, and its area of shared memory. A process that has seen one etcd cannot connect to a rebuilt one at the same address.
+- A process that has seen one etcd cannot connect to a rebuilt one at the same address.
 - A library client whose entry relay is a retired node dials it about 20 times a second.
 - `check`, `dump` and `restore` keep about 600 bytes for each list, and `restore` from a pipe took 74 MB for a file of 40. While a home is lost, `status` reads every entry.
 - In a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
@@ -127,6 +138,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 
 ## Tests
 
+- `Upkeep.JanitorWithShortRoundTripsWaitsOut*` fails with seeds 1926 and 3063, the only ones of the first 5,000. The quick janitor takes the duty while the slow one lives.
 - `VeryLongRunOnTheLastMachine.H13_SearchGetsPastItOnce*` fails with seed 34, the only one of the first 48. Only its last four calls of ten are spent in the run, and they pass 29,000 of its 40,000 entries. What holds up the first six is not explained.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
 - `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
@@ -141,7 +153,5 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - `test_one_sided_cuts.py` had relied on its last trades to mend homes without a janitor, and now trades until they are mended.
 - `Paver.RivalsPart*` exceeds its limit with about one seed in 200, and was [loosened](changed-tests.md). A change of timing may bring such a seed among CI's sixteen.
 - `test_when_both_copies_are_gone_*` failed once, at a load of 170, with one slot that stayed `awaiting_reuse`. Its logs were not kept. The guess is an entry of a lost list
-  whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills.
+  whose linked bit had not been written, which the sweep cannot judge. A story shows that such a slot stays, and the test now lets the sweep finish before its kills. Its old scene runs beside it, and may fail.
 - The simulators run the steps of `recover` on etcd and those on the homes apart. The chroniclers, and the loop that joins those steps, run only in system tests.
-- The old scenes of `test_when_both_copies_are_gone_*` and `Upkeep.JanitorWithShortRoundTrips*` should come back as expected failures. A second reader confirmed `PriceLevel.SlotsComeBackSoon*`, but not `Protection.OutlastsAnySequence*`.
-- Many known issues have no test yet. The README says which.

@@ -21,25 +21,34 @@ void season(Story& story, Caller& client) {
   }
 }
 
-// The cancel takes effect, but its client hears nothing more until the call has ended.
+// The removal takes effect, but its client hears nothing more until the call has ended.
+std::string_view verdict_on(const auto& removal, bool is_full) {
+  Story story({10});
+  Caller& filler = story.new_client();
+  for (int64_t price = 100; is_full && story.insert(filler, price) != "full";) ++price;
+  Caller& client = story.new_puppet();
+  story.befall(client, story.link_on_mirror(), Fate::kUnanswered);
+  story.befall(client, story.link_on_primary(), Fate::kUnanswered);
+  const auto removed = story.start(client, removal(client, story.list()));
+  story.await_cues();
+  client.process().mute.set();
+  EXPECT_EQ(answer(story.finish(removed)), "unknown");
+  client.process().mute.reset();
+  constexpr std::array<std::string_view, 3> kVerdicts{"done", "not_done", "forgotten"};
+  return kVerdicts.at(story.run(client, client.resolve()).value().verdict);
+}
+
 TEST(WithoutAFreeSlot, DISABLED_CancelCanBeResolved) {
-  const auto verdict = [](bool is_full) {
-    Story story({10});
-    Caller& filler = story.new_client();
-    for (int64_t price = 100; is_full && story.insert(filler, price) != "full";) ++price;
-    Caller& client = story.new_puppet();
-    story.befall(client, story.link_on_mirror(), Fate::kUnanswered);
-    story.befall(client, story.link_on_primary(), Fate::kUnanswered);
-    const auto removed = story.start(client, client.remove(story.list(), at(10)));
-    story.await_cues();
-    client.process().mute.set();
-    EXPECT_EQ(answer(story.finish(removed)), "unknown");
-    client.process().mute.reset();
-    constexpr std::array<std::string_view, 3> kVerdicts{"done", "not_done", "forgotten"};
-    return kVerdicts.at(story.run(client, client.resolve()).value().verdict);
-  };
-  ASSERT_EQ(verdict(false), "done");
-  const std::string_view told = verdict(true);
+  const auto cancel = [](Caller& client, List list) { return client.remove(list, at(10)); };
+  ASSERT_EQ(verdict_on(cancel, false), "done");
+  const std::string_view told = verdict_on(cancel, true);
+  EXPECT_EQ(told, "done") << "the verdict was " << told;
+}
+
+TEST(WithoutAFreeSlot, DISABLED_TakeCanBeResolved) {
+  const auto take = [](Caller& client, List list) { return client.take(list, 10, 10); };
+  ASSERT_EQ(verdict_on(take, false), "done");
+  const std::string_view told = verdict_on(take, true);
   EXPECT_EQ(told, "done") << "the verdict was " << told;
 }
 
@@ -57,6 +66,22 @@ TEST(SilentNode, DISABLED_CostsLittleMoreThanADeadOne) {
   const Nanos failover = wait_beside(Node::kDead);
   ASSERT_LT(failover, 500 * kMillisecond);
   EXPECT_LT(wait_beside(Node::kFrozen), failover + 200 * kMillisecond) << "the walk was held up";
+}
+
+// Its machine had etcd's leader, so the directory answers nobody until an election has ended.
+TEST(SilentNode, DISABLED_CostsAHomeWithoutAStandbyNoWaitForAnElection) {
+  const auto wait_beside = [](Nanos election) {
+    Story story({10}, {.pages_per_home = 0});
+    World& world = story.world();
+    Caller& client = story.new_puppet();
+    season(story, client);
+    world.set_state(story.machine(story.placement(story.slot_of(10)).primary), Node::kFrozen);
+    world.registry().down = true;
+    world.timeline().after(election, [&world] { world.registry().down = false; });
+    return time_of_a_walk(story, client);
+  };
+  ASSERT_LT(wait_beside(0), kSecond);
+  EXPECT_LT(wait_beside(1200 * kMillisecond), kSecond) << "the walk was held up";
 }
 
 // The node has a queue of other clients' messages, and then answers every one.

@@ -253,5 +253,125 @@ TEST(Crowd, DISABLED_AtOnePriceIsServedWithFewFans) {
   EXPECT_EQ(failures(1), 0) << "calls have failed";
 }
 
+TEST(AllAtOnce, DISABLED_TensOfThousandsOfCancelsSucceed) {
+  const auto failures = [](int64_t count) {
+    Load load;
+    const List list = load.fill(count);
+    return load.failures(load.new_client(kBusy), count, [&](AsyncClient& client, int64_t i) {
+      return client.cancel(list, at(i * 7919 % count));
+    });
+  };
+  ASSERT_EQ(failures(1000), 0);
+  EXPECT_EQ(failures(40'000), 0) << "calls have failed";
+}
+
+TEST(FromAfar, DISABLED_LongWalksSucceedThoughTheRoundTripVaries) {
+  const auto failures = [](bool is_steady) {
+    Load load;
+    const List list = load.fill(20'000);
+    Caller& caller = load.new_distant_client(150 * kMillisecond);
+    caller.process().is_steady = is_steady;
+    int64_t failed = 0;
+    for (int i = 0; i < 10; ++i) failed += load.failures(caller, 1, count_of(list));
+    return failed;
+  };
+  ASSERT_EQ(failures(true), 0);
+  EXPECT_EQ(failures(false), 0) << "calls have failed";
+}
+
+Task<> keep_replacing_orders(AsyncClient& client, List list, int64_t price) {
+  for (;;) {
+    const Result<Handle> order = co_await client.insert(list, at(price), 1);
+    if (order) std::ignore = co_await client.cancel(*order);
+    co_await client.sleep(std::chrono::milliseconds(1));
+  }
+}
+
+// The eras are short while a near client trades, and long only while the other asks for that.
+TEST(FromAfar, DISABLED_InsertAfterARestIsNotLeftInDoubt) {
+  const auto doubts = [](Nanos round_trip) {
+    Load load;
+    const List list = load.fill(1);
+    const List busy = load.fill(0);
+    Process& near = load.new_client({}).process();
+    near.spawn(keep_replacing_orders(near.client(), busy, 0));
+    Caller& caller = load.new_distant_client(round_trip);
+    caller.process().is_steady = false;
+    AsyncClient& client = caller.process().client();
+    int unknown = 0;
+    for (Nanos rest = kSecond / 4; rest < 2 * kSecond; rest += 20 * kMillisecond) {
+      load.rest(rest);
+      const auto end = answer(load.run(caller, client.insert(list, at(rest), 1)));
+      unknown += static_cast<int>(end == "unknown");
+    }
+    return unknown;
+  };
+  ASSERT_EQ(doubts(kMillisecond), 0);
+  EXPECT_EQ(doubts(80 * kMillisecond), 0) << "inserts ended unknown";
+}
+
+// A near client would use more slots than there are, in a list of its own.
+TEST(FromAfar, DISABLED_InsertWinsAFreeSlotInTheEnd) {
+  const auto failures = [](Nanos round_trip) {
+    Load load({.slots_per_home = 32, .pages_per_home = 4});
+    const List list = load.fill(0);
+    const List busy = load.fill(0);
+    Process& near = load.new_client().process();
+    for (int64_t price = 0; price < 8; ++price)
+      near.spawn(keep_replacing_orders(near.client(), busy, price));
+    load.rest(kSecond);
+    Caller& caller = load.new_distant_client(round_trip);
+    int64_t failed = 0;
+    for (int64_t price = 0; price < 3; ++price) {
+      failed += load.failures(caller, 1, [&](AsyncClient& client, int64_t /*i*/) {
+        return client.insert(list, at(price), 1);
+      });
+    }
+    return failed;
+  };
+  ASSERT_EQ(failures(2 * Story::kLatency), 0);
+  EXPECT_EQ(failures(20 * kMillisecond), 0) << "calls have failed";
+}
+
+Task<> keep_finding_in_all(AsyncClient& client, const std::vector<List>& lists, int64_t price) {
+  for (size_t next = price;; ++next) {
+    std::ignore = co_await client.find(lists[next % lists.size()], at(price));
+  }
+}
+
+// One node of twelve carries little, and a client always has thousands of finds to make.
+TEST(OverloadedNode, DISABLED_SlowsAClientDownThoughTheOthersAreIdle) {
+  constexpr Nanos kTimeOfAByte = 4 * kMicrosecond;
+  constexpr Nanos kTolerableQueue = 300 * kMillisecond;  // The window aims at 200 ms at most.
+  const auto longest_queue = [](bool between_machines) {
+    Load load({.machines = 12, .slots_per_home = 200, .pages_per_home = 50, .regions = 72});
+    World& world = load.world();
+    std::vector<List> lists(200);
+    for (List& list : lists) list = load.fill(1);
+    Process& process = load.new_client({.between_machines = between_machines}).process();
+    Node& slow = world.network().nodes()[5];
+    Nanos longest = 0;
+    const auto usual = world.meddler;
+    world.meddler = [&](Process& /*sender*/, NodeId id, std::span<const std::byte> message) {
+      if (id != slow.info.id) return Fate::kDelivered;
+      const Nanos now = world.timeline().now();
+      slow.busy_until = std::max(slow.busy_until, now) + kTimeOfAByte * std::ssize(message);
+      longest = std::max(longest, slow.busy_until - now);
+      return Fate::kDelivered;
+    };
+    for (int64_t price = 0; price < 4000; ++price) {
+      process.spawn(keep_finding_in_all(process.client(), lists, price));
+      load.rest(kMillisecond);
+    }
+    longest = 0;
+    load.rest(2 * kSecond);
+    process.crash();
+    world.meddler = usual;
+    return longest;
+  };
+  ASSERT_LT(longest_queue(/*between_machines=*/false), kTolerableQueue);
+  EXPECT_LT(longest_queue(true), kTolerableQueue) << "the node's queue grew";
+}
+
 }  // namespace
 }  // namespace farlist::sim

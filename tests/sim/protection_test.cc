@@ -1,5 +1,6 @@
 // Whatever happens to its machines, a cluster with room and one healthy janitor ends with two
 // copies and a standby for every home.
+#include "placement/capacity.h"
 #include "sim/room.h"
 #include "sim/story.h"
 
@@ -352,6 +353,18 @@ void live_a_life(uint64_t seed) {
   ASSERT_EQ(cluster.complaint_at_rest(), "") << life << " all return";
   // No homes were made for which there is no room.
   ASSERT_TRUE(has_room(world, 3)) << life << " all return, to " << world.homes() << " homes";
+
+  // Nor does `farlist grow` leave out any that fit. It goes on while the janitors free regions.
+  life += " all return; it is told to grow";
+  for (size_t homes = 0; std::exchange(homes, world.homes()) != world.homes();) {
+    cluster.grow();
+    ASSERT_EQ(cluster.complaint_at_rest(), "") << life;
+  }
+  ASSERT_TRUE(has_room(world, 3)) << life;
+  std::vector<NodeInfo> all;
+  for (const Node& node : world.network().nodes()) all.push_back(node.info);
+  ASSERT_EQ(world.homes(), placement::homes_that_fit(all, [](NodeId /*node*/) { return true; }))
+      << life;
 }
 
 // --gtest_random_seed picks other lives.

@@ -7,6 +7,8 @@ import socket
 import pytest
 
 from harness import inserts, long, send, walk_lines
+from test_known_issues import StillThere, within_ten_seconds
+from test_known_issues_of_commands import timed_known_issue
 from traffic import Traffic
 
 
@@ -102,12 +104,11 @@ def test_with_no_spare_machine_the_survivor_serves_reads_until_its_partner_is_ba
     cluster.perform(inserts("a", [100]))
 
 
-def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_on(up, apart):
-    cluster = up(apart=apart, nodes=4, memory_mib=16)
+def lose_both_copies_and_carry_on(cluster, lets_the_sweep_finish):
     names, prices = [f"list{n}" for n in range(200)], range(5)
     cluster.perform(line for name in names for line in [f"create {name}", *inserts(name, prices)])
-    # A slot that the loss catches without its linked bit is a known issue, with a story of its own.
-    cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
+    if lets_the_sweep_finish:
+        cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
     with cluster.two_nodes_that_homes_need() as doomed:
         send(signal.SIGSTOP, doomed)
     send(signal.SIGKILL, doomed)
@@ -131,7 +132,22 @@ def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_
 
     survivor = min(set(names) - lost)
     cluster.perform([f"insert {survivor} 9 0 0 9", f"cancel {survivor} 9 0 0"])
+
+
+def test_when_both_copies_are_gone_the_answer_is_lost_and_the_other_lists_carry_on(up, apart):
+    cluster = up(apart=apart, nodes=4, memory_mib=16)
+    lose_both_copies_and_carry_on(cluster, lets_the_sweep_finish=True)
     cluster.await_status(lambda status: status["slots"]["awaiting_reuse"] == 0)
+
+
+@timed_known_issue
+@pytest.mark.long
+def test_when_both_copies_are_gone_before_the_sweep_has_finished_no_slot_is_leaked(up, apart):
+    """The loss may catch a slot without its linked bit, which the sweep then cannot judge."""
+    cluster = up(apart=apart, nodes=4, memory_mib=16)
+    lose_both_copies_and_carry_on(cluster, lets_the_sweep_finish=False)
+    if not within_ten_seconds(lambda: cluster.status()["slots"]["awaiting_reuse"] == 0):
+        raise StillThere("a slot still awaits reuse")
 
 
 @pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

@@ -69,6 +69,35 @@ TEST(Tunnel, RampHalvesWhatIsOffered) {
   EXPECT_NEAR(report["updates"]["offered_per_s"], 300, 60);
 }
 
+// For three known issues, which were first seen at the target load on 200 machines.
+Report blow_at_a_busy_list(const Weather& weather, std::vector<std::string> overrides) {
+  overrides.insert(overrides.begin(), {"books.sides=1", "gateways.count=20", "gateways.rate=4000"});
+  Report report = blow({.weather = weather}, overrides);
+  EXPECT_EQ(report["check"]["violations"], 0) << report["check"]["examples"];
+  return report;
+}
+
+TEST(BusyList, DISABLED_FailsNoUpdateBesideASlowMachine) {
+  const Report report = blow_at_a_busy_list({.slow_machines = 1, .slow_ms = 150}, {"seconds=3"});
+  EXPECT_EQ(report["updates"]["errors"], 0) << "updates have failed";
+}
+
+TEST(BusyList, DISABLED_FailsNoUpdateFromAColdStartOnASlowNetwork) {
+  const Report report = blow_at_a_busy_list(
+      {.round_trip_ms = 30, .jitter = 0.8},
+      {"cluster.memory_mib=32", "gateways.count=100", "gateways.rate=20000", "warmup_seconds=0"});
+  EXPECT_EQ(report["updates"]["errors"], 0) << "updates have failed";
+}
+
+// At a fortieth of the rate of updates, its longest walk takes 1.7 s.
+TEST(BusyList, DISABLED_IsWalkedInTimeByASlowMachine) {
+  const Report report =
+      blow_at_a_busy_list({.slow_machines = 1, .slow_ms = 150},
+                          {"cluster.memory_mib=32", "books.deepest=20000", "checkers.count=5",
+                           "checkers.rate=100000", "seconds=6"});
+  EXPECT_LT(report["walks"]["duration_p99_us"].get<double>(), 2.5e6) << "walks took seconds";
+}
+
 class Stalled : public testing::TestWithParam<Stall::Target> {};
 
 TEST_P(Stalled, ShowsInTheTimelineAndChangesNoAnswer) {

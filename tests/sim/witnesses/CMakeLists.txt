@@ -44,6 +44,8 @@ expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileT
   "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesDoNot
   "a healthy node does not answer")
+likely_to_fail(witness_story_test Limits.DISABLED_RepairsGoOnWhileMostMachinesAnswerThoughMostOfTheCouncilDoesNot
+  "no write counts")
 
 # From fresh seeds each time. The log says which, and `--replay SEED` repeats a failure.
 if(FARLIST_SANITIZERS)

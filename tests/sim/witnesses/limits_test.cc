@@ -129,5 +129,18 @@ TEST(Limits, DISABLED_NodeServesWhileMostMachinesAnswerThoughMostOfItsWitnessesD
   EXPECT_TRUE(answers_without_witnesses(3)) << "a healthy node does not answer";
 }
 
+// A repair needs a write to etcd that counts, as the raising of an epoch does.
+TEST(Limits, DISABLED_RepairsGoOnWhileMostMachinesAnswerThoughMostOfTheCouncilDoesNot) {
+  const auto writes_without_seats = [](size_t silent) {
+    Story story({.machines = 8});
+    const Seats seats = story.council().seats;
+    for (size_t i = 0; i < silent; ++i) story.set_state(seats.at(i).node, Is::kPaused);
+    story.run_for(20 * kSecond);
+    return story.raised_epoch() != 0;
+  };
+  ASSERT_TRUE(writes_without_seats(2));
+  EXPECT_TRUE(writes_without_seats(3)) << "no write counts";
+}
+
 }  // namespace
 }  // namespace farlist::witnesses
