@@ -23,6 +23,7 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 - Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
 - One run beside the spines ended with a leaked fan. The 230 leaks that `check` once reported beside an overloaded storm were not examined, and 218 later checks beside a storm passed.
+- A rolling restart on crowded cores gave 124,100 `unavailable`, also long after its end, and none when it ran alone. Once the last of two machines could not be dumped, with seed 221033. [Both](promise-checks.md) were put down to load or a slow etcd, without proof.
 - Three batches of 8,000 ascending inserts ended with 2,791 `unavailable`, at a round trip of 2 ms on a crowded host. A tester's six batches all succeeded.
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200. So did one cancel during an orderly restart of all nodes.
 - On overloaded cores, a walk was once `unavailable` for 25 s after one crash in a healthy cluster, and 14 repeats passed. Once no shell could connect for 10 s after a long pause of two of four nodes.
