@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "base/log.h"
+#include "base/trust.h"
 #include "client/connect.h"
 #include "cluster/bootstrap.h"
 #include "cluster/host_limits.h"
@@ -47,6 +48,7 @@ void remove_shared_memory(const Folder& folder, const std::string& shm_name) {
   fabric::remove_shm_segment(shm_name);
   ControlBlock::remove(shm_name);
   remove_embedded_store(embedded_store_path(shm_name));
+  if (const auto locks = trusted_folder(shared_locks_of(shm_name))) remove_all(*locks, error);
   unlink(record.c_str());
 }
 
@@ -234,6 +236,7 @@ Answer<void> LocalCluster::restart_node(NodeId node) const {
     FARLIST_TRY(last);
     if (!*last) return failure("there is no node {}", node);
     FARLIST_TRY(check_ended(folder_, Role::kNode, node, "node"));
+    FARLIST_TRY((*directory)->check_not_gone_back());  // The new process would only wait.
     return start_successor(Launcher(folder_, lifetime_), (*last)->node, *settings);
   });
 }

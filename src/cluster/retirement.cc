@@ -147,6 +147,7 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   };
   if (const Fate fate = coroner.fate_of(node);
       !node.is_reservation() && fate.kind == Fate::kEnded) {
+    if (!fate.term) FARLIST_TRY(directory.check_not_gone_back());  // No witness was asked.
     if (!gives_up_data) FARLIST_TRY(coroner.check_may_forget(fate));
     return coroner.bring_to_an_end(node, for_good, check_grounds);  // Nothing is left to give up.
   }

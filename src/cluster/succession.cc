@@ -106,7 +106,8 @@ Answer<LedgerId> Succession::take_id(Registration self) {
         last = unneeded.map([&] { return *last; });
       }
     }
-    if (last && (last->ended || last->incarnation == 0))
+    // Where no witness had to be asked, nothing above has heard the council.
+    if (last && fate.kind == Fate::kEnded && !fate.term)
       last = parts_.directory.check_not_gone_back().map([&] { return *last; });
     if (last) last = parts_.coroner.stop_twins(*last, fate).map([&] { return *last; });
     if (!last) {

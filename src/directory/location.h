@@ -33,10 +33,9 @@ class Location {
   EtcdAccess etcd_access() const;
   // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
-  // Where nodes of this host keep their life locks (membership/life_lock.h).
-  std::filesystem::path place_of_locks() const {
-    return folder_.empty() ? "/dev/shm" : folder_ / kProcessesFolder;
-  }
+  // Where nodes of this host keep their life locks (membership/life_lock.h). That is in memory,
+  // unless the cluster has a folder and no `shared_locks_of`.
+  std::filesystem::path place_of_locks() const;
   // The secret is for asking the council (council.h).
   Answer<std::unique_ptr<Store>> open_store(const std::string& secret_file = "",
                                             Heed::Kind heed = Heed::kCouncil) const;
@@ -51,6 +50,12 @@ class Location {
   std::filesystem::path folder_;
   std::string store_address_;
 };
+
+// Where a cluster that has a folder keeps its locks if it has leases. Their files then hold
+// ledgers, which a server must reach without waiting for a disk.
+inline std::filesystem::path shared_locks_of(const std::string& shm_name) {
+  return "/dev/shm/" + shm_name + ".locks";
+}
 
 // Shorthand for those who need nothing else of the location.
 Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster,

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+import harness
 from harness import Cluster, eventually, inserts, send, walk_lines
 
 
@@ -26,11 +27,11 @@ class LocalEtcd:
     def restart_from(self, disks):
         send(signal.SIGKILL, self.members)
         lines = [[word.replace(str(self.disks), str(disks)) for word in line] for line in self.lines]
-        started = [subprocess.Popen(line, stderr=subprocess.DEVNULL) for line in lines]
+        started = [subprocess.Popen([*harness.WRAPPER, *line], stderr=subprocess.DEVNULL) for line in lines]
         self.cluster.children += started
         self.members = [{"pid": member.pid} for member in started]
         for address in by_url(self.cluster).address.split("/")[2].split(","):
-            ask = ["etcdctl", f"--endpoints={address}", "get", "any"]
+            ask = [*harness.WRAPPER, "etcdctl", f"--endpoints={address}", "get", "any"]
             eventually(lambda: subprocess.run(ask, capture_output=True).returncode == 0)
 
 
