@@ -1,0 +1,51 @@
+"""Homes whose last copy cannot be proved current, and `accept`."""
+
+import base64
+import time
+
+import pytest
+
+from deployment import NAMES, deploy  # noqa: F401
+from harness import walk_lines
+from stall import resume, stall  # noqa: F401
+from test_recover import CHRONICLE_S
+
+pytestmark = pytest.mark.long
+# How the key of one of the first homes begins in a request to etcd.
+LOOK_UP_OF_A_HOME = base64.b64encode(b"/farlist/floor/homes/0").decode()[:29]
+
+
+def await_homes_without(cluster, node):
+    cluster.await_status(lambda s: not s["nodes"][node]["homes"] and not s["homes_without_mirror"])
+
+
+def test_the_last_of_three_is_unproven_since_a_silent_machine_may_have_come_back(deploy):  # noqa: F811
+    """Node 0 last saw node 2 silent, and every home on itself and node 1. Yet its copies are out of date."""
+    cluster = deploy(3)
+    cluster.freeze(2)
+    await_homes_without(cluster, 2)
+    time.sleep(CHRONICLE_S)
+    cluster.freeze(0)
+    cluster.thaw(2)
+    await_homes_without(cluster, 0)
+    cluster.trade()
+    cluster.kill(1, 2)
+    cluster.janitor.kill()
+    cluster.start_etcd("empty")
+    cluster.thaw(0)
+    assert "homes are unproven" in cluster.run("recover", "--give-up-data")
+    cluster.run("accept", "--last-copy")
+    assert cluster.script(f"walk {name}" for name in NAMES) == walk_lines(cluster.prices[:-1]) * len(NAMES)
+
+
+@pytest.mark.parametrize("verdict", ["--last-copy", "--loss"])
+def test_an_accept_that_another_overtakes_blames_no_node(deploy, stall, verdict):  # noqa: F811
+    cluster = deploy(3, neighbours=(0, 1, 2))
+    cluster.end_janitor_at_rest()
+    cluster.kill(1, 2)
+    cluster.start_janitor()
+    cluster.await_status(lambda s: s["homes_unproven"] and s["homes_unproven"] + s["homes_lost"] == s["homes"])
+    slower = stall(cluster, "accept", verdict, at=("send", LOOK_UP_OF_A_HOME))
+    assert not cluster.run("accept", verdict).startswith("0 ")
+    assert resume(slower)[0] == 0
+    assert cluster.status()["homes_unproven"] == 0
