@@ -314,6 +314,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A stalled `retire` gave up a node that had woken](bugs/stalled-retire.md)
 - [A stalled `drain` called a node empty that held homes](bugs/stalled-drain.md)
 - [`status` named no way out of a waiting stop, or of a total power loss](bugs/status-names-no-way-out.md)
+- [`status` withheld its advice for a power loss](bugs/status-withholds-the-way-back.md)
+- [In a cluster of `up`, crashes made a restored etcd count](bugs/crash-in-up-loses-the-mark.md)
+- [A crashed node of `up` was replaced or retired on a restored etcd](bugs/succession-on-an-old-etcd.md)
+- [`recover` cannot prove every survivor](bugs/survivors-that-stay-unproven.md)
+- [An `accept` that another had overtaken blamed a silent node](bugs/accept-blames-a-silent-node.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [A node that started on an earlier cluster's backup waited for ever](bugs/node-waits-for-an-earlier-cluster.md)
 - [`recover` advised waking a machine that had rebooted](bugs/recover-advises-waking.md)

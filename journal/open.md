@@ -12,7 +12,6 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 | `full-after-a-cancel` | Both wrong answers `full`. | `Deadline.D1_SearchOfAllMemory*` then fails with seeds 1 to 15, probably for `check_rest`. Its changed story was not seen to fail without it. |
 | `spare-blocks` | A paused machine of many nodes no longer blocks clients. | A new wire version, the sanitizers, and `kBytesThatANodeMaps` in `check_host`. The sparse file grows to 1.1 TiB. |
 | `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
-| `way-back` | The advice of `status` after a power loss. A rebooted node answers before it is known as an heir, which looks like an old etcd. | It also names `down --give-up-data` on a truly old etcd, beside living nodes. |
 | `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
 | `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
 
@@ -28,7 +27,7 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 - Five of 6,000 open calls ended `unknown` without a fault, through relays and at a load of 200. So did one cancel during an orderly restart of all nodes.
 - On overloaded cores, a walk was once `unavailable` for 25 s after one crash in a healthy cluster, and 14 repeats passed. Once no shell could connect for 10 s after a long pause of two of four nodes.
 - Twice, on crowded cores, a scene that restores 300,000 entries outlasted 88 s. With 36 starved nodes, `recover` took 148 s.
-- Once, at a load of 190, `accept --last-copy` left one of twelve homes unproven, and 36 repeats passed. That home probably waited in vain for the era. The command now tries such homes again after the others, which no test shows.
+- Once, at a load of 190, `accept --last-copy` left one of twelve homes unproven, and 36 repeats passed. That home probably waited in vain for the era. The command [tries such homes again](bugs/accept-blames-a-silent-node.md) after the others, which no test shows.
 
 ## Known issues, or parts of them, that no test shows
 
@@ -46,7 +45,6 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 These could be losses or wrong answers:
 
 - A node that cannot record its end because etcd fails just then counts as silent after a reboot.
-- In a cluster of `up` on TCP and etcd, a crash loses the ledger. So an old etcd may count there with no operator, by way of the ends that neighbours record.
 - On shared memory, a second process of a node was not tried after /dev/shm was emptied.
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
 - Eras that a shortage hastens shorten the minute of `resolve` to as little as 13 s, while `status` can be healthy. P113 allows that, and the answer is then `forgotten` (K6).

@@ -6,6 +6,7 @@
 
 In the first case one of the machine's two nodes also ended while the other waited, in three runs of seven, so that homes took no writes. Since [leavers count on no leaver](leavers-count-on-each-other.md) both wait and serve, in three runs of three.
 A node cannot know that its neighbour is to stop until that says so. So one that is told to stop first can still end alone, and `retire` then mends it.
+`test_a_machine_whose_nodes_are_stopped_in_turn_*` shows that, and is expected to fail. If each node weighed its whole machine's vote, no single node could be restarted beside a dead machine, so that was not built.
 
 **Cause.** The advice knew of one case only, that of too few votes.
 

@@ -1,6 +1,7 @@
 """Whole machines stop, crash and reboot. life_cycle.py runs many more sequences than these."""
 
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +10,9 @@ import pytest
 
 from apart import fail_if_namespaces_are_required
 from harness import eventually
-from trading_site import Site
+from test_known_issues import StillThere
+from test_known_issues_of_commands import timed_known_issue
+from trading_site import Site, within
 
 pytestmark = pytest.mark.long
 
@@ -55,7 +58,29 @@ def test_status_says_what_lets_a_machine_reboot_beside_a_dead_one(found):
     assert site.can_read()
 
 
-@pytest.mark.xfail(strict=False, reason="it fails now and then, for an unknown cause")
+@timed_known_issue
+def test_a_machine_whose_nodes_are_stopped_in_turn_beside_a_dead_one_serves_on(found):
+    site = found(machines=3, nodes_each=2)
+    site.take("die 2")
+    site.await_status(lambda s: not (s["nodes"][2]["homes"] or s["nodes"][5]["homes"] or s["homes_without_mirror"]))
+    council = site.status()["quorums"]["council"]
+    units = [unit for node, unit in sorted(site.machines[0].nodes.items(), key=lambda one: one[0] in council)]
+    for unit in units:
+        with site.lock:
+            unit.wanted = False
+            unit.signal(signal.SIGTERM)
+        within(40 if unit is units[0] else 10, lambda: not unit.runs())
+    if [unit.runs() for unit in units] == [False, True]:
+        raise StillThere("one node has ended, and the other waits")
+
+
+def test_status_names_the_way_back_if_only_a_witness_has_kept_its_power(found):
+    site = found(machines=3, witnesses=1)
+    site.take("cut 0 1")
+    advice = site.run("status")
+    assert "down --give-up-data" in advice and "init --restore" in advice and "by itself" not in advice
+
+
 def test_status_names_the_way_back_after_all_machines_have_lost_power(found, tmp_path):
     site = found(machines=3)
     with site.books:  # No trade is to follow the dump.

@@ -55,6 +55,7 @@ def test_a_backup_that_knows_no_running_node_leads_to_recover_and_not_to_retire(
     status = cluster.start("status", "--health", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     said = status.communicate()[0]
     assert status.returncode != 0 and "farlist recover" in said and "farlist retire" not in said
+    assert "--give-up-data" not in said
 
 
 def test_a_member_that_has_founded_an_etcd_of_its_own_is_down(floor):  # noqa: F811
