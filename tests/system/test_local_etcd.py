@@ -26,11 +26,14 @@ class LocalEtcd:
 
     def restart_from(self, disks):
         send(signal.SIGKILL, self.members)
+        addresses = by_url(self.cluster).address.split("/")[2].split(",")
+        for address in addresses:  # A member's gate keeps its port until it has noticed the end.
+            eventually(lambda: not subprocess.check_output([*harness.WRAPPER, "ss", "-Hltn", "src", address]))
         lines = [[word.replace(str(self.disks), str(disks)) for word in line] for line in self.lines]
         started = [subprocess.Popen([*harness.WRAPPER, *line], stderr=subprocess.DEVNULL) for line in lines]
         self.cluster.children += started
         self.members = [{"pid": member.pid} for member in started]
-        for address in by_url(self.cluster).address.split("/")[2].split(","):
+        for address in addresses:
             ask = [*harness.WRAPPER, "etcdctl", f"--endpoints={address}", "get", "any"]
             eventually(lambda: subprocess.run(ask, capture_output=True).returncode == 0)
 
