@@ -266,6 +266,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Python refused an array of price, time, id and quantity](bugs/python-field-called-quantity.md)
 - [Python stored ids as prices, and dropped an account](bugs/python-field-names.md)
 - [Python stored a data frame's index as the price](bugs/python-index-as-price.md)
+- [The package could not be imported on Python 3.9](bugs/python-3-9.md)
 - [A child that was forked beside a line of the log hung](bugs/python-fork-beside-the-log.md)
 - [On Python 3.14, sets did not find walked entries](bugs/python-hash-of-an-entry.md)
 - [Python raised `TypeError` for a name that cannot be encoded](bugs/python-name-with-a-surrogate.md)
@@ -352,6 +353,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [With `--in-flight` the shell answered out of order](bugs/shell-overlaps.md)
 - [With `--in-flight`, chance decided which inserts were `full`](bugs/shell-races-for-the-last-slots.md)
 - [`--in-flight` no longer overlapped ranges](bugs/shell-ranges-in-turn.md)
+- [With `--in-flight`, updates of one key used up each other's deadlines](bugs/shell-one-key-in-flight.md)
 - [Without a stock of slots, `--in-flight` made every update in turn](bugs/shell-updates-in-turn.md)
 - [After an outage, the shell's inserts raced for the last slots](bugs/shell-remembers-an-outage.md)
 - [As an outage ended, the shell's inserts raced for the last slots](bugs/shell-races-as-an-outage-ends.md)

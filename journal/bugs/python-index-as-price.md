@@ -6,6 +6,6 @@
 
 **Cause.** A named tuple with none of our names [goes by position](python-field-names.md).
 
-**Fix.** One whose first field is called `Index` is `Invalid`. Other foreign names go on working, since any tuple was promised to.
+**Fix.** One whose first field is called `Index` is `Invalid`. Other foreign names go on working, since any tuple was promised to. So `(price, time, quantity, order_id)` still goes by position, as the guide now says.
 
 **Test.** `test_the_index_of_a_data_frame_*`, which failed before.

@@ -6,6 +6,6 @@
 
 **Cause.** The insert stood before the `try`, and only `Unavailable` looked at the time.
 
-**Fix.** Every error names the order, unless the insert is known to have failed. `surely` looks at the time after `NotDone` too. That costs nothing.
+**Fix.** Every error names the order, unless the insert is known to have failed. `surely` looks at the time after `NotDone` too. And it keeps the doubt if `resolve` says `Lost`, which reads as if nothing had changed. That costs nothing.
 
 **Test.** `test_the_tutorial_names_an_order_whose_insert_*` and `test_the_tutorial_gives_up_a_call_*`, which failed before.

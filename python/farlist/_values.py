@@ -7,7 +7,7 @@ import math
 import operator
 import os
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Union
 
 import numpy as np
 import numpy.typing as npt
@@ -26,7 +26,7 @@ DEFAULT_CACHE_BYTES = 64 << 20
 _LONGEST_DEADLINE_MS = 2**62
 
 AnyKey = tuple[int, int, int]
-AnyEntry = tuple[int, int, int, int] | tuple[int, int, int, int, int]
+AnyEntry = Union[tuple[int, int, int, int], tuple[int, int, int, int, int]]  # Python 3.9 has no `|` for types.
 Array = npt.NDArray[np.void]
 
 

@@ -263,6 +263,12 @@ def test_the_tutorial_names_an_order_whose_insert_stays_in_doubt(farlist):
     assert not hasattr(raised.value, "resting")
 
 
+def test_the_tutorial_keeps_a_doubt_whose_outcome_is_lost(farlist):
+    client, take = Mock(resolve=Mock(side_effect=farlist.Lost("lost"))), Mock(side_effect=farlist.Unknown("in doubt"))
+    with pytest.raises(farlist.Unknown):
+        tutorial_functions()["surely"](client, take)
+
+
 def test_the_tutorial_keeps_a_fill_that_ctrl_c_meets(farlist):
     def take(*_):
         signal.raise_signal(signal.SIGINT)

@@ -100,6 +100,14 @@ def test_the_last_slots_go_to_the_earliest_inserts_as_an_outage_ends(up):
     assert [answer for answer, _ in itertools.groupby(definite)] == ["ok", "full"]
 
 
+@pytest.mark.long
+def test_overlapping_updates_of_one_key_do_not_use_up_each_others_deadlines(up):
+    """Together they take several deadlines."""
+    shell, lines = up(latency_us=4000).shell(deadline_ms=5000, in_flight=1024), ["insert a 2 1 1 5", "cancel a 2 1 1"]
+    shell.tell("\n".join(["create a", *lines * 500]))
+    assert [shell.hear() for _ in range(1001)] == ["ok"] * 1001
+
+
 def test_inserts_that_no_home_takes_fail_together(up):
     cluster, count, deadline_ms = up(nodes=2), 60, 500
     cluster.perform(["create a"])

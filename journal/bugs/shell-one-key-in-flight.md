@@ -1,0 +1,13 @@
+# With `--in-flight`, updates of one key used up each other's deadlines
+
+**Found by** a tester of the clients.
+
+**How it showed.** Of 1,000 inserts and cancels of one key at a round trip of 1 ms, about 400 were `unavailable`, against P118.
+
+**Cause.** The shell began all of them. The client makes the calls for one key in turn, and each deadline runs meanwhile.
+
+**Fix.** The shell holds a command while four are in flight for its key. With one, an insert that is followed by its cancel would stop all overlap.
+
+**Cost.** Later commands for other keys wait behind the held one. The library's own calls still have the known issue.
+
+**Test.** `test_overlapping_updates_of_one_key_*`, which failed before.
