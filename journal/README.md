@@ -87,6 +87,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [bulk](bulk.md) | `status`, `check`, `dump` and `restore` of a large cluster |
 | [library](library.md) | The public surface |
 | [event-loops](event-loops.md) | A descriptor for epoll, and one form of a call for C, Python and the shell |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 2bcad9a cost together |
 | [log](log.md) | A log that never makes anybody wait |
 | [build](build.md) | What g++ 12 miscompiles, and what debug information costs |
 | [ci-time](ci-time.md) | From 43 minutes to 24: units, lanes and reserved cores |

@@ -475,3 +475,15 @@ The host's load was between 50 and 210, so no wait was judged.
 | e568d04 | The system tests under the thread sanitizer | Three of 58 ran out of time. They passed on quiet cores. |
 
 `superseded_pair` and `superseded_same_address` can no longer set their scenes, in which a cut-off minority must acknowledge inserts. Nor can `undo_opens_nothing`, in which a limit on files must kill a save.
+
+## 9 January 2027, further testers
+
+The host was shared with builds, so no wait was judged unless a row says so.
+
+| commit | check | result |
+| --- | --- | --- |
+| 989b50a | A tester's 49 recorded runs: 5.7M calls and 316 faults | No loss or wrong answer. 42 promises held, 76 held in part, 6 were not judged and 116 not exercised. In two runs most takes of three clients failed. |
+| 989b50a | The main job, and the upgrade from 2bcad9a in four forms | All passed, once each. Directed scenes found three bugs beside a restored etcd. |
+| 989b50a | The scripts of the reported bugs | Five ran out of time on crowded cores, and passed one by one. |
+| 1200a3d | A tester of the clients: 332,000 commands of the shell against a model, 235,000 orders of the tutorial under 91 faults, and 68 forms of a CSV | All were right. Directed scenes found six bugs in Python, the tutorial and the shell. |
+| 1200a3d | A tester of the operator's tools, who followed the guides | No loss or wrong answer. One stuck cluster, one slow `recover`, one bad advice, and six untrue statements. |
