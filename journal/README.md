@@ -181,6 +181,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
 - [An insert said `full` after acknowledged cancels](bugs/full-after-acknowledged-cancels.md)
+- [It still did beside a lost home, or with a short deadline](bugs/full-beside-a-loss-or-in-a-hurry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)

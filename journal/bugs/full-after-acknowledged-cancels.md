@@ -10,7 +10,6 @@
 
 **Cost.** None.
 
-**What remains.** While a home is lost they do not count, since they may be stranded for good. A call that is shorter than a search may go by one that ended up to six eras before the cancels.
-`LostList.DISABLED_MemoryIsNotFull*` and `LongSearch.DISABLED_NoLongerCounts*` show these. No fix has been tried. The plain ones would never say `full` beside a stranded slot, or to a short call.
+**What remained.** While a home was lost they did not count, and a short call went by a search from before the cancels. Both were [mended later](full-beside-a-loss-or-in-a-hurry.md).
 
 **Test.** `LastSlots.MemoryIsNotFullWhileACancelledSlotAwaitsItsRetirement`.

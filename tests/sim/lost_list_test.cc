@@ -320,8 +320,28 @@ TEST_F(LostList, NameBeforeALostOneIsNotDropped) {
   EXPECT_EQ(run(client, client.client().open("other")), other_);
 }
 
-// A known issue. Beside a lost home a marked slot may be stranded, so none counts as coming free.
-TEST_F(LostList, DISABLED_MemoryIsNotFullAfterACancel) {
+TEST_F(LostList, MemoryIsFullThoughStrandedSlotsStayMarked) {
+  Process& janitor = new_client();
+  janitor.engine().become_janitor();
+  run(janitor, janitor.engine().join());
+  Process& filler = new_client();
+  int64_t price = 0;
+  const auto fill = [&] {
+    std::string_view said = "ok";
+    while (said == "ok") said = answer(run(filler, filler.client().insert(other_, at(price++), 0)));
+    return said;
+  };
+  run(filler, filler.engine().join());
+  for (const int64_t stranded : {int64_t{1}, kLength - 1}) {  // The long run clogs its list.
+    while (front_ < stranded) ASSERT_EQ(cancel(*veteran_), "ok");
+    fill();
+    world_.timeline().run_for(10 * kSecond);  // What others had claimed comes back.
+    EXPECT_EQ(fill(), "full") << stranded;
+  }
+}
+
+// Beside a lost home a marked slot may be stranded, but this one is not.
+TEST_F(LostList, MemoryIsNotFullAfterACancel) {
   Process& janitor = new_client();
   janitor.engine().become_janitor();
   run(janitor, janitor.engine().join());
@@ -344,6 +364,12 @@ TEST_F(LostList, DISABLED_MemoryIsNotFullAfterACancel) {
   canceller.pause();  // As a blocking client does between its calls.
   const std::string_view said = insert_by(inserter);
   EXPECT_NE(said, "full") << "the insert ended " << said;
+
+  // Now it advances the era and sweeps, and is not told `full` however long that takes.
+  run(inserter, inserter.engine().join());
+  std::string_view later = "unavailable";
+  for (int i = 0; i < 1000 && later == "unavailable"; ++i) later = insert_by(inserter);
+  EXPECT_EQ(later, "ok");
   canceller.resume();
 }
 

@@ -204,13 +204,32 @@ TEST_F(LongSearch, A1_CountsInLaterErasIfNoHomeHasChanged) {
   EXPECT_EQ(take_slot(kDeadline), "full");
 }
 
-// A known issue. The call is shorter than a search, and goes by the last one.
-TEST_F(LongSearch, DISABLED_NoLongerCountsOnceASlotIsGivenBack) {
+// The call is shorter than a search, and no era passes.
+TEST_F(LongSearch, A1_NoLongerCountsOnceASlotIsGivenBack) {
   ASSERT_EQ(take_slot(100 * kDeadline), "full");
   Engine& hoarder = hoarder_.process().engine();
   hoarder.slots().retire(slots_.front());
   story_.run(hoarder_, hoarder.slots().flush_retired());
   EXPECT_NE(take_slot(kDeadline), "full") << "the insert ended full";
+}
+
+// Both changes note the same era in the same home, and the search lies between them.
+TEST_F(LongSearch, A1_NoLongerCountsAfterASecondChangeInTheSameEra) {
+  Engine& hoarder = hoarder_.process().engine();
+  const auto give_back = [&](const Held& slot) {
+    hoarder.slots().retire(slot);
+    story_.run(hoarder_, hoarder.slots().flush_retired());
+  };
+  const Held last = slots_.back();
+  const auto is_beside = [&](const Held& slot) {
+    return slot.pointer.home() == last.pointer.home();
+  };
+  Held stale = last;
+  stale.claim = last.claim.taken_in(last.claim.era());
+  give_back(stale);  // It is noted, and frees nothing.
+  ASSERT_EQ(take_slot(100 * kDeadline), "full");
+  give_back(*std::ranges::find_if(slots_, is_beside));
+  EXPECT_EQ(take_slot(kDeadline), "unavailable");
 }
 
 // Each search is spread over several of its calls, and is too old by the time that it ends.
