@@ -180,6 +180,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A forked child could still hang, and an exit could still crash](bugs/fork-and-exit-again.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
 - [A new client took 2 s to connect beside a frozen node](bugs/frozen-entry.md)
+- [On shared memory, a paused machine of many nodes cut clients off from the healthy ones](bugs/frozen-nodes-hold-all-blocks.md)
 - [An insert said `full` after acknowledged cancels](bugs/full-after-acknowledged-cancels.md)
 - [It still did beside a lost home, or with a short deadline](bugs/full-beside-a-loss-or-in-a-hurry.md)
 - [A full /dev/shm killed janitors and clients](bugs/full-dev-shm.md)

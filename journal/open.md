@@ -9,7 +9,6 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 
 | patch | what it mends | what it lacks |
 | --- | --- | --- |
-| `spare-blocks` | A paused machine of many nodes no longer blocks clients. | A new wire version, the sanitizers, and `kBytesThatANodeMaps` in `check_host`. The sparse file grows to 1.1 TiB. |
 | `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
 | `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
 | `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |

@@ -103,14 +103,16 @@ Answer<void> check_host(const ClusterSpec& spec) {
   const uint64_t node_bytes = spec.node_memory_mib() * kMib;
   uint64_t shared = kShmForCluster;
   uint64_t sparse = kSparseForCluster;
+  uint64_t mapped = kSparseForCluster + node_bytes;
   if (spec.transport == TransportKind::kShm) {
-    sparse += fabric::shm::kSegmentBytes;
+    sparse += fabric::shm::segment_bytes_with(spec.nodes);
+    mapped += fabric::shm::kLeastSegmentBytes + fabric::shm::kBytesOfARun;
     shared += clients * kShmPerClient + spec.nodes * kShmPerNode;
   }
   FARLIST_TRY(check_open_files(spec.transport, std::max<uint64_t>(spec.nodes, clients)));
   FARLIST_TRY(check_threads(kSpareThreads + etcd_threads + processes * kThreadsPerProcess));
   FARLIST_TRY(check_limit(RLIMIT_FSIZE, 'f', sparse, "bytes in a sparse file"));
-  FARLIST_TRY(check_limit(RLIMIT_AS, 'v', sparse + node_bytes, "bytes of addresses"));
+  FARLIST_TRY(check_limit(RLIMIT_AS, 'v', mapped, "bytes of addresses"));
   FARLIST_TRY(check_shared_memory(shared));
   return check_memory(spec.nodes * node_bytes + processes * kOverheadPerProcess + shared);
 }

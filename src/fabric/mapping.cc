@@ -7,7 +7,6 @@
 namespace farlist::fabric {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 }  // namespace
@@ -32,7 +31,7 @@ Answer<Mapping> Mapping::anonymous(size_t bytes) {
     return system_failure("cannot allocate {} MiB", bytes >> 20);
   }
   madvise(data, bytes, MADV_HUGEPAGE);  // Without them it is only slower.
-  for (size_t at = 0; at < bytes; at += kPageBytes) data[at] = std::byte{0};
+  for (size_t at = 0; at < bytes; at += kSmallPageBytes) data[at] = std::byte{0};
   return mapping;
 }
 

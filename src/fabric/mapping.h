@@ -8,6 +8,7 @@
 
 namespace farlist::fabric {
 
+constexpr size_t kSmallPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 
 // Owns a range of addresses, aligned so that huge pages can back it.

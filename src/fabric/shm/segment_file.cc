@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <utility>
 
 #include "base/trust.h"
 #include "fabric/segment.h"
@@ -27,7 +30,8 @@ bool set_lock(const Descriptor& file, shm::AreaId area, short type) {
 bool is_our_segment(const Descriptor& file) {
   struct stat status = {};
   Preamble preamble{};
-  return fstat(file.get(), &status) == 0 && status.st_size == shm::kSegmentBytes &&
+  return fstat(file.get(), &status) == 0 &&
+         std::cmp_greater_equal(status.st_size, shm::kLeastSegmentBytes) &&
          status.st_uid == geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0 &&
          pread(file.get(), &preamble, sizeof(preamble), 0) == sizeof(preamble) &&
          preamble == kPreamble;
@@ -38,7 +42,7 @@ bool is_our_segment(const Descriptor& file) {
 Answer<void> create_shm_segment(const std::string& name) {
   const Descriptor file(shm_open(name.c_str(), O_RDWR | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR));
   if (!file) return system_failure("cannot create {}", path_of(name));
-  if (ftruncate(file.get(), shm::kSegmentBytes) != 0 ||
+  if (ftruncate(file.get(), shm::kLeastSegmentBytes) != 0 ||
       fallocate(file.get(), 0, 0, offsetof(shm::SegmentHeader, inboxes)) != 0 ||
       pwrite(file.get(), &kPreamble, sizeof(kPreamble), 0) != sizeof(kPreamble)) {
     auto failed = system_failure("cannot set up {}", path_of(name));
@@ -92,6 +96,20 @@ Answer<void> SegmentFile::allocate_huge_page(size_t offset) const {
   FARLIST_TRY(page);
   FARLIST_TRY(allocate(offset, {page->data(), kHugePageBytes}));
   madvise(page->data(), kHugePageBytes, kAdviseCollapse);  // If refused, it is only slower.
+  return {};
+}
+
+// Unlike ftruncate, fallocate never undoes what another process has just added.
+Answer<void> SegmentFile::grow_to(size_t bytes) const {
+  struct stat status = {};
+  if (fstat(file_.get(), &status) == 0 && std::cmp_greater_equal(status.st_size, bytes)) return {};
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes) {
+    return failure("this node needs {} bytes in a sparse file; raise `ulimit -Hf`", bytes);
+  }
+  while (fallocate(file_.get(), 0, static_cast<off_t>(bytes - 1), 1) != 0) {
+    if (errno != EINTR) return system_failure("cannot enlarge the cluster's file in /dev/shm");
+  }
   return {};
 }
 

@@ -26,6 +26,8 @@ class SegmentFile {
   Answer<void> allocate(size_t offset, std::span<std::byte> mapped) const;
   // The same for the huge page around `offset`, which becomes one if the kernel can make it so.
   Answer<void> allocate_huge_page(size_t offset) const;
+  // Lengthens the file by a hole, unless it is so long already.
+  Answer<void> grow_to(size_t bytes) const;
 
   // Never waits. The kernel releases an area when this file is closed or its process ends.
   bool try_hold(AreaId area) const;
