@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
 - [One client's finds of one key went back in time](bugs/finds-went-back-in-time.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
+- [`first` and `depth` fail behind cancels that outrun their unlinks (open)](bugs/first-behind-cancels.md)
 - [`floor` stalled while its stderr was a full pipe](bugs/floor-full-stderr.md)
 - [`floor` reported `lost` for a list that was only out of reach](bugs/floor-lost-for-unavailable.md)
 - [The floor's gateways repeated updates that were in doubt](bugs/floor-repeats-doubts.md)

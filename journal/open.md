@@ -9,6 +9,7 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 
 | patch | what it mends | what it lacks |
 | --- | --- | --- |
+| `wide-window-in-a-run` | Most failures of `first` [behind a run of cancelled orders](bugs/first-behind-cancels.md), for a while. It is against ab6b4ad. | A cure for the run's growth, the other stories, and the mutations. |
 | `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
 | `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
 | `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
@@ -135,7 +136,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 
 ## Tests
 
-- `Upkeep.JanitorWithShortRoundTripsWaitsOut*` fails with seeds 1926 and 3063, the only ones of the first 5,000. The quick janitor takes the duty while the slow one lives.
+- `Upkeep.JanitorWithShortRoundTripsWaitsOut*` fails with seeds 1926 and 3063, the only ones of the first 5,000. The quick janitor takes the duty while the slow one lives. That frees no slot early: anybody may advance the era at any time, by a CAS, and reuse waits for the minimum eras and not for a clock. Shorter eras only make slow attempts expire.
 - `VeryLongRunOnTheLastMachine.H13_SearchGetsPastItOnce*` fails with seed 34, the only one of the first 48. Only its last four calls of ten are spent in the run, and they pass 29,000 of its 40,000 entries. What holds up the first six is not explained.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.
 - `EventLoopTest.EveryCallEndsAndThenTheLoopSleeps` failed once, under the thread sanitizer on a crowded machine. An insert gave an error, which the test did not yet print. A missed deadline is only a guess.
