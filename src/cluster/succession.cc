@@ -40,6 +40,14 @@ tl::unexpected<std::string> has_answered(const NodeInfo& node) {
                  node.endpoint);
 }
 
+// Such a home goes on from its fallback only once that node has ended (R14).
+bool has_a_lone_copy_beside_a_fallback(ClusterDirectory& directory, NodeId id) {
+  const Answer<std::vector<Placement>> homes = directory.placements();
+  return homes && std::ranges::any_of(*homes, [&](const Placement& at) {
+           return at.fallback.exists() && at.primary.node == id;
+         });
+}
+
 }  // namespace
 
 Answer<void> Succession::check_not_running(NodeId id) {
@@ -239,12 +247,15 @@ void Succession::keep_testifying(const NodeInfo& last) {
 // V3 of membership/vouchers.h. The checks of `retire_process` come first, to spare it a roll call.
 Answer<void> Succession::retire_if_missed(const NodeInfo& last) {
   Coroner& coroner = parts_.coroner;
-  if (!are_only_lost_votes_missed(coroner.directory(), *coroner.ledgers())) return {};
+  if (!has_a_lone_copy_beside_a_fallback(coroner.directory(), last.id) &&
+      !are_only_lost_votes_missed(coroner.directory(), *coroner.ledgers())) {
+    return {};
+  }
   FARLIST_TRY(require_dispensable(coroner.directory(), *coroner.ledgers(), last.id));
   FARLIST_TRY(coroner.check_may_forget(Fate()));
   FARLIST_TRY(
       retire_process(coroner, parts_.options.cluster, parts_.options.secret_file, last, {}));
-  log::warn("The last process of node {} is retired, since its vote was missed.", last.id);
+  log::warn("The last process of node {} is retired, since the others waited for it.", last.id);
   return {};
 }
 

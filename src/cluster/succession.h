@@ -9,7 +9,8 @@
 // cannot be drained. The heir *inherits* that: it copies the home into the fallback's region first.
 //
 // A reboot leaves no proof of the end. If the others cannot go on without that process's vote, they
-// never stop needing it either. The heir then retires it, as an operator would (retirement.h).
+// never stop needing it either. Nor does a home that was alone on it, beside a fallback. The heir
+// then retires it, as an operator would (retirement.h).
 #pragma once
 
 #include <string>

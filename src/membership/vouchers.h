@@ -6,8 +6,9 @@
 // V2: A seat whose mark is unknown is given up only if etcd counts without it, or if a seat that is
 //     in a vigil (vigil.h) vouches for etcd and none objects. Otherwise it takes an operator's
 //     word.
-// V3: An heir retires its last process only if a quorum lacks a vote, and the council will be
-//     carried once all who testify that they have lost their ledgers (testimony.h) have done so.
+// V3: An heir retires its last process for its vote only if a quorum lacks one, and the council
+//     will be carried once all who testify that they have lost their ledgers (testimony.h) have
+//     done so.
 #pragma once
 
 #include "directory/cluster_directory.h"

@@ -40,9 +40,9 @@ def await_service(cluster):
     cluster.assert_whole()
 
 
-def record(cluster, key):
+def record(cluster, key, *options):
     line = ["etcdctl", f"--endpoints={cluster.member}", "get", "--print-value-only", f"/farlist/floor/{key}"]
-    return subprocess.run(line, capture_output=True, text=True).stdout
+    return subprocess.run([*line, *options], capture_output=True, text=True).stdout
 
 
 def give_the_seats_time_to_pass():

@@ -28,6 +28,24 @@ def test_one_of_two_machines_and_their_witness_come_back_unaided(deploy):  # noq
     await_service(cluster)
 
 
+@pytest.mark.parametrize("third", ["witness", "drained"])
+def test_a_woken_machine_serves_again_after_the_last_one_has_rebooted(deploy, third):  # noqa: F811
+    cluster = deploy(2 if third == "witness" else 3)
+    if third == "witness":
+        cluster.start_node(2, is_witness=True)
+    else:
+        cluster.run("drain", "--node", 2)
+    cluster.await_protection()
+    give_the_seats_time_to_pass()
+    cluster.freeze(1)
+    eventually(lambda: "fallback" in record(cluster, "homes/", "--prefix"))
+    power_off(cluster, 0)
+    cluster.thaw(1)
+    cluster.start_node(0)
+    eventually(lambda: cluster.has_served(0))
+    await_service(cluster)
+
+
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
     cluster = deploy(4)
     cluster.end_janitor_at_rest()
