@@ -372,6 +372,10 @@ The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fai
 - The first test of `test_etcd_disks.py` no longer changes the records' contents. The scenes that replace the kill by SIGXFSZ are as strict.
 - S6's new excuse is wider than needed: once X3 has been used, a mark may move into any fork. The judge's busy client is looser too, since it lacks the session's bound of 2 s, which no story tests.
 
+## Logins after an answer that is not believed
+
+`EtcdLogin.IsRepeatedAfterAnAnswerThatIsNotBelieved` demanded a new login at the very same member, which was [the storm](bugs/logins-at-a-restored-etcd.md). Its purpose was that no other member gets that token. `EtcdLogin.IsRepeatedAtTheNextMemberAfter*` has the same steps and count, with two members.
+
 ## Allowed to fail
 
 Each of these failed in one full run of two, and may fail until its cause is found: `test_lists_that_wait_in_vain_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones*`, `test_status_names_the_way_back_after_all_machines_have_lost_power*`.

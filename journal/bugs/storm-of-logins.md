@@ -8,7 +8,7 @@ the logins ran out of time, and starved the reads of the others, who then droppe
 
 **Fix.**
 
-- A call that fails takes its token to the next member. It is dropped if etcd refuses it, if the answer is not believed, or after 30 s without any answer.
+- A call that fails takes its token to the next member. It is dropped if etcd refuses it, if the answer is not believed ([but for that member](logins-at-a-restored-etcd.md)), or after 30 s without any answer.
 - A client whose token has expired logs in at the member that says so.
 - A login is waited for as long as its member answers a probe that costs no hash. That is 12 s at most, and doubles up to a minute with each that runs out.
 - Each login reads the password's file again. The tester had seen running processes go on with an old one.

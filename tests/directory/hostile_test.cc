@@ -533,13 +533,34 @@ TEST_F(EtcdLogin, IsMadeAtEachMemberWhenAllAreAsked) {
   EXPECT_EQ(other.logins, 2);
 }
 
-TEST_F(EtcdLogin, IsRepeatedAfterAnAnswerThatIsNotBelieved) {
-  EtcdClient client = connect({member_.address()});
+TEST_F(EtcdLogin, IsRepeatedAtTheNextMemberAfterAnAnswerThatIsNotBelieved) {
+  EtcdClient client = connect({member_.address(), member_.address()});
   believes_ = false;
   EXPECT_FALSE(ask(client));
   believes_ = true;
   EXPECT_TRUE(ask(client));
   EXPECT_EQ(member_.logins, 2);
+}
+
+TEST_F(EtcdLogin, IsMadeOnceAtEachMemberThatIsNeverBelieved) {
+  EtcdClient client = connect({member_.address(), member_.address(), member_.address()});
+  believes_ = false;
+  for (int calls = 0; calls < 5; ++calls) EXPECT_FALSE(client.call(request()));
+  believes_ = true;
+  EXPECT_TRUE(ask(client));
+  EXPECT_EQ(member_.logins, 3);
+}
+
+TEST_F(EtcdLogin, IsRepeatedAtAllThoseMembersOnceOneRefusesItsToken) {
+  EtcdClient client = connect({member_.address(), member_.address()});
+  believes_ = false;
+  EXPECT_FALSE(client.call(request()));
+  member_.status = 403;
+  EXPECT_FALSE(ask(client));
+  member_.status = 200;
+  believes_ = true;
+  EXPECT_TRUE(ask(client));
+  EXPECT_EQ(member_.logins, 3);
 }
 
 TEST_F(EtcdLogin, TakesAPasswordThatHasBeenChanged) {
