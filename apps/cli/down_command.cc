@@ -148,14 +148,23 @@ Answer<void> stop_in_folder(const Arguments& arguments) {
 }
 
 Answer<void> remove_from_etcd(const Arguments& arguments) {
+  bool was_founded = true;
   const auto remove = [&](const std::optional<Phase>& only_in) {
-    return remove_cluster(arguments.cluster, only_in);
+    return remove_cluster(arguments.cluster, only_in).map([&](const ClusterSettings& removed) {
+      was_founded = removed.bootstrapped;
+    });
   };
   if (!arguments.file && !arguments.give_up_data) {
     return failure("without --save FILE or --give-up-data, this command needs a folder");
   }
   FARLIST_TRY(arguments.file ? save_and_then(arguments, *arguments.file, remove)
                              : remove(std::nullopt));
+  if (!was_founded) {
+    fmt::print(
+        "The cluster is shut down. It was never founded, and had no lists. If etcd has lost an "
+        "earlier one of this name, leave that one's nodes running, and run `farlist recover`.\n");
+    return {};
+  }
   fmt::print(
       "The cluster is shut down. Its nodes free their memory, and they and the janitors wait for "
       "`farlist init`. They may be stopped.\n");

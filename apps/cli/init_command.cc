@@ -110,7 +110,7 @@ Answer<void> restore_or_remove(const Arguments& arguments) {
   const Answer<void> restored =
       arguments.lists.restore_into(arguments.cluster, arguments.secret_file);
   if (restored) return {};
-  const Answer<void> removed = remove_cluster(arguments.cluster, arguments.spec.phase);
+  const auto removed = remove_cluster(arguments.cluster, arguments.spec.phase);
   if (!removed) return failure("{}. See `farlist status`", restored.error());
   return failure("the cluster is shut down again, since it did not take the lists: {}",
                  restored.error());

@@ -53,14 +53,14 @@ Record note_ids(const std::vector<Record>& nodes) {
   return ids;
 }
 
-Answer<fabric::ClusterId> remove_at(const std::string& url, const std::optional<Phase>& only_in,
-                                    std::optional<fabric::ClusterId> only = std::nullopt) {
+Answer<ClusterSettings> remove_at(const std::string& url, const std::optional<Phase>& only_in,
+                                  std::optional<fabric::ClusterId> only = std::nullopt) {
   const auto store = open_unheeding(url);
   FARLIST_TRY(store);
   const Answer<Record> held = (*store)->get(records::kSettingsKey);
   FARLIST_TRY(held);
   if (held->version == 0) return failure("etcd holds no cluster of this name");
-  const Answer<ClusterSettings> settings = records::decode_settings(without_base(*held));
+  Answer<ClusterSettings> settings = records::decode_settings(without_base(*held));
   FARLIST_TRY(settings);
   FARLIST_TRY(check_binding(settings->cluster_id));
   if (only && settings->cluster_id != *only) return failure("another cluster has its name");
@@ -75,7 +75,7 @@ Answer<fabric::ClusterId> remove_at(const std::string& url, const std::optional<
   const auto has_it = [&](const std::string& one) {
     return Tombstone(one, settings->cluster_id).is_there();
   };
-  if (has_it(url) || std::ranges::any_of(urls_of_members(url), has_it)) return settings->cluster_id;
+  if (has_it(url) || std::ranges::any_of(urls_of_members(url), has_it)) return settings;
   return failure("etcd has not confirmed that the cluster is removed");
 }
 
@@ -84,15 +84,17 @@ Answer<fabric::ClusterId> remove_at(const std::string& url, const std::optional<
 // A store that heeds no council takes the member with the highest revision, which may have parted
 // from the others. A phase names its run, so only the state that the run has used can be in it. The
 // nodes may look for the tombstone in any state, so all others get it afterwards.
-Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in) {
+Answer<ClusterSettings> remove_cluster(const std::string& url,
+                                       const std::optional<Phase>& only_in) {
   const std::vector<std::string> members = urls_of_members(url);
-  Answer<fabric::ClusterId> removed = remove_at(url, only_in);
+  Answer<ClusterSettings> removed = remove_at(url, only_in);
   for (size_t i = 0; !removed && only_in && i < members.size(); ++i) {
     if (const auto there = remove_at(members[i], only_in)) removed = there;
   }
   FARLIST_TRY(removed);
-  for (const std::string& member : members) std::ignore = remove_at(member, std::nullopt, *removed);
-  return {};
+  for (const std::string& member : members)
+    std::ignore = remove_at(member, std::nullopt, removed->cluster_id);
+  return removed;
 }
 
 Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registration& newcomer) {

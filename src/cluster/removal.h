@@ -11,8 +11,8 @@
 namespace farlist {
 
 // Asks nobody but etcd, so it works with every node gone. With `only_in`, it fails unless the
-// cluster is in that phase.
-Answer<void> remove_cluster(const std::string& url, const std::optional<Phase>& only_in);
+// cluster is in that phase. Gives the settings that it had.
+Answer<ClusterSettings> remove_cluster(const std::string& url, const std::optional<Phase>& only_in);
 
 // Registers a node under the id that it had in the last cluster of this name. A new node keeps off
 // the ids of that cluster, since one that was started with --id can take no other than its own.

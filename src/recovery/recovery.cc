@@ -90,10 +90,13 @@ Answer<void> check_no_other_cluster(Draft& draft, fabric::ClusterId own) {
   if (held->version == 0 || !other || other->cluster_id == own) return {};
   return failure(
       "etcd holds another cluster of this name than the nodes have joined. Leave them running: "
-      "they have the only copies of their lists. If etcd is a backup from before the last `init`, "
-      "run `etcdctl del --prefix /farlist/NAME/`, and run this again. "
-      "If `init` was run after etcd was lost, save and end the new "
-      "cluster with `farlist down --save FILE`, and run this again");
+      "they have the only copies of their lists. {}, and run this again",
+      other->bootstrapped
+          ? "If etcd is a backup from before the last `init`, run `etcdctl del --prefix "
+            "/farlist/NAME/`, and run this again. If `init` was run after etcd was lost, save and "
+            "end the new cluster with `farlist down --save FILE`"
+          : "The other cluster was never founded, and has no lists. Stop its `init`, end it with "
+            "`farlist down --give-up-data`, which spares these nodes");
 }
 
 // A client that knows no homes, and never visits its directory.

@@ -81,6 +81,17 @@ def cluster(tmp_path, monkeypatch):
     made.end_children()
 
 
+def test_the_advice_leads_from_an_empty_etcd_back_to_the_lists_even_after_init(cluster):
+    cluster.begin(nodes=3)
+    cluster.come_back(0, "empty")
+    assert "`farlist recover`" in cluster.run("status", exits=2)
+    cluster.run("init", "--nodes", 3, "--memory-mib", 4, "--wait-s", 1, exits=2)
+    assert "`farlist down --give-up-data`" in cluster.run("recover", exits=2)
+    assert "`farlist recover`" in cluster.run("down", "--give-up-data")
+    cluster.recover()
+    cluster.assert_whole()
+
+
 def test_an_empty_etcd_is_rebuilt_and_repairs_go_on(cluster):
     cluster.begin(nodes=3)
     cluster.come_back(0, "empty")
