@@ -324,6 +324,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A crashed node of `up` was replaced or retired on a restored etcd](bugs/succession-on-an-old-etcd.md)
 - [`recover` cannot prove every survivor](bugs/survivors-that-stay-unproven.md)
 - [An `accept` that another had overtaken blamed a silent node](bugs/accept-blames-a-silent-node.md)
+- [A woken machine served nothing after the last one's power loss](bugs/fallbacks-wait-for-a-rebooted-node.md)
+- [A restored etcd got a storm of logins](bugs/logins-at-a-restored-etcd.md)
+- [`status` advised `init` after etcd's loss, and the way out failed](bugs/status-advises-init.md)
+- [`status` estimates its counts too soon](bugs/counts-estimated-too-soon.md)
+- [Six statements of the operator's documents were untrue](bugs/untrue-statements-for-operators.md)
 - [After most machines had rebooted, nothing could be started or retired](bugs/most-machines-reboot.md)
 - [A node that started on an earlier cluster's backup waited for ever](bugs/node-waits-for-an-earlier-cluster.md)
 - [`recover` advised waking a machine that had rebooted](bugs/recover-advises-waking.md)

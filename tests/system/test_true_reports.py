@@ -9,6 +9,7 @@ import pytest
 from deployment import deploy, group_of  # noqa: F401
 from harness import DEADLINE_MS, free_address, inserts, send
 from test_etcd_disks import floor  # noqa: F401
+from test_known_issues import StillThere
 
 
 def codes(status):
@@ -94,6 +95,19 @@ def test_a_few_entries_among_millions_of_slots_are_counted_after_their_homes_hav
         cluster.run("drain", "--node", node, "--undo")
     status = await_healthy(cluster)
     assert (status["slots"]["live"], status["counts_estimated"]) == (300, False)
+
+
+@pytest.mark.xfail(strict=False, raises=StillThere, reason="a known issue, which depends on where entries fall")
+@pytest.mark.long
+def test_entries_that_are_scattered_over_millions_of_slots_are_counted_exactly(up):
+    cluster = up(nodes=3, memory_mib=400)
+    for name in (f"list{n}" for n in range(60)):
+        lines = [f"create {name}", *inserts(name, (n * 7919 % 10007 for n in range(10000)))]
+        cluster.run("shell", "--in-flight", 128, "--deadline-ms", DEADLINE_MS, stdin="\n".join([*lines, ""]).encode())
+    status = cluster.status()
+    if status["counts_estimated"]:
+        raise StillThere(status["slots"])
+    assert status["slots"]["live"] == 600_000
 
 
 def test_what_a_dead_client_has_left_is_no_leak_before_anybody_has_swept(up):
