@@ -378,7 +378,7 @@ The two `Copies.L9_*` ask after 10 s, as they did when they were expected to fai
 
 ## Allowed to fail
 
-Each of these failed in one full run of two, and may fail until its cause is found: `test_lists_that_wait_in_vain_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones*`, `test_status_names_the_way_back_after_all_machines_have_lost_power*`.
+This failed in one full run of two, and may fail until its cause is found: `test_status_names_the_way_back_after_all_machines_have_lost_power*`.
 
 ## The shell's `dismiss`
 

@@ -26,5 +26,32 @@ Only lists that are `unavailable` count now. `test_lost_lists_do_not_make_a_dump
 It now goes on until each list that is left has failed alone, or without waiting. That costs a deadline for each such list, and a look at the homes for every two.
 `test_lists_that_wait_in_vain_*` failed in one of two runs before. It depends on the order of the lists.
 
-**That did not mend K22.** The test still failed in two runs of three, in which the distant dump lacked 7 of 21 and 2 of 28 sound lists. The cause is not known, and there are two untried guesses.
-`has_failed_by_itself` stays set after any quick failure, even one that a clogged link has caused. And `homes_out_of_reach` looks through the same link, so it may have sound homes written off.
+**That did not mend K22.** The test still failed in two runs of three, in which the distant dump lacked 7 of 21 and 2 of 28 sound lists.
+
+## The cause of K22, and its fix
+
+A trace of every call showed that the dump judged a list by *how* it had failed, and that no such sign was sound.
+
+- A quick failure counted as final. But a home with one copy left still gives index pages. If the clogged link made its node seem silent, a sound list failed at once, since that home was written off.
+  The one list that the traced run lacked had failed so quickly, alone, and just after it had got on. The homes were not traced, so that step is argued from the code.
+- The first guess was right too: the mark stayed set, and the dump could end while such a list had had no further try.
+- Narrower passes had *longer* batches. So a list could clog the link by itself, and fail alone.
+- The second guess was not seen. The observer erred the other way: it missed the homes that had a copy in sight, so each of their lists took a deadline.
+
+**Fix.** The dump now asks each home for one word, with a client that does nothing else, and writes off those that do not serve (`dump/reach.h`). It gives up a list in only two cases:
+
+1. The list meets such a home even without its index, and that home still does not serve at the next look. Without the index a walk reads only what links lead to, so load cannot cause this.
+2. It gets nowhere as the first and only list of a new client, with a batch of 64 entries. A list that its writers outrun is given up once that happens to it alone.
+
+After the first pass, batches begin at 64 entries and double. A reading takes a hint to its last entry along, or without the index it would search from the head in each pass. The probe of every list is gone.
+
+**Two more causes** showed at 400 kbit/s, where two runs of three had not ended after nine minutes.
+
+- The search of all homes for lists' heads repeated its late reads at once, which kept the link clogged. It now leaves a node alone for the rest of a pass, reads one home at a time after the first pass, and goes on while it gets further.
+- One more home was out of reach after the first pass than before it, in two runs of five. The likely cause is that the dump suspected a sound node, sealed a copy, and could not finish that repair. The clients that read after a look now seal nothing, and wait 600 ms for a node.
+
+**Cost.** Two connections for each pass. If homes are out of reach, each look takes a deadline, and there are at least two. A list whose index is out of reach is read at a round trip for each entry, where it used to be left out.
+
+**What remains.** A link that cannot carry 64 entries in a deadline, about 50 kbit/s by arithmetic, still fails lists. The dump names them. At 400 kbit/s it read only about a hundred entries a second.
+
+**Test.** `test_lists_that_wait_in_vain_*`, unchanged, and no longer allowed to fail. None isolates the two later causes.

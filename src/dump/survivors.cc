@@ -9,7 +9,16 @@ namespace farlist {
 namespace {
 
 // A pass waits a second for each silent node, so these outlast a hiccup.
-constexpr int kPasses = 5;
+constexpr int kFruitlessPasses = 5;
+constexpr size_t kHomesReadAtOnce = 4;  // In the first pass. Later ones allow for a narrow link.
+
+struct Scan {
+  std::map<std::string, List> lists;
+  std::set<HomeId> read;
+  // Those that have failed a read in this pass. To ask them again at once would only queue more
+  // replies behind the ones that are late.
+  std::set<NodeId> failed;
+};
 
 // A client that lost a race to create a list leaves a head too, but that gets neither its linked
 // bit nor an entry. Nor does a list count that is being dropped.
@@ -18,38 +27,45 @@ bool is_head_in_use(const Slot& slot) {
          (slot.owner.linked() || slot.link.target());
 }
 
-Task<bool> find_in(Observer& observer, HomeId home, std::map<std::string, List>& lists,
-                   std::set<HomeId>& read) {
-  if (read.contains(home)) co_return true;
+// It never asks to be retried, since the next pass does that.
+Task<bool> find_in(Observer& observer, HomeId home, Scan& scan) {
   const Copies copies = observer.copies(home);
   const Copy copy = copies.mirror ? *copies.mirror : *copies.primary;
+  if (scan.read.contains(home) || scan.failed.contains(copy.site.node)) co_return true;
   const std::optional<SlotSample> slots = co_await observer.read(copy, observer.range().first, 1);
-  if (!slots) co_return false;
+  if (!slots) {
+    scan.failed.insert(copy.site.node);
+    co_return true;
+  }
   for (const Slot& slot : slots->held) {
     if (is_catalogue_head(slot.self) || !slot.intact()) continue;
     const List owner = slot.owner.list();
     if (is_head_in_use(slot)) {
-      lists[Name::of_head(slot).text()] = slot.headed_list();
+      scan.lists[Name::of_head(slot).text()] = slot.headed_list();
     } else if (is_catalogue(owner) && slot.is_linked_in(owner) && !slot.link.marked()) {
-      lists[Name::of_entry(slot).text()] = List::of(slot.value);
+      scan.lists[Name::of_entry(slot).text()] = List::of(slot.value);
     }
   }
-  read.insert(home);
+  scan.read.insert(home);
   co_return true;
 }
 
 }  // namespace
 
 Answer<Survivors> find_surviving_lists(Observer& observer) {
-  Survivors found;
-  std::set<HomeId> read;
-  const auto visit = [&](HomeId home) { return find_in(observer, home, found.lists, read); };
-  for (int pass = 0; pass < kPasses && !found.all_read; ++pass) {
-    const Answer<std::set<HomeId>> unread = observer.for_each_home(visit);
-    FARLIST_TRY(unread);
-    found.all_read = std::ranges::includes(read, *unread);
+  Scan scan;
+  bool all_read = false;
+  const auto visit = [&](HomeId home) { return find_in(observer, home, scan); };
+  size_t at_once = kHomesReadAtOnce;
+  for (int fruitless = 0; fruitless < kFruitlessPasses && !all_read; at_once = 1) {
+    const size_t before = scan.read.size();
+    scan.failed.clear();
+    const Answer<std::set<HomeId>> unseen = observer.for_each_home(visit, at_once);
+    FARLIST_TRY(unseen);
+    all_read = scan.failed.empty() && std::ranges::includes(scan.read, *unseen);
+    fruitless += scan.read.size() == before ? 1 : 0;
   }
-  return found;
+  return Survivors{std::move(scan.lists), all_read};
 }
 
 }  // namespace farlist

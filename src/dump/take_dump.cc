@@ -1,11 +1,14 @@
 #include <algorithm>
 #include <functional>
+#include <iterator>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/for_each_concurrently.h"
 #include "cluster/observer.h"
 #include "cluster/status.h"
 #include "dump/dump.h"
+#include "dump/reach.h"
 #include "dump/survivors.h"
 #include "membership/lease.h"
 
@@ -13,19 +16,24 @@ namespace farlist {
 namespace {
 
 constexpr size_t kListsAtOnce = 16;
-// A partial dump reads more, since each list that is out of reach takes a deadline. So does one
-// whose every round trip waits for etcd.
+// A partial dump reads more, since it may meet thousands of lists that are out of reach. So does
+// one whose every round trip waits for etcd.
 constexpr size_t kListsAtOnceIfSlow = 128;
 
 // Many walks at once can clog a narrow link until some of them get nothing within a deadline. Those
 // go on in another pass, which reads so many times fewer lists at once.
 constexpr size_t kFewerInEachPass = 8;
 constexpr size_t kEntriesInAllBatches = 262'144;  // Of the lists that are read at once.
-constexpr size_t kEntriesOfAProbe = 64;
+// One batch can be too much as well. So in those passes they begin short, and double.
+constexpr size_t kEntriesOfAShortBatch = 64;
+// So that a queue on the link is seldom taken for a silent node.
+constexpr Nanos kLeastWait = RttEstimator::timeout_if_at_work();
 // Nobody can unlink there, so a walk has to pass a whole run of marked entries in one batch.
 constexpr std::chrono::seconds kDeadlineOnTheLastMachine{120};
 // A node whose witnesses take longer than this to vouch for it has lost its lease.
 constexpr Nanos kWaitForAVote = Lease::kLength;
+
+enum class Aim : uint8_t { kAllOrNothing, kPartial };
 
 // A list on its way into the dump.
 struct Reading {
@@ -35,17 +43,21 @@ struct Reading {
   DumpedList dumped;
   std::optional<List> head{};            // If it is not known, the list is opened by its name.
   std::optional<Key> from = Key::min();  // What is left to read.
+  Pointer last_given{};                  // A hint to the entry before that.
   Error error = Error::kUnavailable;     // Why that is left.
   bool is_dropped = false;               // Or is being dropped.
   bool has_outlasted_its_walk = false;
-  bool has_failed_by_itself = false;  // And not since others had clogged the link.
+  bool is_given_up = false;  // It has failed, and the dump's own load is not to blame.
 };
 
 Answer<AsyncClient> connect_client(const DumpJob& job) {
   Answer<AsyncClient> client = AsyncClient::connect(job.cluster, job.options);
-  if (client) client->engine().memory().batcher().wait_at_least(job.least_wait);
+  const Nanos wait = std::max(job.least_wait, kLeastWait);
+  if (client) client->engine().memory().batcher().wait_at_least(wait);
   return client;
 }
+
+bool is_patient(const DumpJob& job) { return job.options.deadline >= kDeadlineOnTheLastMachine; }
 
 Answer<Observer> connect_observer(const DumpJob& job, Nanos least_wait) {
   Answer<Observer> observer = Observer::connect(job.cluster, job.options.secret_file);
@@ -53,24 +65,15 @@ Answer<Observer> connect_observer(const DumpJob& job, Nanos least_wait) {
   return observer;
 }
 
-// By rising number.
-std::vector<HomeId> homes_out_of_reach(const Observer& observer) {
-  std::vector<HomeId> homes;
+bool sees_every_home(const Observer& observer) {
   for (size_t home = 0; home < observer.homes().count(); ++home) {
     if (observer.homes().lost(home)) continue;
     const Copies copies = observer.copies(home);
     if ((!copies.primary && !copies.mirror) || observer.protection(home) == Protection::kUnproven) {
-      homes.push_back(home);
+      return false;
     }
   }
-  return homes;
-}
-
-// None if that cannot be found out.
-std::vector<HomeId> homes_out_of_reach(const DumpJob& job) {
-  Answer<Observer> observer = connect_observer(job, job.least_wait);
-  if (!observer || !observer->refresh()) return {};
-  return homes_out_of_reach(*observer);
+  return true;
 }
 
 // Where only one or two machines are left, a node needs etcd's vote before it answers on an idle
@@ -85,7 +88,7 @@ bool begin_to_wait_for_votes(DumpJob& job) {
   for (const Registration& one : observer->nodes()) {
     if (observer->answers(one.node.id)) machines.insert(one.node.machine);
   }
-  if (machines.size() > 2 || !homes_out_of_reach(*observer).empty()) return false;
+  if (machines.size() > 2 || !sees_every_home(*observer)) return false;
   job.least_wait = kWaitForAVote;
   job.options.deadline = kDeadlineOnTheLastMachine;
   job.progress.tell("The nodes may be waiting for etcd, so they get more time.");
@@ -123,65 +126,91 @@ struct Haul {
   Answer<void> spooled{};
 };
 
-// Takes some readings further, side by side.
+// Takes some readings further, side by side, with a client that nothing else has used.
 struct Pass {
-  Task<Result<void>> read(Reading& reading) {
-    bool had_company = ++open > 1;  // When the latest call began.
+  // Whether a call that was made at `called_at` has failed for a home that is written off. Any
+  // other cause takes most of a deadline.
+  template <typename T>
+  bool is_refused(const Result<T>& outcome, Nanos called_at) const {
+    const std::chrono::nanoseconds took(monotonic_now() - called_at);
+    return has_written_off && !outcome && outcome.error() == Error::kUnavailable &&
+           took < haul.job.options.deadline / 2;
+  }
+
+  Task<Result<void>> open(Reading& reading) {
     Nanos called_at = monotonic_now();
-    Result<List> list = reading.head.value_or(List());
-    if (!reading.head) list = co_await client.open(reading.dumped.name);
+    Result<List> list = co_await client.open(reading.dumped.name);
+    if (is_refused(list, called_at)) {
+      called_at = monotonic_now();
+      list = co_await open_without_index(client.engine(), *Name::parse(reading.dumped.name));
+      reading.is_given_up = is_refused(list, called_at);
+    }
     if (list) reading.head = *list;  // By the next pass, its name may be that of a new list.
-    Result<void> outcome = list.map([](List) {});
-    Cursor cursor{list.value_or(List()), reading.from};
+    co_return list.map([](List) {});
+  }
+
+  Task<Result<void>> advance(Reading& reading, Cursor& cursor, size_t limit,
+                             std::vector<Entry>& batch) {
+    Walker& walker = client.engine().walker();
+    batch.clear();
+    walker.suggest_last_given(cursor, reading.last_given);
+    Nanos called_at = monotonic_now();
+    Result<void> outcome = co_await client.advance(cursor, limit, batch);
+    if (batch.empty() && is_refused(outcome, called_at)) {
+      walker.forget(cursor);
+      walker.suggest_last_given(cursor, reading.last_given);
+      called_at = monotonic_now();
+      outcome = co_await advance_without_index(client.engine(), cursor, limit, batch);
+      reading.is_given_up = batch.empty() && is_refused(outcome, called_at);
+    }
+    reading.from = cursor.from;
+    if (const Pointer last = walker.last_given(cursor)) reading.last_given = last;
+    co_return outcome;
+  }
+
+  Task<Result<void>> read(Reading& reading, bool is_first) {
+    Result<void> outcome;
+    if (!reading.head) outcome = co_await open(reading);
+    Cursor cursor{reading.head.value_or(List()), reading.from};
     std::vector<Entry> batch;
     bool got_on = false;
-    for (bool goes_on = outcome && reading.from; goes_on;) {
-      had_company = open > 1;
-      called_at = monotonic_now();
-      batch.clear();
-      outcome = co_await client.advance(cursor, only_entries.value_or(longest_batch), batch);
+    size_t limit = std::min(first_batch, longest_batch);
+    for (; outcome && reading.from; limit = std::min(2 * limit, longest_batch)) {
+      outcome = co_await advance(reading, cursor, limit, batch);
       if (const Result<void> stored = haul.store(reading, batch); !stored) co_return stored;
-      reading.from = cursor.from;
-      // A walk that fails while it delivers has been outrun (H7), and would never end.
-      got_on = outcome || (got_on && batch.empty());
-      was_outrun |= !outcome && !batch.empty();
-      goes_on = outcome && reading.from && !only_entries;
-    }
-    // This reads the head again. A drop dooms that before it cancels any entry (X3).
-    if (outcome && !reading.from) {
-      called_at = monotonic_now();
-      outcome = co_await client.advance(cursor, 0, batch);
-      reading.has_outlasted_its_walk = outcome.has_value();
       got_on |= outcome.has_value();
     }
-    has_got_on |= got_on;
-    --open;
+    // A walk that fails while it delivers has been outrun (H7), and would never end.
+    const bool is_outrun = !outcome && !batch.empty();
+    // This reads the head again. A drop dooms that before it cancels any entry (X3).
+    if (outcome) outcome = co_await advance(reading, cursor, 0, batch);
+    reading.has_outlasted_its_walk = outcome.has_value();
     reading.is_dropped = !outcome && outcome.error() == Error::kNoSuchList;
-    if (outcome || reading.is_dropped) {
-      ++succeeded;
-      haul.whole += reading.is_whole() ? 1 : 0;
+    if (reading.is_whole()) {
+      ++haul.whole;
       co_return Result<void>();
     }
     reading.error = outcome.error();
     failed.push_back(&reading);
-    may_be_clogged |= (had_company || open > 0) && reading.may_go_on();
-    const bool has_waited =
-        reading.may_go_on() &&
-        std::chrono::nanoseconds(monotonic_now() - called_at) > haul.job.options.deadline / 2;
-    reading.has_failed_by_itself |= !has_waited || (!had_company && open == 0);
-    if (has_waited && unavailable++ == 0) {
-      client.engine().memory().write_off(out_of_reach);
-    }
+    was_outrun |= is_outrun;
+    // Replies to an earlier list may still be on their way.
+    const bool had_a_quiet_link = at_once == 1 && is_first && is_gentle;
+    reading.is_given_up |= is_outrun ? at_once == 1 : had_a_quiet_link && !got_on;
+    undecided += reading.may_go_on() && !reading.is_given_up ? 1 : 0;
     haul.tell_progress();
-    const bool gives_up = !spare_failures || unavailable > succeeded + *spare_failures;
-    co_return gives_up ? tl::unexpected(reading.error) : Result<void>();
+    const bool ends = aim == Aim::kAllOrNothing || undecided >= at_once;
+    co_return ends ? tl::unexpected(reading.error) : Result<void>();
   }
 
   // Leaves in `left` those that may go on, and the ones that have just failed at its end.
-  void run(std::vector<Reading*>& left, size_t at_once) {
-    longest_batch = kEntriesInAllBatches / std::clamp<size_t>(left.size(), 1, at_once);
-    std::ignore = for_each_concurrently(client, left.size(), at_once,
-                                        [&](size_t i) { return read(*left[i]); });
+  void run(std::vector<Reading*>& left) {
+    std::vector<Reading*> due = left;
+    std::erase_if(due, std::mem_fn(&Reading::is_given_up));
+    at_once = std::clamp<size_t>(due.size(), 1, at_once);
+    longest_batch = kEntriesInAllBatches / at_once;
+    if (is_gentle && !is_patient(haul.job)) first_batch = kEntriesOfAShortBatch;
+    std::ignore = for_each_concurrently(client, due.size(), at_once,
+                                        [&](size_t i) { return read(*due[i], i == 0); });
     const std::set<Reading*> last(failed.begin(), failed.end());
     std::ranges::stable_partition(left, [&](Reading* reading) { return !last.contains(reading); });
     std::erase_if(left, std::not_fn(&Reading::may_go_on));
@@ -189,20 +218,14 @@ struct Pass {
 
   AsyncClient& client;
   Haul& haul;
-  // No other list is begun once so many more were unavailable than succeeded. A list that needs a
-  // home which is lost or written off takes no deadline, and does not count. If none are spare, the
-  // first failure of any kind ends it.
-  std::optional<size_t> spare_failures;
-  std::optional<size_t> only_entries{};  // To read no more of each list.
-  // When the pass began. They are written off once one list has waited for them in vain.
-  std::vector<HomeId> out_of_reach{};
+  Aim aim;
+  size_t at_once;
+  bool is_gentle;  // No list's first batch is too long for its deadline.
+  bool has_written_off;
+  size_t first_batch = SIZE_MAX;
   size_t longest_batch = 0;
-  size_t open = 0;
-  size_t succeeded = 0;
-  size_t unavailable = 0;
   std::vector<Reading*> failed{};
-  bool may_be_clogged = false;
-  bool has_got_on = false;
+  size_t undecided = 0;  // Those of them for which the link may be to blame.
   bool was_outrun = false;
 };
 
@@ -216,70 +239,79 @@ bool only_last_copies_serve(const std::string& cluster, const Options& options) 
          status->homes_filling + status->homes_out_of_reach + status->homes_unproven == 0;
 }
 
-enum class Aim : uint8_t { kAllOrNothing, kPartial };
+// What a dump has found out about the homes.
+struct Reach {
+  // Gives whether one of them serves again. Each counts only once, so that the dump ends.
+  bool look(const DumpJob& job) {
+    Answer<AsyncClient> client = connect_client(job);
+    if (!client) return false;
+    const std::vector<HomeId> before = std::exchange(missing, homes_out_of_reach(client->engine()));
+    const size_t known = returned.size();
+    std::ranges::set_difference(before, missing, std::inserter(returned, returned.end()));
+    return returned.size() > known;
+  }
 
-// Reads all that it can, and gives a reading that failed in the last pass, or null.
+  std::vector<HomeId> missing;
+  std::set<HomeId> returned;
+};
+
+// Reads all that it can, and gives a reading that is not whole, or null.
+//
+// It gives up a list only if that needs a home which was out of reach both before and after the
+// try, or if it got nowhere with the link to itself.
 const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& readings, Aim aim) {
-  const std::string& cluster = haul.job.cluster;
-  Options& options = haul.job.options;
+  DumpJob& job = haul.job;
   haul.lists = readings.size();
   const bool partial = aim == Aim::kPartial;
   std::vector<Reading*> left;
   left.reserve(readings.size());
   for (Reading& reading : readings) left.push_back(&reading);
-  size_t at_once = partial || haul.job.least_wait != 0 ? kListsAtOnceIfSlow : kListsAtOnce;
-  std::vector<HomeId> out_of_reach;
-  if (partial) out_of_reach = homes_out_of_reach(haul.job);
-  for (bool is_first = true;; is_first = false) {
-    // Each list that really is out of reach takes a deadline, so a narrow pass ends after a few,
-    // and the homes are looked at again.
-    Pass pass{.client = client, .haul = haul, .spare_failures = std::nullopt};
-    if (partial) pass.spare_failures = is_first ? left.size() : at_once;
-    pass.out_of_reach = out_of_reach;
-    pass.run(left, at_once);
-    if (!haul.spooled) return nullptr;
-    const auto lost = std::ranges::find_if_not(pass.failed, &Reading::may_go_on);
-    if (!partial && lost != pass.failed.end()) return *lost;
-    const Reading* failed = pass.failed.empty() ? nullptr : pass.failed.front();
-    const bool narrows = pass.may_be_clogged && at_once > 1;
-    const bool has_been_patient = options.deadline >= kDeadlineOnTheLastMachine;
+  const auto try_all_again = [&] {
+    for (Reading* reading : left) reading->is_given_up = false;
+  };
+  const auto is_stuck = [&] {
+    return partial ? std::ranges::all_of(left, &Reading::is_given_up)
+                   : std::ranges::any_of(left, &Reading::is_given_up);
+  };
+  size_t at_once = partial || job.least_wait != 0 ? kListsAtOnceIfSlow : kListsAtOnce;
+  Reach reach;
+  for (bool is_first = true; !left.empty(); is_first = false) {
+    if (!is_first || (partial && !is_patient(job))) {
+      // The replies that are still on their way end with the old client's connections.
+      std::ignore = AsyncClient(std::move(client));
+      if (reach.look(job)) try_all_again();
+      if (is_stuck()) break;
+      Answer<AsyncClient> fresh = connect_client(job);
+      if (!fresh) break;
+      client = std::move(*fresh);
+      write_off(client.engine(), reach.missing);
+    }
+    Pass pass{client, haul, aim, at_once, !is_first, !reach.missing.empty()};
+    pass.run(left);
+    if (!haul.spooled || left.empty()) break;
+    if (!partial && !std::ranges::all_of(pass.failed, &Reading::may_go_on)) break;
+
     // A silent node makes the look for slow nodes take seconds, so it is not taken after every
     // pass.
-    const bool is_stuck = !narrows && !pass.has_got_on;
-    const bool waits = !left.empty() && !pass.was_outrun && (is_first || is_stuck) &&
-                       begin_to_wait_for_votes(haul.job);
-    // A pass that has given up says nothing of the lists that it has not come to.
-    const bool owes_a_try = partial && !std::ranges::all_of(left, &Reading::has_failed_by_itself);
-    if (!waits && !left.empty() && !has_been_patient && out_of_reach.empty() &&
-        only_last_copies_serve(cluster, options)) {
-      options.deadline = kDeadlineOnTheLastMachine;
-    } else if (!waits && !narrows && !owes_a_try && (left.empty() || !pass.has_got_on)) {
-      return failed;
-    }
-
-    // The replies that are still on their way end with the old client's connections.
-    std::ignore = AsyncClient(std::move(client));
-    Answer<AsyncClient> fresh = connect_client(haul.job);
-    if (!fresh) return failed;
-    client = std::move(*fresh);
-    if (partial) {
-      const std::vector<HomeId> waited_for =
-          std::exchange(out_of_reach, homes_out_of_reach(haul.job));
-      if (out_of_reach == waited_for) client.engine().memory().write_off(out_of_reach);
-    }
-
-    if (waits) {  // The link is not to blame.
-      at_once = kListsAtOnceIfSlow;
+    if (!pass.was_outrun && (is_first || is_stuck()) && begin_to_wait_for_votes(job)) {
+      at_once = kListsAtOnceIfSlow;  // The link is not to blame.
+      try_all_again();
       continue;
     }
-
-    // This hardly loads the link, and puts most of those that really are out of reach at the end.
-    if (partial && is_first) {
-      Pass probe{client, haul, left.size(), kEntriesOfAProbe, out_of_reach};
-      probe.run(left, at_once);
+    if (!is_patient(job) && reach.missing.empty() &&
+        only_last_copies_serve(job.cluster, job.options)) {
+      job.options.deadline = kDeadlineOnTheLastMachine;
+      try_all_again();
     }
-    at_once = std::max<size_t>(at_once / kFewerInEachPass, 1);
+    if (is_stuck() && reach.missing.empty()) break;
+    if (pass.undecided != 0) at_once = std::max<size_t>(pass.at_once / kFewerInEachPass, 1);
   }
+  // The one that tells most of why.
+  const auto rank = [](const Reading& one) {
+    return std::tuple(!one.is_whole(), !one.may_go_on(), one.is_given_up);
+  };
+  const auto worst = std::ranges::max_element(readings, {}, rank);
+  return worst == readings.end() || worst->is_whole() ? nullptr : &*worst;
 }
 
 }  // namespace
@@ -321,7 +353,7 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job, const Dum
     for (const std::string& name : *names) readings.push_back({.dumped = {.name = name}});
   } else {
     partial.names_unreadable = names.error();
-    Answer<Observer> observer = connect_observer(job, job.least_wait);
+    Answer<Observer> observer = connect_observer(job, std::max(job.least_wait, kLeastWait));
     FARLIST_TRY(observer);
     const auto survivors = find_surviving_lists(*observer);
     FARLIST_TRY(survivors);

@@ -294,7 +294,6 @@ def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(d
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=False, reason="it fails now and then, for an unknown cause")
 def test_lists_that_wait_in_vain_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(distant, tmp_path):
     """Two nodes die while etcd takes no writes. So some homes have a copy in sight, and yet cannot serve."""
     distant.found(nodes=8, dump=forged(*((b"list%03d" % n, 1500, range(1500)) for n in range(48))))
