@@ -84,9 +84,11 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, 
   if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
 
   std::vector<std::string> old_names;
+  std::vector<std::string> on_trust;  // Neither their names nor their heads were found.
   std::vector<DumpedList>& lists = partial->whole.lists;
   for (DumpedList& list : partial->only_in(*earlier)) {
     old_names.push_back(list.name);
+    if (!partial->unreadable.contains(list.name)) on_trust.push_back(list.name);
     lists.push_back(std::move(list));
   }
   std::ranges::sort(lists, {}, &DumpedList::name);
@@ -95,6 +97,10 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, 
   if (!old_names.empty()) {
     fmt::print("Lists that are saved as they were in {}: {}\n", arguments.fill_from,
                fmt::join(old_names, " "));
+  }
+  if (!on_trust.empty()) {
+    fmt::print("Of those, these are taken on trust, and may have been dropped since: {}\n",
+               fmt::join(on_trust, " "));
   }
   return partial->complete() ? Exit::kOk : Exit::kFoundFault;
 }

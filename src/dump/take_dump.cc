@@ -378,7 +378,7 @@ Answer<PartialDump> take_partial_dump(AsyncClient client, DumpJob job, const Dum
       partial.dropped.insert(reading.dumped.name);
     } else if (reading.is_whole()) {
       partial.whole.lists.push_back(std::move(reading.dumped));
-    } else if (!only_remembered.contains(reading.dumped.name)) {
+    } else if (reading.head || !only_remembered.contains(reading.dumped.name)) {
       partial.unreadable[reading.dumped.name] = reading.error;
     }
   }

@@ -50,9 +50,8 @@ def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
     assert set(NAMES[1::2]) <= {line.split()[1] for line in new.script(["names"])[:-1]} <= set(NAMES) - gone
 
 
-@pytest.mark.long
-@timed_known_issue
-def test_a_rescue_takes_no_dropped_list_whose_neighbour_is_lost(up, tmp_path):
+def rescue_beside_lost_neighbours(up, tmp_path):
+    """Gives the cluster, the lists that were dropped, and what the rescue said."""
     last, dropped = tmp_path / "last", NAMES[::2]
     while True:  # Until such a neighbour is lost, which depends on where the homes were put.
         cluster = up(nodes=4, memory_mib=16)
@@ -63,6 +62,20 @@ def test_a_rescue_takes_no_dropped_list_whose_neighbour_is_lost(up, tmp_path):
             if any(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in dropped)):
                 break
         cluster.run("down")
-    said = cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
-    if revived := set(dropped) & names_after("Lists that are saved as they were", said):
+    return cluster, set(dropped), cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
+
+
+@pytest.mark.long
+def test_a_rescue_names_the_lists_that_it_takes_on_trust(up, tmp_path):
+    cluster, dropped, said = rescue_beside_lost_neighbours(up, tmp_path)
+    taken, on_trust = names_after("Lists that are saved as they were", said), names_after("Of those, these are", said)
+    assert dropped & taken <= on_trust == taken - names_after("Lists that need a lost home", said)
+    assert all(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in on_trust))
+
+
+@pytest.mark.long
+@timed_known_issue
+def test_a_rescue_takes_no_dropped_list_whose_neighbour_is_lost(up, tmp_path):
+    _, dropped, said = rescue_beside_lost_neighbours(up, tmp_path)
+    if revived := dropped & names_after("Lists that are saved as they were", said):
         raise StillThere(f"{len(revived)} dropped lists are back")
