@@ -45,13 +45,14 @@ A trace of every call showed that the dump judged a list by *how* it had failed,
 
 After the first pass, batches begin at 64 entries and double. A reading takes a hint to its last entry along, or without the index it would search from the head in each pass. The probe of every list is gone.
 
-**Two more causes** showed at 400 kbit/s, where two runs of three had not ended after nine minutes.
+**Two more causes** showed at 400 kbit/s.
 
 - The search of all homes for lists' heads repeated its late reads at once, which kept the link clogged. It now leaves a node alone for the rest of a pass, reads one home at a time after the first pass, and goes on while it gets further.
 - One more home was out of reach after the first pass than before it, in two runs of five. The likely cause is that the dump suspected a sound node, sealed a copy, and could not finish that repair. The clients that read after a look now seal nothing, and wait 600 ms for a node.
 
 **Cost.** Two connections for each pass. If homes are out of reach, each look takes a deadline, and there are at least two. A list whose index is out of reach is read at a round trip for each entry, where it used to be left out.
 
-**What remains.** A link that cannot carry 64 entries in a deadline, about 50 kbit/s by arithmetic, still fails lists. The dump names them. At 400 kbit/s it read only about a hundred entries a second.
+**What remains.** A link that cannot carry 64 entries in a deadline, about 50 kbit/s by arithmetic, still fails lists. The dump names them. At 400 kbit/s, with five lists of 5,000 entries, two runs of four saved the same as a near dump.
+The other two were stopped after ten minutes. They had given up no list, and still got on, but by only 50 to 300 entries in each pass of 9 s. Why so few is not known.
 
 **Test.** `test_lists_that_wait_in_vain_*`, unchanged, and no longer allowed to fail. None isolates the two later causes.
