@@ -11,7 +11,7 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 | --- | --- | --- |
 | `wide-window-in-a-run` | Most failures of `first` [behind a run of cancelled orders](bugs/first-behind-cancels.md), for a while. It is against ab6b4ad. | A cure for the run's growth, the other stories, and the mutations. |
 | `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
-| `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd, and a second reader for five tests. |
+| `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd. In one, idle shells made no logins. In another, 200 janitors left a member of one core unable to serve, with and without the patch. A second reader found that its stand-in has the assumption built in, that hashes slow refusals down, and that `IsNotMadeByAll*` no longer covers clients without a token. |
 | `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
 
 ## Not explained
