@@ -137,6 +137,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A command went on in the next cluster of its name](bugs/command-meets-a-successor.md)
 - [`connect` gave the council one try, and blamed it for a lack of files](bugs/connect-tried-once.md)
 - [`up` or `down` in a copy of a cluster's folder destroyed the original](bugs/copied-folder-takes-the-memory.md)
+- [`create` is `unavailable` while a long list of that name is being dropped](bugs/create-beside-a-long-drop.md)
 - [`create` with `exist_ok` raised `NoSuchList`](bugs/create-meets-a-drop.md)
 - [Racing creates starved each other of the last slots](bugs/creates-starved-each-other.md)
 - [A damaged list ended every process that met it](bugs/damaged-lists.md)
@@ -396,6 +397,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A store believed an old etcd, and made the council believe it too](bugs/store-forgets-its-own-sighting.md)
 - [A change of etcd's password, while a member was down, began a storm of logins](bugs/storm-after-a-new-password.md)
 - [With a password on etcd, the restart of a member began a storm of logins](bugs/storm-of-logins.md)
+- [After one stall, inserts at one price kept failing under injected latency](bugs/storm-under-injected-latency.md)
 - [Three things that a stranger could still draw out](bugs/strangers-as-a-whole.md)
 - [A client opened a superseded process's memory as a home's new copy](bugs/superseded-memory-as-a-new-copy.md)
 - [Two superseded nodes lived on, and lost what they acknowledged](bugs/superseded-pair.md)

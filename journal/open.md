@@ -58,7 +58,6 @@ These could cost time or memory:
 - With `cache_bytes` of 64 KiB, a client's heap grew by 7.3 MiB over 30,000 lists, and another by 6 MB over 32,000 creates and drops. `RecentInserts`, `Sightings` and the takers' hints are outside that limit.
 - After a mass cancel, `first` on a nearly empty list kept costing 25 to 35 round trips. With falling times at 8 ms, 96 open inserts waited up to 2 s. With 30,000 calls open on TCP, one took two deadlines.
 - Takes of different clients still race without a pause, which no load has tried. In a list without an index, the foothold of `Search::begin_at_head` may [lead out of reach](bugs/take-remembered-a-home.md) as a take's hint did.
-- Beside a stopped dropper of 50,000 entries, `create` of that name was `unavailable` at a round trip of 4 ms.
 - A drop whose check is outrun by inserts does not check what lies beyond them. In nearly full memory, one backlog of takes took 3 s to clear.
 - A slow janitor keeps the duty from a healthy one for as long as it advances the era.
 - `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.

@@ -15,8 +15,7 @@ namespace farlist {
 
 class Paces {
  public:
-  Paces(Memory& memory, bool between_machines)
-      : memory_(memory), between_machines_(between_machines) {}
+  Paces(Memory& memory, bool may_be_far) : memory_(memory), may_be_far_(may_be_far) {}
 
   // An insert begins. Gives whether that has ended an interval of measuring.
   bool note_insert(const Key& key) {
@@ -43,8 +42,8 @@ class Paces {
   }
 
   Tempo tempo(List list) const;
-  // On one host a long round trip is a sign of too few cycles.
-  bool is_slow() const { return between_machines_ && round_trip() >= tuning::kDearRoundTrip; }
+  // On one host a long round trip is a sign of too few cycles, unless the latency is injected.
+  bool is_slow() const { return may_be_far_ && round_trip() >= tuning::kDearRoundTrip; }
   // Whether this client appends so fast to that level that its next insert should bring a fan.
   bool take_streak(List list, int64_t price) {
     return long_streak_ == Level(list.id, price) && std::exchange(long_streak_, {}).first != 0;
@@ -88,7 +87,7 @@ class Paces {
   void note_append(Attempt attempt, const Position& at);
 
   Memory& memory_;
-  bool between_machines_;
+  bool may_be_far_;
   absl::flat_hash_map<uint32_t, Speedometer> paces_;  // By list.
   Speedometer all_keys_;  // For a list whose own speed is not known. Lists usually share a clock.
   std::array<Streak, 16> streaks_;

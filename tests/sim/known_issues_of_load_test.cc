@@ -279,6 +279,23 @@ TEST(FromAfar, DISABLED_LongWalksSucceedThoughTheRoundTripVaries) {
   EXPECT_EQ(failures(false), 0) << "calls have failed";
 }
 
+TEST(FromAfar, DISABLED_CreateSucceedsBesideALongDropOfItsName) {
+  const auto create_beside_a_drop = [](int64_t entries) {
+    Load load;
+    const List list = load.fill(entries);
+    Caller& dropper = load.new_distant_client(20 * kMillisecond);
+    Caller& maker = load.new_distant_client(20 * kMillisecond);
+    const auto dropped = load.start(dropper, drop(dropper.process().client(), 0));
+    load.run_until([&] { return Dropper::has_begun_on(load.on_primary(head_of(list))); });
+    const std::string_view end = answer(load.run(maker, create(maker.process().client(), 0)));
+    std::ignore = load.finish(dropped);
+    return end;
+  };
+  ASSERT_EQ(create_beside_a_drop(10), "ok");
+  const std::string_view end = create_beside_a_drop(30'000);
+  EXPECT_EQ(end, "ok") << "the create ended " << end;
+}
+
 Task<> keep_replacing_orders(AsyncClient& client, List list, int64_t price) {
   for (;;) {
     const Result<Handle> order = co_await client.insert(list, at(price), 1);
