@@ -412,3 +412,7 @@ All are accepted, by reading.
 Somebody who did not write [held replies](held-replies.md) ran `superseded_pair` and `superseded_same_address`. Both stop at "the gateway could insert nothing", as G7 demands of two machines among five.
 `test_superseded_islands.py` has their cuts, newcomers and final walks. Its gateway's inserts are acknowledged just before the cut, and none may be once the leases have ended.
 As they did, it waits at most 25 s for the mirrors, and then walks with the default deadline. In five runs of both scenes that wait took under a second. It was not tried against a planted fault.
+
+## The gate's tests
+
+Each test of `GateTest` plays the keeper, which must now also vet a new connection (G8). They do so as soon as the challenge has come, so every silence that they demand still has its old cause.

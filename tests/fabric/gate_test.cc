@@ -26,11 +26,13 @@ class GateTest : public ::testing::Test {
     return Caller(std::move(transport));
   }
 
-  // Sends the message, and returns once the server has met the challenge before it.
+  // Sends the message, and returns once the server has met the challenge before it. The connection
+  // is then vetted, so that G8 keeps nothing waiting.
   void send_behind_a_challenge(Caller& caller, const Message& message) {
     const Gate::Ticket before = gate_.asked();
     caller.send(kNode, message);
     ASSERT_TRUE(caller.poll_until([&] { return gate_.asked() > before; }));
+    gate_.vet(gate_.arrivals());
   }
 
   Caller::Reply open_and_hear(Caller& caller) {
@@ -118,6 +120,17 @@ TEST_F(GateTest, G7_ReplyLeavesOnlyWithItsOwnBatch) {
   caller.poll_for(kSilence);
   EXPECT_EQ(caller.replies(kNode).size(), 1);
   EXPECT_THAT(open_and_hear(caller), ElementsAre(0, kServed, 1));
+}
+
+TEST_F(GateTest, G8_NewConnectionWaitsUntilItIsVetted) {
+  Caller caller = connect();
+  caller.send(kNode, increment());
+  ASSERT_TRUE(caller.poll_until([&] { return gate_.asked() > 0; }));
+  gate_.open(gate_.asked(), kForEver);
+  caller.poll_for(kSilence);
+  EXPECT_EQ(counters_.messages, 0);
+  gate_.vet(gate_.arrivals());
+  EXPECT_THAT(open_and_hear(caller), ElementsAre(0, kServed, 0));
 }
 
 TEST_F(GateTest, G4_LedgerIsServedWhileTheGateIsShut) {
