@@ -382,7 +382,7 @@ This failed in one full run of two, and may fail until its cause is found: `test
 
 ## The shell's `dismiss`
 
-`test_a_forgotten_doubt_hides_no_earlier_one_*` now gives `dismiss` after each `forgotten`, since [`resolve` no longer moves on by itself](bugs/shell-resolves-another-update.md). Its scene and its last demand are unchanged.
+`test_a_forgotten_doubt_hides_no_earlier_one_*` now gives `dismiss` after each `forgotten`, since [`resolve` no longer moves on by itself](bugs/shell-resolves-another-update.md). Its scene and its last demand are unchanged. A second reader found it as strict.
 
 ## Old scenes that came back
 
@@ -416,3 +416,9 @@ As they did, it waits at most 25 s for the mirrors, and then walks with the defa
 ## The gate's tests
 
 Each test of `GateTest` plays the keeper, which must now also vet a new connection (G8). They do so as soon as the challenge has come, so every silence that they demand still has its old cause.
+
+## Later second readings
+
+- The new ending of `Protection.OutlastsAnySequence*` is stricter than its parent. It counts with the product's own `homes_that_fit`, so it would miss an undercount there.
+- The helper in `test_failover.py` and the scene that `WithoutAFreeSlot.*` shares are as strict as before. No test was weakened with the fixes of `accept`, `status`, `full`, the locks or the private blocks.
+- Five mutations of A1 now also remove the second reading of the notes. So they no longer show that each older guard is needed beside it.

@@ -11,8 +11,11 @@
 **What failed.** At first each new connection waited for up to 250 ms, however slow etcd had been. With a second for each request, some nodes waited and others did not, and new clients failed healthy nodes over in three runs of three.
 Now nobody waits after a late look, until one is prompt again. Three such runs then had no failover.
 
-**Cost.** A new connection takes one read of etcd longer, at most 250 ms, and connections that come together share it. A client that is used to quick answers can take a node for failed while it waits so.
+A tester of the fix then found two more needless failovers: of a node that is 150 to 200 ms from etcd, and of one whose connection was reset while etcd was frozen. The second used up the one failover that works without etcd (P61).
+So a client now counts a node as at work from its handshake until its first reply, and waits up to 600 ms for that.
 
-**What remains.** A connection that was idle since before the snapshot, a snapshot of a few seconds, and an etcd that is slow or away. Nodes must serve without etcd (P61), so they cannot wait for it.
+**Cost.** A new connection takes one read of etcd longer, at most 250 ms, or two if it comes during another's. A new client needs 600 ms to give up a node that shakes hands but has no lease.
 
-**Test.** `Copies.L11_*`. Taking out the wait, or the rule for a late look, fails one each.
+**What remains.** A connection that was idle since before the snapshot, a snapshot of a few seconds, an etcd that is slow or away, and the first connection after a late look. Nodes must serve without etcd (P61), so they cannot wait for it.
+
+**Test.** `Copies.L11_*`. Taking out the wait, or the rule for a late look, fails one each. `GateTest.G8_*` has a real server, and the client's side.

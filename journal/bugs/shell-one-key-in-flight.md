@@ -7,7 +7,8 @@
 **Cause.** The shell began all of them. The client makes the calls for one key in turn, and each deadline runs meanwhile.
 
 **Fix.** The shell holds a command while four are in flight for its key. With one, an insert that is followed by its cancel would stop all overlap.
+A tester of that fix saw such commands fail four at a time in an outage, and the rest take effect 20 deadlines late. So they now fail together, [as those do that wait for a slot](shell-races-as-an-outage-ends.md).
 
 **Cost.** Later commands for other keys wait behind the held one. The library's own calls still have the known issue.
 
-**Test.** `test_overlapping_updates_of_one_key_*`, which failed before.
+**Test.** `test_overlapping_updates_of_one_key_*` and `test_updates_of_one_key_fail_together_*`, which failed before.

@@ -129,8 +129,10 @@ TEST_F(GateTest, G8_NewConnectionWaitsUntilItIsVetted) {
   gate_.open(gate_.asked(), kForEver);
   caller.poll_for(kSilence);
   EXPECT_EQ(counters_.messages, 0);
+  EXPECT_EQ(caller.transport().look_at(kNode), Sighting::kAtWork) << "it would be failed over";
   gate_.vet(gate_.arrivals());
   EXPECT_THAT(open_and_hear(caller), ElementsAre(0, kServed, 0));
+  EXPECT_EQ(caller.transport().look_at(kNode), Sighting::kNone);
 }
 
 TEST_F(GateTest, G4_LedgerIsServedWhileTheGateIsShut) {

@@ -281,6 +281,19 @@ def test_the_tutorial_keeps_a_fill_that_ctrl_c_meets(farlist):
     assert raised.value.fills == [(995, 10)]
 
 
+def test_ctrl_c_hides_no_resting_order_of_the_tutorial(farlist):
+    def first():
+        signal.raise_signal(signal.SIGINT)
+        raise farlist.Lost("lost")
+
+    side = Mock(take=Mock(return_value=None), first=first)
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(BaseException) as raised:
+        tutorial_functions()["submit"](Mock(), {-1: side, 1: side}, 1, -1, 995, 10)
+    signal.signal(signal.SIGINT, handler)
+    assert raised.value.resting == side.insert.call_args.args[0]
+
+
 def test_the_tutorial_gives_up_a_call_that_is_never_done(farlist):
     code = tutorial_functions()
     code["PATIENCE_S"] = -1

@@ -108,6 +108,18 @@ def test_overlapping_updates_of_one_key_do_not_use_up_each_others_deadlines(up):
     assert [shell.hear() for _ in range(1001)] == ["ok"] * 1001
 
 
+def test_updates_of_one_key_fail_together_in_an_outage(up):
+    cluster, count, deadline_ms = up(), 400, 500
+    cluster.perform(["create a"])
+    shell = cluster.shell(deadline_ms=deadline_ms, in_flight=1024)
+    eventually(lambda: shell.ask("count a") == "ok 0")
+    send(signal.SIGSTOP, cluster.status()["nodes"])
+    began = time.monotonic()
+    shell.tell("\n".join(["cancel a 2 1 1"] * count))
+    assert {shell.hear().split()[1] for _ in range(count)} == {"unavailable"}
+    assert time.monotonic() - began < count * deadline_ms / 1000 / 8
+
+
 def test_inserts_that_no_home_takes_fail_together(up):
     cluster, count, deadline_ms = up(nodes=2), 60, 500
     cluster.perform(["create a"])

@@ -58,6 +58,7 @@ class ClientSession {
 
   size_t unanswered() const { return unanswered_; }
   bool awaits_reply() const { return unanswered_ > 0; }
+  bool has_had_a_reply() const { return answered_at_ != 0; }
   PlainBuffers& buffers() { return buffers_; }
 
  private:

@@ -176,6 +176,13 @@ class TcpTransport final : public DirectTransport {
     return node < connections_.size() ? connections_[node].held_back_until : 0;
   }
 
+  // A node that has just shaken hands is alive, and may be vetting the connection (G8).
+  Sighting look_at(NodeId node) override {
+    const NodeConnection& connection = connection_to(node);
+    const bool is_new = connection.channel.established() && !connection.session.has_had_a_reply();
+    return is_new ? Sighting::kAtWork : Sighting::kNone;
+  }
+
   std::optional<Refusal> refusal(NodeId node) const override {
     return node < connections_.size() ? connections_[node].refusal : std::nullopt;
   }
