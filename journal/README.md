@@ -189,6 +189,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)
 - [A cluster that was full of lists was called healthy](bugs/full-of-lists.md)
+- [An insert said `full` while its own client gave a slot back](bugs/full-over-a-returned-slot.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
 - [An insert said full while slots only awaited reuse](bugs/full-though-a-search-saw-retired-slots.md)
 - [An insert said `full` though slots had come free behind its search](bugs/full-though-freed-behind-a-search.md)
@@ -247,6 +248,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [While etcd took no writes, balancing stranded one home after another](bugs/moves-while-etcd-takes-no-writes.md)
 - [Balancing left homes unable to fail over without etcd](bugs/moves-without-a-standby.md)
 - [A leftover janitor declared the homes of a new cluster lost](bugs/name-reused.md)
+- [Beside a lost home, whole lists turned `lost` as memory filled](bugs/names-lose-their-hints.md)
 - [After a logout another user could cut the owner off](bugs/names-taken-after-logout.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
 - [A janitor that had just started counted every node as old](bugs/new-janitor-trusts-new-nodes.md)

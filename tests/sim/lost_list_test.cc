@@ -309,6 +309,40 @@ TEST_F(LostList, NameBehindALostOneIsNotDropped) {
   EXPECT_EQ(answer(run(client, client.client().create(first))), "exists");
 }
 
+// Only hints lead to it, and no search could store them again.
+TEST_F(LostList, DISABLED_NameBehindALostOneOutlastsAShortageOfPages) {
+  Process& client = new_client();
+  const Name other = *Name::parse("other");
+  std::map<Key, std::string> names{{other.key, "other"}};
+  for (int i = 0; names.size() < 20; ++i) {
+    const std::string text = fmt::format("book{}", i);
+    const Name name = *Name::parse(text);
+    if (name.part != other.part) continue;
+    ASSERT_TRUE(run(client, client.client().create(names[name.key] = text)));
+  }
+  for (const auto& [key, text] : names) ASSERT_TRUE(run(client, client.client().open(text)));
+  run(client, client.client().settle());
+  const Slot head = *world_.on_mirror(head_of(other.catalogue()));
+  const Pointer lost = world_.on_mirror(head_of(queue_))->link.target();
+  world_.forge(link_of(head_of(other.catalogue())), head.link.pointing_to(lost).word());
+  const auto open_the_last = [&] {
+    Process& opener = new_client();
+    return answer(run(opener, opener.client().open(names.rbegin()->second)));
+  };
+  ASSERT_EQ(open_the_last(), "ok");
+
+  const Pointer root = Root(head.extra).page();
+  const Held page{root, world_.page(world_.route(root.home()).at.primary, root).claim};
+  Process& janitor = new_client();
+  Engine& sweeper = janitor.engine();
+  const auto take_back = [&](Attempt attempt) {
+    return sweeper.tree().check_reachable(attempt, page, Tree::Reclaim::kEvenIfUseful);
+  };
+  ASSERT_TRUE(run(janitor, sweeper.memory().try_once(Urgency::kNow, sweeper.memory().homes().era(),
+                                                     take_back)));
+  EXPECT_EQ(open_the_last(), "ok") << "the name is out of reach";
+}
+
 TEST_F(LostList, NameBeforeALostOneIsNotDropped) {
   const Name name = *Name::parse("other");
   Slot entry = *world_.on_mirror(head_of(name.catalogue()));

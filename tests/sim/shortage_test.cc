@@ -232,6 +232,26 @@ TEST_F(LongSearch, A1_NoLongerCountsAfterASecondChangeInTheSameEra) {
   EXPECT_EQ(take_slot(kDeadline), "unavailable");
 }
 
+// As after an insert that got the slot too late. The search reads the slot while it is still held,
+// and ends after the client has written its retirement.
+TEST_F(LongSearch, DISABLED_DoesNotCountIfItsClientGaveASlotBackMeanwhile) {
+  Engine& hoarder = hoarder_.process().engine();
+  hoarder.slots().retire(slots_.front());
+  story_.run(hoarder_, hoarder.slots().flush_retired());
+  story_.pass_eras(2 * kLag);
+  Operation patient(engine_.memory(), INT64_MAX, Urgency::kNow);
+  const Result<Held> slot = story_.run(client_, engine_.slots().take(patient));
+  ASSERT_TRUE(slot);
+  story_.run_until([this] { return engine_.scheduler().background_tasks() == 0; });
+
+  Operation operation = engine_.memory().begin();
+  operation.deadline += 5 * kDeadline;
+  const auto taken = story_.start(client_, engine_.slots().take(operation));
+  timeline_.run_for(2 * kDeadline);
+  engine_.slots().retire(*slot);
+  EXPECT_EQ(answer(story_.finish(taken)), "unavailable") << "the insert ended full";
+}
+
 // Each search is spread over several of its calls, and is too old by the time that it ends.
 TEST_F(LongSearch, DISABLED_BlockingClientThatSeldomInsertsIsToldFull) {
   std::string_view said = "unavailable";
