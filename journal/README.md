@@ -324,6 +324,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [`status` named no way out of a waiting stop, or of a total power loss](bugs/status-names-no-way-out.md)
 - [`status` withheld its advice for a power loss](bugs/status-withholds-the-way-back.md)
 - [In a cluster of `up`, crashes made a restored etcd count](bugs/crash-in-up-loses-the-mark.md)
+- [A cluster of `up` had come to depend on `/dev/shm` for its locks](bugs/locks-of-up-in-dev-shm.md)
 - [A crashed node of `up` was replaced or retired on a restored etcd](bugs/succession-on-an-old-etcd.md)
 - [`recover` cannot prove every survivor](bugs/survivors-that-stay-unproven.md)
 - [An `accept` that another had overtaken blamed a silent node](bugs/accept-blames-a-silent-node.md)

@@ -7,8 +7,9 @@ Node 0 woke and recorded their ends. The old etcd then counted with no operator'
 
 **Cause.** The locks of such a cluster were in its folder. That is on a disk, so no ledger was kept in them, and a crash lost the mark. The released lock still proved the end, and V1 had nothing to check.
 
-**Fix.** The locks are in `/dev/shm/NAME.locks`, with their ledgers, and `down` removes that. So V1 holds as in any other cluster. The next process still begins with a fresh ledger.
+**Fix.** The ledgers are in `/dev/shm/NAME.locks`, and `down` removes that. So V1 holds as in any other cluster. The next process still begins with a fresh ledger.
+The locks moved there too at first, which [was a mistake](locks-of-up-in-dev-shm.md).
 
-**Cost.** 192 KiB of `/dev/shm` for each node. If systemd empties that, the nodes that were running leave no proof of their ends. Their successors then wait as they would on another host, until the homes have moved or `retire` is run.
+**Cost.** 192 KiB of `/dev/shm` for each node.
 
-**Test.** `test_an_old_etcd_does_not_come_to_count_*`, which failed before. `test_a_crashed_node_comes_back_though_its_lock_*` tries the cost.
+**Test.** `test_an_old_etcd_does_not_come_to_count_*`, which failed before.

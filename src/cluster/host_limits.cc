@@ -9,6 +9,7 @@
 #include "base/cgroup.h"
 #include "base/files.h"
 #include "fabric/shm/layout.h"
+#include "membership/life_lock.h"
 
 namespace farlist {
 namespace {
@@ -108,6 +109,8 @@ Answer<void> check_host(const ClusterSpec& spec) {
     sparse += fabric::shm::segment_bytes_with(spec.nodes);
     mapped += fabric::shm::kLeastSegmentBytes + fabric::shm::kBytesOfARun;
     shared += clients * kShmPerClient + spec.nodes * kShmPerNode;
+  } else if (spec.directory == DirectoryKind::kEtcd) {
+    shared += spec.nodes * LifeLock::kFileBytes;
   }
   FARLIST_TRY(check_open_files(spec.transport, std::max<uint64_t>(spec.nodes, clients)));
   FARLIST_TRY(check_threads(kSpareThreads + etcd_threads + processes * kThreadsPerProcess));

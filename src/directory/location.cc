@@ -44,13 +44,6 @@ Answer<Location> Location::resolve(const std::string& cluster) {
   });
 }
 
-std::filesystem::path Location::place_of_locks() const {
-  if (folder_.empty()) return "/dev/shm";
-  return read_own_file(folder_ / kShmNameFile)
-      .and_then([](const std::string& name) { return trusted_folder(shared_locks_of(name)); })
-      .value_or(folder_ / kProcessesFolder);
-}
-
 bool Location::on_etcd() const { return store_address_.starts_with(kEtcdScheme); }
 
 std::vector<std::string> Location::etcd_members() const {

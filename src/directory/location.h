@@ -33,9 +33,10 @@ class Location {
   EtcdAccess etcd_access() const;
   // The cluster's folder, or an empty path if the user gave a URL.
   const std::filesystem::path& folder() const { return folder_; }
-  // Where nodes of this host keep their life locks (membership/life_lock.h). That is in memory,
-  // unless the cluster has a folder and no `shared_locks_of`.
-  std::filesystem::path place_of_locks() const;
+  // Where nodes of this host keep their life locks (membership/life_lock.h).
+  std::filesystem::path place_of_locks() const {
+    return folder_.empty() ? "/dev/shm" : folder_ / kProcessesFolder;
+  }
   // The secret is for asking the council (council.h).
   Answer<std::unique_ptr<Store>> open_store(const std::string& secret_file = "",
                                             Heed::Kind heed = Heed::kCouncil) const;
@@ -51,8 +52,8 @@ class Location {
   std::string store_address_;
 };
 
-// Where a cluster that has a folder keeps its locks if it has leases. Their files then hold
-// ledgers, which a server must reach without waiting for a disk.
+// Where a cluster that has a folder keeps the ledgers that belong to its locks, so that a server
+// reaches them without waiting for a disk.
 inline std::filesystem::path shared_locks_of(const std::string& shm_name) {
   return "/dev/shm/" + shm_name + ".locks";
 }

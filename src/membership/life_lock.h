@@ -11,7 +11,8 @@
 // lock too, so it speaks only of the process on this machine, which may be a twin (fate.h).
 //
 //   offset 0       the latest beat that the process has sent
-//   offset 65536   its ledger, if that is kept here
+//   offset 8       the path of another file that has its ledger, at the same offset, if any
+//   offset 65536   its ledger, if that is kept here. With another file, only a recent mark
 #pragma once
 
 #include <filesystem>
@@ -40,6 +41,8 @@ struct Remains {
 
 class LifeLock {
  public:
+  static constexpr uint64_t kFileBytes = 192 << 10;  // With a ledger.
+
   LifeLock(std::filesystem::path place, fabric::Incarnation own)
       : place_(std::move(place)), own_(own) {}
   LifeLock(const LifeLock&) = delete;
@@ -54,7 +57,11 @@ class LifeLock {
 
   // An empty ledger that lies in the file. Fails unless the lock has been taken.
   Answer<fabric::NodeMemory> make_ledger() const;
-  // These two are for any thread, while that ledger is served.
+  // The same in a file of another folder, which may be lost while the lock is not. No process may
+  // take over such a ledger, since only what `copy_mark` has saved may be left of it.
+  Answer<fabric::NodeMemory> make_ledger_in(const std::filesystem::path& other_place);
+  void copy_mark() const;
+  // These two are for any thread, while the ledger of `make_ledger` is served.
   uint64_t ledger_word(uint32_t offset) const;
   void set_ledger_word(uint32_t offset, uint64_t word) const;
   void note_beat(Beat beat) const;
@@ -66,6 +73,7 @@ class LifeLock {
   std::filesystem::path place_;
   fabric::Incarnation own_;
   Descriptor file_;
+  Descriptor other_file_;
 };
 
 }  // namespace farlist
