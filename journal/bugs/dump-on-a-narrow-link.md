@@ -56,3 +56,12 @@ After the first pass, batches begin at 64 entries and double. A reading takes a 
 The other two were stopped after ten minutes. They had given up no list, and still got on, but by only 50 to 300 entries in each pass of 9 s. Why so few is not known.
 
 **Test.** `test_lists_that_wait_in_vain_*`, unchanged, and no longer allowed to fail. None isolates the two later causes.
+
+## Two faults of that fix
+
+A tester of the fix found both.
+
+- **A rescue at 400 kbit/s lacked 70 to 154 of about 175 sound lists**, in four runs of four. A full home was too much for one read, and since it failed first in every pass, it hid the other homes of its node.
+  A read that fails is now split into eight stripes, and those again. The tester's scene then lacked no list in three runs of three. `test_a_rescue_over_a_narrow_link_*` has it.
+- **A partial dump saved nothing if etcd ended while it read the names**, since it gave up its client before it had the next. It now keeps that one for the first pass. `test_a_partial_dump_goes_on_if_etcd_ends_*` failed before.
+  Later passes still need etcd.

@@ -276,7 +276,12 @@ const Reading* read_lists(AsyncClient client, Haul& haul, std::vector<Reading>& 
   size_t at_once = partial || job.least_wait != 0 ? kListsAtOnceIfSlow : kListsAtOnce;
   Reach reach;
   for (bool is_first = true; !left.empty(); is_first = false) {
-    if (!is_first || (partial && !is_patient(job))) {
+    if (is_first && partial && !is_patient(job)) {
+      reach.look(job);
+      // If etcd has gone meanwhile, the client that read the names still serves.
+      if (Answer<AsyncClient> fresh = connect_client(job)) client = std::move(*fresh);
+      write_off(client.engine(), reach.missing);
+    } else if (!is_first) {
       // The replies that are still on their way end with the old client's connections.
       std::ignore = AsyncClient(std::move(client));
       if (reach.look(job)) try_all_again();

@@ -269,15 +269,31 @@ def test_a_dump_over_a_narrow_link_is_whole(distant, tmp_path):
 
 
 @pytest.mark.long
-def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(distant, tmp_path):
-    """Each list spans so many homes that the loss of one or two breaks most lists."""
-    distant.found(nodes=8, dump=forged(*((b"list%03d" % n, 1500, range(1500)) for n in range(128))))
+def test_a_partial_dump_goes_on_if_etcd_ends_while_it_reads_the_names(distant, tmp_path):
+    whole = forged(*((b"list%04d" % n, 3, range(3)) for n in range(3000)))
+    distant.found(nodes=4, dump=whole)
+    distant.await_status(lambda status: not status["homes_without_standby"])
+    distant.move_to_the_office("500kbit")
+    dump = distant.start("dump", tmp_path / "dump", "--partial")
+
+    def bytes_sent():
+        counters = subprocess.check_output([*distant.floor, *"tc -s qdisc show dev wire".split()])
+        return int(counters.split(b"Sent")[1].split()[0])
+
+    eventually(lambda: bytes_sent() > 120_000)  # More than it takes to connect.
+    distant.children[0].kill()
+    subprocess.run([*distant.floor, "tc", "qdisc", "del", "dev", "wire", "root"], check=True)
+    assert dump.wait() == 0 and (tmp_path / "dump").read_bytes() == whole
+
+
+def lose_homes(distant, choose):
+    """`choose` is `min` or `max`, and picks two nodes by the number of homes that they share."""
     distant.await_status(lambda status: not status["homes_without_standby"])
     distant.janitor.send_signal(signal.SIGSTOP)
     line = f"etcdctl --endpoints={ETCD} get --prefix /farlist/floor/homes/ --print-value-only"
     records = subprocess.run([*distant.floor, *line.split()], capture_output=True, text=True, check=True).stdout
     shared = Counter(frozenset(map(int, record.split()[0:3:2])) for record in records.splitlines() if record)
-    doomed = min(shared, key=shared.get)
+    doomed = choose(shared, key=shared.get)
     for node in doomed:
         distant.nodes[node].kill()
     distant.janitor.send_signal(signal.SIGCONT)
@@ -287,6 +303,24 @@ def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(d
     distant.run("accept", "--last-copy")
     distant.await_mirrors()
 
+
+@pytest.mark.long
+def test_a_rescue_over_a_narrow_link_finds_the_lists_in_full_homes(distant, tmp_path):
+    """Names are nearly always lost too, so that every home is searched. A full one takes seconds on this link."""
+    short = [(b"list%03d" % n, 2, range(2)) for n in range(200)]
+    distant.found(nodes=5, dump=forged(*short, *((b"long%d" % n, 45_000, range(45_000)) for n in range(2))))
+    lose_homes(distant, max)
+    distant.run("dump", tmp_path / "near", "--partial", exits=1)
+    distant.move_to_the_office("400kbit")
+    assert distant.start("dump", tmp_path / "far", "--partial").wait() == 1
+    assert (tmp_path / "far").read_bytes() == (tmp_path / "near").read_bytes()
+
+
+@pytest.mark.long
+def test_lost_lists_do_not_make_a_dump_over_a_narrow_link_leave_out_sound_ones(distant, tmp_path):
+    """Each list spans so many homes that the loss of one or two breaks most lists."""
+    distant.found(nodes=8, dump=forged(*((b"list%03d" % n, 1500, range(1500)) for n in range(128))))
+    lose_homes(distant, min)
     distant.run("dump", tmp_path / "near", "--partial", exits=1)
     distant.move_to_the_office("5mbit")
     distant.run("dump", tmp_path / "far", "--partial", exits=1)
