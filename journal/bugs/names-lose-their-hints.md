@@ -6,6 +6,9 @@
 
 **Cause.** Only hints lead to a name behind a lost one. When pages run short the sweep takes back small indexes and thins others, since a search stores the hints again. No search gets past a lost name.
 
-**Fix.** None yet.
+**Fix.** While any home is lost, the sweep takes back no page that the catalogue's index leads to.
 
-**Test.** `LostList.DISABLED_NameBehindALostOneOutlastsAShortageOfPages`.
+**Cost.** Other lists have that many fewer pages in a shortage.
+
+**Test.** `LostList.NameBehindALostOneOutlastsAShortageOfPages` was expected to fail before.
+The tester's script passed four times of four. Before, it failed in six of the eight last runs.

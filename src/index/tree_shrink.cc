@@ -5,12 +5,16 @@
 // so the sweep takes such pages away, and a search that misses the hints stores them again.
 #include "index/tree.h"
 #include "index/tuning.h"
+#include "slots/slot_access.h"
 
 namespace farlist {
 
 // `page` is reachable from `root`. Gives true if it no longer is, and the caller is to retire it.
 // A page that is merged away is retired by the merge.
 Task<bool> Tree::give_back(Attempt attempt, Root root, const Page& page, Reclaim reclaim) {
+  // Only hints lead to a name behind a lost one, and no search could store them again.
+  if (is_catalogue(page.list()) && memory_.homes().count_lost() != 0) co_return false;
+
   const uint8_t level = page.level();
   const bool alone_in_level = page.leftmost() && page.high == Key::max();
   if (alone_in_level && level != 0) co_return co_await lower_root(attempt, root, page);

@@ -310,7 +310,7 @@ TEST_F(LostList, NameBehindALostOneIsNotDropped) {
 }
 
 // Only hints lead to it, and no search could store them again.
-TEST_F(LostList, DISABLED_NameBehindALostOneOutlastsAShortageOfPages) {
+TEST_F(LostList, NameBehindALostOneOutlastsAShortageOfPages) {
   Process& client = new_client();
   const Name other = *Name::parse("other");
   std::map<Key, std::string> names{{other.key, "other"}};

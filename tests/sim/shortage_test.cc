@@ -234,7 +234,7 @@ TEST_F(LongSearch, A1_NoLongerCountsAfterASecondChangeInTheSameEra) {
 
 // As after an insert that got the slot too late. The search reads the slot while it is still held,
 // and ends after the client has written its retirement.
-TEST_F(LongSearch, DISABLED_DoesNotCountIfItsClientGaveASlotBackMeanwhile) {
+TEST_F(LongSearch, DoesNotCountIfItsClientGaveASlotBackMeanwhile) {
   Engine& hoarder = hoarder_.process().engine();
   hoarder.slots().retire(slots_.front());
   story_.run(hoarder_, hoarder.slots().flush_retired());
