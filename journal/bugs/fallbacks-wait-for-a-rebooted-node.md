@@ -8,6 +8,6 @@
 
 **Fix.** A rebooted heir also retires its last process if a home is alone on that, beside a fallback. All checks of a plain `retire` apply, so it waits while any home has no current copy elsewhere that answers, as while A sleeps.
 
-**Cost.** The homes come back about 15 s after the node has started, for the roll call and the fence. While the dead machine stays off, they still wait for `retire`, as docs/recovery.md now says. `status` counts no fallbacks among a node's homes.
+**Cost.** The homes come back about 15 s after the node has started, for the roll call and the fence. While the dead machine stays off, they still wait for `retire`, as docs/recovery.md now says. `status` counts no fallbacks among a node's homes. That is open, and `test_status_counts_the_copies_that_a_woken_*` is expected to fail.
 
 **Test.** `test_a_woken_machine_serves_again_after_the_last_one_has_rebooted`, with a witness and with a drained machine.

@@ -4,6 +4,8 @@ import pytest
 
 from deployment import NAMES, deploy  # noqa: F401
 from harness import eventually
+from test_known_issues import StillThere
+from test_known_issues_of_commands import timed_known_issue
 from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record
 from test_retirement import retire_together
 
@@ -44,6 +46,22 @@ def test_a_woken_machine_serves_again_after_the_last_one_has_rebooted(deploy, th
     cluster.start_node(0)
     eventually(lambda: cluster.has_served(0))
     await_service(cluster)
+
+
+@timed_known_issue
+def test_status_counts_the_copies_that_a_woken_machine_has_kept(deploy):  # noqa: F811
+    cluster = deploy(2)
+    cluster.start_node(2, is_witness=True)
+    cluster.await_protection()
+    give_the_seats_time_to_pass()
+    cluster.freeze(1)
+    cluster.assert_whole()
+    eventually(lambda: all("fallback" in home for home in record(cluster, "homes/", "--prefix").splitlines()))
+    power_off(cluster, 0)
+    cluster.thaw(1)
+    status = cluster.await_status(lambda status: status["nodes"][1]["state"] == "up")
+    if not status["nodes"][1]["homes"]:
+        raise StillThere("the node seems to be empty")
 
 
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
