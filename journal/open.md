@@ -48,6 +48,9 @@ These could be losses or wrong answers:
 - etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
 - Eras that a shortage hastens shorten the minute of `resolve` to as little as 13 s, while `status` can be healthy. P113 allows that, and the answer is then `forgotten` (K6).
 - A damaged link that only skips entries is not noticed.
+- With several inserts in flight, a slot that is given back just after a search has ended may let a short call say `full`, for about 40 ms.
+- A client that has not yet learned of a loss could still thin the catalogue's index, so that whole lists turn `lost`.
+- A partial dump retries a home that returns only once, and its later passes need etcd.
 
 These could cost time or memory:
 
@@ -67,11 +70,14 @@ These could cost time or memory:
 - A library client whose entry relay is a retired node dials it about 20 times a second.
 - `check`, `dump` and `restore` keep about 600 bytes for each list, and `restore` from a pipe took 74 MB for a file of 40. While a home is lost, `status` reads every entry.
 - In a shortage of slots, a slow client on a link with much jitter could stay throttled. And etcd keeps old transcripts until it compacts, so many long pauses in one hour could fill it.
+- The [storm after a stall](bugs/storm-under-injected-latency.md) may still last at a round trip of 2 to 2.9 ms. 959 calls of `first` once failed after a reader's pause, on crowded cores.
+- A new connection's look at etcd shares a thread with the record's votes, and could delay them. A node whose ledger fell back to its disk was not tried on a slow one.
+- `row in list` raises `ValueError` for a row with an account. Two `accept` at once can both count a home.
 
 These were hardly tried, or not at all:
 
 - A real restored virtual machine, a running clone on a live connection, and a power cut during a dump.
-- The units under a running systemd, and the package's scripts under dpkg.
+- The units under a running systemd, TLS to etcd, and a real restore of several machines beside new clients.
 - The recommended releases of etcd, strangers at its port, replayed traffic, and links that drop only large packets.
 - The digest of 32 nodes or more under faults, 16,384 homes, and waits on a quiet host.
 - The third vote with a witness, or with several nodes on a machine. A fault just as a link enters a segment, and a signpost that leads into a lost home.

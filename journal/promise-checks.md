@@ -487,3 +487,7 @@ The host was shared with builds, so no wait was judged unless a row says so.
 | 989b50a | The scripts of the reported bugs | Five ran out of time on crowded cores, and passed one by one. |
 | 1200a3d | A tester of the clients: 332,000 commands of the shell against a model, 235,000 orders of the tutorial under 91 faults, and 68 forms of a CSV | All were right. Directed scenes found six bugs in Python, the tutorial and the shell. |
 | 1200a3d | A tester of the operator's tools, who followed the guides | No loss or wrong answer. One stuck cluster, one slow `recover`, one bad advice, and six untrue statements. |
+| 1200a3d | A tester of the core: 24 recorded storms with 1.35M calls, 2.1M calls against an exact model, and 11 scenarios of shells | No loss or wrong answer. 88 promises held, 62 held in part, 86 were not exercised, and four broke: P25, P201, P231 and P284. Directed scenes found five bugs, of which the lasting storm is mended. |
+| a3e0f3d | Two testers of the fixes | Six regressions, two fixes that fell short, and an older `lost` for whole lists. All have had a further fix. |
+| e018dff | A tester of the partial dump's fix, with 28 dumps under load | No silent gap. Two regressions left out sound lists, and are mended. |
+| 4cab146 | CI, stopped early, at a load of 250 | `GateTest` failed, since it did not yet vet its connections. All system tests passed. |
