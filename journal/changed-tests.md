@@ -423,3 +423,4 @@ Each test of `GateTest` plays the keeper, which must now also vet a new connecti
 - The helper in `test_failover.py` and the scene that `WithoutAFreeSlot.*` shares are as strict as before. No test was weakened with the fixes of `accept`, `status`, `full`, the locks or the private blocks.
 - Five mutations of A1 now also remove the second reading of the notes. So they no longer show that each older guard is needed beside it.
 - The two tests of partial dumps that changed with K22's fix are at least as strict as before.
+- `GateTest` is as strict as before. `EtcdLogin` drops the demand for a new login at the same member, as intended, and still catches a token that is carried to the next. No test covers the kept token's expiry.

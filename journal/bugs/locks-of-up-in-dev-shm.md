@@ -27,3 +27,6 @@ The copy was the attempt, and only narrows the gap. Two ways to close it were no
 
 - Every ledger on the disk. A slow disk would then stall every server, and cost it its lease.
 - V2 for an end whose ledger is gone. That would probably bring back the first fault above, in which one of two nodes waits for an operator.
+
+**A tester of that fix** restarted two nodes while the folder's disk had under 192 KiB free. They never tried `/dev/shm`, and after their crashes a restored etcd counted.
+The ledger now goes there whether or not the lock's file has room for a copy of the mark. `test_a_ledger_is_kept_in_dev_shm_*` failed before.

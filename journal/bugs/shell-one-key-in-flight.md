@@ -12,3 +12,5 @@ A tester of that fix saw such commands fail four at a time in an outage, and the
 **Cost.** Later commands for other keys wait behind the held one. The library's own calls still have the known issue.
 
 **Test.** `test_overlapping_updates_of_one_key_*` and `test_updates_of_one_key_fail_together_*`, which failed before.
+
+**A second tester** found that any command's failure then failed those for a busy key of a healthy list. Only a failure for the same key counts now. `test_commands_for_a_healthy_key_*` failed before.

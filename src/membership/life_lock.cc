@@ -82,7 +82,7 @@ Answer<void> LifeLock::take() {
 Answer<fabric::NodeMemory> LifeLock::make_ledger() const { return map_ledger(file_, place_); }
 
 Answer<fabric::NodeMemory> LifeLock::make_ledger_in(const std::filesystem::path& other_place) {
-  FARLIST_TRY(make_ledger());  // The room for the path and the mark.
+  std::ignore = make_ledger();  // The room for a copy of the mark. The ledger does without it.
   const std::string path = file_of(other_place, own_);
   Answer<Descriptor> other = open_own_file(path, O_RDWR | O_CREAT);
   FARLIST_TRY(other);

@@ -134,7 +134,7 @@ Answer<void> collect_reports(Store& store, const Record& request, Report& all) {
       return failure(
           "node {} is of another cluster than some others that use this name, and each may have "
           "the only copy of its lists. `farlist down --save` saves and ends the one that etcd "
-          "holds",
+          "holds. If that was never founded, `farlist down --give-up-data` ends it",
           node);
     }
     all.merge(std::move(*report));

@@ -95,6 +95,16 @@ def test_crashes_make_no_old_etcd_count_though_dev_shm_is(nft, shm, up, tmp_path
     )
 
 
+def test_a_ledger_is_kept_in_dev_shm_though_the_disk_is_nearly_full(shm, up):
+    cluster = up(**ON_ETCD)
+    script = f'mount -t tmpfs -o size=64k,mode=700 disk {cluster.address}/processes && exec "$@"'
+    through = ["unshare", "--mount", "sh", "-c", script, "sh"]
+    options = ["--id", 3, "--machine", "m3", "--memory-mib", 4]
+    node = cluster.start("node", *options, through=through, stderr=subprocess.PIPE)
+    assert any(" serves " in line for line in node.stderr)
+    assert len(list(ledgers_of(cluster, shm).iterdir())) == 4
+
+
 def test_up_counts_the_ledgers_among_what_it_needs_of_dev_shm(shm, tmp_path):
     cluster = harness.Cluster(tmp_path / "cluster")
     try:

@@ -120,6 +120,24 @@ def test_updates_of_one_key_fail_together_in_an_outage(up):
     assert time.monotonic() - began < count * deadline_ms / 1000 / 8
 
 
+@pytest.mark.long
+def test_commands_for_a_healthy_key_do_not_fail_with_those_for_another(up):
+    cluster, names = up(nodes=5), [f"list{n}" for n in range(200)]
+    cluster.perform(f"create {name}" for name in names)
+    with cluster.two_nodes_that_homes_need() as paused:
+        send(signal.SIGSTOP, paused)
+    shell = cluster.shell(deadline_ms=3000, in_flight=256)
+
+    def find_in(names):
+        shell.tell("\n".join(f"find {name} 1 1 1" for name in names))
+        return [shell.hear().removeprefix("error ").split()[0] for _ in names]
+
+    find_in(names)  # This lets the failovers end.
+    by_answer = dict(zip(find_in(names), names))
+    bad, good = by_answer["unavailable"], by_answer["absent"]
+    assert find_in([bad] * 2 + [good] * 40) == ["unavailable"] * 2 + ["absent"] * 40
+
+
 def test_inserts_that_no_home_takes_fail_together(up):
     cluster, count, deadline_ms = up(nodes=2), 60, 500
     cluster.perform(["create a"])
