@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a loss, a dropped list's name was unusable, and a rescue revived the list](bugs/dropped-name-beside-a-lost-one.md)
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
+- [A save that is killed while it stops the nodes cannot be run again (open)](bugs/save-killed-while-stopping.md)
 - [One lost list kept `dump` from saving the others](bugs/dump-with-a-lost-home.md)
 - [The embedded directory never dropped a last machine's links](bugs/embedded-directory-keeps-links.md)
 - [A home lost both copies in its 4,194,304th epoch](bugs/epoch-wrap.md)

@@ -424,3 +424,11 @@ Each test of `GateTest` plays the keeper, which must now also vet a new connecti
 - Five mutations of A1 now also remove the second reading of the notes. So they no longer show that each older guard is needed beside it.
 - The two tests of partial dumps that changed with K22's fix are at least as strict as before.
 - `GateTest` is as strict as before. `EtcdLogin` drops the demand for a new login at the same member, as intended, and still catches a token that is carried to the next. No test covers the kept token's expiry.
+
+## Two that later fixes outdated
+
+- `test_a_partial_dump_says_so_if_*` dropped long packets, so that no home could be searched. The dump now reads such homes in stripes, and rightly found that it had looked everywhere. So the test now cuts all packets from the first long one on. Its demand is the same, and it also checks that no list is the reason.
+- The mutation of `Gate.G2_VotesFromBefore*` went unnoticed, since the story's connection is new and so waits for a look too. It now also removes that wait. The story is unchanged.
+
+A second reader agreed that the first had become wrong. Its new assertion is stricter, but it no longer covers nodes that answer probes while their reads fail.
+The second is weaker: no story now shows that a round's own ticket is needed beside G8, though it is for a vetted connection. That wants a story with such a connection.

@@ -73,6 +73,8 @@ These could cost time or memory:
 - The [storm after a stall](bugs/storm-under-injected-latency.md) may still last at a round trip of 2 to 2.9 ms. 959 calls of `first` once failed after a reader's pause, on crowded cores.
 - A new connection's look at etcd shares a thread with the record's votes, and could delay them. A node whose ledger fell back to its disk was not tried on a slow one.
 - `row in list` raises `ValueError` for a row with an account. Two `accept` at once can both count a home.
+- In full memory a call waits behind its own client's insert of the same key, as P89 demands, though P90 names no such exception.
+- The shell remembers only the last key that failed, and also after that has recovered. So held commands may wait further deadlines, or be `unavailable` just after an outage.
 
 These were hardly tried, or not at all:
 

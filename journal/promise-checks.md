@@ -491,3 +491,18 @@ The host was shared with builds, so no wait was judged unless a row says so.
 | a3e0f3d | Two testers of the fixes | Six regressions, two fixes that fell short, and an older `lost` for whole lists. All have had a further fix. |
 | e018dff | A tester of the partial dump's fix, with 28 dumps under load | No silent gap. Two regressions left out sound lists, and are mended. |
 | 4cab146 | CI, stopped early, at a load of 250 | `GateTest` failed, since it did not yet vet its connections. All system tests passed. |
+| 254fcea | A tester of the later fixes | No loss. A nearly full disk let a restored etcd count, the shell failed commands for a healthy key, and one advice fell short. 1ea8852 mends those, and was only read by another. |
+
+## 9 January 2027, the last check
+
+All but the reruns were of 965f703, beside CI, at a load of 110 to 440. So no wait was judged. The only later change to the product is 1ea8852: one line for the ledger's file, one message, and the shell's held commands.
+
+| check | result |
+| --- | --- |
+| A record by a tester who wrote none of the code: 21 minutes, 36 runs, 4.1M calls and 359 faults, on shared memory and on TCP with and without etcd | No loss or wrong answer. 34 promises held, 64 held in part, 141 were not exercised, and [P295 broke](bugs/save-killed-while-stopping.md) with seed 940569. 29% of the calls were `unavailable`, mostly for short deadlines or full memory. In six runs, five of them in full memory, some kinds of call still failed after the last fault. The records of two of those were deleted unexamined. |
+| 24 scenarios of shells, seed 786539: 1.9M calls | 61 promises held, none broke, and 179 were not exercised. |
+| The 78 fault scripts | 73 passed. `stale_accept`, `stalled_walks` and `sweep_floods_link` missed their limits, and passed once each at 1ea8852 on quieter cores. `superseded_pair` and `superseded_same_address` cannot set their scenes, and [have successors](changed-tests.md). |
+| The 88 scripts of the reported bugs | 81 passed. `dead_mass_canceller`, `dead_mass_replacer` and `paused_mover` fail, and are known issues. `undo_opens_nothing` cannot set its scene. `rush_without_hints` could not either, and two upgrades lacked the old program. Those three passed at 1ea8852. |
+| CI, stopped early | One mutation went unnoticed, and one test's scene [was outdated](changed-tests.md#two-that-later-fixes-outdated). In two tests of narrow links, the first `restore` stopped at `unavailable`, probably for the load. |
+
+The testers at 1200a3d exercised many of the promises that these runs leave out. Nobody tried a running systemd, another release of etcd or a real restored machine, since this host has none, nor TLS to etcd. Waits (P8 to P11, P25) were not judged on quiet cores, beyond [the measured costs](cost-of-the-fixes.md).

@@ -165,12 +165,16 @@ def lose_names(up):
 
 @pytest.mark.long
 def test_a_partial_dump_says_so_if_it_could_not_look_everywhere_for_lists(nft, up, tmp_path):
-    """Long packets vanish. So the catalogue is found broken, but no home gives all its slots."""
+    """All packets vanish from the first long one on. So the catalogue is found broken, but no home gives its slots."""
     cluster = lose_names(up)
     eventually(lambda: "keep this cluster" not in cluster.run("dump", tmp_path / "dump", "--partial", exits=1))
+    send(signal.SIGSTOP, cluster.status()["janitors"])  # They have long packets too.
+    time.sleep(1)
     nft("add table inet t; add chain inet t in { type filter hook input priority 0; }")
-    nft("add rule inet t in meta length > 4000 drop")
-    assert "keep this cluster" in cluster.run("dump", tmp_path / "dump", "--partial", exits=1)
+    nft("add set inet t cut { type inet_proto; flags dynamic; size 8; }")
+    nft("add rule inet t in meta length > 4000 add @cut { meta l4proto }; add rule inet t in meta l4proto @cut drop")
+    said = cluster.run("dump", tmp_path / "dump", "--partial", exits=1)
+    assert "keep this cluster" in said and "of 0 lists" in said  # So no list that is out of reach is the reason.
 
 
 @pytest.mark.long

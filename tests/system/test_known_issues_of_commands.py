@@ -99,3 +99,24 @@ def test_a_death_in_a_mass_replace_fails_no_insert_of_another_client(up, farlist
                 book.insert((1000, order, 1), 1)
         except (farlist.Unavailable, farlist.Unknown) as error:
             raise StillThere("an insert has failed") from error
+
+
+@timed_known_issue
+def test_a_save_that_is_killed_while_it_stops_the_nodes_can_be_run_again(up, tmp_path):
+    def has_ended(node):
+        try:
+            with open(f"/proc/{node['pid']}/stat") as stat:
+                return ") Z" in stat.read()
+        except OSError:
+            return True
+
+    cluster = up(nodes=8, memory_mib=32)
+    cluster.perform(["create a", "insert a 1 2 3 4"])
+    nodes, down = cluster.status()["nodes"], cluster.start("down", "--save", tmp_path / "dump")
+    while down.poll() is None and sum(map(has_ended, nodes)) < 2:
+        pass
+    down.kill()
+    was_killed = down.wait() != 0
+    assert up(restore=tmp_path / "dump").script(["find a 1 2 3"]) == ["ok 4"]
+    if was_killed and cluster.start("down", "--save", tmp_path / "dump").wait() != 0:
+        raise StillThere("the second run is refused")
