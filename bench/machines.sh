@@ -10,7 +10,8 @@
 #   RUN        a number from 0 to 999 that no earlier run on these machines has had
 #   WORK       a folder for logs and results
 #   KEY=VALUE  overrides of the workload, as for `farlist floor --set`. They are for the whole floor.
-#              By default the seed is RUN + 1, and gateways.in_flight is 2048.
+#              By default the seed is RUN + 1, gateways.in_flight is 2048, and slots are counted only
+#              if the nodes have at most 16 GiB together.
 #
 # The last machine prints the figures, leaves WORK/RUN/report.json, and exits as `farlist merge` does.
 # The others end before the merge begins. Everything that was started is stopped. Each machine's
@@ -19,11 +20,12 @@
 #
 #   FARLIST, WORKLOAD  the program and the workload; by default the release build and harlow.toml
 #   INIT_OPTIONS       for `farlist init`, such as --relay-always
-#   MEMORY_MIB         of each node; 256 by default
+#   MEMORY_MIB         of each node; 256 by default, and 512 on more than 40 machines
 #   SETTLING_S         the longest wait for every home to have a standby, before the floor; 60 by default
 #   SPARES             so many machines before the last run only a node, so that they can be struck
 #   STRIKES            what the first spares do to their nodes, such as "pause:5:3 kill:12": one stops
 #                      for 3 s after 5 measured seconds, and the next is killed after 12
+#   OBSERVE            if set, each machine records where its time goes, for time_spent.py
 #   FARLIST_SECRET     the same on all machines. The default is public: use it on a private network only.
 set -euo pipefail
 
@@ -38,9 +40,11 @@ shift 4
 if [[ -d $root/bundled ]]; then export PATH=$root/bundled:$PATH LD_LIBRARY_PATH=$root/bundled; fi
 farlist=$(realpath "${FARLIST:-$root/build/release/bin/farlist}")
 workload=$(realpath "${WORKLOAD:-$root/workloads/harlow.toml}")
-memory_mib=${MEMORY_MIB:-256}
 read -ra strikes <<<"${STRIKES:-}"
 nodes=$((${#hosts[@]} - 1))
+memory_mib=${MEMORY_MIB:-$((nodes > 40 ? 512 : 256))}
+# One machine reads every slot for that, twice at least, and the floor would take it for hung.
+count_slots=$((nodes * memory_mib <= 16384))
 traders=$((nodes - ${SPARES:-${#strikes[@]}}))
 port=$((7000 + 4 * run)) # And the next three: for the nodes, etcd's clients, etcd's peers, the parts.
 etcd_address=${hosts[nodes]}:$((port + 1))
@@ -119,7 +123,8 @@ coordinate() {
 
 start_node() {
   parts await "${gatherer[@]}" started $PATIENCE_S
-  "$farlist" node --cluster "$cluster" --id "$index" --machine "${hosts[index]}" \
+  # As in its unit. Without the right to that, `nice` warns and goes on.
+  nice -n -10 "$farlist" node --cluster "$cluster" --id "$index" --machine "${hosts[index]}" \
     --listen "0.0.0.0:$port" --advertise "${hosts[index]}" --memory-mib "$memory_mib" >node.log 2>&1 &
   node=$!
   parts await "${gatherer[@]}" founded $PATIENCE_S
@@ -135,7 +140,7 @@ announce_measuring() {
 
 trade() {
   local settings=() setting status=0
-  for setting in seed=$((run + 1)) cluster.nodes=$nodes gateways.in_flight=2048 \
+  for setting in seed=$((run + 1)) cluster.nodes=$nodes gateways.in_flight=2048 count_slots=$count_slots \
     gateways.count=$((2 * traders)) gateways.rate=$((10000 * traders)) \
     checkers.count=$((3 * traders)) checkers.rate=$((50000 * traders)) "$@"; do
     settings+=(--set "$setting")
@@ -148,6 +153,10 @@ trade() {
   if ((status != 0)); then tail -n 3 floor.log; fi
   # This returns once all parts are in, so that no node leaves while another machine needs it.
   parts deliver "${gatherer[@]}" "$index" part $PATIENCE_S
+  if [[ -n ${OBSERVE:-} && -e part ]]; then
+    "$(dirname "$farlist")/part_figures" part >figures.json
+    python3 "$root/bench/observe.py" profile
+  fi
   rm -f part
   return $status
 }
@@ -172,6 +181,9 @@ be_spare() {
 }
 
 watch_host >host.log &
+if [[ -n ${OBSERVE:-} ]]; then
+  python3 "$root/bench/observe.py" watch $$ "$index" "$(IFS=, && echo "${hosts[*]}")" "$port" 2>observe.log &
+fi
 if ((index == nodes)); then
   coordinate
 elif ((index < traders)); then

@@ -2,9 +2,12 @@
 set(for_services COMPONENT services EXCLUDE_FROM_ALL)
 install(DIRECTORY deploy/ DESTINATION /lib/systemd/system ${for_services}
   FILES_MATCHING PATTERN "*.service" PATTERN debian EXCLUDE)
+install(FILES deploy/60-farlist-vmclock.rules DESTINATION /lib/udev/rules.d ${for_services})
 install(FILES deploy/needrestart-farlist.conf DESTINATION /etc/needrestart/conf.d ${for_services})
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/farlist ${for_services})
 install(DIRECTORY deploy docs workloads DESTINATION share/doc/farlist ${for_services} PATTERN debian EXCLUDE)
+install(CODE [[set(MANUAL "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/farlist")]]
+  SCRIPT cmake/manual.cmake ${for_services})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)

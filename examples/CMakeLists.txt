@@ -5,7 +5,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(farlist_examples LANGUAGES CXX)
 
-find_package(farlist 0.2 REQUIRED)
+find_package(farlist 0.3 REQUIRED)
 
 add_executable(gateway gateway.cc)
 target_link_libraries(gateway PRIVATE farlist::farlist)

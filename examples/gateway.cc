@@ -15,7 +15,7 @@ struct Tally {
 // Finds out what became of an update that ended kUnknown. To repeat an insert instead could bring
 // back an order that has been filled meanwhile.
 Task<Result<void>> resolve(AsyncClient& client, Doubt doubt) {
-  // A failover takes far less. A cluster that has been shut down never answers.
+  // A failover takes far less.
   const auto give_up_at = std::chrono::steady_clock::now() + std::chrono::seconds(10);
   Result<Resolution> told = co_await client.resolve(doubt);
   while (!told && told.error() == Error::kUnavailable &&

@@ -16,6 +16,13 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [published-figures](published-figures.md) | Every run behind the manual's figures, beside 45e9a01 |
 | [pointers](pointers.md) | What goes into one word |
 | [mirrored-cas](mirrored-cas.md) | Changing a word on two machines, without waiting for anyone |
+| [batches](batches.md) | Many keys at one moment: slips, ranks, and a check of atomicity |
+| [post](post.md) | Post-only orders, and why a walk of the other side is not enough |
+| [sweeps](sweeps.md) | Many fills in one batch, with their records |
+| [looks](looks.md) | The first levels without half a batch |
+| [spares](spares.md) | Filling and reducing orders in full memory |
+| [changed](changed.md) | Which lists have changed: footprints against stamps |
+| [symbols](symbols.md) | Fitting the signs of real symbols into a list's name |
 | [outcomes](outcomes.md) | Taking shares, signing a mark, and keeping the evidence of an `unknown` |
 | [reclamation](reclamation.md) | Expiring eras, against epochs and hazard pointers |
 | [sweep](sweep.md) | Notes of what has changed, and a budget of bytes |
@@ -26,12 +33,23 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [placement](placement.md) | One planner and one commit, and when homes are made |
 | [bulk](bulk.md) | Making, renewing and filling many homes at once on a slow network |
 | [counters](counters.md) | Epochs that wrap, and homes that would not stop moving |
+| [paused-repairers](paused-repairers.md) | Why no call waits for a repairer or mover that pauses, and why the seal is still there |
 | [exchanging-machines](exchanging-machines.md) | Machines exchanged in random orders, and the one order that costs standbys |
 | [roll-call](roll-call.md) | Knowing that a machine is gone, without sharing its host |
 | [forgetting](forgetting.md) | Seats that have ended, and ledgers that outlive a stop |
 | [witnesses](witnesses.md) | Nodes and an etcd that go back in time: leases, the council, and who votes |
+| [votes-on-disk](votes-on-disk.md) | A log that follows the ledger, so that a reboot is only a crash |
+| [recover-from-disks](recover-from-disks.md) | A resumed node proves itself without etcd, and is then one that has paused |
+| [secret-and-shutdown](secret-and-shutdown.md) | Two secrets in one file, and the error `disconnected` |
+| [lists-on-disk](lists-on-disk.md) | A log of changed words, and a node that resumes as if it had paused |
 | [held-replies](held-replies.md) | No reply leaves a node before its witnesses have heard of it |
+| [cheap-votes](cheap-votes.md) | Where a held round trip goes. Votes have their own threads, and overlap |
+| [desks](desks.md) | What limits TCP flat out. Several serving threads, and votes in bulk |
+| [errands](errands.md) | Where the cores go flat out on TCP with etcd, and votes on the thread that polls anyway |
+| [starved-hosts](starved-hosts.md) | Why threads do not rest from polling, and what else may collapse a starved cluster |
 | [operators](operators.md) | Advice that is safe to follow: retiring a node, and the way back from a lost home |
+| [libcurl](libcurl.md) | Why the client of etcd does not use it |
+| [accepting](accepting.md) | Mending the lists before a stale copy serves, and what cannot come back |
 | [data-path](data-path.md) | The second data path: what it saves, and why its rates still fall short |
 | [update-cost](update-cost.md) | Counting an update's instructions, saving a third of them, and prefetching a cold turn |
 | [admission](admission.md) | When a call begins, so that overload does not collapse |
@@ -39,9 +57,12 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [index-pages](index-pages.md) | Keeping pages of the index free for as long as slots are |
 | [young-orders](young-orders.md) | Cancelling by what the insert saw |
 | [unlinking](unlinking.md) | Mass cancels and busy lists on a slow link |
+| [runs](runs.md) | Reading a run of marked entries in bulk, and unlinking it once |
+| [fills](fills.md) | `first`, its cancel and `take` at a busy front |
 | [hot-spot](hot-spot.md) | Everybody at the best price: backoff and lanes, both since removed |
 | [stones](stones.md) | The same, solved by dummy nodes; the head of a list; clients that starve |
 | [walks](walks.md) | How much a walk reads at once, and how it gets through a busy list |
+| [calls that fail without a fault](calls-without-a-fault.md) | Their causes, and why many walks on a narrow link still fail |
 | [walks in patches](walks-in-patches.md) | How a walk withstands churn and slow machines, and why it has a cursor |
 | [eager walks](eager-walks.md) | Where a walk's time goes on a slow network, and why it does not wait for whole steps there |
 | [crawling walks](crawling-walks.md) | Why a few walks of the busiest lists took seconds, and what still keeps checkers from their rate |
@@ -62,6 +83,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [cache-misses](cache-misses.md) | Where the time goes below the list, and which waiting rules are needed |
 | [many-machines](many-machines.md) | What saturates on a real network, and the relay |
 | [packing](packing.md) | Making messages between machines smaller |
+| [parcels](parcels.md) | Packing from end to end, so that relays only copy |
 | [relay-round-trip](relay-round-trip.md) | Where a relayed round trip goes, and the rivals of the grid |
 | [relay-on-demand](relay-on-demand.md) | Going directly until a machine's packets run short |
 | [rehearsal](rehearsal.md) | Standing in for a slow network on one machine, and tracing round trips from outside |
@@ -70,11 +92,21 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [trains](trains.md) | Rushes into one list and mass cancels, and what each mend gained |
 | [spines](spines.md) | Why a slump feeds itself, what each cure gained, and the runs on 64 and 200 machines |
 | [slow-machines](slow-machines.md) | How one slow machine used up everybody's fans, and the whole floor on 200 machines |
+| [slow-nodes](slow-nodes.md) | Shunning a machine that lags, and moving its copies, votes and duty away |
+| [waits-at-a-freeze](waits-at-a-freeze.md) | What a freeze on TCP costs, step by step |
+| [load-by-node](load-by-node.md) | Why homes are not balanced by their traffic |
+| [filling-at-scale](filling-at-scale.md) | Why 200 machines could not fill their lists |
+| [where-the-time-goes](where-the-time-goes.md) | Computing, sending and waiting on 64 machines, beside the limit, and two runs on 200 that never traded |
 | [crowds](crowds.md) | Foreseeing crowds, the memory that fans need, and runs on 64 and 200 machines |
 | [signposts](signposts.md) | Hints for a crowd's small fans, and why a cold start still fails some calls |
+| [counted-crowds](counted-crowds.md) | Guests, posts and carriers that go ahead, which replaced the paver and the signposts |
 | [blocks](blocks.md) | A list in blocks: half the round trips, more bytes, and rejected |
 | [shifts](shifts.md) | Where 32 cores go, and gateways that take turns; not shipped |
 | [one-machine-again](one-machine-again.md) | Two regressions, spinning for prompt replies, and two more kinds of shifts that were not shipped |
+| [rejected-crowd-cures](rejected-crowd-cures.md) | An inbox, trays and help for losers, and why fans stay |
+| [signatures](signatures.md) | Signing a removal without a slot: rights and reservations |
+| [least-update](least-update.md) | The least that an update needs, what each saving gained, and why a cancel takes 1.6 round trips |
+| [real-flow](real-flow.md) | Why orders that outbid each other were dear, ladders, and a sketch that did not pay |
 | [update-cost-again](update-cost-again.md) | An eighth fewer instructions, prefetching that gained nothing, the storm's longest wait, and how far the US options market is |
 | [simulator](simulator.md) | How it works, and every bug that it found |
 | [witnesses-simulator](witnesses-simulator.md) | The leases and the council under restored nodes and an old etcd |
@@ -97,9 +129,21 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 One file for each: how it showed, its cause, the fix, what that cost, and its test.
 
 - [An accepted copy admitted attempts that its home had shut out](bugs/accepted-copy-admits-old-attempts.md)
+- [`accept --last-copy` damaged lists, and named none](bugs/accepted-copy-damages-lists.md)
 - [A space in `--advertise` stopped a cluster for good](bugs/advertised-space.md)
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
 - [One amended order kept a distant client from reading or dropping its list](bugs/amended-order-outran-reads.md)
+- [`changed` could hide a drop from clients that took turns](bugs/changed-after-another-client.md)
+- [Copies of two partners' disks lost their homes](bugs/copied-votes-end-partners.md)
+- [A copy of a node put its old witnesses back into the record](bugs/copy-undoes-a-change-of-witnesses.md)
+- [A create failed beside a long drop of its name](bugs/create-beside-a-long-drop.md)
+- [A node that knew itself outrun went on voting](bugs/outrun-nodes-voted.md)
+- [A crash on a clone was taken for the node's own, even with a vmclock](bugs/crash-on-a-clone.md)
+- [Restarted nodes vouched for a machine that had been loaded with them](bugs/heirs-inherit-a-reload.md)
+- [A node exited if etcd went away during its start](bugs/node-exits-if-etcd-fails-during-its-start.md)
+- [A retired node went on answering, with the votes of retired witnesses](bugs/retired-witnesses-vote.md)
+- [The sweep read a list without an index once for each slot](bugs/sweep-read-a-list-for-each-slot.md)
+- [Of thousands of clears or drops that were made at once, many failed](bugs/thousands-of-clears.md)
 - [Passing clients, or a paused node, filled /dev/shm until nobody could connect](bugs/areas-fill-dev-shm.md)
 - [An asyncio gateway hung as it exited](bugs/asyncio-close-hangs.md)
 - [Asyncio calls took effect long after their deadline](bugs/asyncio-late-calls.md)
@@ -109,6 +153,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A backup of etcd from before the last `init` could end every node](bugs/backup-of-an-earlier-cluster.md)
 - [`up` gave up while it was making headway](bugs/bootstrap-tries.md)
 - [A home was born lost](bugs/born-lost.md)
+- [An unused home waited for ever for regions that were reserved for it](bugs/unused-home-without-a-spare.md)
 - [A full or closed stderr left the cluster closed, and ended `metrics`](bugs/broken-streams.md)
 - [With a long deadline, a burst of calls could stall for good](bugs/burst-with-a-long-deadline.md)
 - [A node that stalled in bursts was failed over in each of them](bugs/bursty-neighbour.md)
@@ -118,6 +163,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Inserts, cancels and `settle` overstayed their deadline](bugs/calls-past-their-deadline.md)
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
+- [A call with the blank word overstayed its deadline](bugs/blank-word-overstayed.md)
+- [The history's checker tried every order of updates that change nothing](bugs/checker-tried-every-order.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [Under asyncio a cancel overtook the batch that inserts its order](bugs/cancel-overtakes-batch.md)
 - [A cancel overtook the insert that it was made behind](bugs/cancel-overtakes-its-insert.md)
@@ -151,6 +198,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A drop destroyed the rest of a damaged list, and never ended](bugs/drop-after-a-loss.md)
 - [A drop doomed a list that it could not check](bugs/drop-doomed-an-unchecked-list.md)
 - [After a loss, a dropped list's name was unusable, and a rescue revived the list](bugs/dropped-name-beside-a-lost-one.md)
+- [A rescue took lists on trust, and so brought dropped ones back](bugs/rescue-on-trust.md)
+- [`replay` dropped accounts, and endless input ended in `bad_alloc`](bugs/replay-drops-accounts.md)
+- [A shell's command cost more the more were in flight](bugs/shell-cost-grows-with-flight.md)
+- [Three wrong assumptions, of etcd and of locked memory](bugs/assumptions-of-etcd-and-locked-memory.md)
 - [The last machine served no dump beside a slow etcd](bugs/dump-beside-a-slow-etcd.md)
 - [A dump over a narrow link failed, or left out sound lists](bugs/dump-on-a-narrow-link.md)
 - [A save that is killed while it stops the nodes cannot be run again (open)](bugs/save-killed-while-stopping.md)
@@ -171,14 +222,19 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [`check` called memory leaked that nobody had swept yet](bugs/false-leaks.md)
+- [A fan of a dropped list was retired with an unmarked stone](bugs/fan-retired-unmarked.md)
 - [A fan was reused while another home still served its readers](bugs/fans-reused-early.md)
 - [A filling home stayed unavailable although a region had been prepared for it](bugs/filling-home-without-a-spare.md)
 - [One client's finds of one key went back in time](bugs/finds-went-back-in-time.md)
 - [`first` never ended behind a queue that a faster client kept](bugs/first-behind-a-queue.md)
-- [`first` and `depth` fail behind cancels that outrun their unlinks (open)](bugs/first-behind-cancels.md)
+- [`first` and `depth` fail behind cancels that outrun their unlinks](bugs/first-behind-cancels.md)
+- [Takes starve behind oldest-first cancels](bugs/takes-behind-cancels.md)
+- [Bulk work left stretches that other clients could not pass in time](bugs/bulk-work-leaves-long-stretches.md)
 - [`floor` stalled while its stderr was a full pipe](bugs/floor-full-stderr.md)
 - [`floor` reported `lost` for a list that was only out of reach](bugs/floor-lost-for-unavailable.md)
 - [The floor's gateways repeated updates that were in doubt](bugs/floor-repeats-doubts.md)
+- [A removal in full memory could not be resolved](bugs/removal-without-a-slot.md)
+- [Under overload a cancel was refused behind one racing call](bugs/cancel-behind-a-racing-insert.md)
 - [Outcomes were forgotten while a fifth of the slots was free](bugs/forgotten-with-room.md)
 - [A forked child could still hang, and an exit could still crash](bugs/fork-and-exit-again.md)
 - [A forked child hung in `connect`](bugs/forked-child-hangs.md)
@@ -190,6 +246,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [An insert said `full` of memory that was empty and out of reach](bugs/full-from-an-old-search.md)
 - [Full machines without margins never used a new one](bugs/full-machines-never-grow.md)
 - [A cluster that was full of lists was called healthy](bugs/full-of-lists.md)
+- [`full` rested on a hash, and overlooked a slot that its own client had given back](bugs/full-on-a-hash.md)
 - [An insert said `full` while its own client gave a slot back](bugs/full-over-a-returned-slot.md)
 - [An insert said `full` though slots had been free for seconds](bugs/full-revived-by-samples.md)
 - [An insert said full while slots only awaited reuse](bugs/full-though-a-search-saw-retired-slots.md)
@@ -310,10 +367,18 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A `restore` that was cut off brought cancelled orders back](bugs/restore-repeats-a-doubt.md)
 - [`status` was healthy while every node refused etcd](bugs/restored-etcd-passes-for-healthy.md)
 - [Machines that were restored together answered until their next routine look at etcd](bugs/restored-together.md)
+- [Nodes that were restored together caught up with their logged beats](bugs/restored-nodes-erased-the-evidence.md)
+- [A node did not ask its hypervisor whether it had been restored](bugs/reloaded-machines.md)
+- [A node waited for ever for its only witness, whose disk was gone](bugs/no-witness-left-to-ask.md)
+- [A restart made a durable node forget that it was reloaded](bugs/reload-forgotten-by-a-restart.md)
 - [A dead node could not be retired once its witnesses had been restarted](bugs/retire-after-restarts.md)
 - [`retire` gave up a last copy beside a node that had come back empty](bugs/retire-beside-an-empty-node.md)
 - [`retire` by etcd's URL gave up paused nodes](bugs/retire-by-url.md)
 - [A plain `retire` made a restored etcd count if nobody was left to object](bugs/retire-without-a-voucher.md)
+- [Heirs that had lost their seats made a restored etcd count](bugs/unseated-heirs-vouch.md)
+- [A plain `retire` gave up votes without a majority](bugs/votes-given-up-without-a-majority.md)
+- [Nodes that had stopped in order made a restored etcd count](bugs/heirs-vouch-for-an-old-etcd.md)
+- [A memento could be lost with its folder's entry, or by age](bugs/memento-not-kept.md)
 - [In a cluster of `up`, a plain `retire` always needed a majority](bugs/no-vigil-in-a-folder.md)
 - [A node that had been frozen with its clocks vouched for an old etcd](bugs/frozen-voucher.md)
 - [A node that had read a write to an old etcd refused the true one](bugs/node-keeps-to-a-fork.md)
@@ -371,8 +436,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Without a stock of slots, `--in-flight` made every update in turn](bugs/shell-updates-in-turn.md)
 - [After an outage, the shell's inserts raced for the last slots](bugs/shell-remembers-an-outage.md)
 - [As an outage ended, the shell's inserts raced for the last slots](bugs/shell-races-as-an-outage-ends.md)
+- [One stop of a service with a start script lost every home](bugs/repeated-stop-gives-up-data.md)
 - [A repeated `resolve` of the shell told of another update](bugs/shell-resolves-another-update.md)
 - [race-on-own-mark](bugs/race-on-own-mark.md): a node read its own mark in a data race.
+- [Calls with fewer than 16 round trips failed at the same place for ever](bugs/short-deadline-left-no-waymark.md)
 - [One gateway's shortage of slots stopped a distant gateway's cancels](bugs/shortage-shut-out-distant-cancels.md)
 - [A node that a system test had frozen could still answer](bugs/signals-in-the-system-tests.md)
 - [A fan's signposts overwrote each other](bugs/signposts-overwrote-each-other.md)

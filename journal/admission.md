@@ -167,3 +167,31 @@ refused. An awaiter should be a small value that points to its state.
 
 `FourHundredGatewaysAndBusyNodes` collapsed with 3 seeds of 9: round trips grew to 150 ms, and the floor had not recovered two seconds after the overload. On one host a client now undoes its cuts only when its pace has fallen
 to a thousandth, and not to an eighth. Seeds 0 to 3 then pass, of which three had collapsed on the code just before. Between machines the rule is as it was.
+
+## Full links between machines
+
+The acknowledged rate should stay within 15% of its best when the nodes' links are full. **It fell by 21%, and with [counted crowds](counted-crowds.md) it falls by 11%.** These are single runs of the tunnel, with a round trip of 20 ms, before crowds were counted:
+
+    wind_tunnel workloads/harlow.toml --share 0.02 --node-mb-s 40 --ramp-s 1 cluster.memory_mib=256 books.instruments=1000 books.deepest=5000 seconds=5 gateways.rate=R
+
+| the window's target | R, millions | acknowledged a second | an insert's round trips | bytes an update | entries walked a second |
+| --- | --- | --- | --- | --- | --- |
+| as it is, about 200 ms | 2.2 | 45,000 | 4.1 | 3,200 | 42,000 |
+| | 2.5 | 44,900 | 5.3 | 3,430 | 13,000 |
+| | 3 | 41,800 | 5.9 | 3,690 | 11,000 |
+| | 5, 10, 20 | 35,500 to 35,900 | 6.0 to 6.3 | 4,300 | 12,000 |
+| 100 ms | 5 | 36,300 | 6.2 | 4,150 | 16,000 |
+| 60 ms | 5 | 41,900 | 4.8 | 3,590 | 24,000 |
+| 40 ms | 5 | 43,600 | 4.1 | 3,320 | 37,000 |
+
+Nothing collapses, no node is suspected and no attempt expires. The whole loss is the queue that the loose target allows: a longer step brings more rivals, whose retries cost a third more bytes. Walks are bound by the round trip, and lose most.
+So a target of two idle round trips would meet the aim here. It was not taken, since [real machines](slow-nodes.md#on-16-machines) have steps of three to six idle round trips without any overload, and would refuse calls.
+What is missing is a sign of a standing queue that their noise does not give, such as the least round trip to each node in a second. That needs machines to try.
+
+**With counted crowds** a longer step brings far fewer retries, so the window was left as it is. These are of an early version of them. Walks still lose three quarters.
+
+| R, millions | 2.2 | 2.7 | 3 | 3.5 | 5 | 10 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| acknowledged a second | 45,100 | 54,800 | **56,300** | 52,900 | 53,300 | 51,600 | 50,300 |
+| an insert's round trips | 4.0 | 4.1 | 4.6 | 4.8 | 4.8 | 4.8 | 5.0 |
+| entries walked a second | 57,000 | 50,000 | 23,000 | 13,000 | 13,000 | 15,000 | 13,000 |

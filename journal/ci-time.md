@@ -101,3 +101,17 @@ e8bab2b took 2,311 s beside other work, and failed in three ways.
 - The stories under ASan took 16,981 s of processor time, where they had taken 4,548, and one met ctest's limit of 1,500 s. Over two fifths of that time was in `__asan_stack_malloc_3`.
   The code that g++ 12 makes for the `cold` function `Batcher::grow` never frees its fake frame, so all 2,048 of that size were soon taken, and each later call searched them.
   The function is now only `noinline`, which is the one change to `src/` since [the last check of the promises](promise-checks.md). Those stories run in virtual time, and may now take 3,600 s.
+
+## With disks and batches
+
+A run at b1d4f97a shared its machine with other work, and was ended after 43 minutes. It had found one failing story of overload, two system tests that V2 had outdated, eight mutations that the bulk reads and the new cancels hid,
+a race that ThreadSanitizer saw in the votes' log, and a story whose key dangled under clang. Its `sim` and the simulated tests under the sanitizers were cut short. `safeguards` took 8,900 s of processor time, with 521 mutations.
+
+## The stories under the thread sanitizer
+
+They took 14,000 of a run's 63,000 s of processor time, and could show nothing: under strace, no program of stories starts a thread. That stage now runs only the two simulators and the tunnel's tests, which do.
+
+## A run at a2392448
+
+It shared its machine, and its `sim` was ended early. It found two errors under clang and one of its linter, a shift by a blank word in a monitor, 14% more instructions an update, four hidden mutations, and a story that failed with seed 1.
+The last three came from [counted crowds](counted-crowds.md), but for one mutation. All system tests and checks from outside passed.

@@ -120,3 +120,49 @@ No item is over a tenth of a gateway's time, and it meets about 75 misses an upd
 operations whose whole state is a few lines, not a stack of coroutine frames, and fewer messages than 9: entries in their
 neighbours' homes (`slots.md`). Even then the busiest link would get 16 orders in a round trip of 1 ms, so the
 p99 would need lanes as well.
+
+## Where the time goes, with 0.3.0
+
+`harlow.toml` for 6 s on 32 idle cores of an EPYC, three runs each, alternately. `perf record -a` sampled 3 s of each run, and the cores' roles are those that `floor` binds. No run had a wrong answer.
+
+| | the limit | ccb1f1c4 | with an early form of counted crowds, and ladders |
+| --- | --- | --- | --- |
+| M updates/s, of 2 offered | about 2.7 | 0.86, 0.86, 0.92 | 0.78, 0.80, 0.84 |
+| M entries/s, of 10 | | 4.9, 4.9, 5.2 | 6.0, 5.5, 5.7 |
+| median wait, ms | | 123, 123, 113 | 143, 138, 128 |
+| a gateway's µs for an update | 6 | 18.6 | 20.0 |
+| round trips of an insert; messages and KB of an update | 3.3; 7; 1.9 | 5.2; 7.7; 3.3 | 5.4; 7.9; 3.7 |
+
+**The limit.** Flat out, with a core each and eight nodes, a gateway takes 4 µs for an update, and sends 0.65 messages. With 200 nodes no message is shared, so it sends about seven. We put each at 0.3 µs, for two cache lines that change cores.
+
+**The gateways' cores are full,** so the backlog grows until its calls meet their deadline. Shares are of ccb1f1c4's middle run.
+
+| cores | in the kernel | what they do |
+| --- | --- | --- |
+| 16, with 25 gateways each | 1% | Messages 29%: the rings 14, the batcher 15. Fetching cold frames and beginning calls 16%. The cached branches and their misses 9%, the rest of the index 7%, the list 12%, libc 5%, the floor's own work 6%. |
+| 10, with 20 nodes each | 34% | Serving 45%. Nearly all the rest is yielding and looking at the clock, with over 2M switches a second on the machine. |
+| 5, with 120 checkers each | 14% | Walks. No function has over 7%. |
+| 1, with the janitors | 9% | Mostly polling. |
+
+So of the factor of 4.6 against flat out, about 1.7 is more work, by the bytes. The other 2.7 is the same work done cold, and in twelve times as many messages. No function has over 9%.
+In the tunnel, at that rate and 3.6 ms, an insert's 4.4 round trips are 2.9 for the leaf, the neighbours and the CASes, 1.1 for hops, rewrites and fans, and 0.25 for stale branches. In a run's first two seconds cold caches add 0.4.
+
+**Nothing was mended.** The largest item is the messages, of which an insert and its cancel need about 15: five for the insert, and two each for its hint, the mark, the unlink and the hint's erasing.
+Only the last could go, by sharing the unlink's message. That is 6% of them, and would undo H14. The nodes' cores are half idle, but fewer of them [lost a third of the rate](#fourth-what-a-cold-turn-costs).
+
+### The other loads
+
+5597d8c1 against 587fdc56, which has counted crowds before their last mends, in three alternating runs on such a machine.
+
+| | 5597d8c1 | 587fdc56 | wanted |
+| --- | --- | --- | --- |
+| `storm.toml`: M updates/s | 0.77, 0.87, 0.93 | 0.77, 0.85, 0.87 | **no fewer** |
+| its inserts' round trips (p99) | 4.0 (10) | 3.7 (7) | 4.5 (14) |
+| `slow.toml`: updates/s; errors; p99 in round trips | | 326,000; 0; 8.6 | 316,800; 0; 10 |
+| its entries/s | | 385,000, 369,000, 383,000 | 380,000 |
+| offered 20M a second; 1,024 calls open: shares of the rate flat out | | 0.91; 0.88 | 0.85; 0.8 |
+| half of `harlow.toml`: M entries/s | 4.7, 5.2, 5.9 | 5.9, 6.2, 5.9 | no fewer |
+| its messages an update | 8.1, 8.1, 7.9 | 8.0, 7.9, 7.7 | **0.9 times** |
+| its p99, ms | 2,013, 2,000, 579 | 2,013, 2,013, 310 | **half** |
+
+The bold ones are missed. Half of the load is just at what the gateways' cores can do, so its p99 turns on a few percent.

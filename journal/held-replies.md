@@ -52,5 +52,5 @@ A try at measuring "every batch goes through etcd" failed: its batches almost su
 - **The deputies forget too.** C is cut off from A, which trades beside B. A is restored by less than two beats, and now reaches only C and etcd. Those see just what they would see if B had died as C came back,
   which the cluster must outlast. Only a write to etcd for each batch could tell the two apart. A clone that reaches only C is the same case, and so is an island of A and B that is frozen while they lack C, or whose calls to C are then refused and not dropped.
 - **Most witnesses go back with the node.** They see just what they saw before, and must trade on without etcd (P61). So only a later look at etcd can stop them, and only if that finds a beat which they have not made again.
-  A new connection [waits for such a look](bugs/restored-together.md), which narrows the case.
+  A new connection [waits for such a look](bugs/restored-together.md), which narrows the case. Since then any beat that they have not written [stops them](bugs/restored-nodes-erased-the-evidence.md), and [a vmclock](bugs/reloaded-machines.md) ends both cases.
 - A notch has 19 random bits. A node that is put back by exactly one batch passes once in half a million times.

@@ -13,7 +13,7 @@ would stall them just when a failover needs them.
   regular file always polls as writable, however slow its disk is.
 - **Chosen:** the library queues up to 1,024 lines for a thread of its own, which calls the sink. Further
   lines are dropped and counted. The thread starts at the first line, so a process that logs nothing
-  never has it. spdlog formats the lines in the program, and the library does not depend on it.
+  never has it. spdlog formatted the lines in the program, until one call of fmt took its place.
 
 The price is that a process which is killed loses the lines still in the queue.
 

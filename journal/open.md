@@ -1,24 +1,24 @@
 # What is open
 
-[The README](../README.md#known-issues) lists the open bugs. This page has the rest: leads, what is not explained, promises that are still narrow, missed aims, and weak tests.
+[The known issues](../docs/known-issues.md) are the open bugs. This page has the rest: leads, what is not explained, promises that are still narrow, missed aims, and weak tests.
 [docs/performance.md](../docs/performance.md) has the figures.
 
 ## Fixes that are written, but not in the product
 
-Each is in [patches](patches), against 732135e or its parent. None has passed a full run of CI.
+Each is in [patches](patches), against 732135e or its parent unless its row says otherwise. None has passed a full run of CI.
 
 | patch | what it mends | what it lacks |
 | --- | --- | --- |
-| `wide-window-in-a-run` | Most failures of `first` [behind a run of cancelled orders](bugs/first-behind-cancels.md), for a while. It is against ab6b4ad. | A cure for the run's growth, the other stories, and the mutations. |
-| `shared-copies` | Anybody continues the copy of a paused repairer. | Any review. |
+| `budgets-and-mending` | Mutations for `src/mending`. Its expected failures over 16 seeds are in the product. | It has not run as it stands. |
+| `write-through` | Writes the log with `RWF_DSYNC`. It is against b4d0935b. | [A gain beyond the noise](lists-on-disk.md#figures), and a run of `test_disks.py`. |
 | `routine-logins` | A client whose token is refused logs in at once, unless etcd is busy. | A trial on a real etcd. In one, idle shells made no logins. In another, 200 janitors left a member of one core unable to serve, with and without the patch. A second reader found that its stand-in has the assumption built in, that hashes slow refusals down, and that `IsNotMadeByAll*` no longer covers clients without a token. |
-| `trawl-anywhere` | A first long search without an index. | Further seeds, the mutations, and the end of its expected failure. |
 
 ## Not explained
 
+- The witnesses' judge still excuses too much where the council has forgotten, so one mutation of W16 is convicted only by assertions.
 - One overloaded run of the prototypes failed its check, and its report was lost, so nothing says what a test should do. [4,097 more runs](overload.md) did not repeat that. It has not been tried since.
 - Three runs of a tester's load of updates failed before its judge was mended, and their records are gone. One was probably the judge's fault. Nothing is known of the other two.
-- Random schedules still find a stall or a leak now and then, lately two in 6.3 million, and each of another kind. Both are mended. CI runs 550,000 from fresh seeds, so it may find another.
+- Random schedules still find a stall or a leak now and then, lately about one in a million, and each of another kind. All that we saw are mended. CI runs 550,000 from fresh seeds, so it may find another.
   One that CI found at 5c2d5a7 was never identified, since its seed was not kept.
 - One run beside the spines ended with a leaked fan. The 230 leaks that `check` once reported beside an overloaded storm were not examined, and 218 later checks beside a storm passed.
 - A rolling restart on crowded cores gave 124,100 `unavailable`, also long after its end, and none when it ran alone. Once the last of two machines could not be dumped, with seed 221033. [Both](promise-checks.md) were put down to load or a slow etcd, without proof.
@@ -41,16 +41,21 @@ Each is in [patches](patches), against 732135e or its parent. None has passed a 
 
 ## Leads that testers had no time for
 
-These could be losses or wrong answers:
+- A durable node whose log is whole, but whose `chronicle` is missing, shows no votes beside an empty etcd. Among three machines the others then need `--trust-disk`. The settings could be in the log's anchor.
+- `check.py --durable` has run only with its power cuts, and not with the other faults.
+- **200 machines could not fill their lists** at 5597d8c1, in two runs of two ([the account](where-the-time-goes.md#200-machines)). [The likely cause](filling-at-scale.md) is mended, but no later commit has been tried at that size.
+- With a deadline of five round trips, `resolve` of an insert mostly stays `unavailable` however often it is repeated.
+- A batch that changes the account of a key that stays is `invalid`, and `no_such_list` names no step of a batch.
 
-- A node that cannot record its end because etcd fails just then counts as silent after a reboot.
-- On shared memory, a second process of a node was not tried after /dev/shm was emptied.
-- etcd 3.5.28 is said to list alarms only for root, so that `status` would always show `etcd_alarms_unknown`. Some releases may refuse even reads at their quota. 3.4.23 does not.
-- Eras that a shortage hastens shorten the minute of `resolve` to as little as 13 s, while `status` can be healthy. P113 allows that, and the answer is then `forgotten` (K6).
-- A damaged link that only skips entries is not noticed.
-- With several inserts in flight, a slot that is given back just after a search has ended may let a short call say `full`, for about 40 ms.
-- A client that has not yet learned of a loss could still thin the catalogue's index, so that whole lists turn `lost`.
-- A partial dump retries a home that returns only once, and its later passes need etcd.
+These were staged, and lose nothing that is promised:
+
+| lead | what was seen |
+| --- | --- |
+| A shortage hastens eras, and so shortens the minute of `resolve`. | Six kinds of update were left undone and in doubt. After 5 s of a shortage five answered `not_done`, and the insert `forgotten`. After 20 s all did. None was wrong (K6), and P113 excepts it. |
+| A call does not notice a damaged link that only skips entries. | With a forged link, a walk ended well and a find answered `absent`. `check` reports the entries that were passed by. `accept --last-copy` made such links, and now [mends them](accepting.md). |
+| A client that has not heard of a loss can thin the catalogue's index. | A list whose name lay behind the loss then answered `lost`. It takes a shortage of pages. `dump --partial` finds such lists by their heads, and needs no hint (P103). |
+| A partial dump retries a home that returns only once, and its later passes need etcd. | Beside two nodes that woke 45 times for a moment, it saved 157 of 200 lists. When etcd froze after 3.5 s it saved 99. Each was exact, and both runs exited with 1 and the advice to keep the cluster. |
+| Some releases of etcd refuse even reads at their quota. | 3.4.16 does, and by their source all before 3.4.20 and 3.5.7. It then counts as down: connected clients traded on through a node's death, and nothing was lost. |
 
 These could cost time or memory:
 
@@ -62,7 +67,6 @@ These could cost time or memory:
 - After a mass cancel, `first` on a nearly empty list kept costing 25 to 35 round trips. With falling times at 8 ms, 96 open inserts waited up to 2 s. With 30,000 calls open on TCP, one took two deadlines.
 - Takes of different clients still race without a pause, which no load has tried. In a list without an index, the foothold of `Search::begin_at_head` may [lead out of reach](bugs/take-remembered-a-home.md) as a take's hint did.
 - A drop whose check is outrun by inserts does not check what lies beyond them. In nearly full memory, one backlog of takes took 3 s to clear.
-- A slow janitor keeps the duty from a healthy one for as long as it advances the era.
 - `Quarantine::retire_pages` reads the pages of every home for each cohort of drops, outside the sweep's budget.
 - A node that is refused a thread at SIGTERM does not try again.
 - Two dumps to one file may both fail if they write in lockstep. A remark can still block if another process fills a shared pipe just then.
@@ -80,13 +84,17 @@ These were hardly tried, or not at all:
 
 - A real restored virtual machine, a running clone on a live connection, and a power cut during a dump.
 - The units under a running systemd, TLS to etcd, and a real restore of several machines beside new clients.
-- The recommended releases of etcd, strangers at its port, replayed traffic, and links that drop only large packets.
+- etcd 3.5.29 and 3.6.10, strangers at its port, replayed traffic, and links that drop only large packets.
 - The digest of 32 nodes or more under faults, 16,384 homes, and waits on a quiet host.
 - The third vote with a witness, or with several nodes on a machine. A fault just as a link enters a segment, and a signpost that leads into a lost home.
 - The refusals of `recover` for over 256 MiB of links, and for a later process of which nobody has a record.
 
 ## Promises that are narrower than they were
 
+- A home without a standby is still [repaired by a seal](paused-repairers.md), and serves nobody while it is copied.
+- If two machines have no room but on a draining node, homes stay without a mirror, and `status` does not name `drain --undo` as the remedy.
+- `Fallback.R15_FillingHomeUses*` passes even if no next standby is taken over, probably since R24 serves instead.
+- Lists on disk take TCP and etcd. A durable node that returns alone gets whole copies, and one with another address or size starts empty. Nothing reads a `log.old-*`.
 These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-part.md).
 
 | promise | what it now excepts | why |
@@ -96,16 +104,30 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 | P70 | Fencing assumes that clocks run at nearly one rate. | A node that is cut off can stop only by its own clock. |
 | P102 | `retire` asks the witnesses, and not the janitors. | It is their silence that ends a lease. |
 | P25 | Overload. | A call that cannot begin in time [is refused](admission.md), or all would miss their deadlines. Safety does not demand that. |
-| P18, P24, P28, P35 | `clear` and `drop` go in steps, a repeated take takes again, and a `List` ends with its drop. | Those calls are newer than the promises. One CAS cannot change many entries. |
+| P18, P24, P28, P35 | `clear` and `drop` go in steps, and so does a `create` that meets a long drop. A repeated take takes again, and a `List` ends with its drop. | Those calls are newer than the promises. One CAS cannot change many entries. |
 | P45, P46, P64, P99 | Room for standbys, and when added memory becomes homes. | Homes are never given back ([more](exchanging-machines.md)). Safety does not demand that. |
+| P113 | Both copies of the home that counts the eras fail. | The era then leaps (E7), and the slots that hold the evidence come free. |
 | P47 | `status` may estimate. | That saves reading. `--exact` keeps the old promise. |
 
 ## Speed
 
+- [Plain updates miss five targets](least-update.md#again-at-ee58f4f8): the rates flat out (1.14 times that of 5597d8c1), over TCP (1.00) and in a storm (0.99), the bytes (1,927), and a cancel's round trips (1.64).
+- `harlow.toml` on one machine [is bound by its gateways' cold messages](crowded-cores.md#where-the-time-goes-with-030). [Real flow](real-flow.md) takes fewer round trips, but on shared memory is no faster.
+- On TCP the longest wait beside three faults is [53 or 54 ms](waits-at-a-freeze.md) on a quiet host, and not 50. A noisy one gets more needless failovers than it did.
+- **1,000 nodes have not been run on TCP with etcd.** `bench/many_nodes.py` does that, and has not run itself. With 150 on six crowded cores, a draft of it started them in 9 s and traded through a death without an error.
+  etcd used 11 core-seconds for that start, and 21 while each new node still listed all nodes again and again. Nearly every node logged that it had no lease for over a second. At rest etcd used 0.8 of a core, and the nodes 1.2.
+- On a starved host that floor collapsed in four runs of five. When links are full, [walks lose three quarters](admission.md#full-links-between-machines) of their rate.
+- After a rolling restart the busiest node has [up to a third more traffic](load-by-node.md#what-was-not-built) than the mean, since it has more mirrors.
+- On 64 machines the p99 is [0.4 s on quiet hosts, and 1.8 s on starved ones](where-the-time-goes.md#the-table). This version has not run on 200.
+- TCP with etcd [does about 1.25M updates a second](errands.md) flat out. Offered 1M and 5M entries, it fails calls and walks under 1M entries.
+- [Votes](cheap-votes.md) miss their aims. A challenge could share its message's round.
+  On starved hosts a cluster collapses beside faults, and [polling is not the cause](starved-hosts.md). The janitors' filling is the next suspect.
+  [Sending replies out of turn](patches/turns-for-held-replies.patch) is a patch. [Replacing slow witnesses](slow-nodes.md#votes-relays-and-the-duty) still needs a comparison that the hosts' drift cannot spoil.
+- On eight links of 1 Gbit/s with nodes of 1 GiB, two gateways beside the janitors' sweep made 4,169 of their 6,000 calls a second, on a crowded machine. The cause is [the cost of a held round trip](load-by-node.md#two-gateways-beside-the-sweep), and not the sweep.
 - **Harlow's full load** has a p99 of 0.6 s on machines that [lose cores to their hosts](crawling-walks.md#on-machines).
   Walks get their rate only with two in flight, and their larger windows may lengthen the updates' round trip. On 64 machines, one run of the share in two and one of the ten instruments in three missed their limits.
 - On a slow network a warm p99 is [12 or 13 round trips](signposts.md#what-is-left). No test holds that figure.
-- A take pays a round trip for each fan before the first entry, beyond four. Only a client that takes avoids laying them.
+- A take pays a round trip for every third fan before the first entry, beyond sixteen. Only a client that takes avoids laying them.
 - `status` reads all claims of homes that have moved, which [may be 1.5 GB](bugs/estimated-counts.md) in the largest cluster. That was not measured.
 - Signposts cost the busiest list 5% more messages, and their gain has been seen only in the tunnel. On 64 machines with a loaded round trip of 47 to 77 ms, 0.3 to 6% of the updates failed, with or without them.
 - **One machine is [slower than at 45e9a01](published-figures.md).** The walks of `harlow.toml` have lost a sixth, and now and then one fails, which is not explained. Its updates have lost up to an eighth, and so have walks flat out.
@@ -143,6 +165,9 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 
 ## Tests
 
+- The witnesses' judge still [excuses too much](witnesses-simulator.md#what-the-judge-excuses) once the council counts as having forgotten. Thirteen expected failures may also pass, and so notice no fix.
+- No mutation guards `Index::propose_by_links` any more: `PriceLevel.IsCancelledNewestFirst*` pass without it since runs are read in bulk. It still [halves their bytes](least-update.md#the-leaf-looked-at-again), which no test holds.
+  One of the two mutations also took out `begun_when_fresh_`, `being_freed` in `is_behind` and the index's note of a known run, and the story passed without all four.
 - `Upkeep.JanitorWithShortRoundTripsWaitsOut*` fails with seeds 1926 and 3063, the only ones of the first 5,000. The quick janitor takes the duty while the slow one lives. That frees no slot early: anybody may advance the era at any time, by a CAS, and reuse waits for the minimum eras and not for a clock. Shorter eras only make slow attempts expire.
 - `VeryLongRunOnTheLastMachine.H13_SearchGetsPastItOnce*` fails with seed 34, the only one of the first 48. Only its last four calls of ten are spent in the run, and they pass 29,000 of its 40,000 entries. What holds up the first six is not explained.
 - With its earlier memory, `Paver.HotPriceGetsASpine*` had no trader that lifted three fans with seed 43. That is not explained, and a change of timing may bring such a seed among CI's sixteen.

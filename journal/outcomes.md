@@ -11,7 +11,7 @@ after a deadline of 2 s or a longer pause.
 
 ## Whose mark is it?
 
-Only the last of these was built. The others were rejected on paper, so they have no figures.
+Receipts have since been [replaced](signatures.md). Only the last of these was built. The others were rejected on paper, so they have no figures.
 
 | option | why not |
 | --- | --- |

@@ -198,3 +198,21 @@ Its first full run convicted a `clear` that had cancelled entries, and was then 
 
 With one seed over TCP, a run of every fault took 123 s before and 127 s after, once each on a crowded host. Orderly restarts, `retire` and `recover` take 20 to 35 s each, so only runs with `--seconds` have them.
 `clear *` is left out, since one that is never answered would cloud every list.
+
+## Games
+
+**The problem.** The traders make only plain calls. Their judge searches each key's history alone, which cannot see a batch that is done in part, and a search over several keys would explode.
+
+**The choice.** Shells play four games beside the traders (`check.py --games`), on lists of their own. Each game is made so that the truth can be worked out without a search.
+
+| game | how it is judged | promises |
+| --- | --- | --- |
+| keys | Each key is written once, so every sighting narrows the time at which its batch took effect. | P134 to P136, P140 |
+| changes | An update that began after a token was given, and ended before `changed` began, must be named. | P141 |
+| fills | Every fill goes `into` a list, under a tag of its call. Each order's shares must add up, even if a matcher died. | P146, P112 |
+| bank | All updates only carry quantities among three lists, so every `look` must find the same total. | P147, P134 |
+
+The shells have deadlines from 10 ms to 2 s, and are paused and killed twice a second. No judge has a limit of time, so a crowded host cannot make one fail.
+They are shells, and no C++, since that also tries the commands, and a few thousand calls a second are enough to meet the faults. So one client's takes never share a sweep here: `sim/sweep_call_test.cc` has that.
+
+**What was wrong at first.** The judge of keys let a batch in doubt take effect between two final walks, and so passed half a batch. Its own doctored transcripts showed that. And the traders took the games' lists for garbage among the names.

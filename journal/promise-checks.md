@@ -506,3 +506,144 @@ All but the reruns were of 965f703, beside CI, at a load of 110 to 440. So no wa
 | CI, stopped early | One mutation went unnoticed, and one test's scene [was outdated](changed-tests.md#two-that-later-fixes-outdated). In two tests of narrow links, the first `restore` stopped at `unavailable`, probably for the load. |
 
 The testers at 1200a3d exercised many of the promises that these runs leave out. Nobody tried a running systemd, another release of etcd or a real restored machine, since this host has none, nor TLS to etcd. Waits (P8 to P11, P25) were not judged on quiet cores, beyond [the measured costs](cost-of-the-fixes.md).
+
+## 10 January 2027, the known losses, disks, votes and batches
+
+By somebody who wrote none of the code, on 4 to 12 cores of a host with a load of 50 to 280. So no wait was judged. A *storm* is a recorded load beside random faults, whose every call is judged.
+Commits that were tried before they were merged are named by their subject. There were 46 storms, with 6.5M calls and 276 faults.
+
+**The main job:** the floor over TCP and etcd on five machines as processes, at 6,000 updates a second, through a kill, a freeze of 4 s and a rolling restart.
+
+| commit | seed | failed updates | p99; longest | calls checked | violations |
+| --- | --- | --- | --- | --- | --- |
+| 790a2445 | 350890 | 0 | 20; 595 ms | 174,925 | 0 |
+| the same with disks, and then all five killed at once | 908709 | 3,729 | 1.5; 3.1 s | 173,249 | 0 |
+| **34c48a70** | 244578 | 0 | 19; 546 ms | 203,425 | 0 |
+
+| commit | check | result |
+| --- | --- | --- |
+| d34435a7 | 4 storms of harmless reloads, SIGQUIT and repeated SIGTERM | No wrong answer. **Seed 315010 stayed stopped:** `vouch` could not read a directory that `recover` had rebuilt. 37e2b7b5 mends that. |
+| d34435a7, 957ee43d | All three machines put back with vmclocks, and two then restarted, in 4 forms | No wrong answer. The restart that `vouch` advised only left them waiting, and the advice has changed. |
+| 957ee43d | The same with disks: 3 runs that restart two nodes, and 4 that restart all | **2 of the last 4 answered stale, 8 times of 8.** 853a636e mends that, and 3 runs then passed. Only one of those was young enough to need the fix. |
+| lists on disk | 6 storms of power cuts, bad disks and stalled or failing syncs, and 7 directed scenes | No wrong answer. Four scenes passed: a machine that never returns, and disks that are unmounted, swapped or old. Two could not fill their lists, and one beside an old etcd ran out of time. **A plain `down` deleted a durable cluster,** and a copied folder reached the original. 131e1a1c mends both. |
+| cheap votes | 4 storms with resets, relays, disks and a witness; 7 scripts of restores and twins | All passed. |
+| votes on disk | 5 storms of reboots, with stalled, failing, old and missing folders | Four passed. One never began, since the driver demanded that two machines survive a failure. |
+| `accept` | 11 runs against an exact model, some with killed tries | No wrong answer. In five, homes were lost and no list that could be read was stale. In the other six, 23 lists had lost updates, all were named, and `check` was sound before and after further trading. |
+| batches | 13 storms, with [a judge of their own](outside-check.md#games), which convicts 23 of 25 doctored records | Seed 819270 seemed to lose 25 entries, but another client of the storm had cleared their account. A lone batch of 64 neighbouring moves took 575 round trips, and one of 256 never ended. That has had a fix, which was not tried here. |
+| 957ee43d | 3 storms of plain calls, by that judge | All three failed through the driver. Two sent a batch to a program without them, and the third's record was deleted by mistake while it ran. The first two lost the other clients' records with it. |
+| 4733138a | 7 storms of clears and takes, and 2 of earlier commits for comparison | No wrong answer. In three, some clients still had more errors than answers after the last fault; one of those was repeated, and did not. In seed 450330 a shell with a deadline of five round trips never finished `resolve`. 0.2.0 does the same. |
+| 9bfbec69 | 21 scripts of reported bugs | All passed. The series was then stopped. |
+| 34c48a70 | The 8 scripts of the known losses | Six passed. `restored_as_the_cut_moves` gave 4 wrong answers, which is [the limit](bugs/reloaded-machines.md#no-protocol-can-tell) without a vmclock. `shell_cost_grows_with_flight` failed, and passes at f273310e. |
+| 34c48a70 | 8 of the 24 scenarios of shells, for 45 s each, seed 259754: 296,000 calls | 56 promises held, none broke, and 184 were not exercised. |
+| 34c48a70 | 83 scripts of reported bugs, and 75 of faults, seven at a time | 151 passed. `paused_mover` is a known issue. `rush_without_hints` could not load its list, for `unavailable`. `sweep_floods_link` carried 4,169 of 6,000 calls a second. `etcd_member`, `janitor_stops_sweep`, `hello_requests` and `notice_stream` missed their times. |
+| f273310e | Those last four, once each, beside 0.2.0 | All passed. 0.2.0 passed three, and failed `notice_stream`. |
+| 7a250b48 | `restored_as_the_cut_moves` with a file for a vmclock; 2 storms of batches through power cuts, reloads and `recover` | All passed. |
+
+**Not run:** the two upgrades from 45e9a01 and one more of old programs, `witnesses_restarted`, `recover_full_homes` after 9bfbec69, three outdated fault scripts, and anything after f273310e, such as `node --trust-disk`. `replay` had one script.
+No real hypervisor, power cut or full file system was tried.
+
+## 10 January 2027, fills, crowds, posts, changes and slow nodes
+
+By somebody who wrote none of the code, on five cores of a host with a load of 20 to 270. So no wait was judged. Each change was read against its rules, and then put through storms.
+Those that were tried before they were merged are named by their subject. The load now also cancels what `first` has shown, and what it has just replaced.
+
+| change | check | result |
+| --- | --- | --- |
+| c2f48c20: H14 to H16, and the cancels' signatures | A second reading; 4 storms of clears and takes, 2.2M calls | No flaw. |
+| c2f48c20: `node --trust-disk` | 7 scenes with a disk that was old by milliseconds or seconds, or whose homes had gone on without it | No wrong answer. The witnesses gave each old disk away on their return, and `retire` refused the last copies. An eighth scene, of two machines, failed in its driver. |
+| c2f48c20: the upgrade from 0.2.0 | The changelog's steps in six forms, one of them 89% full. The package was unpacked, and its units' commands were run by hand. | Nothing was lost. The old examples and the wheel ran. **Step 7 failed beside a witness,** which the unit could not run at all. a0b1a244 mends that. |
+| the peek, `first` among fans, the ambush, and their follow-up | 21 storms, 4.5M calls | No wrong answer. Nothing shows how often an ambush was laid. In the storm with only twelve keys, the judge cut its search short for all. In some overloaded storms most takes still failed after the last fault. |
+| `post` | 2 records with 14,800 definite answers, by [a judge](outside-check.md#games) that convicts 10 of 16 records with one answer turned round | No wrong answer. The other six were not examined, and may have been legal. Reading found a stone's link that the sentry did not read again. That is mended. |
+| `changed`, as first written | 5 records, and 3 directed scenes | **One kill hid 11 of 60 lists,** since a filling home keeps its epoch. Dropped lists went unnamed too. The driver failed after these loads and those of `post`, so the judge was run on their records afterwards. |
+| `changed`, mended | 6 storms with power cuts, `recover` and growth, and 2 of the scenes | No list that exists was missed in 3,066 calls. P141 now leaves out dropped lists, of which 153 were missed. |
+| `recover` from disks, as first written | 20 storms in which all machines lose power, and etcd is empty or old | 32 recoveries, all right. **Ten were refused:** six beside one silent machine of four or five, two beside one of three, one for a missing chronicle, and one for too few witnesses. In four more storms, janitors exited at their start. |
+| the same, mended | 8 storms beside a silent machine of five | 19 recoveries, all right. |
+| a secret of two lines | A file with a comment | **The comment alone let a client in.** That was mended before it was merged. |
+| fences, heirs and reloads | 3 storms of reboots, and 43 scripts | No wrong answer, but for the limit of `accept`. `stale_accept` ran out of time, at a load of 102. |
+| spare slots, and wide batches | 7 storms | Six passed. In the seventh the driver could not create its lists in full memory. |
+| moves off slow nodes | 12 storms, in which a kill, a power cut, a drain or a pause of etcd falls among the moves | All passed. |
+| parcels, and a node with several threads | 7 storms with relays and disks | All passed, with two such threads at most. |
+| counted crowds | 13 storms at one hot price, with round trips of up to 6 ms: 3.4M calls | No wrong answer or leak. With seed 911112, creates of two dropped lists still failed 3 s after the last fault. A second run did not show that, and the first's record was not kept, since it had passed. |
+
+**The scripts, at a2392448.** They shared 13 cores, and then 8, with each other and with CI, at a load of 110 to 350. They were ended early for CI's sake.
+
+| check | result |
+| --- | --- |
+| 20 of the 24 scenarios of shells, seed 206044: 1.53M calls | All passed. `tcp-overload`, `shm-clients`, `tcp-clients` and `pause-then-crash` did not finish or begin. |
+| 167 of the 172 scripts of bugs and faults | 142 passed. `superseded_region`, `sweep_floods_link`, `thread_refused`, `threads_leak` and `two_newcomers` were cut short. |
+| the known ones among the other 25 | `accepted_copy_undoes_updates` and `restored_as_the_cut_moves` are limits, and `paused_mover` is a known issue. `name_reused` cannot set its scene. |
+| 17 ran out of time, and so show nothing | `recover_full_homes`, `drained_again`, `drained_by_plan`, `empty_lists`, `etcd_member`, `etcd_recovered`, `hello_requests`, `janitor_cut_from_machine`, `janitor_stops_sweep`, `janitor_without_etcd`, `last_machine`, `lost_home_dump`, `overheard`, `passing_clients`, `python_exit`, `stale_accept` and `stall_and_etcd`. |
+| three failed | **In `take_storm`, most takes failed for good after the stall.** It asks for idle cores, and had passed at 9f601a92 at a load of 145. A comparison with c2f48c20 could set neither scene. `rush_without_hints` could not load its list, for `unavailable`. In `stall_and_dead_etcd`, a call outlasted its stall by 235 ms. |
+| one had been given no git tree | `old_program_new_library` passed once it had one. |
+
+Earlier, 33 of those scripts ran at 9f601a92. 27 passed, five lacked the Python module, and `restored_as_the_cut_moves` failed. The main job was not run through faults.
+
+## 10 January 2027, the waits, sweeps, looks and moves
+
+By somebody who wrote none of the code, and for the first time on eight cores that nobody else used. Commits that were tried before they were merged are named by their subject.
+
+### The scripts, at f50922fe
+
+Each ran once. Four that measure waits had the quiet cores, and the others shared the host at a load of 80 to 420.
+
+| check | result |
+| --- | --- |
+| 24 scenarios of shells, seed 833848: 4.0M calls | All passed. |
+| 97 scripts of reported bugs and 75 of faults | 168 passed, among them `recover_full_homes` in 315 s, `take_storm`, `rush_without_hints`, `stall_and_dead_etcd` and `sweep_floods_link`. |
+| the other four | `paused_mover` was a known issue, and `restored_as_the_cut_moves` is a limit. `name_reused` cannot set its scene. `old_program_new_library` had again been given no git tree, and passed with one. |
+
+### The waits
+
+Five machines, two janitors and four clients make 8,000 calls a second on seven lists. One fault strikes at a time, mostly for 3 s, and every call of the clients that it spares is timed. A sleeper on each core shows that the host was never over 16 ms late.
+The limits were set beforehand. Beside a struck client or janitor no call may fail, or take over 50 ms, which is the brief's lock holder. Beside a struck node the limit is 1 s. All answers were judged too, and were right.
+
+| commit | cluster | seed | faults | longest wait beside a client or janitor; a node | verdict |
+| --- | --- | --- | --- | --- | --- |
+| f50922fe | shm | 597037 | 11 | 20; 139 ms | passed |
+| f50922fe | TCP, etcd | 15346 | 17 | 93; 1,275 ms | **Failed** in three faults, by one call each. |
+| f50922fe | the same, only cut or paused nodes | 827958 | 8 | 162 ms | passed |
+| f50922fe | the same, only cuts | 969987 | 4 | 1,344 ms | **Failed** in two. |
+| f50922fe | with disks | 200533 | 16 | 2 s, at rest too | **Failed.** |
+| f50922fe | with disks, and a load that suits them | 392219 | 13 | 435; 2,159 ms | **Failed** in two, with two errors. |
+| quicker failovers | TCP, etcd | 397847 | 15 | 117; 65 ms | **Failed** in one, by nine calls. |
+
+- The long waits beside nodes were all in one list, 2% of whose keys had the bits of a blank word. Those [cannot be stored while a home is being copied](../docs/known-issues.md#faults-that-cost-others-more-than-they-should), which lasts for as long as etcd has no leader. The 93 ms were in that list too. Later runs leave such keys out.
+- The first load with disks was wrong. It asked for 300 takes a second of one list, at a round trip of 8 ms, and so overloaded it. The second has a fifth of the takes and no busiest list, and allows 250 ms in place of 50, since an insert then takes 25 ms.
+- The 435 ms were the failover that a half cut-off client causes, which is a known issue too.
+- The 117 ms came 1.5 s after the kill of two clients, from an insert that lost 30 races to living ones.
+
+### New code
+
+| change | check | result |
+| --- | --- | --- |
+| a node that waits for etcd during its start; the line for long calls | 7 storms, with and without disks, beside 20 clears and 5 drops a second | All passed. Only the last two are known to have hit the start, seven times. |
+| batches, posts and `changed`, at f50922fe | 1 storm of [the games](outside-check.md#games) | Passed. |
+| `sweep`, `take into` and `look` | 10 storms of the games, with 286,000 calls, of which 53,000 were looks. In three, C++ clients made up to 60 takes at once. | Every fill had its record, and every look the right total. |
+| the same | `tests/outside/check.py --games`: 5 runs on shm, 1 with partitions and 1 with power cuts | Five passed. Seeds 4180114095 and 3382684416 failed on the games' own names, which is mended. An eighth run never began, since its files were being rebased. |
+| ccb1f1c4, outrun nodes and clones | 17 scripts of restores, clones and twins | All passed. |
+| moves within a machine, and a repairer's pulse, as first written | 11 storms of drains on two machines, whose janitors and clients were stopped and killed again and again | No wrong answer. Two failed in the driver, and their records were not kept. **With seed 237709, 24 homes stayed without a mirror:** a machine had restarted while one of its two nodes was drained, and the other had no room. `status` does not advise `drain --undo`. |
+| the same, finished | 25 storms with 2.2M calls. 182 times the movers were frozen within a move, before a kill, a pause, a cut, a power cut or `recover`. `check.py --durable` with all faults, on two machines of two nodes. | All passed, and so did `paused_mover` and `paused_repairer`. |
+| votes that leave slow machines | 4 storms on seven machines, with 72 changes of seats | All passed. |
+| `check.py --games` over TCP, at abf97ef4 | seed 388557934 | **Failed** in `take_id_of_paused_node`: the node woke 0.2 s before the check woke it. The tester's shell had ended within 60 ms of that, and the kernel wakes the stopped members of a process group that it orphans. |
+| counted crowds, second form | 14 storms at one hot price, on two commits, with 4.0M calls | All passed. |
+| ladders | 10 storms of outbidding, wide spreads and the ends of the prices, with 4.8M calls | All passed. |
+| sweeps at a busy front | 6 storms, in which the first orders are amended and cancelled | All passed. |
+| crowds, ladders and quicker failovers together | The longest 46 scripts, six at a time beside those storms on the same eight cores | 43 passed. `etcd_member` and `stale_accept` ran out of time, and `rush_without_hints` could not load its list. |
+| c8053e19, which has all of these | 4 runs of `check.py --games`, with power cuts and on two machines, and 24 storms with 4.2M calls, on four cores | No wrong answer or leak. Two storms failed in the driver, and one was ended early. |
+
+### The last check, at 26bd6e2d
+
+Most of it shared 12 cores, and then 32, with itself and the end of CI, at a load of 160 to 650.
+
+| check | result |
+| --- | --- |
+| 24 scenarios of shells, seeds 348810 and 751932: 2.2M calls | 24 passed. |
+| 172 of the 172 scripts of bugs and faults | 162 passed at their first try, `paused_mover` among them. |
+| the known ones | `accepted_copy_undoes_updates` and `restored_as_the_cut_moves` are limits, and `name_reused` cannot set its scene. |
+| `tutorial_loses_fills` | It cannot run, since it calls `book_of`, which the tutorial no longer has. |
+| four that ran a second time, on quieter cores, and then passed | `etcd_recovered` and `threads_leak` had run out of time. In `new_list_born_lost` a clear of 57,600 entries had ended `unknown`. **In `restored_together_without_etcd` one of five restored nodes had died of SIGSEGV,** which was not traced. |
+| `notice_stream` | **Failed,** with 32% of its rate, while a comparison began on its cores. It did not run again. |
+| the waits, over TCP with etcd, seed 704125: 13 faults, 590,000 calls | The answers were right. **The waits failed in nine faults, and at rest too:** up to 2 s, with 304 errors. The list that had half of the load got about 200 takes a second, and they queued. The cores were not the tester's alone, since CI had not ended. |
+| that load without faults, on four busy cores each, once | f50922fe had 1,216 errors, and 26bd6e2d 766. So nothing shows a regression, but the waits of this commit have not been shown to hold. |
+
+**Not run on this commit:** the waits on shm or with disks, the games, and any storm at a rate at which nodes vote on their polling threads.

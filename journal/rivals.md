@@ -107,3 +107,21 @@ In single runs flat out, 2, 3 and 6 shards did up to 305k, 356k and 382k updates
 
 The ratio over shared memory went from 1.3 to 2.9 with the host's other work, so **twice Valkey's rate is not shown**. farlist's best median is 1.5 times Valkey's best run.
 Valkey won two of the three rounds against TCP. It also did better near the limit of these cores, though its driver has no deadline, and so cannot count an error.
+
+## Over TCP, and on disks
+
+The `deployed-` parts set farlist with TLS and etcd against Valkey over TCP, which has no TLS. Valkey's settings come from single runs of 3 s on 32 idle cores.
+
+| shards | gateways x in flight | M updates/s flat out | p99, ms |
+| --- | --- | --- | --- |
+| 16 | **4 x 16,384**; 6; 8 | **3.03**; 2.60; 2.70 | 41; 77; 100 |
+| 16 | **4 x 4,096**; 6; 8 | **2.53**; 2.29; 2.16 | 18; 29; 43 |
+| 32 | 4 x 16,384; 6; 8 | 2.65; 2.56; 2.69 | 56; 180; 491 |
+| 32 | 4 x 4,096; 6; 8 | 1.74; 2.25; 2.01 | 23; 34; 60 |
+
+So with batches that deep, TCP costs it nothing against Unix sockets. Offered 2M updates and 10M entries a second, it held the updates in all four settings that were tried, and walked 4.4M to 5.7M entries.
+20 shards had a p99 of 20 ms, and 32 of 30.
+
+**`WAITAOF` would be a straw man.** With `appendfsync always` and `WAITAOF 1 1 0`, two shards on four busy cores did 16,384 updates a second, which is one batch, at a p99 of 1.9 s.
+We take it that the replica answers the request for its offset before it syncs, and again only by its timer. `WAIT` and then `WAITAOF` did 80,000, but with 16 shards the driver hung in every run, for a cause that we did not find.
+The part `durable` therefore uses `WAIT` alone, with `appendfsync always` on both copies, under which a server syncs before it writes any reply.

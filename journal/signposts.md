@@ -1,5 +1,7 @@
 # Signposts
 
+*Signposts are gone. [counted-crowds](counted-crowds.md) has what replaced them.*
+
 **The problem.** From a cold start, most failed inserts had [passed a chain of small fans](crowds.md#what-still-fails-from-a-cold-start) that have no hints. A slow machine has time for twenty round trips, and such a chain took more.
 
 **In the wind tunnel the median run now has 6 errors in place of 19. Rare slumps remain, so the sum of all runs is no smaller, and the limit of one in 100,000 is still missed. Machines showed neither gain nor loss.**

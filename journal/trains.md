@@ -20,8 +20,8 @@ stretched a round trip from 1 to 80 ms, for the splits too.
 
 | step | gain |
 | --- | --- |
-| 1. [Trains](../src/list/trains.h) and [the queue of hints](../src/index/hint_queue.h), not measured apart | The first two rows had no errors. The fourth had 2,400 to 36,000, and falling times at one price 12,469. A pass of the queue took 300 to 800 ms, and at rest 35 ms for 11,000 hints. |
-| 2. [The intake](../src/list/intake.h) | No errors in any row. Hops in the fourth fell from 20 to 1.3. |
+| 1. [Trains](../src/list/crowd/trains.h) and [the queue of hints](../src/index/hint_queue.h), not measured apart | The first two rows had no errors. The fourth had 2,400 to 36,000, and falling times at one price 12,469. A pass of the queue took 300 to 800 ms, and at rest 35 ms for 11,000 hints. |
+| 2. [The intake](../src/list/crowd/intake.h) | No errors in any row. Hops in the fourth fell from 20 to 1.3. |
 | 3. Passengers need two eras left, the first reads include a queued hint, and a branch splits into many | Nothing measurable: `PriceLevel.IsEnteredInARush`, at 16 ms, still failed with 15 seeds of 32. Its tree is a level lower. |
 | 4. A second attempt does not wait at the intake, and a rush takes pages from the stock | 2 seeds of 32 |
 | Claiming the pages of a whole pass in advance | 10 of 64, so it was taken out |

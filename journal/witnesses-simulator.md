@@ -70,3 +70,31 @@ It missed one fault, which was found by other means: `Hearing::look_up` could lo
 The judge now checks every change of a mark (S6).
 
 The judge was wrong once. It measured a stale twin's lease from the moment of becoming stale, and forgot that a copy's clock stands still until the copy is woken.
+
+## What the judge excuses
+
+Each schedule's first use of each excuse was printed, with its cause, in the 9,000 or so schedules of the kinds havoc and rot among 20,000 fresh seeds. None failed. A dozen were traced, of every larger group but the deputies'.
+
+| excused | times | what the traces showed |
+| --- | --- | --- |
+| An old etcd, after all seats had ended | 15 | Every machine had stopped, so no list was left. |
+| An old etcd, beside copies of voters or after the operator's word | 6 | Two of three voters were clones, or all disks were old. |
+| A stale copy has a quorum, or its end counts, since a witness had gone back | 18 | Several machines were restored or cloned. Those that knew themselves outrun voted on until they exited. |
+| The same, since most witnesses had ended | 5 | In one, with a vmclock, a neighbour took the crash of a clone for the last machine's. |
+| A fenced node answers | 1 | A witness was restored to before the fence, and its heir took that ledger over. |
+| An old disk resumes | 12 | In the two that were traced, its witnesses had lost power in the same instant. In one other, etcd had gone back too. |
+| Only deputies had heard | 14 | Not traced. |
+
+The outrun voters and the clone's crash have since been [mended](bugs/outrun-nodes-voted.md), the latter [with a vmclock](bugs/crash-on-a-clone.md).
+
+The judge excused too much in two more ways, which a mutation of W16 showed by passing:
+
+- S8 excused every old disk once etcd had been put back, and every story of `recover` puts it back. So S8 judged none of those. It now excuses only a process that has gone by a record which etcd had once replaced, and which is no hearsay.
+- It took a request that waited at a reloaded ledger for a vote that was given, and so for one from a ledger that had forgotten. Requests now run one by one, once the gate admits them.
+
+S8 now convicts that mutation. The other one of W16 is still noticed only by its story's own assertions: once one old ledger has answered about its mark beside an etcd that was put back, the judge takes the whole council to have forgotten, and excuses stale answers for the rest of the run.
+
+With the stricter judge, 48,000 fresh schedules passed, and 24,000 more after [X5](changed-tests.md#a-vote-from-a-witness-that-is-recorded-as-exited) was added. The rarest thing that a campaign must reach, a torn tail, came 8.8 times in 600 schedules,
+so one run of CI in 2,000 would have missed it. A campaign now goes on until it has reached all, for up to 2,000 schedules.
+
+So the excuses hid one thing: the promises said that it takes most of a node's witnesses. Fewer will do beside a cut, and they now say so. An excuse still lasts for the rest of a process's life, and could hide a later fault of that process.

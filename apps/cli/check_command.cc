@@ -1,7 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "cluster/audit.h"
+#include "inspect/audit.h"
 
 namespace farlist::cli {
 namespace {

@@ -26,5 +26,6 @@ void add_accept(CLI::App& program);
 void add_shell(CLI::App& program);
 void add_status(CLI::App& program);
 void add_up(CLI::App& program);
+void add_vouch(CLI::App& program);
 
 }  // namespace farlist::cli

@@ -5,11 +5,11 @@
 #include "base/remark.h"
 #include "cli/commands.h"
 #include "cluster/closure.h"
-#include "cluster/local_cluster.h"
 #include "cluster/removal.h"
-#include "cluster/status.h"
 #include "directory/etcd_survey.h"
 #include "dump/dump.h"
+#include "local/local_cluster.h"
+#include "status/status.h"
 
 namespace farlist::cli {
 namespace {
@@ -82,13 +82,14 @@ struct Saved {
 Answer<Saved> close_and_dump(const Arguments& arguments, const std::string& file,
                              Closure& closure) {
   FARLIST_TRY(closure.close_homes());
-  const Options options{.secret_file = arguments.secret_file, .passes_closure = true};
-  Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, options);
+  const Options options{.secret_file = arguments.secret_file};
+  Answer<AsyncClient> client = connect_for(Purpose::kPassClosure, arguments.cluster, options);
   FARLIST_TRY(client);
   const auto spool = EntryFile::spool_beside(file);
   FARLIST_TRY(spool);
   const Answer<Dump> dump =
-      take_dump(std::move(*client), {arguments.cluster, options, *spool, Progress(stderr)});
+      take_dump(std::move(*client),
+                {arguments.cluster, options, *spool, Progress(stderr), Purpose::kPassClosure});
   FARLIST_TRY(dump);
   FARLIST_TRY(write_final_dump(*dump, file, closure));
   FARLIST_TRY(closure.mark_saved());
@@ -140,7 +141,19 @@ Answer<void> undo(const Arguments& arguments) {
 Answer<void> stop_in_folder(const Arguments& arguments) {
   const Answer<Folder> folder = Folder::open(arguments.cluster);
   FARLIST_TRY(folder);
+  if (!arguments.file && !arguments.give_up_data) {
+    const Answer<bool> is_kept = LocalCluster::stop_if_durable(*folder);
+    FARLIST_TRY(is_kept);
+    if (*is_kept) {
+      fmt::print(
+          "The cluster is stopped, and its lists stay in {}. `farlist up --durable` starts it "
+          "again, and `farlist down --give-up-data` discards them.\n",
+          arguments.cluster);
+      return {};
+    }
+  }
   if (!arguments.file) return LocalCluster::stop(*folder);
+  FARLIST_TRY(LocalCluster::check_not_stopped(arguments.cluster));
   FARLIST_TRY(bind_now(arguments.cluster, arguments.secret_file));
   FARLIST_TRY(folder->check_no_successor());  // Or one cluster could be saved, and not stopped.
   return save_and_then(arguments, *arguments.file,
@@ -186,15 +199,17 @@ void add_down(CLI::App& program) {
       {"down", "Shut a cluster down; its lists are gone unless --save is given",
        "--cluster /tmp/book --save orders.dump\n\n"
        "The file has every update that was acknowledged, even if gateways are still running.\n"
-       "`up --restore` brings a cluster in a folder back, and `init --restore` any other."},
+       "`up --restore` brings a cluster in a folder back, and `init --restore` any other.\n"
+       "A durable cluster in a folder is only stopped, unless --save or --give-up-data is given."},
       [arguments] { return to_exit(down(*arguments)); });
   add_cluster_option(command, arguments->cluster);
   CLI::Option* save =
       command.add_option("--save", arguments->file, "Stop all trading, and dump the lists here");
   CLI::Option* give_up =
       command
-          .add_flag("--give-up-data", arguments->give_up_data,
-                    "Free the name of a cluster on etcd without saving, as after a total loss")
+          .add_flag(
+              "--give-up-data", arguments->give_up_data,
+              "Without saving, free the name of a cluster on etcd, or empty a durable one's folder")
           ->excludes(save);
   command.add_flag("--undo", arguments->undo, "Trade on, after a --save that was cut short")
       ->excludes(save)

@@ -41,13 +41,16 @@ Answer<void> copy_to(const WatchedPath& copy, const EntryFile& original) {
 
 // The file that is about to be replaced may be the last record of the lists that are left out now.
 // Whatever cannot be shown to be worthless gets another name.
-Answer<void> keep_earlier_dump(const std::string& file, const PartialDump& partial) {
+Answer<void> keep_earlier_dump(const std::string& file, const PartialDump& partial,
+                               const Dump& successor = Dump()) {
   std::error_code ignored;
   if (!std::filesystem::exists(file, ignored)) return {};
   const auto opened = EntryFile::open(file);
   FARLIST_TRY(opened);
   const Answer<Dump> earlier = decode_dump(*opened, Progress(stderr));
-  if (earlier ? partial.only_in(*earlier).empty() : (*opened)->size() == 0) return {};
+  const auto is_kept = [&](const DumpedList& list) { return successor.find(list.name) != nullptr; };
+  if (earlier ? std::ranges::all_of(partial.only_in(*earlier), is_kept) : (*opened)->size() == 0)
+    return {};
   WatchedPath kept(file + ".earlier");
   for (int n = 2; kept.was_taken(); ++n) kept = WatchedPath(fmt::format("{}.earlier{}", file, n));
   FARLIST_TRY(copy_to(kept, **opened));
@@ -74,8 +77,28 @@ void report_gaps(const PartialDump& partial) {
   }
 }
 
+void report_doubts(const Dump& doubtful, const WatchedPath& file) {
+  std::vector<std::string_view> names;
+  for (const DumpedList& list : doubtful.lists) names.push_back(list.name);
+  if (!names.empty()) {
+    fmt::print("Lists that may have been dropped, and are saved only in {}: {}\n",
+               file.path().string(), fmt::join(names, " "));
+  } else if (file.was_taken()) {
+    fmt::print("{} is from an earlier rescue, and is left as it was.\n", file.path().string());
+  }
+}
+
+Answer<void> check_replaceable(const std::string& file) {
+  std::error_code ignored;
+  const auto there = std::filesystem::symlink_status(file, ignored);
+  if (!exists(there) || is_regular_file(there)) return {};
+  return failure("{} is not a regular file, and a dump would replace it", file);
+}
+
 Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, const DumpJob& job,
                                 const WatchedPath& file) {
+  const WatchedPath file_of_doubts(arguments.file + ".doubtful");
+  if (!arguments.fill_from.empty()) FARLIST_TRY(check_replaceable(file_of_doubts.path()));
   const Answer<Dump> earlier =
       arguments.fill_from.empty() ? Dump() : load_dump(arguments.fill_from, job.progress);
   FARLIST_TRY(earlier);
@@ -84,11 +107,21 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, 
   if (!partial->complete()) FARLIST_TRY(keep_earlier_dump(arguments.file, *partial));
 
   std::vector<std::string> old_names;
-  std::vector<std::string> on_trust;  // Neither their names nor their heads were found.
+  Dump doubtful;  // Neither their names nor their heads were found.
   std::vector<DumpedList>& lists = partial->whole.lists;
-  for (DumpedList& list : partial->only_in(*earlier)) {
+  std::vector<DumpedList> only_earlier = partial->only_in(*earlier);
+  for (DumpedList& list : only_earlier) {
+    if (partial->unreadable.contains(list.name)) continue;
+    doubtful.lists.push_back(list);
+  }
+  // This comes first, so that no rescue looks finished while it lacks these.
+  if (!doubtful.lists.empty()) {
+    FARLIST_TRY(keep_earlier_dump(file_of_doubts.path(), *partial, doubtful));
+    FARLIST_TRY(save_dump(doubtful, file_of_doubts, Progress(stderr)));
+  }
+  for (DumpedList& list : only_earlier) {
+    if (!partial->unreadable.contains(list.name)) continue;
     old_names.push_back(list.name);
-    if (!partial->unreadable.contains(list.name)) on_trust.push_back(list.name);
     lists.push_back(std::move(list));
   }
   std::ranges::sort(lists, {}, &DumpedList::name);
@@ -98,19 +131,12 @@ Answer<Exit> write_partial_dump(const Arguments& arguments, AsyncClient client, 
     fmt::print("Lists that are saved as they were in {}: {}\n", arguments.fill_from,
                fmt::join(old_names, " "));
   }
-  if (!on_trust.empty()) {
-    fmt::print("Of those, these are taken on trust, and may have been dropped since: {}\n",
-               fmt::join(on_trust, " "));
-  }
+  report_doubts(doubtful, file_of_doubts);
   return partial->complete() ? Exit::kOk : Exit::kFoundFault;
 }
 
 Answer<Exit> write_dump(const Arguments& arguments) {
-  std::error_code ignored;
-  if (const auto there = std::filesystem::symlink_status(arguments.file, ignored);
-      exists(there) && !is_regular_file(there)) {
-    return failure("{} is not a regular file, and a dump would replace it", arguments.file);
-  }
+  FARLIST_TRY(check_replaceable(arguments.file));
   const WatchedPath file(arguments.file);
   Answer<AsyncClient> client = AsyncClient::connect(arguments.cluster, arguments.options);
   FARLIST_TRY(client);
@@ -145,7 +171,8 @@ void add_dump(CLI::App& program) {
       "If lists are lost or out of reach, save those that are whole and name the others (exit 1)");
   command
       .add_option("--fill-from", arguments->fill_from,
-                  "An earlier dump, from which to take the lists that cannot be read")
+                  "An earlier dump, from which to take the lists that cannot be read. Those that "
+                  "may have been dropped since go into FILE.doubtful")
       ->needs(partial);
   add_secret_option(command, arguments->options.secret_file);
 }

@@ -2,7 +2,7 @@
 
 #include "base/remark.h"
 #include "cli/commands.h"
-#include "cluster/etcd_gate.h"
+#include "local/etcd_gate.h"
 
 namespace farlist::cli {
 

@@ -1,5 +1,6 @@
 #include "cli/first_lists.h"
 
+#include "client/connect.h"
 #include "directory/location.h"
 
 namespace farlist::cli {
@@ -24,7 +25,7 @@ Answer<void> FirstLists::restore_into(const std::string& cluster,
   const auto directory = open_directory(cluster, secret_file);
   FARLIST_TRY(directory);
   Answer<AsyncClient> client =
-      AsyncClient::connect(cluster, {.secret_file = secret_file, .passes_closure = true});
+      connect_for(Purpose::kPassClosure, cluster, {.secret_file = secret_file});
   FARLIST_TRY(client);
   const Answer<ClusterSettings> settings = (*directory)->required_settings();
   FARLIST_TRY(settings);

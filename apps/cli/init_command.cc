@@ -7,9 +7,9 @@
 #include "cli/commands.h"
 #include "cli/first_lists.h"
 #include "cluster/bootstrap.h"
-#include "cluster/observer.h"
 #include "cluster/removal.h"
 #include "directory/location.h"
+#include "inspect/observer.h"
 
 namespace farlist::cli {
 namespace {

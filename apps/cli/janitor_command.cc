@@ -9,6 +9,7 @@
 #include "cluster/bootstrap.h"
 #include "cluster/control_block.h"
 #include "cluster/janitor.h"
+#include "directory/council.h"
 #include "directory/location.h"
 
 namespace farlist::cli {
@@ -21,16 +22,20 @@ struct Arguments {
   std::optional<uint32_t> to_forget;
 };
 
-bool directory_answers(const std::string& cluster) {
-  const auto directory = open_directory(cluster);
-  return directory && (*directory)->required_settings();
+// One that has gone back, or that `recover` is rebuilding, does not.
+bool directory_answers(const std::string& cluster, const Options& options) {
+  const auto directory = open_directory(cluster, options.secret_file, Heed::kObjections);
+  if (!directory || !(*directory)->required_settings()) return false;
+  std::ignore = (*directory)->store().get(kCouncilKey);
+  return (*directory)->store().condition() == Store::Condition::kSound;
 }
 
 // Whether nothing but the directory or its council keeps a janitor from connecting. An observer
 // needs no council, but the same secret, versions and port for metrics.
 bool may_connect_later(const std::string& cluster, const Options& options) {
-  return !directory_answers(cluster) || connect_engine(cluster, options, Purpose::kObserve) ||
-         !directory_answers(cluster);
+  return !directory_answers(cluster, options) ||
+         connect_engine(cluster, options, Purpose::kObserve) ||
+         !directory_answers(cluster, options);
 }
 
 Answer<void> serve(const Arguments& arguments) {

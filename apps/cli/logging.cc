@@ -2,30 +2,16 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
-#include <memory>
 #include <tuple>
 
-#include <spdlog/details/null_mutex.h>
-#include <spdlog/logger.h>
-#include <spdlog/sinks/base_sink.h>
+#include <fmt/chrono.h>
 
 #include "base/log.h"
 
 namespace farlist::cli {
 namespace {
-
-// spdlog's own sink holds the lock of C's `stderr` while it writes. `exit` takes that lock too, so
-// a full pipe would keep the process from ending. This one needs no lock, since the library calls
-// its sink from a single thread.
-class StderrSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    spdlog::memory_buf_t line;
-    formatter_->format(message, line);
-    std::ignore = write(STDERR_FILENO, line.data(), line.size());
-  }
-  void flush_() override {}
-};
 
 Answer<std::optional<LogLevel>> parse_level(std::string_view name) {
   if (name == "info") return LogLevel::kInfo;
@@ -35,9 +21,17 @@ Answer<std::optional<LogLevel>> parse_level(std::string_view name) {
   return failure("FARLIST_LOG is {}, and must be info, warning, error or off", name);
 }
 
-spdlog::level::level_enum to_spdlog(LogLevel level) {
-  if (level == LogLevel::kInfo) return spdlog::level::info;
-  return level == LogLevel::kWarning ? spdlog::level::warn : spdlog::level::err;
+// It does not use C's `stderr`. `exit` takes that one's lock too, so a full pipe would keep the
+// process from ending.
+void write_line(const std::string& role, const LogLine& line) {
+  constexpr std::array kLevels{"info", "warning", "error"};
+  const auto second = std::chrono::floor<std::chrono::seconds>(line.time);
+  const std::string text =
+      fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z {} {}[{}]: {}\n",
+                  fmt::gmtime(std::chrono::system_clock::to_time_t(second)),
+                  (line.time - second) / std::chrono::microseconds(1),
+                  kLevels.at(static_cast<size_t>(line.level)), role, getpid(), line.text);
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
 }
 
 }  // namespace
@@ -49,13 +43,7 @@ Answer<void> log_to_stderr(const std::string& role, std::optional<LogLevel> usua
   FARLIST_TRY(least);
   if (chosen == nullptr || *chosen == 0) log::show_cautions();
   if (!*least) return {};
-  const auto logger = std::make_shared<spdlog::logger>(role, std::make_shared<StderrSink>());
-  logger->set_pattern("%Y-%m-%dT%T.%fZ %l %n[%P]: %v", spdlog::pattern_time_type::utc);
-  set_log_sink(
-      [logger](const LogLine& line) {
-        logger->log(line.time, {}, to_spdlog(line.level), line.text);
-      },
-      **least);
+  set_log_sink([role](const LogLine& line) { write_line(role, line); }, **least);
   return {};
 }
 

@@ -6,8 +6,8 @@
 #include "cli/commands.h"
 #include "cli/validators.h"
 #include "client/exporter.h"
-#include "cluster/health.h"
 #include "cluster/stop_signals.h"
+#include "status/health.h"
 
 namespace farlist::cli {
 namespace {

@@ -1,19 +1,28 @@
 #include <algorithm>
+#include <chrono>
+#include <csignal>
+#include <cstdlib>
 #include <memory>
+#include <thread>
 
 #include <absl/strings/ascii.h>
 
+#include "base/files.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/validators.h"
 #include "cluster/bootstrap.h"
-#include "cluster/node.h"
 #include "cluster/stop_signals.h"
+#include "directory/etcd_client.h"
+#include "directory/etcd_store.h"
 #include "directory/location.h"
 #include "fabric/tcp/address.h"
+#include "node/node.h"
 
 namespace farlist::cli {
 namespace {
+
+constexpr std::chrono::milliseconds kPauseBeforeNextStart(500);
 
 std::optional<bool> is_loopback(const std::string& endpoint) {
   const Answer<fabric::tcp::SocketAddress> address = fabric::tcp::SocketAddress::resolve(endpoint);
@@ -78,20 +87,32 @@ void warn_of_shared_kernel(ClusterDirectory& directory, const std::string& machi
   }
 }
 
-enum class Afterwards : uint8_t { kExit, kAwaitNextCluster };
+enum class Afterwards : uint8_t { kExit, kAwaitNextCluster, kStartAgain };
 
 Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is_given) {
   Readiness readiness;
   FARLIST_TRY(readiness.start(options.cluster, options.secret_file));
-  const auto settings = await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed);
+  const auto settings = await_bootstrap(options.cluster, BootstrapStage::kSettingsProposed,
+                                        [&] { return remembered_settings(options); });
   FARLIST_TRY(settings);
+  const Answer<std::string> secret =
+      Location::resolve(options.cluster).and_then([&](const Location& location) {
+        return location.read_secret(options.secret_file);
+      });
+  FARLIST_TRY(secret);
+  const HeldSecret held(options.secret_file, *secret);
   Tombstone tombstone(options.cluster, settings->cluster_id);
   const StopSignals stop;
   const auto directory = open_directory(options.cluster, options.secret_file);
   FARLIST_TRY(directory);
   const Answer<std::unique_ptr<Node>> node = Node::join(options);
-  if (!node && !StopSignals::pending() && tombstone.ends_the_wait())
-    return Afterwards::kAwaitNextCluster;
+  if (!node && !StopSignals::pending()) {
+    if (tombstone.ends_the_wait()) return Afterwards::kAwaitNextCluster;
+    if (is_outage_of_etcd(node.error())) {
+      log::warn("Starting again, since {}.", node.error());
+      return Afterwards::kStartAgain;
+    }
+  }
   FARLIST_TRY(node);
   if (!machine_is_given) warn_of_shared_kernel(**directory, (*node)->info().machine);
   readiness.has_joined((*node)->info().id);
@@ -100,18 +121,25 @@ Answer<Afterwards> serve_one_cluster(const NodeOptions& options, bool machine_is
       readiness);
   FARLIST_TRY(departure.start());
   FARLIST_TRY((*node)->run(**directory, departure));
-  return departure.close() == Departure::Signalled::kYes ? Afterwards::kExit
-                                                         : Afterwards::kAwaitNextCluster;
+  if (departure.close() == Departure::Signalled::kNo) return Afterwards::kAwaitNextCluster;
+  StopSignals::ignore_from_now_on();
+  return Afterwards::kExit;
 }
 
 Answer<void> serve(const NodeOptions& options, bool machine_is_given) {
+  // For the times when it serves no cluster. By default the signal would leave a core dump.
+  std::signal(SIGQUIT, [](int) { std::_Exit(EXIT_SUCCESS); });
   FARLIST_TRY(check_machine(options.machine));
   FARLIST_TRY(check_reachable(options));
   for (;;) {
     const Answer<Afterwards> next = serve_one_cluster(options, machine_is_given);
     FARLIST_TRY(next);
     if (*next == Afterwards::kExit) return {};
-    log::info("The cluster has been shut down, and this node has freed its memory.");
+    if (*next == Afterwards::kStartAgain) {
+      std::this_thread::sleep_for(kPauseBeforeNextStart);
+    } else {
+      log::info("The cluster has been shut down, and this node has freed its memory.");
+    }
   }
 }
 
@@ -125,7 +153,12 @@ void add_node(CLI::App& program) {
        "--cluster etcd://10.0.0.1:2379/floor --listen 10.0.0.7:7400 --secret-file secret",
        /*is_server=*/true},
       [options, &program] {
-        return to_exit(serve(*options, program.get_subcommand("node")->count("--machine") != 0));
+        const CLI::App& given = *program.get_subcommand("node");
+        // The nodes that `up` starts have its environment, which may be that of a deployed cluster.
+        if (given.count("--data-dir") == 0 && options->cluster.starts_with(kEtcdScheme)) {
+          options->data_dir = environment("FARLIST_DATA_DIR");
+        }
+        return to_exit(serve(*options, given.count("--machine") != 0));
       });
   add_cluster_option(command, options->cluster);
   command.add_option("--listen", options->listen, "HOST:PORT; beyond loopback it needs a secret")
@@ -142,10 +175,18 @@ void add_node(CLI::App& program) {
   add_number(command, "--id", options->id,
              "By default that of this machine's node at the same address, or else a new one", 0,
              fabric::kMaxNodes - 1);
-  command
-      .add_flag("--witness", options->is_witness,
-                "Hold no lists, and only vote, so that two machines outlast the silence of one")
-      ->excludes("--memory-mib");
+  // It goes with --memory-mib, which the packaged unit always gives.
+  command.add_flag("--witness", options->is_witness,
+                   "Hold no lists, whatever --memory-mib says, and only vote, so that two machines "
+                   "outlast the silence of one");
+  command.add_option("--vmclock", options->vmclock,
+                     "The device that tells of loads from a snapshot, if not /dev/vmclock0");
+  command.add_option("--data-dir", options->data_dir,
+                     "Keep the lists in this folder too, so that they outlast a power cut. Give it "
+                     "to all nodes of a cluster, or to none. By default $FARLIST_DATA_DIR");
+  command.add_flag("--trust-disk", options->trusts_disk,
+                   "For one start, if most other disks are gone: take this one for current, so "
+                   "that the other nodes can be retired. If it is old, updates are undone");
   add_secret_option(command, options->secret_file);
 }
 

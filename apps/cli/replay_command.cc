@@ -27,16 +27,28 @@ Answer<void> check_last_row(const floor::Trace& trace, const std::string& path) 
   return {};
 }
 
+Answer<floor::Trace> load_trace(const std::string& path) {
+  std::error_code ignored;
+  Answer<Descriptor> copy;
+  if (!std::filesystem::is_regular_file(path, ignored)) copy = floor::spool_pipe(path);
+  FARLIST_TRY(copy);
+  std::ifstream file(*copy ? fmt::format("/proc/self/fd/{}", copy->get()) : path);
+  if (!file) return system_failure("cannot read {}", path);
+  return floor::parse_trace(file, path);
+}
+
 Answer<Exit> run(Arguments arguments) {
   if (!(arguments.options.speed >= 0)) return failure("--speed must be 0 or more");
   FARLIST_TRY(arguments.outputs.watch());
   const auto& address = arguments.options.address;
   const Answer<void> bound = bind_now(address.cluster, address.secret_file);
-  std::ifstream file(arguments.trace);
-  if (!file) return system_failure("cannot read {}", arguments.trace);
-  const Answer<floor::Trace> trace = floor::parse_trace(file, arguments.trace);
+  const Answer<floor::Trace> trace = load_trace(arguments.trace);
   FARLIST_TRY(trace);
   FARLIST_TRY(check_last_row(*trace, arguments.trace));
+  if (!trace->ignored_columns.empty()) {
+    remark("These columns of {} are ignored: {}\n", arguments.trace,
+           fmt::format("{}", fmt::join(trace->ignored_columns, ", ")));
+  }
   FARLIST_TRY(bound);
   const Answer<floor::Results> results = floor::run_replay(*trace, arguments.options);
   FARLIST_TRY(results);
@@ -44,8 +56,8 @@ Answer<Exit> run(Arguments arguments) {
 
   const floor::UpdateCounters& counters = results->updates;
   const auto met = [&](Error error) { return counters.answers.at(static_cast<size_t>(error)); };
-  fmt::print("Of {} rows, {} met `exists` and {} met `absent`.\n", trace->rows.size(),
-             met(Error::kExists), met(Error::kAbsent));
+  fmt::print("Of {} rows, {} met `exists` and {} met `absent`.\n", trace->rows, met(Error::kExists),
+             met(Error::kAbsent));
   if (counters.errors == 0) return Exit::kOk;
   return failure("{} rows failed, {} of them because the cluster is full", counters.errors,
                  met(Error::kFull));
@@ -63,7 +75,8 @@ void add_replay(CLI::App& program) {
                   [arguments] { return run(*arguments); });
   floor::ReplayOptions& options = arguments->options;
   command
-      .add_option("TRACE", arguments->trace, "Columns: at_ns,gateway,list,op,price,time,id,value")
+      .add_option("TRACE", arguments->trace,
+                  "Columns: at_ns,gateway,list,op,price,time,id,value[,account]")
       ->required();
   add_cluster_option(command, options.address.cluster);
   add_secret_option(command, options.address.secret_file);

@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 #include "client/connect.h"
-#include "cluster/local_cluster.h"
 #include "directory/location.h"
+#include "local/local_cluster.h"
 
 namespace farlist::cli {
 namespace {
@@ -17,6 +17,9 @@ struct Arguments {
 Answer<void> restart(const Arguments& arguments) {
   if (arguments.node.has_value() == arguments.janitor.has_value()) {
     return failure("give either --node or --janitor");
+  }
+  if (arguments.node) {
+    FARLIST_TRY(LocalCluster::revive(arguments.folder, LocalCluster::Revival::kDirectory));
   }
   const Answer<LocalCluster> cluster = LocalCluster::open(arguments.folder);
   FARLIST_TRY(cluster);
@@ -36,7 +39,7 @@ void add_restart(CLI::App& program) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_command(
       program,
-      {"restart", "Start a dead node of this machine's cluster again, with empty memory",
+      {"restart", "Start a dead node of this machine's cluster again: empty, or from its disk",
        "--cluster /tmp/book --node 1"},
       [arguments] { return to_exit(restart(*arguments)); });
   add_folder_option(command, arguments->folder);

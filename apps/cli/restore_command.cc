@@ -1,8 +1,8 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "cluster/status.h"
 #include "dump/dump.h"
+#include "status/status.h"
 
 namespace farlist::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "cli/first_lists.h"
 #include "cli/validators.h"
-#include "cluster/local_cluster.h"
 #include "directory/location.h"
+#include "local/local_cluster.h"
 
 namespace farlist::cli {
 namespace {
@@ -19,12 +19,26 @@ struct Arguments {
   FirstLists lists;
 };
 
-Answer<Exit> up(Arguments& arguments) {
+Answer<Exit> up(Arguments& arguments, const CLI::App& given) {
   ClusterSpec spec = arguments.spec;
+  if (spec.is_durable && given.count("--transport") == 0) arguments.transport = "tcp";
+  if (spec.is_durable && given.count("--directory") == 0) arguments.directory = "etcd";
   spec.transport = arguments.transport == "tcp" ? TransportKind::kTcp : TransportKind::kShm;
   spec.directory = arguments.directory == "etcd" ? DirectoryKind::kEtcd : DirectoryKind::kEmbedded;
   spec.latency = std::llround(arguments.latency_us * kMicrosecond);
   spec.relay_always = spec.relay_columns != 0;  // Packets never run short on one machine.
+  if (spec.is_durable && given.count("--restore") == 0) {
+    FARLIST_TRY(validate(spec));
+    const Answer<bool> revived =
+        LocalCluster::revive(arguments.folder, LocalCluster::Revival::kAll);
+    FARLIST_TRY(revived);
+    if (*revived) {
+      fmt::print(
+          "The durable cluster in {} is serving, with the nodes and the lists that it had.\n",
+          arguments.folder);
+      return Exit::kOk;
+    }
+  }
   FARLIST_TRY(arguments.lists.load().map([&](Phase phase) { spec.phase = phase; }));
   const Answer<LocalCluster> cluster = LocalCluster::start(arguments.folder, spec);
   FARLIST_TRY(cluster);
@@ -45,10 +59,11 @@ Answer<Exit> up(Arguments& arguments) {
 void add_up(CLI::App& program) {
   const auto arguments = std::make_shared<Arguments>();
   ClusterSpec& spec = arguments->spec;
-  CLI::App& command = add_command(program,
-                                  {"up", "Start a cluster on this machine, and leave it running",
-                                   "--cluster /tmp/book --nodes 3"},
-                                  [arguments] { return up(*arguments); });
+  CLI::App& command =
+      add_command(program,
+                  {"up", "Start a cluster on this machine, and leave it running",
+                   "--cluster /tmp/book --nodes 3"},
+                  [arguments, &program] { return up(*arguments, *program.get_subcommand("up")); });
   add_folder_option(command, arguments->folder);
   add_number(command, "--nodes", spec.nodes, "How many nodes, each a process", 1, fabric::kMaxNodes)
       ->required();
@@ -60,6 +75,12 @@ void add_up(CLI::App& program) {
   command.add_option("--directory", arguments->directory, "Where the directory is kept")
       ->check(CLI::IsMember({"embedded", "etcd"}))
       ->capture_default_str();
+  // The lists then outlast a power cut. It is off because it takes tcp and etcd, where this command
+  // is mostly for trials on shared memory. Give it for lists that matter
+  // (journal/lists-on-disk.md).
+  command.add_flag("--durable", spec.is_durable,
+                   "Keep the lists on disk, in the folder, or start again from those that are "
+                   "there. Implies tcp and etcd");
   add_number(
       command, "--memory-mib", spec.memory_mib,
       fmt::format("Of each node; by default {}, or less if there are many", kDefaultMemoryMib),

@@ -105,8 +105,9 @@ std::optional<Gateway::Record> Gateway::take_own(const FollowUp& follow_up, Vict
 }
 
 Task<> Gateway::insert(floor::Order order, bool traded) {
+  Doubt doubt;
   const Result<Handle> handle =
-      co_await client->insert(cluster_.lists[order.book], order.key, 0, &tally.of_inserts);
+      co_await client->insert(cluster_.lists[order.book], order.key, 0, &tally.of_inserts, &doubt);
   ++(handle ? tally.inserts : tally.errors);
   const uint32_t record = handle ? rest(order.book, *handle, 0) : 0;
   if (!traded) co_return;
@@ -127,7 +128,8 @@ Task<> Gateway::cancel(FollowUp follow_up) {
       if (!first) break;
       handle.key = first->key;
     }
-    gone = co_await client->cancel(handle, &tally.of_others);
+    Doubt doubt;
+    gone = co_await client->cancel(handle, &tally.of_others, &doubt);
     tally.errors += static_cast<uint64_t>(!gone && gone.error() != Error::kAbsent);
   }
   --open_;
@@ -135,8 +137,9 @@ Task<> Gateway::cancel(FollowUp follow_up) {
 
 Task<> Gateway::replace(FollowUp follow_up) {
   if (const std::optional<Record> own = take_own(follow_up, flow_.next_own_victim())) {
+    Doubt doubt;
     const Result<Replaced> replaced = co_await client->replace(
-        own->handle.list, own->handle.key, own->value, own->value + 1, &tally.of_others);
+        own->handle.list, own->handle.key, own->value, own->value + 1, &tally.of_others, &doubt);
     ++tally.others;
     if (replaced) rest(own->book, replaced->handle, replaced->value);
   }

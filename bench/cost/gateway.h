@@ -17,7 +17,8 @@ struct Tally {
   Cost of_others;
 };
 
-// Trades as the floor's gateway does, but keeps no history.
+// Trades as the floor's gateway does, but keeps no history. Like that one, and like every caller in
+// C, Python or the shell, it passes a Doubt to each update, on which the cost may depend.
 class Gateway final : public Client {
  public:
   Gateway(Cluster& cluster, const floor::Market& market, uint32_t number);

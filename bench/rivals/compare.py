@@ -1,6 +1,6 @@
 """Runs farlist and its rivals in turn on the same order flow, and prints medians, worst runs and
 ratios. Each turn has a fresh seed, which all its systems share. journal/rivals.md explains the
-choices. The rival is the valkey-server on PATH, or else redis-server. Its settings scale with the
+choices. The rival is the valkey-server on PATH, or else redis-server. The settings scale with the
 cores; the `tune-` parts try others.
 """
 
@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from systems import Farlist, Redis, StandingFarlist, server_name
+from systems import Farlist, Redis, Replay, StandingFarlist, server_name
 
 WORKLOADS = Path(__file__).resolve().parents[2] / "workloads"
 CORES = len(os.sched_getaffinity(0))
@@ -28,6 +28,7 @@ class Figure:
     table: str
     key: str
     worst: Callable = max
+    decimals: int = 0
 
     def of(self, reports):
         values = [report[self.table][self.key] for report in reports]
@@ -41,6 +42,8 @@ P99 = Figure("p99 us", "updates", "p99_us")
 P999 = Figure("p99.9 us", "updates", "p999_us")
 LONGEST = Figure("longest us", "updates", "max_us")
 ERRORS = Figure("errors", "updates", "errors")
+ROUND_TRIPS = Figure("an insert's round trips", "inserts", "round_trips_mean", decimals=1)
+P99_OF_ROUND_TRIPS = Figure("their p99", "inserts", "round_trips_p99")
 
 
 @dataclass
@@ -56,7 +59,7 @@ def per_core(share):
     return math.ceil(share * CORES)
 
 
-def redis(shards, gateways=0, checkers=0, in_flight=16384, io_threads=1):
+def redis(shards, gateways=0, checkers=0, in_flight=16384, io_threads=1, **how):
     """Each of the first three is a number for each core."""
     shards, gateways, checkers = map(per_core, (shards, gateways, checkers))
     name = f"{server_name()}, {shards} shards"
@@ -64,7 +67,21 @@ def redis(shards, gateways=0, checkers=0, in_flight=16384, io_threads=1):
     name += f", {gateways} x {in_flight} in flight" if gateways else ""
     name += f", {checkers} checkers" if checkers else ""
     clients = {"gateways.count": gateways, "gateways.in_flight": in_flight}
-    return Redis(name, clients | {"checkers.count": checkers}, shards, io_threads)
+    return Redis(name, clients | {"checkers.count": checkers}, shards, io_threads, **how)
+
+
+def redis_on_tcp(*numbers, **how):
+    return redis(*numbers, over_tcp=True, **how)
+
+
+def deployed(nodes, gateways, checkers=0, in_flight=1024, is_durable=False):
+    """farlist on TCP with TLS and etcd. Each of the first three is a number for each core."""
+    nodes, gateways, checkers = max(3, per_core(nodes)), per_core(gateways), per_core(checkers)
+    name = f"farlist, {nodes} nodes, {gateways} x {in_flight} in flight"
+    name += f", {checkers} checkers" if checkers else ""
+    clients = {"gateways.count": gateways, "gateways.in_flight": in_flight, "checkers.count": checkers}
+    options = ("--transport", "tcp", "--directory", "etcd", *["--durable"] * is_durable)
+    return StandingFarlist(name, clients | {"gateways.replaces": 0}, nodes=nodes, options=options)
 
 
 def against(*rivals, **settings):
@@ -119,13 +136,48 @@ PARTS = {
         [ENTRIES],
         against(redis(1, checkers=2), **{"checkers.count": per_core(0.75)}),
     ),
+    "deployed-flat": Part(
+        "As deployed: updates, flat out",
+        "packed.toml",
+        FLAT_OUT,
+        [UPDATES, P99],
+        [deployed(0.25, 0.5), redis_on_tcp(0.5, 0.12), redis_on_tcp(0.5, 0.12, in_flight=4096)],
+    ),
+    "deployed-full": Part(
+        "As deployed: 2M updates/s and 10M entries/s",
+        "packed.toml",
+        {},
+        PACED,
+        [deployed(0.25, 0.5, 0.125), redis_on_tcp(0.6, 0.1, 0.3)],
+    ),
+    "deployed-light": Part(
+        "As deployed: 200k updates/s and 1M entries/s",
+        "packed.toml",
+        rates(200_000, 1_000_000),
+        PACED,
+        [deployed(0.125, 0.125, 0.06), redis_on_tcp(0.4, 0.1, 0.1)],
+    ),
+    "durable": Part(
+        "As deployed, and synced on two disks: updates, flat out",
+        "packed.toml",
+        FLAT_OUT,
+        [UPDATES, P99],
+        [deployed(0.25, 0.5, is_durable=True), redis_on_tcp(0.5, 0.12, is_durable=True)],
+    ),
+    "real": Part(
+        "Orders that outbid each other, flat out",
+        "../bench/real_shaped.py",
+        {},
+        [UPDATES, P99, ROUND_TRIPS, P99_OF_ROUND_TRIPS, ERRORS],
+        [Replay("farlist, shm")],
+    ),
     "stalls": stalls("Gateways pause and die, at 1M updates/s", {}),
     "light-stalls": stalls("Gateways pause and die, at 400k updates/s", rates(400_000, 2_000_000)),
 }
 
 
-def tuning(part, *choices):
-    tried = itertools.starmap(redis, itertools.product(*choices))
+def tuning(part, *choices, system=redis):
+    tried = itertools.starmap(system, itertools.product(*choices))
     systems = list({system.name: system for system in tried}.values())  # On few cores some coincide.
     return Part(f"Tuning: {part.title}", part.workload, part.settings, part.figures, systems)
 
@@ -136,6 +188,10 @@ TUNINGS = {
     "tune-full": tuning(PARTS["full"], [0.4, 0.6, 1], [0.05, 0.1, 0.2], [0.3]),
     "tune-light": tuning(PARTS["light"], [0.2, 0.4, 0.8], [0.05, 0.1, 0.2], [0.1]),
     "tune-walks": tuning(PARTS["walks"], [0.6, 1, 1.6], [0], [1, 2, 4]),
+    "tune-tcp-flat": tuning(PARTS["flat"], [0.5, 1], [0.12, 0.18, 0.25], [0], [4096, 16384], system=redis_on_tcp),
+    "tune-tcp-full": tuning(PARTS["full"], [0.6, 1], [0.1, 0.2], [0.3], system=redis_on_tcp),
+    "tune-deployed-flat": tuning(PARTS["flat"], [0.125, 0.25, 0.375], [0.5, 0.625], [0], [256, 1024], system=deployed),
+    "tune-deployed-full": tuning(PARTS["full"], [0.125, 0.25], [0.375, 0.5], [0.125], system=deployed),
 }
 
 
@@ -160,7 +216,7 @@ def cell(figure, reports, first):
     median, worst = figure.of(reports)
     base, _ = figure.of(first)
     ratio = f" x{median / base:,.2f}" if reports is not first and base else ""
-    return f"{median:,.0f} ({worst:,.0f}){ratio}"
+    return f"{median:,.{figure.decimals}f} ({worst:,.{figure.decimals}f}){ratio}"
 
 
 def print_table(part, reports):
@@ -169,7 +225,7 @@ def print_table(part, reports):
     rows += [[name, *(cell(f, runs, first) for f in part.figures)] for name, runs in reports.items()]
     widths = [max(map(len, column)) for column in zip(*rows)]
     rows.insert(1, ["-" * width for width in widths])
-    print(f"\n### {part.title} ({part.workload})\n")
+    print(f"\n### {part.title} ({Path(part.workload).name})\n")
     for row in rows:
         print("|", " | ".join(map(str.ljust, row, widths)), "|", flush=True)
 

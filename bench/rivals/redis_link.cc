@@ -5,6 +5,8 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "base/host_port.h"
+
 namespace farlist::bench {
 namespace {
 
@@ -36,10 +38,15 @@ redisReplyObjectFunctions flatten = {
     .createNil = [](const redisReadTask* task) -> void* { return begin_reply(task, 0); },
     .freeObject = [](void*) {}};
 
+redisContext* connect_to(const std::string& socket) {
+  const std::optional<HostPort> address = HostPort::parse(socket);
+  return address ? redisConnectNonBlock(address->host.c_str(), address->port)
+                 : redisConnectUnixNonBlock(socket.c_str());
+}
+
 }  // namespace
 
-RedisLink::RedisLink(const std::string& socket)
-    : context_(redisConnectUnixNonBlock(socket.c_str()), redisFree) {
+RedisLink::RedisLink(const std::string& socket) : context_(connect_to(socket), redisFree) {
   require(context_->err);
   context_->reader->fn = &flatten;
   context_->reader->privdata = &reply_;

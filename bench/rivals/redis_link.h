@@ -23,6 +23,7 @@ struct Reply {
 // A pipelined connection to one Redis server. Throws std::runtime_error on any error.
 class RedisLink {
  public:
+  // A path, or HOST:PORT.
   explicit RedisLink(const std::string& socket);
   RedisLink(const RedisLink&) = delete;
 

@@ -10,7 +10,7 @@
 namespace farlist::bench {
 
 struct Shard {
-  std::string primary;  // The paths of their sockets.
+  std::string primary;  // Their sockets, as RedisLink takes them.
   std::string replica;
 };
 

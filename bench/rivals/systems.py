@@ -59,39 +59,64 @@ class Farlist(System):
 
 @dataclass
 class StandingFarlist(System):
-    """On a cluster from `farlist up`, since the floor with locks cannot start one of its own."""
+    """On a cluster from `farlist up`, since a floor's own has no etcd, and the floor with locks has none of its own."""
 
     locked: bool = False
+    nodes: int = NODES
+    options: tuple = ()  # Of `up`.
 
     def start(self, programs, folder, stack):
         farlist, cluster = programs / "farlist", ["--cluster", folder / "cluster"]
-        run(farlist, "up", *cluster, "--nodes", NODES, "--memory-mib", MEMORY_MIB)
+        run(farlist, "up", *cluster, "--nodes", self.nodes, "--memory-mib", MEMORY_MIB, *self.options)
         stack.callback(run, farlist, "down", *cluster)
         return [programs / "locked_floor", *cluster] if self.locked else [farlist, "floor", *cluster]
 
 
 @dataclass
+class Replay:
+    """farlist on six nodes, with a trace in place of a workload. Of the settings it takes only the seed."""
+
+    name: str
+    speed: int = 0
+
+    def measure(self, programs: Path, workload: Path, settings: dict) -> dict:
+        with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+            trace, report = Path(name, "trace.csv"), Path(name, "report")
+            farlist, cluster = programs / "farlist", ["--cluster", Path(name, "cluster")]
+            run(sys.executable, workload, trace, "--seed", settings["seed"])
+            run(farlist, "up", *cluster, "--nodes", 6, "--memory-mib", MEMORY_MIB)
+            stack.callback(run, farlist, "down", *cluster)
+            run(farlist, "replay", trace, *cluster, "--gateways", 4, "--speed", self.speed, "--report", report)
+            return json.loads(report.read_text())
+
+
+@dataclass
 class Redis(System):
-    """Or Valkey. Nothing goes to disk. Clients use Unix sockets; replication can only use TCP."""
+    """Or Valkey. It has no TLS. Replication can only use TCP."""
 
     shards: int = 1
     io_threads: int = 1  # Of each primary, with its main thread.
+    over_tcp: bool = False  # Otherwise clients use Unix sockets.
+    # Both copies then sync before they answer, so WAIT covers both disks. WAITAOF is far slower (journal/rivals.md).
+    is_durable: bool = False
 
     def start(self, programs, folder, stack):
-        sockets = []
-        for shard, port in enumerate(free_ports(self.shards)):
-            primary, replica = folder / f"primary{shard}", folder / f"replica{shard}"
-            self.start_server(stack, primary, "--port", port, "--io-threads", self.io_threads)
-            self.start_server(stack, replica, "--port", 0, "--replicaof", "127.0.0.1", port)
-            sockets += [primary, replica]
-        for primary in sockets[::2]:
+        paths = [folder / f"{role}{shard}" for shard in range(self.shards) for role in ("primary", "replica")]
+        ports = free_ports(len(paths))
+        for i in range(0, len(paths), 2):
+            self.start_server(stack, paths[i], "--port", ports[i], "--io-threads", self.io_threads)
+            self.start_server(stack, paths[i + 1], "--port", ports[i + 1], "--replicaof", "127.0.0.1", ports[i])
+        for primary in paths[::2]:
             await_line(primary, "replication", "state=online")
+        sockets = [f"127.0.0.1:{port}" for port in ports] if self.over_tcp else paths
         return [programs / "redis_floor", "--cluster", *sockets]
 
     def start_server(self, stack, path, *options):
         options += ("--unixsocket", path, "--bind", "127.0.0.1", "--save", "")
         options += ("--dir", path.parent, "--dbfilename", f"{path.name}.rdb")
         options += ("--repl-diskless-sync", "no", "--latency-tracking", "no")
+        if self.is_durable:
+            options += ("--appendonly", "yes", "--appendfsync", "always", "--appenddirname", f"{path.name}.log")
         server = subprocess.Popen([SERVER, *map(str, options)], stdout=subprocess.DEVNULL)
         stack.callback(server.wait)
         stack.callback(server.kill)

@@ -1,8 +1,9 @@
 add_library(tunnel STATIC
-  ../cost/client.cc chores.cc mail.cc network.cc process.cc scene.cc tally.cc tracer.cc tunnel.cc weather.cc)
+  ../cost/client.cc chores.cc mail.cc network.cc playback.cc process.cc scene.cc
+  tally.cc tracer.cc tunnel.cc weather.cc)
 target_include_directories(tunnel PUBLIC ..)
 target_link_libraries(tunnel
-  PUBLIC floor_workers
+  PUBLIC floor_replay floor_workers
   PRIVATE farlist_server absl::btree absl::flat_hash_map absl::node_hash_map)
 
 add_executable(wind_tunnel main.cc)

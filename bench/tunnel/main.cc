@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <fstream>
 #include <map>
 
 #include "cli/outputs.h"
@@ -18,6 +19,7 @@ struct Arguments {
   Settings settings = {.threads = std::min(floor::Crew::cores(), kMostThreadsByDefault),
                        .progress = stdout};
   std::optional<double> ramp_s;
+  std::string recording;
   cli::Outputs outputs;
 };
 
@@ -67,11 +69,18 @@ void add_options(CLI::App& app, Arguments& arguments) {
   add_real(app, "--share", scene.share, "Keeps this share of the machines and rates", 1e-6, 1)
       ->excludes(busiest);
   add_real(app, "--ramp-s", arguments.ramp_s, "The rate rises from nothing for so long", 0, 86'400);
+  CLI::Option* const play = app.add_option("--play", arguments.recording,
+                                           "A trace, as for `farlist replay`, which the gateways "
+                                           "send in place of the workload's traffic");
   app.option_defaults()->always_capture_default();
+  add_real(app, "--speed", settings.speed, "Of that trace; 0 is as fast as possible", 0, 1e9)
+      ->needs(play);
   add_weather(app, settings.weather);
   cli::add_number(app, "--threads", settings.threads, "They change no result", 1, 1024);
   app.add_flag("--stale-routes", settings.stale_routes,
                "Checkers join before the janitors have evened out the homes");
+  app.add_flag("--slow-fill", settings.slow_fill,
+               "The lists are filled as on machines: all at once, over the slow network");
   app.add_flag("--trace", settings.traces, "Also says where the round trips go");
   arguments.outputs.add_options(app);
 }
@@ -89,6 +98,13 @@ Answer<cli::Exit> run(Arguments arguments) {
   Answer<floor::Workload> workload = load_scene(arguments.scene, arguments.settings.weather);
   FARLIST_TRY(workload);
   FARLIST_TRY(arguments.outputs.watch());
+  if (!arguments.recording.empty()) {
+    std::ifstream file(arguments.recording);
+    if (!file) return system_failure("cannot read {}", arguments.recording);
+    Answer<floor::Trace> trace = floor::parse_trace(file, arguments.recording);
+    FARLIST_TRY(trace);
+    arguments.settings.recording = std::move(*trace);
+  }
   workload->ramp_seconds = arguments.ramp_s.value_or(workload->ramp_seconds);
   const Answer<floor::Results> results = run_tunnel(*workload, arguments.settings);
   FARLIST_TRY(results);

@@ -175,6 +175,16 @@ void Network::advance(Nanos limit) {
   now_ = end;
 }
 
+std::vector<floor::NodeLoad> Network::take_loads() {
+  std::vector<floor::NodeLoad> loads;
+  for (uint32_t id = 0; id < nodes_.size(); ++id) {
+    floor::NodeLoad& load = loads.emplace_back(std::exchange(nodes_[id].load, {}));
+    load.id = id;
+    load.machine = cluster_.nodes[id].machine;
+  }
+  return loads;
+}
+
 void Network::serve(NodeId id, Nanos until, size_t hand) {
   std::span<const Packet> left = messages_.take(id, until);
   absl::InlinedVector<fabric::CheckedMessage, kCheckedAtOnce> checked;
@@ -203,6 +213,8 @@ void Network::answer(NodeId id, const Packet& message, const fabric::CheckedMess
   const auto bytes = static_cast<uint32_t>(node.memory->run(checked, words) * kWordBytes);
   const Nanos sent = node.busy_until =
       std::max(node.busy_until, message.due) + links_.time_to_carry(message.bytes + bytes);
+  ++node.load.messages;
+  node.load.verbs += checked.verbs;
   const uint32_t client = message.sender;
   const uint32_t to = machine_of(client);
   Nanos& due = node.last_replies[client];

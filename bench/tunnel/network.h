@@ -14,6 +14,7 @@
 #include "cost/client.h"
 #include "fabric/memory.h"
 #include "floor/check/crew.h"
+#include "floor/report/results.h"
 #include "tunnel/mail.h"
 #include "tunnel/weather.h"
 
@@ -48,6 +49,8 @@ class Network {
   // Runs one stride, but not beyond `limit`.
   void advance(Nanos limit = floor::kNever);
   Nanos now() const { return now_; }
+  // What each node has served since the last call.
+  std::vector<floor::NodeLoad> take_loads();
 
  private:
   class Port;
@@ -57,6 +60,7 @@ class Network {
     std::vector<Nanos> last_replies;  // By client: when the latest arrives. None overtakes it.
     Nanos busy_until = 0;
     uint64_t served = 0;
+    floor::NodeLoad load;
   };
 
   void serve(NodeId id, Nanos until, size_t hand);

@@ -25,8 +25,16 @@ void Process::trade(const floor::Schedule& schedule) {
   trades_ = true;
 }
 
+void Process::replay(const floor::ReplayState& replay, const floor::Schedule& schedule,
+                     floor::ReplayerState& state) {
+  state.worker.onlooker = this;
+  replayer_.emplace(replay, schedule, state, client_);
+  trades_ = true;
+}
+
 void Process::take_turn() {
-  if (trades_) trades_ = gateway_->take_turn(floor::worker_time());
+  const Nanos now = floor::worker_time();
+  if (trades_) trades_ = replayer_ ? replayer_->take_turn(now) : gateway_->take_turn(now);
   client_.poll();
 }
 
@@ -37,7 +45,8 @@ void Process::note_replies() {
 
 void Process::note_update(const floor::UpdateCounters::FinishedUpdate& update, const Cost& cost) {
   tally.add_update(update);
-  if (tracer) tracer->note_end(floor::kUpdateNames.at(static_cast<size_t>(update.kind)), cost);
+  if (!tracer) return;
+  tracer->note_end(floor::kUpdateNames.at(static_cast<size_t>(update.kind)), cost, !update.acked);
 }
 
 void Process::note_batch(size_t entries, const Cost& cost) {

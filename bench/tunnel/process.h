@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "floor/replay/replayer.h"
 #include "floor/workers/gateway.h"
 #include "tunnel/network.h"
 #include "tunnel/tally.h"
@@ -24,6 +25,8 @@ class Process final : public Program, public floor::Onlooker {
   void start(Task<Answer<void>> job) { client_.spawn(perform(std::move(job))); }
   void start(Task<> job) { client_.spawn(perform(std::move(job))); }
   void trade(const floor::Schedule& schedule);
+  void replay(const floor::ReplayState& replay, const floor::Schedule& schedule,
+              floor::ReplayerState& state);
   bool is_busy() const { return jobs_ != 0 || trades_; }
   const Answer<void>& outcome() const { return outcome_; }
 
@@ -48,6 +51,7 @@ class Process final : public Program, public floor::Onlooker {
   Answer<void> outcome_;
   std::unique_ptr<floor::UpdateCalls> calls_;
   std::optional<floor::Gateway> gateway_;
+  std::optional<floor::Replayer> replayer_;
   AsyncClient client_;  // Last, so that its tasks are destroyed before what they use.
 };
 

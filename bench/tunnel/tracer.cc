@@ -13,8 +13,9 @@ namespace farlist::tunnel {
 namespace {
 
 constexpr uint32_t kSlowFrom = 11;  // Round trips.
+constexpr uint32_t kVerySlowFrom = 20;
 constexpr size_t kRows = 14;
-constexpr size_t kExamples = 4;
+constexpr size_t kExamples = 8;
 
 // "Index::propose", from the symbol of farlist::Index::propose.
 std::string name_of(const char* symbol) {
@@ -86,17 +87,20 @@ void Tracer::note_reply(TaskFrame task) {
   trail.steps.push_back(&stack.step);
 }
 
-void Tracer::note_end(std::string_view kind, const Cost& cost) {
+void Tracer::note_end(std::string_view kind, const Cost& cost, bool has_failed) {
   const auto in_frame = reinterpret_cast<uintptr_t>(&cost);
   auto trail = trails_.upper_bound(in_frame);
   if (trail == trails_.begin() || in_frame >= (--trail)->second.frame_end) return;
-  for (const bool only_slow : {false, true}) {
-    if (only_slow && cost.round_trips < kSlowFrom) break;
-    Table& table = tables_[{kind, only_slow}];
+  const auto add_to = [&](Calls calls) {
+    Table& table = tables_[{kind, calls}];
     for (const std::string* const step : trail->second.steps) ++table.counts[step];
     ++table.calls;
     table.examples.assign(1, trail->second.steps);
-  }
+  };
+  add_to(Calls::kAll);
+  if (cost.round_trips >= kSlowFrom) add_to(Calls::kSlow);
+  if (cost.round_trips >= kVerySlowFrom) add_to(Calls::kVerySlow);
+  if (has_failed) add_to(Calls::kFailed);
   trails_.erase(trail);
 }
 
@@ -114,10 +118,12 @@ std::string Tracer::describe() const {
   std::string text;
   uint64_t updates = 0;
   for (const auto& [key, table] : tables_) {
-    const auto [kind, only_slow] = key;
-    if (!only_slow && kind != kBatches) updates += table.calls;
-    text += table.describe(
-        fmt::format("Each of {} {}{}", table.calls, only_slow ? "slow " : "", kind), table.calls);
+    constexpr std::array kAdjectives = {"", "slow ", "very slow ", "failed "};
+    const auto [kind, calls] = key;
+    if (calls == Calls::kAll && kind != kBatches) updates += table.calls;
+    const char* const adjective = kAdjectives.at(static_cast<size_t>(calls));
+    text +=
+        table.describe(fmt::format("Each of {} {}{}", table.calls, adjective, kind), table.calls);
   }
   return text + background_.describe("In the background, for each update", updates) + "\n";
 }

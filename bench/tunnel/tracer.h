@@ -29,7 +29,7 @@ class Tracer {
 
   void note_reply(TaskFrame task);
   // An update or a batch has ended. `cost` must lie in the frame of the floor's task that made it.
-  void note_end(std::string_view kind, const Cost& cost);
+  void note_end(std::string_view kind, const Cost& cost, bool has_failed = false);
   // Forgets what has ended so far.
   void clear();
   // Requires: `other` outlives this tracer.
@@ -37,6 +37,7 @@ class Tracer {
   std::string describe() const;
 
  private:
+  enum class Calls : uint8_t { kAll, kSlow, kVerySlow, kFailed };
   using Steps = std::vector<const std::string*>;
   struct Stack {
     std::string step;
@@ -61,8 +62,7 @@ class Tracer {
   std::vector<uintptr_t> codes_;  // Of the stack that is being unwound, from the inside.
   absl::node_hash_map<std::vector<uintptr_t>, Stack> stacks_;
   absl::btree_map<uintptr_t, Trail> trails_;  // By where the caller's frame begins.
-  // By kind, and by whether it has only the slow calls.
-  std::map<std::pair<std::string_view, bool>, Table> tables_;
+  std::map<std::pair<std::string_view, Calls>, Table> tables_;  // By kind.
   Table background_;
 };
 

@@ -7,6 +7,7 @@
 #include "floor/workers/checker.h"
 #include "floor/workers/collect.h"
 #include "tunnel/chores.h"
+#include "tunnel/playback.h"
 #include "tunnel/process.h"
 
 namespace farlist::tunnel {
@@ -29,7 +30,8 @@ class Tunnel {
         shared_(workload, {}),
         cluster_(shared_.market()),
         links_(settings.weather, workload.machines(), workload.seed),
-        crew_(settings.threads),
+        // Replayers wait for each other's rows, so threads would make their order vary.
+        crew_(settings.recording ? 1 : settings.threads),
         network_(cluster_, links_, crew_, workload.seed) {}
 
   Answer<void> run() {
@@ -40,10 +42,12 @@ class Tunnel {
     }
     FARLIST_TRY(network_.start_nodes());
     FARLIST_TRY(found_cluster());
+    if (settings_.recording) return play(*settings_.recording);
     FARLIST_TRY(load_books());
     slow_down();
     trade();
     audit();
+    results_.check(0);
     return {};
   }
 
@@ -73,24 +77,50 @@ class Tunnel {
     }
     // All gateways may fill a single list, and a rush would leave it with a poor index.
     constexpr size_t kOrdersForEachInFlight = 256;
-    const uint32_t width =
+    uint32_t width =
         1 + shared_.market().resting_orders() / gateways_.size() / kOrdersForEachInFlight;
-    FARLIST_TRY(
-        run_all(gateways_, [&](Process& each) { return each.gateway().load_books(width); }));
+    if (settings_.slow_fill) {
+      width = UINT32_MAX;
+      slow_down_until(network_.now() + 2 * kSlowingDown);
+    }
+    const Nanos began = network_.now();
+    if (settings_.traces && settings_.slow_fill)
+      for_each_process([&](Process& each) { each.tracer.emplace(names_); });
+    const Answer<void> filled =
+        run_all(gateways_, [&](Process& each) { return each.gateway().load_books(width); });
+    if (settings_.slow_fill) show_fill(network_.now() - began);
+    FARLIST_TRY(filled);
     return run_all(gateways_, [](Process& each) { return each.gateway().warm_caches(); });
   }
 
   void slow_down() {
-    const Nanos began = network_.now();
     const Nanos rest = floor::from_seconds(shared_.workload().rest_seconds);
-    shared_.start_at(began + 2 * kSlowingDown + rest);
+    shared_.start_at(network_.now() + 2 * kSlowingDown + rest);
     schedule_ = shared_.schedule();
+    slow_down_until(schedule_.start);
+  }
+
+  void slow_down_until(Nanos until) {
     for_each_worker([&](Process& process, floor::WorkerState& /*state*/, auto /*name*/) {
-      process.client().spawn(ping_until(process.client(), schedule_.start));
+      process.client().spawn(ping_until(process.client(), until));
     });
-    for (; network_.now() < schedule_.start; network_.advance(schedule_.start)) {
-      links_.slow_to(std::min(1.0, static_cast<double>(network_.now() - began) / kSlowingDown));
+    if (!slowed_from_) slowed_from_ = network_.now();
+    for (; network_.now() < until; network_.advance(until)) {
+      const auto passed = static_cast<double>(network_.now() - *slowed_from_);
+      links_.slow_to(std::min(1.0, passed / kSlowingDown));
     }
+  }
+
+  void show_fill(Nanos took) {
+    uint64_t unavailable = 0;
+    size_t given_up = 0;
+    for (const floor::GatewayState* state : shared_.gateways()) {
+      unavailable += state->counters.answers[static_cast<size_t>(Error::kUnavailable)];
+    }
+    for (const Process& gateway : gateways_) given_up += static_cast<size_t>(!gateway.outcome());
+    show(fmt::format("{:<10} {:.1f} s, {} times unavailable, {} gateways gave up\n", "fill",
+                     floor::to_seconds(took), unavailable, given_up));
+    if (settings_.traces) show_trace();
   }
 
   void trade() {
@@ -108,12 +138,41 @@ class Tunnel {
     }
     show_seconds("warm-up", schedule_.from);
     if (settings_.traces) for_each_process([](Process& each) { each.tracer->clear(); });
+    std::ignore = network_.take_loads();
     show_seconds("second", schedule_.until);
+    results_.nodes = network_.take_loads();
     if (settings_.traces) show_trace();
     const Nanos limit =
         schedule_.until + floor::from_millis(settings_.weather.stall.for_ms) + kTimeToFinish;
     await(gateways_, limit);
     await(checkers_, limit);
+  }
+
+  Answer<void> play(const floor::Trace& trace) {
+    Playback& playback = playback_.emplace(trace, gateways_.size(), settings_.speed);
+    FARLIST_TRY(
+        run_all(janitors_, [&](Process& each) { return playback.create_lists(each.client()); }));
+    slow_down();
+    floor::Schedule schedule = schedule_;
+    schedule.from = schedule.start;
+    schedule.until = floor::kNever;
+    if (settings_.traces) for_each_process([&](Process& each) { each.tracer.emplace(names_); });
+    for (size_t i = 0; i < gateways_.size(); ++i) {
+      gateways_[i].replay(playback.replay(), schedule, playback.state_of(i));
+    }
+    await(gateways_, floor::kNever);  // Every row ends in time.
+    if (settings_.traces) show_trace();
+    results_.info = {.workload = trace.name,
+                     .transport = results_.info.transport,
+                     .nodes = results_.info.nodes,
+                     .gateways = static_cast<uint32_t>(gateways_.size())};
+    playback.collect(schedule, results_);
+    if (results_.updates.errors != 0) return {};
+    results_.info.lists = trace.lists.size();
+    FARLIST_TRY(connect(readers_, 1));
+    return run_all(readers_, [&](Process& reader) {
+      return playback.check_lists(reader.client(), results_.check_result);
+    });
   }
 
   // As on the floor, the waits of the workers that a fault holds are left out, unless it holds all.
@@ -140,8 +199,14 @@ class Tunnel {
     for (int second = 1; network_.now() < until; ++second) {
       advance_to(std::min(network_.now() + kSecond, until));
       Tally sum;
-      for_each_process([&](Process& each) { sum.merge(std::exchange(each.tally, {})); });
+      Tally of_the_quick;
+      for_each_process([&](Process& each) {
+        if (!links_.is_slow(each.machine())) of_the_quick.merge(each.tally);
+        sum.merge(std::exchange(each.tally, {}));
+      });
       show(fmt::format("{:<10} {}\n", fmt::format("{} {}", label, second), sum.describe()));
+      if (settings_.weather.slow_machines == 0) continue;
+      show(fmt::format("{:<10} {}\n", " not slow", of_the_quick.describe()));
     }
   }
 
@@ -237,9 +302,11 @@ class Tunnel {
   floor::WorkerState reader_state_;
   meter::Cluster cluster_;
   Links links_;
+  std::optional<Nanos> slowed_from_;
   floor::Crew crew_;
   Network network_;
   CoroutineNames names_;
+  std::optional<Playback> playback_;
   Processes janitors_;
   Processes checkers_;
   Processes gateways_;
@@ -267,13 +334,15 @@ Answer<void> check_settings(const floor::Workload& workload, const Weather& weat
 
 Answer<floor::Results> run_tunnel(const floor::Workload& workload, const Settings& settings) {
   FARLIST_TRY(check_settings(workload, settings.weather));
+  if (settings.recording && (workload.gateways.count == 0 || settings.weather.stall.for_ms != 0)) {
+    return failure("a trace needs at least one gateway, and goes without stalls");
+  }
   floor::Results results;
   results.info = floor::RunInfo::of(workload);
   results.info.transport = "a modelled network";
   results.info.nodes = workload.cluster.nodes;
   results.info.memory_mib = workload.cluster.memory_mib;
   FARLIST_TRY(Tunnel(workload, settings, results).run());
-  results.check(0);
   return results;
 }
 

@@ -37,8 +37,8 @@ Nanos Links::least_delay() const {
 Nanos Links::delay(uint32_t from, uint32_t to, Nanos sent) const {
   const uint64_t link = mix(seed_ + (uint64_t{from} << 32 | to)) >> 1;
   Random random(mix((link + sent) / (1 + static_cast<uint64_t>(2 * mean_))));
-  const bool is_slow = std::max(from, to) + weather_.slow_machines >= machines_;
-  const double mean = mean_ + (is_slow ? share_ * weather_.slow_ms * kMillisecond / 2 : 0);
+  const bool is_late = is_slow(from) || is_slow(to);
+  const double mean = mean_ + (is_late ? share_ * weather_.slow_ms * kMillisecond / 2 : 0);
   const double drawn =
       mean * (1 - weather_.jitter) + floor::exponential(random, mean * weather_.jitter);
   return std::max(static_cast<Nanos>(drawn), kLeastDelay);

@@ -46,6 +46,7 @@ class Links {
   Nanos after_stall(uint32_t machine, Nanos time) const;
   bool is_frozen(uint32_t machine, Nanos time) const;
 
+  bool is_slow(uint32_t machine) const { return machine + weather_.slow_machines >= machines_; }
   uint32_t machines() const { return machines_; }
   uint32_t middle_machine() const { return machines_ / 2; }
 

@@ -29,10 +29,12 @@ enum farlist_status {
   FARLIST_UNAVAILABLE = 6,   // Needed memory was out of reach until the deadline. Retry.
   FARLIST_UNKNOWN = 7,       // The update may have taken effect, or may yet. Resolve it.
   FARLIST_LOST = 8,          // Every sound copy of something needed is gone. Do not retry.
+  FARLIST_DISCONNECTED = 9,  // This client's cluster has been shut down. Connect again.
   FARLIST_DIFFERS = 64,      // The entry holds the reply's `value`, and not what was expected.
   FARLIST_SELF = 65,         // The first entry, at the reply's `key`, has the taker's own account.
   FARLIST_NOT_DONE = 66,     // The update that was in doubt has not taken effect, and never will.
   FARLIST_FORGOTTEN = 67,    // The cluster can no longer tell whether it has.
+  FARLIST_CROSSES = 68,      // The other list of a post has an entry up to its limit.
 };
 
 // Each with the fields of the request that it reads, and then those of the reply that it sets.
@@ -51,6 +53,7 @@ enum farlist_call_kind {
   FARLIST_REMOVE = 12,     // list, key -> value
   FARLIST_REMOVE_IF = 13,  // The same if the value is `expected`.
   // list, key.price: the limit, value: the quantity -> key, value: what it took, left, account
+  // Unless `other` is zero, the fill is put on record in that list, with `new_time` for its tag.
   FARLIST_TAKE = 14,
   FARLIST_TAKE_FOR = 15,  // The same, but not from an entry of `account`.
   FARLIST_RESOLVE = 16,   // value: a reply's `doubt` -> resolved, and the reply of that update
@@ -66,7 +69,33 @@ enum farlist_call_kind {
   FARLIST_CLEAR = 24,          // list, which may be FARLIST_EVERY_LIST -> value: how many
   FARLIST_CLEAR_ACCOUNT = 25,  // The same for the entries of `account`.
   FARLIST_DROP = 26,           // name
+
+  FARLIST_MOVE = 27,     // list, key, new_price, new_time -> key: the new one, value
+  FARLIST_MOVE_IF = 28,  // The same if the value is `expected`. It is only a step of a batch.
+  // steps, step_count -> step and value, unless it is done. A step is a request for an insert, a
+  // cancel, a remove, a replace, a move or a post.
+  FARLIST_BATCH = 29,
+
+  // As the two clears -> also rows of farlist_entry, by key: what it cancelled, even with an error.
+  FARLIST_CLEAR_LISTING = 30,
+  FARLIST_CLEAR_ACCOUNT_LISTING = 31,
+
+  FARLIST_POST = 32,  // list, key, value, account, other, high: the limit
+  // value: a token -> rows of farlist_name, value: the next token, left: 1 if it has named all
+  FARLIST_CHANGED = 33,
+
+  // As FARLIST_TAKE -> rows of farlist_fill, even with an error; value: their sum; key, with
+  // FARLIST_SELF
+  FARLIST_SWEEP = 34,
+  FARLIST_SWEEP_FOR = 35,  // The same, but not from an entry of `account`.
+  FARLIST_SWEEP_ALL = 36,  // These two take the whole quantity or nothing.
+  FARLIST_SWEEP_ALL_FOR = 37,
+
+  // steps, of which only each `list` counts, step_count, limit -> rows of farlist_level_of
+  FARLIST_LOOK = 38,
 };
+
+#define FARLIST_MOST_STEPS 256
 
 #define FARLIST_EVERY_LIST UINT64_MAX
 
@@ -83,6 +112,13 @@ typedef struct farlist_entry {
   uint32_t account;  // Whose it is. It never changes.
 } farlist_entry;
 
+typedef struct farlist_fill {
+  farlist_key key;
+  uint64_t quantity;
+  uint64_t left;
+  uint32_t account;
+} farlist_fill;
+
 // The entries of one price.
 typedef struct farlist_level {
   int64_t price;
@@ -91,7 +127,12 @@ typedef struct farlist_level {
   uint64_t quantity_high;  // Zero, unless that sum needs more than 64 bits.
 } farlist_level;
 
-// 1 to 32 of A-Za-z0-9._- and a zero. There is room for more, so that a longer name which is cut to
+typedef struct farlist_level_of {
+  farlist_level level;
+  uint64_t which;  // Of the lists of a look, counted from 0.
+} farlist_level_of;
+
+// Up to 32 characters and a zero. There is room for more, so that a longer name which is cut to
 // fit is refused, and not taken for another.
 typedef char farlist_name[40];
 
@@ -106,6 +147,11 @@ typedef struct farlist_request {
   int64_t high;    // The greatest price.
   farlist_name name;
   uint32_t account;
+  uint32_t step_count;
+  const struct farlist_request* steps;  // Not needed once the function that is given it returns.
+  int64_t new_price;
+  uint64_t new_time;
+  uint64_t other;  // A list.
 } farlist_request;
 
 typedef struct farlist_reply {
@@ -124,6 +170,7 @@ typedef struct farlist_reply {
   uint32_t resolved;  // The farlist_call_kind of an update that FARLIST_RESOLVE found to be done.
   uint64_t left;
   uint64_t doubt;  // With FARLIST_UNKNOWN. Zero for a clear or a drop, which are to be repeated.
+  uint32_t step;   // The first of a batch that could not be done, counted from 0.
 } farlist_reply;
 
 // As Options in types.h. Zero or null gives the default.

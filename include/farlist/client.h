@@ -37,6 +37,7 @@ class Client {
   Result<List> open(std::string_view name);
   Result<void> drop(std::string_view name);
   Result<std::vector<std::string>> names();
+  Result<Changes> changed(uint64_t token);
 
   Result<Handle> insert(List list, Key key, uint64_t value, Doubt* doubt = nullptr);
   Result<Handle> insert_entry(List list, const Entry& entry, Doubt* doubt = nullptr);
@@ -48,6 +49,15 @@ class Client {
                          Doubt* doubt = nullptr);
   Result<Taken> take(List list, int64_t limit_price, uint64_t quantity,
                      std::optional<uint32_t> account = std::nullopt, Doubt* doubt = nullptr);
+  Result<Taken> take_into(List list, int64_t limit_price, uint64_t quantity,
+                          std::optional<uint32_t> account, Into into, Doubt* doubt = nullptr);
+  Result<Swept> sweep(List list, const SweepTerms& terms, std::vector<Taken>& fills,
+                      Doubt* doubt = nullptr);
+  Result<Moved> move(List list, Key key, int64_t new_price, uint64_t new_time,
+                     Doubt* doubt = nullptr);
+  Result<Posted> post(List list, const Entry& entry, List other, int64_t limit_price,
+                      Doubt* doubt = nullptr);
+  Result<Batched> batch(std::span<const BatchStep> steps, Doubt* doubt = nullptr);
   Result<Resolution> resolve(Doubt doubt);
   Result<uint64_t> find(List list, Key key);
   Result<Entry> first(List list);
@@ -55,8 +65,11 @@ class Client {
   Result<uint64_t> count(List list);
   Result<void> range(List list, int64_t low, int64_t high, std::vector<Entry>& out);
   Result<std::vector<Level>> depth(List list, size_t levels);
-  Result<uint64_t> clear(List list, std::optional<uint32_t> account = std::nullopt);
-  Result<uint64_t> clear_all(std::optional<uint32_t> account = std::nullopt);
+  Result<Depths> look(std::span<const List> lists, size_t levels);
+  Result<uint64_t> clear(List list, std::optional<uint32_t> account = std::nullopt,
+                         std::vector<Entry>* cancelled = nullptr);
+  Result<uint64_t> clear_all(std::optional<uint32_t> account = std::nullopt,
+                             std::vector<Entry>* cancelled = nullptr);
 
   // Up to `limit` entries with keys from `from` on. Reads nothing until it is iterated.
   Walk walk(List list, Key from = Key::min(), size_t limit = kAll);

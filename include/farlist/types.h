@@ -11,6 +11,7 @@
 #include <string_view>
 #include <tuple>
 #include <variant>
+#include <vector>
 
 #include <tl/expected.hpp>
 
@@ -68,6 +69,9 @@ struct Level {
   constexpr bool operator==(const Level&) const = default;
 };
 
+// The first levels of each of some lists.
+using Depths = std::vector<std::vector<Level>>;
+
 // A list, as `create` or `open` returned it. Once it has been dropped, every call on it fails with
 // kNoSuchList, even if its name has been created anew.
 struct List {
@@ -116,6 +120,58 @@ struct Taken {
   bool self = false;  // The entry has the taker's own account, and nothing changed.
 };
 
+// Where fills are put on record. Each adds the entry {{price, tag, id}, quantity, account} to
+// `list`, with the price, the id and the account of the entry that it took from.
+struct Into {
+  List list;
+  uint64_t tag = 0;
+};
+
+// What `sweep` is to take.
+struct SweepTerms {
+  int64_t limit_price = 0;
+  uint64_t quantity = 0;
+  std::optional<uint32_t> account{};  // It stops at an entry of this one.
+  bool all = false;                   // The whole quantity at one moment, or nothing.
+  std::optional<Into> into{};
+};
+
+struct Swept {
+  uint64_t quantity = 0;      // That it took.
+  std::optional<Key> self{};  // The entry of the taker's own account at which it stopped.
+};
+
+// Where `move` has put an entry.
+struct Moved {
+  Key key;
+  uint64_t value = 0;
+};
+
+// What `post` came to.
+struct Posted {
+  bool done = false;  // False: it would have crossed the other list, and nothing changed.
+};
+
+// What `batch` came to. Unless it is done, nothing changed.
+struct Batched {
+  enum Verdict : uint8_t { kDone, kAbsent, kExists, kDiffers, kCrosses };
+
+  Verdict verdict = kDone;
+  uint32_t step = 0;  // The first that could not be done, counted from 0.
+  // After kDiffers, the value that this step found. After kDone, the last that any step found.
+  uint64_t value = 0;
+
+  constexpr bool done() const { return verdict == kDone; }
+  constexpr bool operator==(const Batched&) const = default;
+};
+
+// What `changed` has found.
+struct Changes {
+  std::vector<std::string> names;  // Sorted. Some may have been dropped.
+  uint64_t token = 0;              // For the next call.
+  bool is_all = false;             // It has named every list, so any other name has none.
+};
+
 // Names an update that ended with kUnknown, to the client that made it. Zero names none.
 struct Doubt {
   uint64_t id = 0;
@@ -128,22 +184,24 @@ struct Resolution {
     kNotDone,    // Nor will it ever be.
     kForgotten,  // The cluster can no longer tell.
   };
-  using Answer = std::variant<std::monostate, List, Handle, Removed, Replaced, Taken>;
+  using Answer = std::variant<std::monostate, List, Handle, Removed, Replaced, Taken, Moved,
+                              Batched, Posted, std::vector<Taken>>;
 
   Verdict verdict = kForgotten;
-  Answer answer;  // After kDone: what the call would have returned.
+  Answer answer;  // After kDone: what the call would have returned, or a sweep's further fills.
 };
 
 // Why a call did not do what it was asked. Only kUnknown leaves any doubt.
 enum class [[nodiscard]] Error : uint8_t {
-  kExists,       // The key, or the list's name, is taken. Nothing changed.
-  kAbsent,       // There is no such entry. Nothing changed.
-  kInvalid,      // The request is malformed. Nothing changed.
-  kNoSuchList,   // No list has this name, or the list has been dropped. Nothing changed.
-  kFull,         // No free memory. Nothing changed; cancels make room.
-  kUnavailable,  // Needed memory was out of reach until the deadline. Nothing changed; retry.
-  kUnknown,      // The update may have taken effect, or may yet, wholly. `resolve` tells.
-  kLost,         // Every sound copy of something needed is gone. Nothing changed; do not retry.
+  kExists,        // The key, or the list's name, is taken. Nothing changed.
+  kAbsent,        // There is no such entry. Nothing changed.
+  kInvalid,       // The request is malformed. Nothing changed.
+  kNoSuchList,    // No list has this name, or the list has been dropped. Nothing changed.
+  kFull,          // No free memory. Nothing changed; cancels make room.
+  kUnavailable,   // Needed memory was out of reach until the deadline. Nothing changed; retry.
+  kUnknown,       // The update may have taken effect, or may yet, wholly. `resolve` tells.
+  kLost,          // Every sound copy of something needed is gone. Nothing changed; do not retry.
+  kDisconnected,  // This client's cluster has been shut down. Nothing changed; connect again.
 };
 
 // The error's code as the shell prints it, such as "no_such_list".
@@ -206,9 +264,6 @@ struct Options {
   // takes a port and a thread, and adds atomic counts to each call, whose cost was not measured.
   // Set it for a client that is monitored (journal/library.md).
   std::string metrics_listen;
-  // For farlist's own commands, which save or restore the lists while all other clients are kept
-  // out. Leave it off: what such a client changes may be lost (journal/shutdown.md).
-  bool passes_closure = false;
 };
 
 }  // namespace farlist

@@ -24,4 +24,4 @@ To tell the runs apart, a failover would have to be recorded outside B and C bef
 Some stale copies could be recognised, if a client that knew of the failover has lived, or the safe era has passed the copy's minimum era. That restores no update, and leaves the same choice between old data and none.
 `accept` could refuse such a copy, but it is documented to serve from it, and an operator may want old data. It could declare the home lost, but that destroys a copy which is current if nobody wrote meanwhile. Neither was built.
 
-`BesideAnUnprovenHome.DISABLED_AcceptedCopyHasAllThatWasDecided` stages the second run.
+The lists are now [mended and named](../accepting.md).

@@ -1,14 +1,13 @@
-# `create` is `unavailable` while a long list of that name is being dropped
+# A create failed beside a long drop of its name
 
-This bug is open.
+**How it showed.** At a round trip of 20 ms, `create` was `unavailable` while another client dropped 30,000 entries under that name.
 
-**Found by.** A tester of the core.
+**Cause.** The name stays until the list has ended. The create helped, but had only one deadline for a job of any size.
 
-**How it showed.** At a round trip of 4 ms, one shell dropped a list of 50,000 entries. Another's creates of that name failed three times in a row, over 7 s, whether the dropper lived or was killed.
+**Fix.** It gets a new deadline for each 256 entries that its help has passed, whoever cancelled them. In an outage, or beside a short list, it ends as it did.
 
-**Cause.** The name stays until the list has ended (I2 in `dropper.h`). So `Dropper::help_if_dropped` waits for the whole drop, which can outlast any deadline.
+**Not built.** To free the name first, as for a list that has lost a part. That must wait until no sighting lasts, which is 16 eras and their lag: by estimate more than a deadline on such a link.
 
-**Why it is not fixed.** `exists` would be wrong, since the list already answers `no_such_list`. The name could go early, as an abandoned list's does (X7). But that first waits 16 eras for all sightings to lapse, which on a slow link
-can itself outlast a deadline. And `Dropper::advance` takes a doomed list without its name for abandoned. This was argued, and not tried.
+**Cost.** Such a create lasts as long as the drop, which P28 now says.
 
-**Test.** `FromAfar.DISABLED_CreateSucceedsBesideALongDropOfItsName`.
+**Test.** `FromAfar.CreateSucceedsBesideALongDropOfItsName`.

@@ -11,7 +11,7 @@
 **Cost.** About four round trips in each drop. Such a list can only be cleared.
 
 **What remains.** If the neighbour is lost after the drop, nothing shows that the name is absent, and a rescue still takes the list from an earlier dump.
-Leaving such lists out would lose those whose names and heads were lost. `test_a_rescue_takes_no_dropped_list_*` is expected to fail.
+Leaving such lists out would lose those whose names and heads were lost. They now go [into a second file](rescue-on-trust.md).
 
 **Test.** `LostList.NameBehindALostOneIsNotDropped` and `NameBeforeALostOneIsNotDropped`. None covers the line in `check`.
 

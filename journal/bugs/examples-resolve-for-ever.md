@@ -8,4 +8,4 @@
 
 **Cost.** After a longer outage the caller is left with the doubt.
 
-**Test.** `test_the_gateways_end_if_their_cluster_is_shut_down` and `test_the_tutorial_gives_up_on_a_silent_cluster_and_keeps_its_doubt`.
+**Test.** `test_the_gateways_end_if_their_cluster_is_shut_down`. The tutorial no longer resolves anything.

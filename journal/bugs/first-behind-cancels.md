@@ -1,4 +1,4 @@
-# `first` and `depth` fail behind cancels that outrun their unlinks (open)
+# `first` and `depth` fail behind cancels that outrun their unlinks
 
 **Found by** a tester of the core.
 
@@ -22,7 +22,6 @@ Parts of the run also lack hints, and are read at one entry a round trip. One ha
 
 Neither is in the product. With both, late calls still took 130 to 200 round trips. They only put the failures off, since the run keeps growing. The second is in `patches/wide-window-in-a-run.patch`.
 
-**What would mend it.** The run must not grow. Either cancels are held back while it does, or whoever has read the run unlinks it with one CAS, as a search does at its waymarks. Neither was tried.
-A walk follows links that need not be decided (H10), and outlives eras, so its findings do not yet justify such a CAS.
+**Fix.** The run must not grow. A walk that is slowed by it hands over to a search, which [reads it in bulk and unlinks it](../runs.md) (H14). The walk could not do that itself, since it follows links that need not be decided (H10).
 
-**Test.** `CancelledFront.DISABLED_*`, which is expected to fail.
+**Test.** `CancelledFront.FirstSucceeds*`.

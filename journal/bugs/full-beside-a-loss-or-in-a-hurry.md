@@ -18,7 +18,7 @@ Reading the notes only before a client's second search made that story fail with
 **Cost.** The layout of a region changes. Each noted CAS computes a hash, and each search of all memory takes one more round trip.
 A call whose deadline is too short for a search of its own is `unavailable` instead of `full` for as long as others cancel or amend. So is any insert beside a stranded slot, until its client has swept.
 
-**What remains.** Two changes of one home in one era have the same hash once in 262,144 times. If a search falls between them, the old fault is possible for that search.
+**What remains.** Two changes of one home in one era have the same hash once in 262,144 times. If a search falls between them, the old fault is possible for that search. [The hash is gone now](full-on-a-hash.md).
 
 **Tests.** `LostList.MemoryIsNotFullAfterACancel` and `LongSearch.A1_NoLongerCountsOnceASlotIsGivenBack` were expected to fail before. `LongSearch.A1_*SameEra` fails without the hash.
 `LostList.MemoryIsFullThoughStrandedSlotsStayMarked` and `LongSearch.A1_CountsInLaterErasIfNoHomeHasChanged` hold the other side.

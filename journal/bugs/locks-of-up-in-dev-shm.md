@@ -17,7 +17,7 @@ Otherwise it copies its mark there twice a second, for the case that `/dev/shm` 
 
 **Tests.** `test_locks_of_up.py`.
 
-## What stays open
+## What stayed open, [until V2 applied here too](votes-given-up-without-a-majority.md)
 
 The copy of the mark is behind by up to half a second, and longer while the node waits for etcd. So if `/dev/shm` is emptied, every node that has noted a write crashes that soon after it,
 and etcd is restored to just before it, nobody objects. The same holds for any write if neither `/dev/shm` nor the disk had room as those nodes started.

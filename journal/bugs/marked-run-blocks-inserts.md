@@ -11,7 +11,7 @@ price were then `unavailable` for 15 to 105 s, and finds of absent keys for 15 s
 
 **Fix.**
 
-- Such a search starts a *clearing* ([clearer.h](../../src/list/clearer.h)), which outlives the call. It gathers the run's entries by their hints, a thousand in a round trip, and hands them
+- Such a search starts a *clearing* (since replaced by [the trawl](../runs.md)), which outlives the call. It gathers the run's entries by their hints, a thousand in a round trip, and hands them
   to `Unlinker::take_over`, as the sweep does. So one CAS unlinks the run, on the proof that was there already.
 - After four leaves a lookup reads a branch's leaves at once. A client remembers for a second how far left its lookups have come, and the next ones go on from there. The clearing alone was not
   enough: it leaves hundreds of empty leaves, whose merges defeat each other. A distant client was still passing those three deadlines later.

@@ -14,7 +14,7 @@ but the simulator showed it too, with about 1,800 of 30,000, and now and then on
 **Fix.** In the same order:
 
 1. Those runs count.
-2. For a second a client remembers the stretches that it has emptied, and its lookups skip them ([emptied.h](../../src/index/emptied.h)). That is only a hint.
+2. For a second a client remembers the stretches that it has emptied, and its lookups skip them (now [run_starts.h](../../src/index/run_starts.h)). That is only a hint.
 3. The unlinker goes on from its position, within the same attempt.
 4. Calls that only take the place of others which had begun are no growth of the queue.
 5. Such a cancel reads its entry again under the present era, as one with a handle does.

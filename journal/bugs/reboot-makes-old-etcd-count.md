@@ -9,7 +9,7 @@ A second restart since the backup did the same without a reboot. And after two r
 `status` took a waiting heir for a process that etcd had forgotten.
 
 **Fix.** Each node keeps its mark on its disk. The heir acts only if that is of the very process which etcd names, and etcd has the write. `status` allows for heirs.
-A second tester then restored that disk with etcd, or made it read-only, and got the same wrong answers. So the half that vouches must also be in a [vigil](../../src/membership/vigil.h): it has read etcd without a gap since its last lease.
+A second tester then restored that disk with etcd, or made it read-only, and got the same wrong answers. So the half that vouches must also be in a vigil ([since deleted](../forgetting.md#one-rule)): it has read etcd without a gap since its last lease.
 
 **Mended later.** [`retire` read the mark only as the node's user](retire-without-a-voucher.md), and [a survivor that was frozen with its clocks saw no gap](frozen-voucher.md).
 

@@ -17,7 +17,7 @@ And every sign of life began the wait anew.
 of copying should take: eight round trips, or half a millisecond. So a repairer's pauses add up. We did not bound the wait as a whole: all waiters
 would reach that bound together, and copy side by side. As it is, one takes a turn, and the others begin to wait anew.
 
-**What remains** is a known issue. The longest wait that a paused repairer can cause is two of the waiter's timeouts. That is 30 ms on a fast and
+**What remained** has [since been mended](../paused-repairers.md). The longest wait that a paused repairer can cause is two of the waiter's timeouts. That is 30 ms on a fast and
 calm link, up to 240 ms for a client that has just connected, 80 round trips on a slow link, and never more than 1.2 s. A waiter whose own repair
 of that home has just failed adds its backoff, of up to 2.1 s. Each further client that takes a turn and then pauses costs as much again. Only a home without a usable
 standby is affected. A shorter wait would take every slow repairer for a paused one, and two copies of the same home only slow each other down.

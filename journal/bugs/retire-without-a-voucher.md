@@ -13,7 +13,7 @@ A rebooted node's memento helped only if `retire` ran on that machine, as that u
 - A lease alone no longer prolongs a vigil, since it outlasts its last renewal by 5 s. That halves the gap.
 - An heir whose memento etcd lacks writes that into etcd (C10), so `retire` needs no file. It does not disown the state, since its mark may be of a fork, and a majority must be able to outvote it.
 
-**What remains.** A vigil allows gaps of 5 s, for etcd's elections. Writes that are made and undone within one such gap are not missed. [A living majority that is retired](../forgetting.md#what-is-left) can still come back beside an old etcd.
+**What remained,** until [the vigil went](votes-given-up-without-a-majority.md). A vigil allows gaps of 5 s, for etcd's elections. Writes that are made and undone within one such gap are not missed. [A living majority that is retired](../forgetting.md#what-is-left) can still come back beside an old etcd.
 
 **Cost.** A survivor that lacked etcd for over 5 s after it lost its lease, as when most of etcd ran on the dead machines, now needs `--give-up-data`.
 

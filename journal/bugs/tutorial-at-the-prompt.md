@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_the_tutorial_can_be_typed_at_the_prompt`.
+**Test.** `test_the_tutorial_runs[at the prompt]`.

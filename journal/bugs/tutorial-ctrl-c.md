@@ -10,4 +10,4 @@
 
 **Cost.** Beside a silent cluster, Ctrl-C waits until the call gives up.
 
-**Test.** `test_the_tutorial_keeps_a_fill_that_ctrl_c_meets` and `test_ctrl_c_hides_no_resting_order_*`, which failed before.
+**Test.** That code has gone, since the cluster now records the fills. `test_an_order_that_ends_early_*` checks its successor.

@@ -6,4 +6,4 @@
 
 **Fix.** It gives up as `surely` does. Such an error carries the order's key as `resting`. That costs nothing.
 
-**Test.** `test_the_tutorial_gives_up_a_disconnect_*`, which failed before.
+**Test.** That code has gone, since the cluster now records the fills. `test_an_order_that_ends_early_*` checks its successor.

@@ -8,4 +8,4 @@
 
 **Fix.** Every error names the order, unless the insert is known to have failed. `surely` looks at the time after `NotDone` too. And it keeps the doubt if `resolve` says `Lost`, which reads as if nothing had changed. That costs nothing.
 
-**Test.** `test_the_tutorial_names_an_order_whose_insert_*` and `test_the_tutorial_gives_up_a_call_*`, which failed before.
+**Test.** That code has gone, since the cluster now records the fills. `test_an_order_that_ends_early_*` checks its successor.

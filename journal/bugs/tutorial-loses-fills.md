@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_the_tutorial_gives_the_fills_that_came_before_an_error`.
+**Test.** That code has gone, since the cluster now records the fills. `test_an_order_that_ends_early_*` checks its successor.

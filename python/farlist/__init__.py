@@ -10,11 +10,13 @@ Suspicions, failovers and the like go to the `logging` logger named "farlist".
 """
 
 from . import _log
-from .client import ENTRY_DTYPE, Client, Entry, Key, Level, List, Taken, connect
+from .client import ENTRY_DTYPE, Changes, Client, Entry, Key, Level, List, Taken, connect
 from .errors import (
     Absent,
     CannotConnect,
+    Crosses,
     Differs,
+    Disconnected,
     Error,
     Exists,
     Forgotten,
@@ -28,27 +30,36 @@ from .errors import (
     Unavailable,
     Unknown,
 )
+from .steps import Cancel, Insert, Move, Post, Replace
 
 __all__ = [
     "ENTRY_DTYPE",
     "Absent",
+    "Cancel",
     "CannotConnect",
+    "Changes",
     "Client",
+    "Crosses",
     "Differs",
+    "Disconnected",
     "Entry",
     "Error",
     "Exists",
     "Forgotten",
     "Full",
     "Incomplete",
+    "Insert",
     "Invalid",
     "Key",
     "Level",
     "List",
     "Lost",
+    "Move",
     "NoSuchList",
     "NotDone",
     "OwnEntry",
+    "Post",
+    "Replace",
     "Taken",
     "Unavailable",
     "Unknown",

@@ -23,6 +23,7 @@ from ._values import (
     AnyEntry,
     AnyKey,
     Array,
+    Changes,
     Entry,
     Key,
     Level,
@@ -32,18 +33,20 @@ from ._values import (
     in_order,
     rows_of,
 )
-from .errors import Differs, Error, Incomplete, Invalid, OwnEntry, Unknown, from_code
+from .errors import Differs, Error, Incomplete, Invalid, OwnEntry, Unavailable, Unknown, from_code
 
 T = TypeVar("T")
 
-# The status, list, price, time, id, value, more, rows, account, resolved, left and doubt of a farlist_reply.
-Reply = tuple[int, int, int, int, int, int, int, bytes, int, int, int, int]
+# The status, list, price, time, id, value, more, rows, account, resolved, left, doubt and step of a farlist_reply.
+Reply = tuple[int, int, int, int, int, int, int, bytes, int, int, int, int, int]
 _STATUS: Final = 0
 _LIST: Final = 1
 _VALUE: Final = 5
 _ROWS: Final = 7
 _RESOLVED: Final = 9
+_LEFT: Final = 10
 _DOUBT: Final = 11
+_STEP: Final = 12
 
 Steps = Generator[bytes, list[Reply], T]
 
@@ -52,15 +55,20 @@ _CREATE, _OPEN, _NAMES, _INSERT, _CANCEL, _REPLACE, _FIND, _FIRST = range(1, 9)
 _SETTLE, _REMOVE, _REMOVE_IF, _TAKE, _TAKE_FOR, _RESOLVE = range(11, 17)
 _ADVANCE = 19
 _LOCATE, _COUNT, _RANGE, _DEPTH, _CLEAR, _CLEAR_ACCOUNT, _DROP = range(20, 27)
+_MOVE, _MOVE_IF, _BATCH, _CLEAR_LISTING, _CLEAR_ACCOUNT_LISTING = range(27, 32)
+_POST, _CHANGED, _SWEEP, _SWEEP_ALL, _LOOK = 32, 33, 34, 36, 38
 EVERY_LIST = UNSIGNED[-1]
 _OK, _EXISTS, _ABSENT, _INVALID, _NO_SUCH_LIST = range(5)
-_UNAVAILABLE, _UNKNOWN, _DIFFERS, _SELF = 6, 7, 64, 65
-_ON_A_KEY = {_INSERT, _CANCEL, _REPLACE, _FIND, _REMOVE, _REMOVE_IF}
+_UNAVAILABLE, _UNKNOWN, _DIFFERS, _SELF, _CROSSES = 6, 7, 64, 65, 68
+_ON_A_KEY = {_INSERT, _CANCEL, _REPLACE, _FIND, _REMOVE, _REMOVE_IF, _MOVE, _MOVE_IF, _POST}
 _NAME = struct.Struct("40s")
+_ZEROS_AS_BLANKS = bytes.maketrans(b"\0", b" ")
 _ENTRY = struct.Struct("=qQQQI4x")
+_FILL = struct.Struct("=qQQQQI4x")
 _LEVEL = struct.Struct("=qQQQ")
-_REQUEST = struct.Struct(f"=8xI4xQqQQQQQq{_NAME.format}I4x")
-_CALL_AND_KEY = struct.Struct("=8xI4x32s80x")  # The key includes the list.
+_LEVEL_OF = struct.Struct("=qQQQQ")
+_REQUEST = struct.Struct(f"=8xI4xQqQQQQQq{_NAME.format}I12xqQQ")
+_CALL_AND_KEY = struct.Struct("=8xI4x32s88x16s8x")  # The key includes the list. A move has a new price and time.
 assert _REQUEST.size == _CALL_AND_KEY.size == _native.REQUEST_BYTES
 
 # Batches begin small, so that a walk which stops near the best price reads little
@@ -79,8 +87,10 @@ def _request(
     name: bytes = b"",
     account: int = 0,
     high: int = 0,
+    to: tuple[int, int] = (0, 0),
+    other: int = 0,
 ) -> bytes:
-    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, high, name, account)
+    return _REQUEST.pack(call, of, *checked_key(key), value, expected, limit, high, name, account, *to, other)
 
 
 def _named(call: int, name: str) -> bytes:
@@ -92,12 +102,18 @@ def _named(call: int, name: str) -> bytes:
 
 
 def keys_of(requests: bytes) -> set[bytes]:
-    return {key for call, key in _CALL_AND_KEY.iter_unpack(requests) if call in _ON_A_KEY}
+    keys = set()
+    for call, key, to in _CALL_AND_KEY.iter_unpack(requests):
+        if call in _ON_A_KEY:
+            keys.add(key)
+        if call in (_MOVE, _MOVE_IF):
+            keys.add(key[:8] + to + key[24:])
+    return keys
 
 
 def refusals(requests: bytes) -> list[Reply]:
     """The replies to requests that could not begin in time."""
-    return [(_UNAVAILABLE, 0, 0, 0, 0, 0, 0, b"", 0, 0, 0, 0)] * (len(requests) // _REQUEST.size)
+    return [(_UNAVAILABLE, 0, 0, 0, 0, 0, 0, b"", 0, 0, 0, 0, 0)] * (len(requests) // _REQUEST.size)
 
 
 def ends_unanswered(replies: list[Reply]) -> bool:
@@ -161,26 +177,34 @@ def drop(name: str) -> Steps[None]:
     yield from _one(_named(_DROP, name))
 
 
+def _names(reply: Reply) -> list[str]:
+    return reply[_ROWS].translate(_ZEROS_AS_BLANKS).decode().split()  # No name has a blank.
+
+
 def names() -> Steps[list[str]]:
-    rows = (yield from _one(_request(_NAMES)))[_ROWS]
-    return [name.rstrip(b"\0").decode() for (name,) in _NAME.iter_unpack(rows)]
+    return _names((yield from _one(_request(_NAMES))))
+
+
+def changed(token: int) -> Steps[Changes]:
+    reply = yield from _one(_request(_CHANGED, value=checked("token", token)))
+    return Changes(_names(reply), reply[_VALUE], reply[_LEFT] != 0)
 
 
 SETTLE = _request(_SETTLE)
 
 
-def _insertion(of: int, key: AnyKey, value: int, account: int) -> bytes:
+def insertion(of: int, key: AnyKey, value: int, account: int) -> bytes:
     return _request(_INSERT, of, key, checked("value", value), account=checked("account", account, ACCOUNTS))
 
 
 def _insertion_of(of: int, entry: AnyEntry) -> bytes:
     row = in_order(entry)
     price, time, order, value, account = row if len(row) == 5 else (*row, getattr(entry, "account", 0))
-    return _insertion(of, (price, time, order), value, account)
+    return insertion(of, (price, time, order), value, account)
 
 
 def insert(of: int, key: AnyKey, value: int, account: int) -> Steps[None]:
-    yield from _one(_insertion(of, key, value, account))
+    yield from _one(insertion(of, key, value, account))
 
 
 def insert_many(of: int, entries: Iterable[AnyEntry] | Array) -> Steps[None]:
@@ -196,47 +220,108 @@ def cancel_many(of: int, keys: Iterable[AnyKey]) -> Steps[None]:
     return _updates(_request(_CANCEL, of, key) for key in keys)
 
 
+def removal(of: int, key: AnyKey, expected: int | None) -> bytes:
+    if expected is None:
+        return _request(_REMOVE, of, key)
+    return _request(_REMOVE_IF, of, key, expected=checked("expected", expected))
+
+
 def remove(of: int, key: AnyKey, expected: int | None) -> Steps[int]:
-    call = _REMOVE if expected is None else _REMOVE_IF
-    request = _request(call, of, key, expected=0 if expected is None else checked("expected", expected))
-    return (yield from _one(request))[_VALUE]
+    return (yield from _one(removal(of, key, expected)))[_VALUE]
+
+
+def moving(of: int, key: AnyKey, new_price: int, new_time: int, expected: int | None = None) -> bytes:
+    to = checked("new_price", new_price, SIGNED), checked("new_time", new_time)
+    if expected is None:
+        return _request(_MOVE, of, key, to=to)
+    return _request(_MOVE_IF, of, key, expected=checked("expected", expected), to=to)
+
+
+def move(of: int, key: AnyKey, new_price: int, new_time: int) -> Steps[int]:
+    return (yield from _one(moving(of, key, new_price, new_time)))[_VALUE]
+
+
+def posting(of: int, key: AnyKey, value: int, other: int, limit_price: int, account: int) -> bytes:
+    value, account = checked("value", value), checked("account", account, ACCOUNTS)
+    return _request(
+        _POST, of, key, value, account=account, high=checked("limit_price", limit_price, SIGNED), other=other
+    )
+
+
+def post(of: int, key: AnyKey, value: int, other: int, limit_price: int, account: int) -> Steps[None]:
+    yield from _one(posting(of, key, value, other, limit_price, account))
+
+
+def batch(steps: Iterable[bytes]) -> Steps[None]:
+    packed = list(itertools.islice(steps, _native.MOST_STEPS + 1))
+    if len(packed) > _native.MOST_STEPS:
+        raise Invalid(f"a batch has at most {_native.MOST_STEPS} steps")
+    reply, *_ = yield b"".join([_request(_BATCH), *packed])
+    if reply[_STATUS] == _OK:
+        return
+    if reply[_STATUS] == _INVALID:
+        raise Invalid("a key that is present before and after a batch must keep its account")
+    error = _error(reply)
+    if reply[_STATUS] in (_EXISTS, _ABSENT, _DIFFERS, _CROSSES):
+        error.step = reply[_STEP]
+    raise error
 
 
 def _taken(reply: Reply) -> Taken:
-    _, _, price, time, order, quantity, _, _, account, _, left, _ = reply
+    _, _, price, time, order, quantity, _, _, account, _, left, *_ = reply
     return Taken(Key(price, time, order), quantity, left, account)
 
 
-def take(of: int, limit_price: int, quantity: int, account: int | None) -> Steps[Taken | None]:
+def _taking(call: int, of: int, limit_price: int, quantity: int, account: int | None, into: tuple[int, int]) -> bytes:
+    """`call` is that without an account. The next number is that with one."""
     limit = checked("limit_price", limit_price, SIGNED), 0, 0
-    quantity = checked("quantity", quantity, UNSIGNED[1:])
+    quantity, to = checked("quantity", quantity, UNSIGNED[1:]), (0, checked("tag", into[1]))
     if account is None:
-        request = _request(_TAKE, of, limit, quantity)
-    else:
-        request = _request(_TAKE_FOR, of, limit, quantity, account=checked("account", account, ACCOUNTS))
-    reply = yield from _one(request, _ABSENT)
+        return _request(call, of, limit, quantity, to=to, other=into[0])
+    return _request(call + 1, of, limit, quantity, account=checked("account", account, ACCOUNTS), to=to, other=into[0])
+
+
+def take(of: int, limit_price: int, quantity: int, account: int | None, into: tuple[int, int]) -> Steps[Taken | None]:
+    reply = yield from _one(_taking(_TAKE, of, limit_price, quantity, account, into), _ABSENT)
     return _taken(reply) if reply[_STATUS] == _OK else None
 
 
-def resolve(unknown: Unknown) -> Steps[Taken | int | None]:
+def _fills(reply: Reply) -> list[Taken]:
+    return [Taken(Key(price, time, order), *rest) for price, time, order, *rest in _FILL.iter_unpack(reply[_ROWS])]
+
+
+def sweep(
+    of: int, limit_price: int, quantity: int, account: int | None, all_or_none: bool, into: tuple[int, int]
+) -> Steps[list[Taken]]:
+    (reply,) = yield _taking(_SWEEP_ALL if all_or_none else _SWEEP, of, limit_price, quantity, account, into)
+    if reply[_STATUS] == _OK:
+        return _fills(reply)
+    error = _error(reply)
+    error.fills = _fills(reply)
+    raise error
+
+
+def resolve(unknown: Unknown) -> Steps[Taken | list[Taken] | int | None]:
     reply = yield from _one(_request(_RESOLVE, value=checked("doubt", unknown.doubt)), _INVALID)
     if reply[_STATUS] == _INVALID:
         raise Invalid("this is no doubt of this client's, or one of a clear or a drop, which is to be repeated")
+    if reply[_RESOLVED] == _SWEEP:
+        return _fills(reply)
     if reply[_RESOLVED] in (_TAKE, _TAKE_FOR):
         return _taken(reply)
-    return reply[_VALUE] if reply[_RESOLVED] in (_REMOVE, _REMOVE_IF) else None
+    return reply[_VALUE] if reply[_RESOLVED] in (_REMOVE, _REMOVE_IF, _MOVE) else None
 
 
-def _replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:
+def replacement(of: int, key: AnyKey, old: int, new: int) -> bytes:
     return _request(_REPLACE, of, key, checked("new", new), checked("old", old))
 
 
 def replace(of: int, key: AnyKey, old: int, new: int) -> Steps[None]:
-    yield from _one(_replacement(of, key, old, new))
+    yield from _one(replacement(of, key, old, new))
 
 
 def replace_many(of: int, changes: Iterable[tuple[AnyKey, int, int]]) -> Steps[None]:
-    return _updates(_replacement(of, *change) for change in changes)
+    return _updates(replacement(of, *change) for change in changes)
 
 
 def find(of: int, key: AnyKey) -> Steps[int]:
@@ -281,10 +366,34 @@ def depth(of: int, levels: int) -> Steps[list[Level]]:
     return [Level(price, high << 64 | low, orders) for price, low, orders, high in _LEVEL.iter_unpack(rows)][:levels]
 
 
-def clear(of: int, account: int | None) -> Steps[int]:
+def look(lists: Iterable[int], levels: int) -> Steps[list[list[Level]]]:
+    steps = [_request(_LOOK, of) for of in itertools.islice(lists, _native.MOST_STEPS + 1)]
+    if not 1 <= len(steps) <= _native.MOST_STEPS:
+        raise Invalid(f"a look has 1 to {_native.MOST_STEPS} lists")
+    reply, *_ = yield b"".join([_request(_LOOK, limit=checked("levels", levels) or 1), *steps])
+    if reply[_STATUS] == _UNAVAILABLE:
+        raise Unavailable("the lists were too busy with batches, or out of reach, until the deadline")
+    if reply[_STATUS] != _OK:
+        raise _error(reply)
+    depths: list[list[Level]] = [[] for _ in steps]
+    for price, low, orders, high, which in _LEVEL_OF.iter_unpack(reply[_ROWS] if levels else b""):
+        depths[which].append(Level(price, high << 64 | low, orders))
+    return depths
+
+
+def clear(of: int, account: int | None, cancelled: list[Entry] | None) -> Steps[int]:
+    of_all, of_one = (_CLEAR, _CLEAR_ACCOUNT) if cancelled is None else (_CLEAR_LISTING, _CLEAR_ACCOUNT_LISTING)
+    if cancelled is not None and not isinstance(cancelled, list):
+        raise TypeError(f"`cancelled` is a list, not {type(cancelled).__name__}")
     if account is None:
-        return (yield from _one(_request(_CLEAR, of)))[_VALUE]
-    return (yield from _one(_request(_CLEAR_ACCOUNT, of, account=checked("account", account, ACCOUNTS))))[_VALUE]
+        (reply,) = yield _request(of_all, of)
+    else:
+        (reply,) = yield _request(of_one, of, account=checked("account", account, ACCOUNTS))
+    if cancelled is not None:
+        cancelled.extend(_native.entries(Entry, reply[_ROWS]))
+    if reply[_STATUS] != _OK:
+        raise _error(reply)
+    return reply[_VALUE]
 
 
 def _entries(rows: bytes) -> Iterator[Entry]:

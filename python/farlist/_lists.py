@@ -30,10 +30,17 @@ class BaseList(Generic[AnyClient]):
         return hash(self._id)
 
 
+def number_of(client: AnyClient, one: BaseList[AnyClient]) -> int:
+    if not isinstance(one, BaseList):
+        raise TypeError(f"a list is what `open` or `create` returns, not {type(one).__name__}")
+    if one._client is not client:  # Its number may mean another list here.
+        raise Invalid(f"{one.name} was opened through another client")
+    return one._id
+
+
+def records_of(client: AnyClient, into: tuple[BaseList[AnyClient], int] | None) -> tuple[int, int]:
+    return (0, 0) if into is None else (number_of(client, into[0]), into[1])
+
+
 def walks_of(client: AnyClient, lists: Iterable[BaseList[AnyClient]], limit: int | None) -> list[Walk]:
-    walks = []
-    for one in lists:
-        if one._client is not client:  # Its number may mean another list here.
-            raise Invalid(f"{one.name} was opened through another client")
-        walks.append(Walk(one._id, LEAST_KEY, limit))
-    return walks
+    return [Walk(number_of(client, one), LEAST_KEY, limit) for one in lists]

@@ -2,9 +2,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 _Entry = TypeVar("_Entry", bound=tuple[int, int, int, int])
-_Reply = tuple[int, int, int, int, int, int, int, bytes, int, int, int, int]
+_Reply = tuple[int, int, int, int, int, int, int, bytes, int, int, int, int, int]
 
 REQUEST_BYTES: int
+MOST_STEPS: int
 OPEN_IN_A_BATCH: int
 
 class Options:

@@ -86,6 +86,14 @@ class Taken(NamedTuple):
     account: int
 
 
+class Changes(NamedTuple):
+    """What `changed` has found. With `is_all` it has named every list, so any other name has none."""
+
+    names: list[str]
+    token: int
+    is_all: bool
+
+
 LEAST_KEY = Key(SIGNED[0], 0, 0)
 
 

@@ -21,9 +21,10 @@ from contextvars import Context
 from typing import Any, TypeVar
 
 from . import _calls, _native, _values
-from ._lists import BaseList, walks_of
-from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Level, Taken
+from ._lists import BaseList, number_of, records_of, walks_of
+from ._values import LEAST_KEY, AnyEntry, AnyKey, Array, Changes, Entry, Level, Taken
 from .errors import Unknown
+from .steps import Step, packed
 
 __all__ = ["Client", "List", "connect"]
 
@@ -51,14 +52,35 @@ class List(BaseList["Client"]):
     async def remove(self, key: AnyKey, expected: int | None = None) -> int:
         return await self._client._run(_calls.remove(self._id, key, expected))
 
-    async def take(self, limit_price: int, quantity: int, account: int | None = None) -> Taken | None:
-        return await self._client._run(_calls.take(self._id, limit_price, quantity, account))
+    async def take(
+        self, limit_price: int, quantity: int, account: int | None = None, into: tuple[List, int] | None = None
+    ) -> Taken | None:
+        return await self._client._run(
+            _calls.take(self._id, limit_price, quantity, account, records_of(self._client, into))
+        )
+
+    async def sweep(
+        self,
+        limit_price: int,
+        quantity: int,
+        account: int | None = None,
+        into: tuple[List, int] | None = None,
+        all_or_none: bool = False,
+    ) -> list[Taken]:
+        records = records_of(self._client, into)
+        return await self._client._run(_calls.sweep(self._id, limit_price, quantity, account, all_or_none, records))
 
     async def replace(self, key: AnyKey, old: int, new: int) -> None:
         await self._client._run(_calls.replace(self._id, key, old, new))
 
     async def replace_many(self, changes: Iterable[tuple[AnyKey, int, int]]) -> None:
         await self._client._run(_calls.replace_many(self._id, changes))
+
+    async def move(self, key: AnyKey, new_price: int, new_time: int) -> int:
+        return await self._client._run(_calls.move(self._id, key, new_price, new_time))
+
+    async def post(self, key: AnyKey, value: int, other: List, limit_price: int, account: int = 0) -> None:
+        await self._client._run(_calls.post(self._id, key, value, number_of(self._client, other), limit_price, account))
 
     async def find(self, key: AnyKey) -> int:
         return await self._client._run(_calls.find(self._id, key))
@@ -81,8 +103,8 @@ class List(BaseList["Client"]):
     async def depth(self, levels: int) -> list[Level]:
         return await self._client._run(_calls.depth(self._id, levels))
 
-    async def clear(self, account: int | None = None) -> int:
-        return await self._client._run(_calls.clear(self._id, account))
+    async def clear(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
+        return await self._client._run(_calls.clear(self._id, account, cancelled))
 
     async def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> AsyncIterator[Entry]:
         walk = _calls.Walk(self._id, start, limit)
@@ -176,17 +198,26 @@ class Client:
     async def walk_many(self, lists: Iterable[List], limit: int | None = None, accounts: bool = False) -> list[Array]:
         return await self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
 
+    async def look(self, lists: Iterable[List], levels: int) -> list[list[Level]]:
+        return await self._run(_calls.look((number_of(self, one) for one in lists), levels))
+
+    async def batch(self, steps: Iterable[Step]) -> None:
+        await self._run(_calls.batch(packed(self, steps)))
+
     async def drop(self, name: str) -> None:
         await self._run(_calls.drop(name))
 
-    async def clear_all(self, account: int | None = None) -> int:
-        return await self._run(_calls.clear(_calls.EVERY_LIST, account))
+    async def clear_all(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
+        return await self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled))
 
-    async def resolve(self, unknown: Unknown) -> Taken | int | None:
+    async def resolve(self, unknown: Unknown) -> Taken | list[Taken] | int | None:
         return await self._run(_calls.resolve(unknown))
 
     async def names(self) -> list[str]:
         return await self._run(_calls.names())
+
+    async def changed(self, token: int = 0) -> Changes:
+        return await self._run(_calls.changed(token))
 
     def stats(self) -> dict[str, int]:
         return self._connection.stats()

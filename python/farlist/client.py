@@ -8,11 +8,12 @@ from collections.abc import Iterable, Iterator
 from typing import TypeVar
 
 from . import _calls, _native, _values
-from ._lists import BaseList, walks_of
-from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Entry, Key, Level, Taken
+from ._lists import BaseList, number_of, records_of, walks_of
+from ._values import ENTRY_DTYPE, LEAST_KEY, AnyEntry, AnyKey, Array, Changes, Entry, Key, Level, Taken
 from .errors import Absent, Unknown
+from .steps import Step, packed
 
-__all__ = ["ENTRY_DTYPE", "Client", "Entry", "Key", "Level", "List", "Taken", "connect"]
+__all__ = ["ENTRY_DTYPE", "Changes", "Client", "Entry", "Key", "Level", "List", "Taken", "connect"]
 
 T = TypeVar("T")
 
@@ -65,13 +66,28 @@ class List(BaseList["Client"]):
         """Cancels the entry, if it holds `expected`, and gives its value. Raises `Differs`, `Absent`."""
         return self._client._run(_calls.remove(self._id, key, expected))
 
-    def take(self, limit_price: int, quantity: int, account: int | None = None) -> Taken | None:
+    def take(self, limit_price: int, quantity: int, account: int | None = None, into: tuple[List, int] | None = None) -> Taken | None:
         """Takes up to `quantity` from the first entry, in one atomic step.
 
         Gives None if no entry has a price up to `limit_price`. Raises `OwnEntry` if the
         first has `account`. After `Unknown` never repeat it, but `resolve` it.
+
+        With `into=(fills, tag)`, the entry `(price, tag, id)` with the quantity taken is added to
+        that list at the same moment. If it is there already, this raises `Exists`.
         """
-        return self._client._run(_calls.take(self._id, limit_price, quantity, account))
+        return self._client._run(_calls.take(self._id, limit_price, quantity, account, records_of(self._client, into)))
+
+    def sweep(
+        self,
+        limit_price: int,
+        quantity: int,
+        account: int | None = None,
+        into: tuple[List, int] | None = None,
+        all_or_none: bool = False,
+    ) -> list[Taken]:
+        """What repeated takes would give, in far fewer round trips. An error has the `fills` that came before it."""
+        records = records_of(self._client, into)
+        return self._client._run(_calls.sweep(self._id, limit_price, quantity, account, all_or_none, records))
 
     def replace(self, key: AnyKey, old: int, new: int) -> None:
         """Sets the value to `new` if it is `old`. Raises `Differs`, `Absent`, `Full`."""
@@ -80,6 +96,20 @@ class List(BaseList["Client"]):
     def replace_many(self, changes: Iterable[tuple[AnyKey, int, int]]) -> None:
         """Takes tuples of key, old and new."""
         self._client._run(_calls.replace_many(self._id, changes))
+
+    def move(self, key: AnyKey, new_price: int, new_time: int) -> int:
+        """Gives the entry another price and time in one atomic step, and returns its value.
+
+        Raises `Absent`, `Exists` or `Full`, and then leaves the entry where it was.
+        """
+        return self._client._run(_calls.move(self._id, key, new_price, new_time))
+
+    def post(self, key: AnyKey, value: int, other: List, limit_price: int, account: int = 0) -> None:
+        """Inserts, or raises `Crosses` if `other` has an entry with a price up to `limit_price`.
+
+        Of two posts that cross each other, at most one succeeds. Raises `Exists` or `Full` too.
+        """
+        self._client._run(_calls.post(self._id, key, value, number_of(self._client, other), limit_price, account))
 
     def find(self, key: AnyKey) -> int:
         """The key's value. Raises `Absent`."""
@@ -109,12 +139,13 @@ class List(BaseList["Client"]):
         """A walk of the first prices, with the totals of each."""
         return self._client._run(_calls.depth(self._id, levels))
 
-    def clear(self, account: int | None = None) -> int:
+    def clear(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
         """Cancels the entries of `account`, or all, and says how many.
 
         It is a walk, and not atomic. After `Unknown` it may have done a part, so repeat it.
+        `cancelled` gets the entries that it is known to have cancelled, even if it raises.
         """
-        return self._client._run(_calls.clear(self._id, account))
+        return self._client._run(_calls.clear(self._id, account, cancelled))
 
     def walk(self, start: AnyKey = LEAST_KEY, limit: int | None = None) -> Iterator[Entry]:
         """Up to `limit` entries with keys from `start` on, in strictly ascending order.
@@ -172,7 +203,7 @@ class Client:
         self._connection.close()
 
     def create(self, name: str, *, exist_ok: bool = False) -> List:
-        """A name is 1 to 32 of A-Za-z0-9._-. Raises `Invalid`, `Exists` or `Full`."""
+        """A name is 1 to 32 of A-Za-z0-9._- and signs such as +=&:^@. Raises `Invalid`, `Exists` or `Full`."""
         return List(self, self._run(_calls.create(name, exist_ok)), name)
 
     def open(self, name: str) -> List:
@@ -186,16 +217,31 @@ class Client:
         """What `to_numpy` gives for each of this client's `lists`."""
         return self._run(_calls.walk_many(walks_of(self, lists, limit), accounts))
 
+    def look(self, lists: Iterable[List], levels: int) -> list[list[Level]]:
+        """The `depth` of each of up to 256 lists, which shows no part of a batch without the rest.
+
+        Raises `Unavailable` if batches keep changing those lists until the deadline.
+        """
+        return self._run(_calls.look((number_of(self, one) for one in lists), levels))
+
+    def batch(self, steps: Iterable[Step]) -> None:
+        """Takes up to 256 steps at one moment, on any of this client's lists, or none of them.
+
+        A step is an `Insert`, a `Cancel`, a `Replace` or a `Move`. For the first that cannot be
+        done it raises `Exists`, `Absent` or `Differs`, whose `step` says which. Raises `Full`.
+        """
+        self._run(_calls.batch(packed(self, steps)))
+
     def drop(self, name: str) -> None:
         """Removes a list with all its entries. Its `List`s then raise `NoSuchList`, for good."""
         self._run(_calls.drop(name))
 
-    def clear_all(self, account: int | None = None) -> int:
+    def clear_all(self, account: int | None = None, cancelled: list[Entry] | None = None) -> int:
         """`List.clear` in every list."""
-        return self._run(_calls.clear(_calls.EVERY_LIST, account))
+        return self._run(_calls.clear(_calls.EVERY_LIST, account, cancelled))
 
-    def resolve(self, unknown: Unknown) -> Taken | int | None:
-        """What the `take` or `remove` that raised `unknown` would have returned, or None for another update.
+    def resolve(self, unknown: Unknown) -> Taken | list[Taken] | int | None:
+        """What the `take`, `remove` or `move` that raised `unknown` would have returned, a `sweep`'s further fills, or else None.
 
         Raises `NotDone` if it has not taken effect, and `Forgotten` after a minute.
         """
@@ -204,6 +250,13 @@ class Client:
     def names(self) -> list[str]:
         """The name of every list, sorted."""
         return self._run(_calls.names())
+
+    def changed(self, token: int = 0) -> Changes:
+        """Names every list that has been updated, created or dropped since `token` was given, and perhaps others.
+
+        The token 0 names all. Read the lists after this call, and pass its token to the next.
+        """
+        return self._run(_calls.changed(token))
 
     def stats(self) -> dict[str, int]:
         """What this client has done since it connected: round trips, helps and so on."""

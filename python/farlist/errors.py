@@ -7,6 +7,9 @@ from typing import Any
 class Error(Exception):
     """The base of farlist's exceptions."""
 
+    step: "int | None" = None  # Of a `batch` that was refused: the first that could not be done, counted from 0.
+    fills: Sequence[Any] = ()  # Of a `sweep`: those that it had made by then, which stand.
+
 
 class CannotConnect(Error):
     """There is no such cluster, or it does not let us in."""
@@ -29,6 +32,10 @@ class Differs(Error):
 
     def __str__(self) -> str:
         return f"the entry holds {self.value}; nothing changed"
+
+
+class Crosses(Error):
+    """The other list of a `post` has an entry up to its limit. Nothing changed."""
 
 
 class Invalid(Error, ValueError):
@@ -78,6 +85,10 @@ class Lost(Error):
     """Every copy of something needed is gone. Nothing changed; retrying is useless."""
 
 
+class Disconnected(Lost):
+    """This client's cluster has been shut down. Nothing changed; connect again."""
+
+
 class Incomplete(Error):
     """Some calls of a batch failed, and the others took effect.
 
@@ -105,6 +116,7 @@ class Incomplete(Error):
 _BY_CODE = {
     "exists": Exists,
     "absent": Absent,
+    "crosses": Crosses,
     "invalid": Invalid,
     "no_such_list": NoSuchList,
     "full": Full,
@@ -112,6 +124,7 @@ _BY_CODE = {
     "not_done": NotDone,
     "forgotten": Forgotten,
     "lost": Lost,
+    "disconnected": Disconnected,
 }
 
 

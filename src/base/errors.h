@@ -7,7 +7,7 @@
 
 namespace farlist {
 
-constexpr size_t kErrorKinds = static_cast<size_t>(Error::kLost) + 1;
+constexpr size_t kErrorKinds = static_cast<size_t>(Error::kDisconnected) + 1;
 
 // Whether repeating the same call could succeed.
 constexpr bool is_retryable(Error error) {

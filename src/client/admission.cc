@@ -16,6 +16,7 @@ constexpr Nanos kRoundTripsOfACall = 4;
 constexpr size_t kLeastAwaitingReuse = 2;
 constexpr size_t kMostAwaitingReuse = 8;
 constexpr Nanos kTightnessInAShortage = 4;
+constexpr size_t kPlacesForOverdue = 4;
 
 size_t excess(size_t a, size_t b) { return a > b ? a - b : 0; }
 
@@ -28,6 +29,31 @@ void Admission::enqueue(TaskFrame waiter, Ticket& ticket) {
   }
   queue_.push({waiter, &ticket.refused, memory_.began(ticket)}, ticket.is_insert());
   awaits_turn_ = true;
+}
+
+void Admission::join(Shares& shares, Ticket& ticket) {
+  shares.ticket = &ticket;
+  for (Shares::Share& share : shares.places) {
+    share.access = KeyOrder::Access::kShare;
+    share.of = &shares;
+    order_.join(share);
+    if (share.held) ++shares.held;
+  }
+  ticket.held = shares.held != 0;
+}
+
+void Admission::leave(Shares& shares) {
+  for (Shares::Share& share : shares.places) {
+    if (KeyOrder::Place* const next = order_.leave(share)) pass_on(*next);
+  }
+}
+
+void Admission::pass_on(KeyOrder::Place& next) {
+  if (next.access != KeyOrder::Access::kShare) return release(static_cast<Ticket&>(next));
+  Shares& shares = *static_cast<Shares::Share&>(next).of;
+  if (--shares.held != 0) return;
+  shares.ticket->held = false;
+  release(*shares.ticket);
 }
 
 // The calls before it in its key's convoy have ended.
@@ -72,8 +98,19 @@ void Admission::take_turn() {
     count_wait(next, now);
     begin(next.waiter);
   }
+  if (room_ == 0 && on_network <= on_processor) begin_overdue(now);
   awaits_turn_ = on_processor < on_network && room_ == 0 && begun_ < most_begun_;
   if (awaits_turn_ && !queue_.empty()) cut_short_at_ = now;
+}
+
+void Admission::begin_overdue(Nanos now) {
+  while (begun_ < std::min(most_begun_, allowed_ + kPlacesForOverdue)) {
+    const auto overdue = queue_.take_other_older_than(now - memory_.deadline() / 2);
+    if (!overdue) return;
+    count_wait(*overdue, now);
+    ++room_;
+    begin(overdue->waiter);
+  }
 }
 
 // An event loop may poll once in each of its ticks. With a fixed number of steps, the ticks would
@@ -130,6 +167,7 @@ size_t Admission::room_on_network(Nanos now, size_t wanted) {
   if (!queue_.empty() && allowed < begun_ + wanted) {
     allowed += 2 * memory_.batcher().awaiting_the_silent();
   }
+  allowed_ = allowed;
   return excess(allowed, begun_);
 }
 

@@ -23,14 +23,18 @@
 // deadline. The client is *overloaded* from when a queue with stale calls goes on growing, until it
 // has none. Only then does it serve the newest calls first.
 //
+// A narrow window may be filled by inserts that race until their deadlines. So a few places beyond
+// it are kept for other calls that are *overdue*: they have waited for half of their deadline.
+//
 // I1: A call that has less than a quarter of its deadline left fails, and has sent nothing.
 #pragma once
 
 #include "client/call_queue.h"
 #include "client/call_window.h"
 #include "client/key_order.h"
+#include "client/long_calls.h"
 #include "client/meter.h"
-#include "list/take_lines.h"
+#include "list/core/take_lines.h"
 #include "slots/allocator.h"
 
 namespace farlist {
@@ -48,15 +52,32 @@ class Admission {
     TaskFrame waiter;  // While it is held.
   };
 
+  // The places of a call with many keys, whose ticket has none. It is held until all of them are
+  // free. They are all taken at once, so two such calls never wait for each other.
+  struct Shares {
+    struct Share : KeyOrder::Place {
+      Shares* of = nullptr;
+    };
+
+    std::vector<Share> places;
+    Ticket* ticket = nullptr;
+    size_t held = 0;
+  };
+
   Admission(Memory& memory, const Allocator& slots, const TakeLines& takes, bool between_machines)
       : memory_(memory),
         slots_(slots),
         takes_(takes),
         scheduler_(memory.scheduler()),
         stale_after_(memory.deadline() / 8),
-        window_(memory.deadline(), between_machines) {}
+        window_(memory.deadline(), between_machines),
+        long_calls_(memory.scheduler()) {}
 
-  void limit_begun_calls(size_t most) { most_begun_ = most; }
+  void limit_begun_calls(size_t most) {
+    most_begun_ = most;
+    long_calls_.fit_into(most);
+  }
+  LongCalls& long_calls() { return long_calls_; }
 
   struct [[nodiscard]] Enter : std::suspend_always {
     Admission& admission;
@@ -79,8 +100,11 @@ class Admission {
       awaits_turn_ = true;
     }
     if (!ticket.has_key()) return;
-    if (KeyOrder::Place* const next = order_.leave(ticket)) release(static_cast<Ticket&>(*next));
+    if (KeyOrder::Place* const next = order_.leave(ticket)) pass_on(*next);
   }
+  // For a call with many keys: just before it enters, and after it has left.
+  void join(Shares& shares, Ticket& ticket);
+  void leave(Shares& shares);
 
   // Wakes the calls that begin or fail in this turn, whose replies must have been taken in.
   void take_turn();
@@ -94,6 +118,7 @@ class Admission {
     scheduler_.wake(waiter);
   }
   void enqueue(TaskFrame waiter, Ticket& ticket);
+  void pass_on(KeyOrder::Place& next);
   void release(Ticket& follower);
   void refuse(const CallQueue::Call& call, Nanos now);
   bool must_queue(const Ticket& ticket) const {
@@ -101,6 +126,7 @@ class Admission {
   }
   Nanos longest_wait() const { return memory_.deadline() - memory_.deadline() / 4; }  // I1
   bool has_room() const { return room_ != 0 && begun_ < most_begun_; }
+  void begin_overdue(Nanos now);
   size_t steps_of_turn(Nanos now) const;
   size_t room_for_inserts() const;
   size_t room_on_network(Nanos now, size_t wanted);
@@ -113,9 +139,11 @@ class Admission {
   Scheduler& scheduler_;
   const Nanos stale_after_;
   CallWindow window_;
+  LongCalls long_calls_;
   size_t most_begun_ = SIZE_MAX;
   size_t room_ = 0;  // How many may begin before the next turn.
   size_t begun_ = 0;
+  size_t allowed_ = 0;      // How many the network had room for in this turn.
   size_t window_used_ = 0;  // The most, since it was adjusted.
   Nanos adjusted_at_ = 0;
   uint64_t expired_before_ = 0;   // Stats::expired at that time.

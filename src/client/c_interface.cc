@@ -127,6 +127,7 @@ const char* farlist_code(uint32_t status) {
   if (status == FARLIST_SELF) return "self";
   if (status == FARLIST_NOT_DONE) return "not_done";
   if (status == FARLIST_FORGOTTEN) return "forgotten";
+  if (status == FARLIST_CROSSES) return "crosses";
   return status == FARLIST_OK ? "ok" : "no_such_status";
 }
 
@@ -135,6 +136,7 @@ const char* farlist_explain(uint32_t status) {
   if (status == FARLIST_DIFFERS) return "the entry holds another value; nothing changed";
   if (status == FARLIST_SELF) return "the first entry has the taker's account; nothing changed";
   if (status == FARLIST_NOT_DONE) return "the update has not taken effect, and never will";
+  if (status == FARLIST_CROSSES) return "it would cross the other list; nothing changed";
   if (status == FARLIST_FORGOTTEN) {
     return "the outcome is kept only for a minute, and only while memory is not short";
   }

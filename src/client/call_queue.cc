@@ -23,11 +23,14 @@ CallQueue::Call CallQueue::take_next(Nanos stale_before, bool inserts_may_leave)
 }
 
 std::optional<CallQueue::Call> CallQueue::take_older_than(Nanos time) {
-  for (const Kind kind : {kInsert, kOther}) {
-    const auto& [in_order, followers] = kinds_[kind];
-    if (!in_order.empty() && in_order.front().since < time) return take_from_end(kind, false);
-    if (!followers.empty() && followers.top().since < time) return take_follower(kind);
-  }
+  const std::optional<Call> insert = take_older_than(kInsert, time);
+  return insert ? insert : take_older_than(kOther, time);
+}
+
+std::optional<CallQueue::Call> CallQueue::take_older_than(Kind kind, Nanos time) {
+  const auto& [in_order, followers] = kinds_[kind];
+  if (!in_order.empty() && in_order.front().since < time) return take_from_end(kind, false);
+  if (!followers.empty() && followers.top().since < time) return take_follower(kind);
   return std::nullopt;
 }
 

@@ -46,6 +46,8 @@ class CallQueue {
   // Requires that there is one that may leave. A call is stale if it came before `stale_before`.
   Call take_next(Nanos stale_before, bool inserts_may_leave);
   std::optional<Call> take_older_than(Nanos time);
+  // The same among the calls that are no inserts.
+  std::optional<Call> take_other_older_than(Nanos time) { return take_older_than(kOther, time); }
 
  private:
   enum Kind : uint8_t { kInsert, kOther };
@@ -63,6 +65,7 @@ class CallQueue {
     if (is_insert) ++inserts_;
     return kinds_[is_insert ? kInsert : kOther];
   }
+  std::optional<Call> take_older_than(Kind kind, Nanos time);
   Call take_follower(Kind kind);
   Call take_from_end(Kind kind, bool newest);
   void count_out(Kind kind) {

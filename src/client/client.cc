@@ -37,6 +37,8 @@ Result<void> Client::drop(std::string_view name) { return async_->run(async_->dr
 
 Result<std::vector<std::string>> Client::names() { return async_->run(async_->names()); }
 
+Result<Changes> Client::changed(uint64_t token) { return async_->run(async_->changed(token)); }
+
 Result<Handle> Client::insert(List list, Key key, uint64_t value, Doubt* doubt) {
   return async_->run(async_->insert(list, key, value, nullptr, doubt));
 }
@@ -67,6 +69,29 @@ Result<Taken> Client::take(List list, int64_t limit_price, uint64_t quantity,
   return async_->run(async_->take(list, limit_price, quantity, account, nullptr, doubt));
 }
 
+Result<Taken> Client::take_into(List list, int64_t limit_price, uint64_t quantity,
+                                std::optional<uint32_t> account, Into into, Doubt* doubt) {
+  return async_->run(async_->take_into(list, limit_price, quantity, account, into, nullptr, doubt));
+}
+
+Result<Swept> Client::sweep(List list, const SweepTerms& terms, std::vector<Taken>& fills,
+                            Doubt* doubt) {
+  return async_->run(async_->sweep(list, terms, fills, nullptr, doubt));
+}
+
+Result<Moved> Client::move(List list, Key key, int64_t new_price, uint64_t new_time, Doubt* doubt) {
+  return async_->run(async_->move(list, key, new_price, new_time, nullptr, doubt));
+}
+
+Result<Posted> Client::post(List list, const Entry& entry, List other, int64_t limit_price,
+                            Doubt* doubt) {
+  return async_->run(async_->post(list, entry, other, limit_price, nullptr, doubt));
+}
+
+Result<Batched> Client::batch(std::span<const BatchStep> steps, Doubt* doubt) {
+  return async_->run(async_->batch(steps, nullptr, doubt));
+}
+
 Result<Resolution> Client::resolve(Doubt doubt) { return async_->run(async_->resolve(doubt)); }
 
 Result<uint64_t> Client::find(List list, Key key) { return async_->run(async_->find(list, key)); }
@@ -87,12 +112,17 @@ Result<std::vector<Level>> Client::depth(List list, size_t levels) {
   return async_->run(async_->depth(list, levels));
 }
 
-Result<uint64_t> Client::clear(List list, std::optional<uint32_t> account) {
-  return async_->run(async_->clear(list, account));
+Result<Depths> Client::look(std::span<const List> lists, size_t levels) {
+  return async_->run(async_->look(lists, levels));
 }
 
-Result<uint64_t> Client::clear_all(std::optional<uint32_t> account) {
-  return async_->run(async_->clear_all(account));
+Result<uint64_t> Client::clear(List list, std::optional<uint32_t> account,
+                               std::vector<Entry>* cancelled) {
+  return async_->run(async_->clear(list, account, cancelled));
+}
+
+Result<uint64_t> Client::clear_all(std::optional<uint32_t> account, std::vector<Entry>* cancelled) {
+  return async_->run(async_->clear_all(account, cancelled));
 }
 
 Client::Walk Client::walk(List list, Key from, size_t limit) { return {*this, list, from, limit}; }

@@ -15,8 +15,8 @@ namespace {
 using prometheus::MetricType;
 
 // In the order of CallKind.
-constexpr std::array kCallNames = {"create", "open", "insert", "cancel", "replace",
-                                   "find",   "scan", "take",   "resolve"};
+constexpr std::array kCallNames = {"create", "open", "insert",  "cancel", "replace", "find",
+                                   "scan",   "take", "resolve", "move",   "batch",   "post"};
 // Bucket i holds the waits below 2^i microseconds, and the last one all the rest.
 constexpr size_t kBuckets = 24;
 
@@ -72,13 +72,36 @@ class ExportingMeter : public Meter {
     for (size_t i = 0; i < stats_.size(); ++i) stats_[i].set(stats.*kStatFields[i].member);
   }
 
+  void note(NodeId node, const ReplyTimes& replies) override {
+    replies_.at(node).total.set(replies.total);
+    replies_.at(node).count.set(replies.count);
+  }
+
+  void count_gap(Nanos gap) override { gaps_.add(gap); }
+
  private:
+  struct Replies {
+    Count total;
+    Count count;
+  };
+
   Metrics collect() const {
     Metrics metrics;
     Family waits(metrics, MetricType::Histogram, "client_wait_seconds", "From call to answer");
     for (size_t i = 0; i < waits_.size(); ++i) {
       waits.add(waits_[i].histogram(), {{"call", kCallNames[i]}});
     }
+    Family trips(metrics, MetricType::Summary, "client_round_trip_seconds",
+                 "From a message to its reply");
+    for (size_t node = 0; node < replies_.size(); ++node) {
+      const uint64_t count = replies_[node].count.get();
+      if (count == 0) continue;
+      const double sum = static_cast<double>(replies_[node].total.get()) / kSecond;
+      trips.add(prometheus::ClientMetric::Summary{count, sum}, {{"node", std::to_string(node)}});
+    }
+    Family(metrics, MetricType::Histogram, "client_poll_gap_seconds",
+           "From a poll or a wait that left calls open to the next")
+        .add(gaps_.histogram(), {});
     Family errors(metrics, MetricType::Counter, "client_errors_total", "Answers other than ok");
     for (size_t i = 0; i < errors_.size(); ++i) {
       errors.add(errors_[i].get(), {{"code", std::string(code(static_cast<Error>(i)))}});
@@ -99,6 +122,8 @@ class ExportingMeter : public Meter {
   }
 
   std::array<Waits, kCallNames.size()> waits_;
+  std::array<Replies, fabric::kMaxNodes> replies_;
+  Waits gaps_;
   std::array<Count, kErrorKinds> errors_;
   std::array<Count, kStatFields.size()> stats_;
   std::optional<Exporter> exporter_;  // Last, so that its threads end before the counts go.

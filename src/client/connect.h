@@ -9,12 +9,15 @@
 #include "base/answer.h"
 #include "client/engine.h"
 #include "directory/cluster_directory.h"
+#include "farlist/async_client.h"
 
 namespace farlist {
 
 enum class Purpose : uint8_t {
   kUse,
-  kUpkeep,     // The same, but it makes no calls, and so is let in whatever the cluster's Phase.
+  // Saves or restores the lists while all other clients are kept out (journal/shutdown.md).
+  kPassClosure,
+  kUpkeep,     // It makes no calls, and so is let in whatever the cluster's Phase.
   kObserve,    // Never stands in for a janitor.
   kBootstrap,  // Nor does this, or its upkeep would race it to make homes. There need be none yet.
 };
@@ -28,5 +31,7 @@ Answer<ClusterSettings> compatible_settings(ClusterDirectory& directory);
 Answer<std::unique_ptr<Engine>> connect_engine(const std::string& cluster, const Options& options,
                                                Purpose purpose,
                                                const std::atomic<bool>* cut_off = nullptr);
+Answer<AsyncClient> connect_for(Purpose purpose, const std::string& cluster,
+                                const Options& options);
 
 }  // namespace farlist

@@ -9,7 +9,7 @@
 
 #include <map>
 
-#include "list/calls.h"
+#include "list/core/calls.h"
 
 namespace farlist {
 

@@ -59,6 +59,9 @@ class Family {
   void add(prometheus::ClientMetric::Histogram histogram, Labels labels) {
     family_.metric.push_back({.label = std::move(labels), .histogram = std::move(histogram)});
   }
+  void add(prometheus::ClientMetric::Summary summary, Labels labels) {
+    family_.metric.push_back({.label = std::move(labels), .summary = std::move(summary)});
+  }
 
  private:
   prometheus::MetricFamily& family_;

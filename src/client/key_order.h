@@ -15,8 +15,9 @@ namespace farlist {
 
 class KeyOrder {
  public:
-  // What a call does with its key. One that has none stands in no convoy.
-  enum class Access : uint8_t { kNone, kFind, kUpdate };
+  // What a call does with its key. One that has none stands in no convoy. A batch has a *share* in
+  // the convoy of each of its keys.
+  enum class Access : uint8_t { kNone, kFind, kUpdate, kShare };
 
   // One call's place in its convoy. It must stay where it is from `join` until `leave`.
   struct Place {

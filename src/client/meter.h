@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "base/time.h"
+#include "directory/directory.h"
 #include "farlist/types.h"
+#include "mirror/laggards.h"
 
 namespace farlist {
 
@@ -16,7 +18,10 @@ enum class CallKind : uint8_t {
   kFind,
   kScan,
   kTake,
-  kResolve
+  kResolve,
+  kMove,
+  kBatch,
+  kPost
 };
 
 // Is told how a client fares, on the client's own thread, and must never make that thread wait.
@@ -27,6 +32,9 @@ class Meter {
   // A call has ended. `cost` is its own record, which lies in its coroutine's frame.
   virtual void count(CallKind kind, Nanos wait, const Cost& cost, std::optional<Error> error) = 0;
   virtual void note(const Stats& stats) = 0;
+  virtual void note(NodeId node, const ReplyTimes& replies) = 0;
+  // The caller has left calls open for so long, without polling or waiting.
+  virtual void count_gap(Nanos gap) = 0;
 };
 
 }  // namespace farlist

@@ -27,6 +27,7 @@ struct Reply : farlist_reply {
   std::vector<std::byte> row_bytes;
 };
 
+// The steps of a batch are read as the task starts.
 Task<Reply> perform(AsyncClient& client, farlist_request request);
 
 // A name that the request cannot hold is no list's. It is left empty, which is as invalid.

@@ -26,22 +26,25 @@ Task<Result<void>> walk(const Source& source, size_t batch, Visit& visit) {
   co_return outcome;
 }
 
-// The first entry, or the first with the id.
-Task<Result<Entry>> find(Source source, std::optional<uint64_t> id) {
-  Result<Entry> found = tl::unexpected(Error::kAbsent);
-  auto visit = [&](const Entry& entry) {
-    if (!id || entry.key.id == *id) found = entry;
-    return !found;
-  };
-  const Result<void> walked = co_await walk(source, id ? kFirstBatch : 1, visit);
-  co_return walked ? found : tl::unexpected(walked.error());
+Task<> read_depth(const Source& source, size_t levels, std::vector<Level>& out,
+                  Result<void>& outcome) {
+  Result<std::vector<Level>> found = co_await depth(source, levels);
+  if (found) out = std::move(*found);
+  if (!found && (outcome || outcome.error() == Error::kUnavailable))
+    outcome = tl::unexpected(found.error());
 }
 
 }  // namespace
 
-Task<Result<Entry>> first(Source source) { return find(std::move(source), std::nullopt); }
-
-Task<Result<Entry>> locate(Source source, uint64_t id) { return find(std::move(source), id); }
+Task<Result<Entry>> locate(Source source, uint64_t id) {
+  Result<Entry> found = tl::unexpected(Error::kAbsent);
+  auto visit = [&](const Entry& entry) {
+    if (entry.key.id == id) found = entry;
+    return !found;
+  };
+  const Result<void> walked = co_await walk(source, kFirstBatch, visit);
+  co_return walked ? found : tl::unexpected(walked.error());
+}
 
 Task<Result<uint64_t>> count(Source source) {
   uint64_t entries = 0;
@@ -80,8 +83,21 @@ Task<Result<std::vector<Level>>> depth(Source source, size_t levels) {
     ++level.orders;
     return true;
   };
-  const Result<void> walked = co_await walk(source, kFirstBatch, visit);
+  // Each level has an entry at least, so that many are no waste.
+  const Result<void> walked = co_await walk(source, std::max(kFirstBatch, levels), visit);
   if (!walked) co_return tl::unexpected(walked.error());
+  co_return found;
+}
+
+Task<Result<Depths>> depths(Scheduler& scheduler, std::span<const Source> sources, size_t levels) {
+  Depths found(sources.size());
+  Result<void> outcome;
+  Group group(scheduler);
+  for (size_t i = 0; i < sources.size(); ++i) {
+    group.spawn(read_depth(sources[i], levels, found[i], outcome));
+  }
+  co_await group.join();
+  if (!outcome) co_return tl::unexpected(outcome.error());
   co_return found;
 }
 

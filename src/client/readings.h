@@ -3,10 +3,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <vector>
 
-#include "farlist/task.h"
 #include "farlist/types.h"
+#include "runtime/scheduler.h"
 
 namespace farlist::readings {
 
@@ -21,10 +22,11 @@ struct Source {
   std::function<void(const Cursor&)> forget;  // For a walk that stops before its end.
 };
 
-Task<Result<Entry>> first(Source source);
 Task<Result<Entry>> locate(Source source, uint64_t id);
 Task<Result<uint64_t>> count(Source source);
 Task<Result<void>> range(Source source, int64_t low, int64_t high, std::vector<Entry>& out);
 Task<Result<std::vector<Level>>> depth(Source source, size_t levels);
+// The same for several lists side by side.
+Task<Result<Depths>> depths(Scheduler& scheduler, std::span<const Source> sources, size_t levels);
 
 }  // namespace farlist::readings

@@ -30,7 +30,9 @@ enum class BootstrapStage : uint8_t { kSettingsProposed, kDone };
 
 // Waits until etcd answers and `farlist init` has reached `stage`, however long they take: a
 // machine's services start in any order. Logs what it is waiting for. Fails for a cluster of
-// another version.
-Answer<ClusterSettings> await_bootstrap(const std::string& cluster, BootstrapStage stage);
+// another version. If etcd holds no cluster, the settings that `recall` gives will do.
+Answer<ClusterSettings> await_bootstrap(
+    const std::string& cluster, BootstrapStage stage,
+    const std::function<std::optional<ClusterSettings>()>& recall = {});
 
 }  // namespace farlist

@@ -11,7 +11,7 @@ constexpr size_t kDoorsAtOnce = 128;
 
 Answer<void> check_closed_by(const Phase& phase, uint64_t run) {
   if (phase == Phase{Phase::kClosing, run}) return {};
-  return failure("another `down` has taken over");
+  return failure("another `down` or `accept` has taken over");
 }
 
 // For the two phases that `down` must not end.
@@ -50,7 +50,7 @@ Answer<void> Closure::announce() {
 Answer<void> Closure::check_phase(const Phase& own) {
   const Answer<ClusterSettings> settings = directory_->required_settings();
   FARLIST_TRY(settings);
-  if (settings->phase != own) return failure("another `down` has taken over");
+  if (settings->phase != own) return failure("another `down` or `accept` has taken over");
   return {};
 }
 
@@ -82,6 +82,15 @@ Answer<void> Closure::reopen(Whose closure) {
   }));
   FARLIST_TRY(set_homes(door_opened_by(run_), reopening));
   return directory_->end_phase(reopening);
+}
+
+Answer<void> Closure::finish_reopening() {
+  const Answer<ClusterSettings> settings = directory_->required_settings();
+  FARLIST_TRY(settings);
+  if (settings->phase.kind != Phase::kReopening) return {};
+  FARLIST_TRY(reopen(Whose::kAnybodys));
+  run_ = mix(run_);  // Q6: a tag that has opened homes must not close them.
+  return {};
 }
 
 // Janitors may make homes meanwhile. One that is made after the last look stays empty, since only a

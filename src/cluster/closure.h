@@ -1,5 +1,5 @@
 // Stops all updates of a cluster whose gateways may still be running, so that a dump has every one
-// that was ever acknowledged. The rules are Q1 to Q3, Q6 and Q7 of docs/rules.md.
+// that was ever acknowledged. The rules are Q1 to Q3, Q6 and Q7 of docs/rules/cluster.md.
 #pragma once
 
 #include <memory>
@@ -10,7 +10,7 @@
 
 namespace farlist {
 
-// One run of `down`. Of two runs, the later takes over, and the earlier then fails.
+// One run of `down` or `accept`. Of two runs, the later takes over, and the earlier then fails.
 class Closure {
  public:
   static Answer<Closure> connect(const std::string& cluster, const std::string& secret_file);
@@ -22,13 +22,18 @@ class Closure {
   // kept out until `reopen`. If an earlier run has saved the cluster, this one goes on under that
   // run's name and in its phase, since that run may yet stop the cluster.
   Answer<void> announce();
-  // Once this has succeeded, only clients with Options::passes_closure are served.
+  // Once this has succeeded, only clients for Purpose::kPassClosure are served.
   Answer<void> close_homes() { return set_homes(door_closed_by(run_), closed()); }
   // Fails unless the cluster has been closed ever since.
   Answer<void> check_still_closed();
   // Likewise, and then begins the phase `saved`, in which the cluster cannot be reopened.
   Answer<void> mark_saved();
   Phase saved() const { return {Phase::kSaved, run_}; }
+
+  // Ends a reopening that another run has left half done, which `announce` would refuse.
+  Answer<void> finish_reopening();
+
+  Engine& engine() { return *engine_; }
 
   enum class Whose : uint8_t { kOwn, kAnybodys };
   // Lets all clients trade again. It may be repeated after a failure.

@@ -27,6 +27,12 @@ Answer<void> validate(const ClusterSpec& spec) {
   if (spec.relay_columns != 0 && spec.transport != TransportKind::kTcp) {
     return failure("nodes relay only on tcp");
   }
+  if (spec.is_durable &&
+      (spec.transport != TransportKind::kTcp || spec.directory != DirectoryKind::kEtcd)) {
+    return failure(
+        "--durable takes --transport tcp and --directory etcd, which it implies. Only there do "
+        "nodes have witnesses, who can tell an old disk");
+  }
   return {};
 }
 

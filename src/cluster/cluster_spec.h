@@ -25,6 +25,7 @@ struct ClusterSpec {
   uint32_t relay_columns = 0;  // As in ClusterSettings.
   bool relay_always = false;   // Likewise.
   Phase phase{};               // Likewise.
+  bool is_durable = false;     // Likewise.
   uint32_t janitors = 2;
   uint32_t clients = 0;  // How many client processes to check this host's limits for.
   ChildLifetime lifetime = ChildLifetime::kDetached;

@@ -12,6 +12,7 @@
 
 #include "base/files.h"
 #include "base/wait_until.h"
+#include "cluster/control_block.h"
 #include "directory/location.h"
 
 namespace farlist {
@@ -20,11 +21,13 @@ namespace {
 constexpr std::string_view kShmNameFile = Location::kShmNameFile;
 constexpr std::string_view kProcesses = Location::kProcessesFolder;
 constexpr std::string_view kEtcdData = "etcd";
+constexpr std::string_view kDurableData = "durable";
 constexpr std::string_view kLogs = "logs";
 constexpr std::string_view kLockName = ".farlist-lock";
 // In the order in which they are removed.
-constexpr std::array kClusterFiles = {Location::kStoreAddressFile, Location::kSecretFile, kEtcdData,
-                                      kProcesses, kShmNameFile};
+constexpr std::array kClusterFiles = {
+    kDurableData, Location::kStoreAddressFile, Location::kSecretFile, kEtcdData, kProcesses,
+    kShmNameFile};
 
 std::string prefix_of(Role role) {
   constexpr std::array kPrefixes = {"node-", "janitor-", "etcd-"};
@@ -94,6 +97,10 @@ Answer<Folder> Folder::open(const std::filesystem::path& path, IfMissing if_miss
 
 std::filesystem::path Folder::secret_file() const { return path_ / Location::kSecretFile; }
 std::filesystem::path Folder::etcd_data() const { return path_ / kEtcdData; }
+std::filesystem::path Folder::durable_data() const { return path_ / kDurableData; }
+std::filesystem::path Folder::data_of_node(size_t id) const {
+  return durable_data() / name_of(Role::kNode, id);
+}
 std::filesystem::path Folder::processes() const { return path_ / kProcesses; }
 std::filesystem::path Folder::log(Role role, size_t index) const {
   return path_ / kLogs / (name_of(role, index) + ".log");
@@ -161,6 +168,15 @@ Answer<void> Folder::initialize(const std::string& shm_name) {
   FARLIST_TRY(trusted_folder(path_ / kProcesses, IfMissing::kCreate));
   FARLIST_TRY(trusted_folder(path_ / kLogs, IfMissing::kCreate));
   return {};
+}
+
+Answer<void> Folder::make_shared_files() const {
+  const Answer<std::string> name = shm_name();
+  const Answer<std::string> own = identity();
+  FARLIST_TRY(name);
+  FARLIST_TRY(own);
+  FARLIST_TRY(write_private_file(owner_path(*name), *own));
+  return ControlBlock::open(*name) ? Answer<void>() : ControlBlock::create(*name);
 }
 
 void Folder::clear() const {

@@ -5,6 +5,7 @@
 //   processes/ROLE-N     the latest process in each role: its pid and when it started
 //   processes/farlist-*  a node's proof of life (membership/life_lock.h)
 //   etcd/                the members' data
+//   durable/             each node's data folder, and how to start again (local/revival.h)
 //   logs/ROLE-N.log      these stay when the cluster goes
 //
 // Each process holds a lock on its file in processes/ for as long as it lives. The lock decides
@@ -54,6 +55,8 @@ class Folder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path secret_file() const;
   std::filesystem::path etcd_data() const;
+  std::filesystem::path durable_data() const;
+  std::filesystem::path data_of_node(size_t id) const;
   std::filesystem::path processes() const;
   std::filesystem::path log(Role role, size_t index) const;
 
@@ -69,6 +72,12 @@ class Folder {
   Answer<std::string> identity() const;
   // Makes this a cluster's folder. Refuses to touch files of the same names that are not ours.
   Answer<void> initialize(const std::string& shm_name);
+  // Makes the files in /dev/shm that every cluster has, unless it has them. One holds the
+  // `identity` of their folder.
+  Answer<void> make_shared_files() const;
+  static std::string owner_path(const std::string& shm_name) {
+    return "/dev/shm/" + shm_name + ".owner";
+  }
   // Removes the cluster's files, except for the logs.
   void clear() const;
   // Whether `clear` would remove that file.

@@ -28,14 +28,6 @@ std::vector<std::string> urls_of_members(const std::string& url) {
   return urls;
 }
 
-Answer<ClusterSettings> settings_in(Store& unheeding) {
-  return unheeding.get(records::kSettingsKey).map(without_base).and_then(records::decode_settings);
-}
-
-std::string tombstone_key(fabric::ClusterId id) {
-  return fmt::format("{}removed/{}", Store::kLastingPrefix, id);
-}
-
 // A line for each node of the last cluster that was founded: its id, a tab, and its place.
 constexpr std::string_view kFormerIdsKey = "~ids";
 static_assert(kFormerIdsKey.front() == Store::kLastingPrefix);
@@ -65,7 +57,7 @@ Answer<ClusterSettings> remove_at(const std::string& url, const std::optional<Ph
   FARLIST_TRY(check_binding(settings->cluster_id));
   if (only && settings->cluster_id != *only) return failure("another cluster has its name");
   if (only_in && settings->phase != *only_in) return failure("another command has taken over");
-  std::vector<Record> lasting{{tombstone_key(settings->cluster_id)}};
+  std::vector<Record> lasting{{Tombstone::key(settings->cluster_id)}};
   if (settings->bootstrapped) {
     const Answer<std::vector<Record>> nodes = (*store)->list(records::kNodePrefix);
     FARLIST_TRY(nodes);
@@ -109,18 +101,6 @@ Answer<NodeId> add_node_as_before(ClusterDirectory& directory, const Registratio
     }
   }
   return directory.add_node(newcomer, [&](NodeId id) { return ranks[id]; });
-}
-
-bool Tombstone::is_there() {
-  if (!unheeding_) unheeding_ = open_unheeding(cluster_).value_or(nullptr);
-  return unheeding_ && unheeding_->get(tombstone_key(id_)).value_or(Record()).version != 0;
-}
-
-bool Tombstone::ends_the_wait() {
-  if (is_there()) return true;
-  if (!unheeding_) return false;
-  const Answer<ClusterSettings> settings = settings_in(*unheeding_);
-  return settings && settings->cluster_id != id_;
 }
 
 }  // namespace farlist

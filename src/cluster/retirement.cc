@@ -4,10 +4,11 @@
 #include <set>
 #include <thread>
 
+#include "base/wait_until.h"
 #include "client/connect.h"
-#include "cluster/observer.h"
 #include "directory/etcd_client.h"
-#include "directory/records.h"
+#include "inspect/observer.h"
+#include "membership/lease.h"
 
 namespace farlist {
 namespace {
@@ -74,6 +75,20 @@ Answer<void> end_if_unneeded(ClusterDirectory& directory, const NodeInfo& node, 
   return directory.declare_ended_as_heir(*claimed, for_good);
 }
 
+// For a node whose witnesses have rebooted with it. They cannot take a fence before their own heirs
+// serve. Its heir has the proof of its end, and may lack only the operator's word (fate.h).
+bool leave_to_its_heir(ClusterDirectory& directory, const NodeInfo& node) {
+  constexpr Nanos kTimeToTakeOver = 3 * Lease::kLength;
+  const Answer<NodeInfo> claimed = directory.node(node.id);
+  if (!claimed || claimed->incarnation != node.incarnation || claimed->heir_since == 0)
+    return false;
+  const auto has_passed = [&] {
+    return directory.node(node.id).value_or(node).incarnation != node.incarnation;
+  };
+  return waive_copies(directory.store(), *claimed) &&
+         wait_until(kTimeToTakeOver, has_passed, RollCall::kCallPeriod);
+}
+
 }  // namespace
 
 // That a home's other nodes answer is not enough, since one that has been started again has
@@ -83,17 +98,12 @@ Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, 
   FARLIST_TRY(placements);
   const Answer<std::vector<NodeInfo>> nodes = directory.nodes();
   FARLIST_TRY(nodes);
-  const Answer<std::vector<Record>> leases = directory.store().list(records::kLeasePrefix);
-  FARLIST_TRY(leases);
-  std::set<fabric::Incarnation> fenced;
-  for (const Record& record : *leases) {
-    const Answer<LeaseRecord> lease = LeaseRecord::decode(record);
-    if (lease && lease->is_fenced()) fenced.insert(lease->incarnation);
-  }
+  const Answer<std::set<fabric::Incarnation>> fenced = fenced_processes(directory.store());
+  FARLIST_TRY(fenced);
   std::map<NodeId, Seat> others;
   for (const NodeInfo& node : *nodes) {
-    if (node.id != id && !node.ended && !fenced.contains(node.incarnation))
-      others[node.id] = Seat::of(node);
+    const bool is_being_given_up = node.heir_since != 0 || fenced->contains(node.incarnation);
+    if (node.id != id && !node.ended && !is_being_given_up) others[node.id] = Seat::of(node);
   }
   const auto key_at = [&](Site site) {
     const auto other = others.find(site.node);
@@ -116,28 +126,24 @@ Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, 
 
 Answer<Coroner> open_coroner(const std::string& cluster, const std::string& secret_file) {
   Answer<Coroner> coroner = Coroner::open(cluster, secret_file);
-  if (coroner) coroner->spare_waits_by(require_dispensable);
+  if (coroner) coroner->judge_copies_by(require_dispensable);
   return coroner;
 }
 
 // The record is read first, so that a process that starts meanwhile is not the one retired.
 Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
-                         bool for_good, bool gives_up_data) {
-  Answer<Coroner> coroner = open_coroner(cluster, secret_file);
-  FARLIST_TRY(coroner);
-  ClusterDirectory& directory = coroner->directory();
-  FARLIST_TRY(compatible_settings(directory));
+                         Retirement how) {
+  Answer<Coroner> opened = open_coroner(cluster, secret_file);
+  FARLIST_TRY(opened);
+  Coroner& coroner = *opened;
+  ClusterDirectory& directory = coroner.directory();
+  const Answer<ClusterSettings> settings = compatible_settings(directory);
+  FARLIST_TRY(settings);
   const Answer<std::optional<Registration>> found = directory.registration(id);
   FARLIST_TRY(found);
   if (!*found) return failure("there is no node {}", id);
-  return retire_process(*coroner, cluster, secret_file, (*found)->node, {for_good, gives_up_data});
-}
-
-Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
-                            const std::string& secret_file, const NodeInfo& node, Retirement how) {
-  const auto [for_good, gives_up_data] = how;
-  const NodeId id = node.id;
-  ClusterDirectory& directory = coroner.directory();
+  const NodeInfo& node = (*found)->node;
+  const auto [for_good, gives_up_data, etcd, said] = how;
   // This process may stall after any check. So these are repeated once the node can no longer wake
   // unnoticed. Only a cluster with leases gets that far.
   const CheckGrounds check_grounds = [&]() -> Answer<void> {
@@ -148,18 +154,22 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   if (const Fate fate = coroner.fate_of(node);
       !node.is_reservation() && fate.kind == Fate::kEnded) {
     if (!fate.term) FARLIST_TRY(directory.check_not_gone_back());  // No witness was asked.
-    if (!gives_up_data) FARLIST_TRY(coroner.check_may_forget(fate));
-    return coroner.bring_to_an_end(node, for_good, check_grounds);  // Nothing is left to give up.
+    return coroner.bring_to_an_end(node, for_good, check_grounds, etcd, said);  // No copy is left.
   }
 
-  Answer<Observer> observer = Observer::connect(cluster, secret_file);
-  FARLIST_TRY(observer);
   Ledgers* const ledgers = coroner.ledgers();
+  // Until the founding no client can connect, but heirs may already wait for the operator's word.
+  std::optional<Observer> observer;
+  if (settings->bootstrapped || ledgers == nullptr) {
+    Answer<Observer> connected = Observer::connect(cluster, secret_file);
+    FARLIST_TRY(connected);
+    observer.emplace(std::move(*connected));
+  }
   const auto require_silence = [&]() -> Answer<void> {
-    FARLIST_TRY(observer->refresh());
+    if (observer) FARLIST_TRY(observer->refresh());
     const bool votes = ledgers != nullptr && node.ledger != 0 &&
                        !ledgers->answering({Seat::of(node)}, kTimeToVote).empty();
-    if (!votes && !observer->answers(id)) return {};
+    if (!votes && !(observer && observer->answers(id))) return {};
     return failure("node {} is running. To remove it, drain it and then stop it", id);
   };
   FARLIST_TRY(require_silence());
@@ -168,18 +178,20 @@ Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
   FARLIST_TRY(coroner.check_not_beating(node));
   if (ledgers != nullptr && !gives_up_data) {
     // A process that had only just been killed has let go of its lock by now.
-    const Fate fate = coroner.fate_of(node);
-    if (fate.kind != Fate::kEnded) FARLIST_TRY(require_dispensable(directory, *ledgers, id));
-    FARLIST_TRY(coroner.check_may_forget(fate));
+    if (coroner.fate_of(node).kind != Fate::kEnded)
+      FARLIST_TRY(require_dispensable(directory, *ledgers, id));
   }
-  Answer<void> ended = coroner.bring_to_an_end(node, for_good, check_grounds);
+  Answer<void> ended = coroner.bring_to_an_end(node, for_good, check_grounds, etcd, said);
   if (ended || ledgers == nullptr) return ended;
+  if (gives_up_data && leave_to_its_heir(directory, node)) return {};
   const auto strict = open_directory(cluster, secret_file);
   FARLIST_TRY(strict);
   FARLIST_TRY(compatible_settings(**strict));
-  return end_if_unneeded(**strict, node, for_good, check_grounds).or_else([&](const std::string&) {
-    return ended;
-  });
+  const CheckGrounds check_with_majority = [&] {
+    return check_grounds().and_then([&] { return coroner.check_may_forget(node, Fate()); });
+  };
+  return end_if_unneeded(**strict, node, for_good, check_with_majority)
+      .or_else([&](const std::string&) { return ended; });
 }
 
 }  // namespace farlist

@@ -12,20 +12,17 @@
 
 namespace farlist {
 
-// Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
-// `for_good` also gives up the room that is kept for its return (placement/capacity.h).
-// Without `gives_up_data` it refuses a node that a home may not be able to do without.
-Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
-                         bool for_good, bool gives_up_data);
-
 struct Retirement {
-  bool for_good = false;
-  bool gives_up_data = false;
+  bool for_good =
+      false;  // Also gives up the room that is kept for its return (placement/capacity.h).
+  bool gives_up_data = false;  // Otherwise a node that a home may not do without is refused.
+  EtcdIs etcd = EtcdIs::kInDoubt;
+  ProcessIs process = ProcessIs::kInDoubt;
 };
 
-// The same for one process of a node. It fails if the node has another by then.
-Answer<void> retire_process(Coroner& coroner, const std::string& cluster,
-                            const std::string& secret_file, const NodeInfo& node, Retirement how);
+// Takes some seconds, for a roll call (mirror/roll_call.h), unless the node is retired already.
+Answer<void> retire_node(const std::string& cluster, const std::string& secret_file, NodeId id,
+                         Retirement how);
 
 // A Coroner::CheckDispensable, and a coroner that has it.
 Answer<void> require_dispensable(ClusterDirectory& directory, Ledgers& ledgers, NodeId id);

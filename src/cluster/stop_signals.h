@@ -8,8 +8,8 @@
 
 namespace farlist {
 
-// Blocks SIGINT and SIGTERM during its lifetime, in this thread and in those that the thread
-// starts. A signal that nobody has taken by then is delivered on destruction.
+// Blocks SIGINT, SIGTERM and SIGQUIT during its lifetime, in this thread and in those that the
+// thread starts. A signal that nobody has taken by then is delivered on destruction.
 class StopSignals {
  public:
   StopSignals() {
@@ -28,20 +28,24 @@ class StopSignals {
                                [&](int number) { return sigismember(&pending, number) == 1; });
   }
 
-  // Waits for a signal, and consumes it. Gives its sender.
-  pid_t take() const {
+  // Drops those that are pending, and all that are to come. For a process that is about to exit.
+  static void ignore_from_now_on() {
+    for (const int number : kNumbers) std::signal(number, SIG_IGN);
+  }
+
+  struct Signal {
+    int number = 0;
+    pid_t sender = 0;
+  };
+  // Waits for a signal, and consumes it.
+  Signal take() const {
     siginfo_t signal{};
     while (sigwaitinfo(&held_, &signal) < 0) continue;  // Interrupted, as by SIGCONT.
-    return signal.si_pid;
-  }
-  // The same, but gives up after `limit`. Returns whether one came.
-  bool take_within(Nanos limit) const {
-    const timespec span{limit / kSecond, limit % kSecond};
-    return sigtimedwait(&held_, nullptr, &span) > 0;
+    return {signal.si_signo, signal.si_pid};
   }
 
  private:
-  static constexpr std::array kNumbers = {SIGINT, SIGTERM};
+  static constexpr std::array kNumbers = {SIGINT, SIGTERM, SIGQUIT};
 
   sigset_t held_{};
   sigset_t before_{};

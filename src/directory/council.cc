@@ -42,6 +42,13 @@ bool Council::is_carried_by(const Seats& in_favour, const Seats& ended) const {
   return carries(seats) && carries(outgoing);
 }
 
+Answer<Mark> Mark::latest_in(Store& store) {
+  const auto decode = [](const Record& head) {
+    return etcd::Sighting::decode(0, std::array{etcd::Stored{head}});
+  };
+  return store.get(etcd::kHeadKey).and_then(decode).map(of);
+}
+
 Answer<bool> Mark::is_in(Store& store) const {
   const std::array keys{std::string(etcd::kGenerationKey), etcd::trace_key(trace())};
   return store.get_each(keys).map([this](const std::vector<Record>& held) {

@@ -56,6 +56,7 @@ struct Mark {
   uint64_t word = 0;
 
   static Mark of(const etcd::Sighting& write) { return {write.count << 16 | write.trace}; }
+  static Answer<Mark> latest_in(Store& store);
   uint64_t count() const { return word >> 16; }
   uint32_t trace() const { return word & 0xFFFF; }
 

@@ -32,6 +32,16 @@ struct [[gnu::packed]] Request {
   std::array<Cas, kVerbs> verbs;
 };
 
+Request<3> about_a_vote(uint32_t id, fabric::RegionId address, NodeId node, Ledgers::Swap beat,
+                        Ledgers::Swap notch, Ledgers::Swap stamp) {
+  const uint32_t offset = ledger::beat_of(node);
+  Request<3> request{.id = id,
+                     .verbs = {cas_of(offset, beat), cas_of(offset + sizeof(uint64_t), notch),
+                               cas_of(ledger::stamp_of(node), stamp)}};
+  request.address.region = address;
+  return request;
+}
+
 struct [[gnu::packed]] Probe {
   uint32_t id;
   uint32_t reply_bytes = 64;
@@ -96,10 +106,17 @@ void Ledgers::cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t
   send(seat, expected, std::as_bytes(std::span(&request, 1)));
 }
 
-void Ledgers::cas_two(const Seat& seat, uint32_t offset, Swap first, Swap next) {
-  const Request<2> request{
-      .id = next_id_, .verbs = {cas_of(offset, first), cas_of(offset + sizeof(uint64_t), next)}};
-  send(seat, first.expected, std::as_bytes(std::span(&request, 1)));
+void Ledgers::ask_for_vote(const Seat& seat, NodeId node, Swap beat, Swap notch, Swap stamp) {
+  Request<3> request = about_a_vote(next_id_, fabric::kForAVote, node, beat, notch, stamp);
+  const size_t left_out = stamp.desired == 0 ? 1 : 0;
+  request.chain.verbs -= left_out;
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(&request, 1));
+  send(seat, beat.expected, bytes.first(bytes.size() - left_out * sizeof(Cas)));
+}
+
+void Ledgers::read_vote(const Seat& seat, NodeId node) {
+  const Request<3> request = about_a_vote(next_id_, fabric::kEvenInDoubt, node, {}, {}, {});
+  send(seat, 0, std::as_bytes(std::span(&request, 1)));
 }
 
 // Requires that the message bears the next id.
@@ -111,7 +128,7 @@ void Ledgers::send(const Seat& seat, uint64_t expected, std::span<const std::byt
 
 std::vector<Ledgers::Reply> Ledgers::collect(Nanos limit) {
   poll();
-  if (replies_.empty()) {
+  if (replies_.empty() && limit > 0) {
     transport_->wait(limit);
     poll();
   }
@@ -167,6 +184,7 @@ void Ledgers::on_reply(NodeId link, std::span<const uint64_t> words) {
     if (id == words.front() && words.size() >= kReplyWords) {
       reply.found = words[kReplyWords - 1];
       if (words.size() > kReplyWords) reply.found_next = words[kReplyWords];
+      if (words.size() > kReplyWords + 1) reply.found_stamp = words[kReplyWords + 1];
     }
     replies_.push_back(std::move(reply));
     if (id == words.front()) return;

@@ -18,7 +18,8 @@ namespace farlist {
 namespace ledger {
 constexpr uint32_t kMark = 16;
 // The next word is that node's notch.
-constexpr uint32_t beat_of(NodeId node) { return 64 + 2 * sizeof(uint64_t) * node; }
+constexpr uint32_t beat_of(NodeId node) { return 64 + 3 * sizeof(uint64_t) * node; }
+constexpr uint32_t stamp_of(NodeId node) { return beat_of(node) + 2 * sizeof(uint64_t); }
 // See cluster/attendance.h.
 constexpr uint32_t kJanitors = 4000;
 constexpr uint32_t sign_of_janitor(uint32_t id) {
@@ -36,7 +37,8 @@ class Ledgers final : private fabric::Receiver {
     uint64_t expected = 0;
     std::optional<uint64_t> found;  // Nothing if the connection broke.
     uint32_t round = 0;
-    uint64_t found_next = 0;  // Only after `cas_two`.
+    uint64_t found_next = 0;  // A notch.
+    uint64_t found_stamp = 0;
   };
   struct Swap {
     uint64_t expected = 0;
@@ -54,8 +56,10 @@ class Ledgers final : private fabric::Receiver {
   // Replies bear the round in which they were asked for.
   uint32_t begin_round();
   void cas(const Seat& seat, uint32_t offset, uint64_t expected, uint64_t desired);
-  // One for the word at `offset` and one for the next. Each succeeds or fails by itself.
-  void cas_two(const Seat& seat, uint32_t offset, Swap first, Swap next);
+  // Each CAS succeeds or fails by itself. That of the stamp is left out if it desires zero.
+  void ask_for_vote(const Seat& seat, NodeId node, Swap beat, Swap notch, Swap stamp);
+  // Reads those three words, even of a node that is in doubt (G12).
+  void read_vote(const Seat& seat, NodeId node);
   void read(const Seat& seat, uint32_t offset) { cas(seat, offset, 0, 0); }
   // Waits at most `limit` for replies, and may return early with none.
   std::vector<Reply> collect(Nanos limit);
@@ -71,8 +75,8 @@ class Ledgers final : private fabric::Receiver {
   Nanos now() { return transport_->now(); }
   // Replies that come meanwhile are dropped.
   void pause(Nanos span);
-  // From now on `collect` returns while `source` is readable.
-  Answer<void> wake_on(const Descriptor& source) { return transport_->wake_on(source); }
+  // For a keeper's, which never probes. From now on `collect` returns while `bell` is readable.
+  Answer<void> serve_keeper(const Descriptor& bell) { return transport_->serve_keeper(bell); }
 
   fabric::ClusterId cluster() const { return cluster_; }
 

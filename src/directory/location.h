@@ -44,7 +44,7 @@ class Location {
                                                            Heed::Kind heed = Heed::kCouncil) const;
 
   // Reads `file` if it is given, else $FARLIST_SECRET_FILE, else the folder's own secret. Returns
-  // an empty string if there is none of these.
+  // an empty string if there is none of these. While the secret is being changed, it has two lines.
   Answer<std::string> read_secret(std::string file) const;
 
  private:
@@ -52,11 +52,16 @@ class Location {
   std::string store_address_;
 };
 
-// Where a cluster that has a folder keeps the ledgers that belong to its locks, so that a server
-// reaches them without waiting for a disk.
-inline std::filesystem::path shared_locks_of(const std::string& shm_name) {
-  return "/dev/shm/" + shm_name + ".locks";
-}
+// While this lives, `read_secret` gives the whole process what that file held at first. A server
+// goes on demanding the secret that it began with, so its later connections must use the same.
+// There may be one at a time.
+class HeldSecret {
+ public:
+  HeldSecret(std::string file, std::string secret);
+  HeldSecret(const HeldSecret&) = delete;
+  HeldSecret& operator=(const HeldSecret&) = delete;
+  ~HeldSecret();
+};
 
 // Shorthand for those who need nothing else of the location.
 Answer<std::unique_ptr<ClusterDirectory>> open_directory(const std::string& cluster,

@@ -69,8 +69,9 @@ SeatNews SeatNews::of(const Seats& seats, std::span<const NodeInfo> records) {
     if (record == records.end()) continue;
     if (record->ended || record->ledger != seat.ledger) {
       news.ended.push_back(seat);
-      if (record->ledger == seat.ledger && record->has_bequeathed())
-        news.bequeathed.push_back(seat);
+      if (record->ledger == seat.ledger && record->has_exited && !record->has_bequeathed()) {
+        news.gone.push_back(seat);
+      }
     } else if (record->peer() != seat.peer) {
       news.moved.push_back(Seat::of(*record));
     }

@@ -42,10 +42,9 @@ bool have_quorum(const Seats& seats, const Seats& in_favour, const Seats& ended,
 
 // What the nodes' records say has become of some seats.
 struct SeatNews {
-  Seats ended;  // Nobody serves their ledgers.
-  Seats
-      bequeathed;  // Those of the ended whose ledgers await an heir. The others are gone for good.
-  Seats moved;     // With the processes that now serve their ledgers.
+  Seats ended;  // The directory names nobody who serves their ledgers.
+  Seats gone;   // Those of them that can never vote again, wherever the caller is.
+  Seats moved;  // With the processes that now serve their ledgers.
 
   // Requires that the nodes' records are no older than the one that names the seats.
   static SeatNews of(const Seats& seats, std::span<const NodeInfo> records);

@@ -11,6 +11,7 @@
 #include "base/answer.h"
 #include "base/files.h"
 #include "base/progress.h"
+#include "client/connect.h"
 #include "dump/entry_file.h"
 #include "farlist/async_client.h"
 
@@ -40,6 +41,7 @@ struct DumpJob {
   Options options;
   std::shared_ptr<EntryFile> spool;  // Where the entries go.
   Progress progress;
+  Purpose purpose = Purpose::kUse;  // Of those clients.
   Nanos least_wait = 0;  // For a node's answer. A dump raises it if the nodes may be slow.
 };
 

@@ -17,12 +17,12 @@
 #include "base/decimal.h"
 #include "base/files.h"
 #include "dump/dump.h"
-#include "list/catalogue.h"
+#include "list/names/catalogue.h"
 
 namespace farlist {
 namespace {
 
-constexpr std::string_view kMagic = "farlist dump ";
+constexpr std::string_view kMagic = EntryFile::kMagic;
 constexpr uint32_t kVersion = 2;
 constexpr size_t kChecksumBytes = crypto_generichash_BYTES;
 

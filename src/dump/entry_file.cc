@@ -38,12 +38,17 @@ Answer<std::shared_ptr<EntryFile>> EntryFile::open(const std::filesystem::path& 
     opened->modified_ = status.st_mtim;
     return opened;
   }
-  const Answer<std::string> bytes = read_all(file.get(), path);
-  FARLIST_TRY(bytes);
   Descriptor in_memory(memfd_create("farlist-dump", MFD_CLOEXEC));
   if (!in_memory) return system_failure("cannot read {}", path.string());
   auto copy = std::make_shared<EntryFile>(std::move(in_memory), path);
-  FARLIST_TRY(copy->append(*bytes));
+  std::string beginning;
+  for (std::string buffer(1 << 16, '\0'); kMagic.starts_with(beginning);) {
+    const ssize_t got = ::read(file.get(), buffer.data(), buffer.size());
+    if (got < 0) return system_failure("cannot read {}", path.string());
+    if (got == 0) break;
+    beginning += buffer.substr(0, std::min<size_t>(got, kMagic.size() - beginning.size()));
+    FARLIST_TRY(copy->append(std::string_view(buffer).substr(0, got)));
+  }
   return copy;
 }
 

@@ -19,12 +19,13 @@ namespace farlist {
 // place in a dump.
 class EntryFile {
  public:
+  static constexpr std::string_view kMagic = "farlist dump ";  // How every dump begins.
   static constexpr size_t kEntryBytes = 40;
   static constexpr size_t kEntryBytesWithoutAccount = 32;
 
   // The spool is on the file system of `target`.
   static Answer<std::shared_ptr<EntryFile>> spool_beside(const std::filesystem::path& target);
-  // A pipe is first read to its end, into memory.
+  // A pipe is first read into memory: to its end, unless it begins as no dump does.
   static Answer<std::shared_ptr<EntryFile>> open(const std::filesystem::path& path);
 
   EntryFile(Descriptor file, std::string name) : file_(std::move(file)), name_(std::move(name)) {}

@@ -111,7 +111,7 @@ Task<Change> RunLoader::link(Attempt attempt, Run& run) {
 std::optional<HomeId> RunLoader::choose_home(const Run& run) {
   constexpr int kDraws = 4;
   Homes& homes = memory_.homes();
-  const uint32_t usable = memory_.geometry().slots().size() / kColumns * (kColumns - 1);
+  const uint32_t usable = memory_.geometry().open_slots().size() / kColumns * (kColumns - 1);
   const auto has_room = [&](HomeId one) { return homes.writable(one) && looked_at_[one] < usable; };
   const HomeId own = head_of(run.list).home();
   if (run.beside_head && has_room(own)) return own;
@@ -127,7 +127,7 @@ std::optional<HomeId> RunLoader::choose_home(const Run& run) {
 // Three round trips. It may get fewer slots than are wanted.
 Task<> RunLoader::claim(Attempt attempt, HomeId home, size_t wanted, Run& run) {
   constexpr size_t kSpare = 2;  // For the heads and names among them.
-  const BlockRange& range = memory_.geometry().slots();
+  const BlockRange range = memory_.geometry().open_slots();
   const uint32_t rows = range.size() / kColumns;
   const uint32_t first = looked_at_[home];
   const auto end = static_cast<uint32_t>(

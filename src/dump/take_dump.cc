@@ -5,12 +5,12 @@
 
 #include "base/check.h"
 #include "base/for_each_concurrently.h"
-#include "cluster/observer.h"
-#include "cluster/status.h"
 #include "dump/dump.h"
 #include "dump/reach.h"
-#include "dump/survivors.h"
+#include "inspect/observer.h"
+#include "inspect/survivors.h"
 #include "membership/lease.h"
+#include "status/status.h"
 
 namespace farlist {
 namespace {
@@ -51,7 +51,7 @@ struct Reading {
 };
 
 Answer<AsyncClient> connect_client(const DumpJob& job) {
-  Answer<AsyncClient> client = AsyncClient::connect(job.cluster, job.options);
+  Answer<AsyncClient> client = connect_for(job.purpose, job.cluster, job.options);
   const Nanos wait = std::max(job.least_wait, kLeastWait);
   if (client) client->engine().memory().batcher().wait_at_least(wait);
   return client;

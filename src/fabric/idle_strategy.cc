@@ -160,4 +160,36 @@ Nanos IdleStrategy::spin_or_yield(Nanos now, bool awaits_reply) {
   return after;
 }
 
+// A short time slice lets the thread go first when it wakes on a busy core.
+LoopbackPolling::LoopbackPolling(bool on_loopback, Core core)
+    : on_loopback_(on_loopback), core_(core) {
+  if (core == Core::kSpare) shorten_time_slice();
+}
+
+bool LoopbackPolling::has_a_core_for_it() const {
+  return on_loopback_ && !idle_.crowded() && !has_cpu_quota.load(std::memory_order_relaxed);
+}
+
+bool LoopbackPolling::goes_on(Nanos now) {
+  constexpr Nanos kTurnOfAnother = kMillisecond;
+  constexpr Nanos kTimeBetweenTries = 20 * kMillisecond;
+  if (!on_loopback_ || idle_.should_sleep(now) || now < next_try_at_) return false;
+  const Nanos after = idle_.spin_or_yield(now);
+  if (core_ == Core::kSpare && after - now > kTurnOfAnother) {
+    next_try_at_ = after + kTimeBetweenTries;
+  }
+  return true;
+}
+
+std::unique_lock<std::mutex> lock_soon(std::mutex& mutex) {
+  constexpr Nanos kLongestSpin = 30 * kMicrosecond;
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (lock) return lock;
+  for (const Nanos until = monotonic_now() + kLongestSpin; monotonic_now() < until; pause_core()) {
+    if (lock.try_lock()) return lock;
+  }
+  lock.lock();
+  return lock;
+}
+
 }  // namespace farlist::fabric

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <ctime>
+#include <mutex>
 
 #include "base/time.h"
 
@@ -73,6 +74,31 @@ class IdleStrategy {
   Nanos away_ = 0;  // The length of the last yield.
   bool has_yielded_ = false;
 };
+
+// For a node's threads on TCP. On loopback, waking one takes longer than its work, so it polls.
+// One that has only a *spare* core sleeps if that is in demand, since a thread that wakes goes
+// first, and one that yields goes last.
+class LoopbackPolling {
+ public:
+  enum class Core : uint8_t { kOwn, kSpare };
+
+  LoopbackPolling(bool on_loopback, Core core);
+
+  void note_work(Nanos now) { idle_.note_work(now); }
+  // False if the thread should sleep. Otherwise it has passed a moment.
+  bool goes_on(Nanos now);
+  // Whether the thread polls for as long as it stays busy, and is seldom away for long.
+  bool has_a_core_for_it() const;
+
+ private:
+  const bool on_loopback_;
+  const Core core_;
+  IdleStrategy idle_;
+  Nanos next_try_at_ = 0;  // Whether its core has become free.
+};
+
+// For a mutex that is held for microseconds. It spins for about as long as a sleep would take.
+std::unique_lock<std::mutex> lock_soon(std::mutex& mutex);
 
 inline timespec to_timespec(Nanos span) { return {span / kSecond, span % kSecond}; }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fabric/held_replies.h"
+#include "fabric/serve.h"
 
 namespace farlist::fabric {
 
@@ -12,25 +12,28 @@ class Pass {
   explicit Pass(Gate* gate = nullptr, Reach reach = Reach::kAll)
       : gate_(gate), reach_(reach), arrival_(gate != nullptr ? gate->arrive() : 0) {}
 
-  bool reaches(RegionId first) const { return reach_ == Reach::kAll || first == kToTheLedger; }
+  bool reaches(Target target) const { return reach_ == Reach::kAll || target == Target::kLedger; }
   void challenge() {
     if (gate_ != nullptr) ticket_ = gate_->challenge();
   }
   bool is_valid() const {
     return gate_ == nullptr || (gate_->has_vetted(arrival_) && gate_->admits(ticket_));
   }
-  NodeMemory* ledger() const { return gate_ != nullptr ? &gate_->ledger() : nullptr; }
-
-  // Runs the message. Its reply goes into `out`, but only by `release` if it is to be held (G7).
-  void run(NodeMemory& memory, const CheckedMessage& message, bool is_exempt, FrameQueue& out) {
-    const bool is_held = gate_ != nullptr && !is_exempt;
-    const size_t most = message.reply_words * sizeof(uint64_t);
-    std::byte* const reply = is_held ? held_.reserve(most) : out.reserve_frame(most);
-    const size_t bytes = memory.run(message, reinterpret_cast<uint64_t*>(reply)) * sizeof(uint64_t);
-    is_held ? held_.commit(*gate_, bytes) : out.commit_frame(bytes);
+  // Whether a message for `target` may run now.
+  bool admits(Target target) const {
+    if (gate_ != nullptr && gate_->is_backed_up()) return false;
+    if (target == Target::kLedger) return !gate_->is_reloaded() && !gate_->is_disowned();  // G4
+    return target == Target::kProbes || is_valid();                                        // G5
   }
-  void release(FrameQueue& out) {
-    if (gate_ != nullptr) held_.release(*gate_, [&](auto reply) { out.push(reply); });
+
+  // Runs the message. Its reply comes out by `release`.
+  void run(Service& service, Target target, const CheckedMessage& message) {
+    std::byte* const reply = held_.reserve(message.reply_words * sizeof(uint64_t));
+    const auto [words, hold] = service.run(target, message, reinterpret_cast<uint64_t*>(reply));
+    held_.commit(hold, words * sizeof(uint64_t));
+  }
+  void release(const Service& service, FrameQueue& out) {
+    held_.release(service, [&](auto reply) { out.push(reply); });
   }
   size_t held_bytes() const { return held_.bytes(); }
 

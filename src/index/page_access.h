@@ -27,11 +27,26 @@ inline void change_cell(Chain& chain, const CellRef& at, const Cell& next) {
   }
 }
 
+// The same without results. A vacant cell takes a single verb.
+[[gnu::always_inline]] inline void change_cell_blindly(Chain& chain, const CellRef& at,
+                                                       const Cell& next) {
+  const uint32_t width = Page::width(at.level);
+  const Address first = Page::word(at.page, Page::kFirstCellWord + at.index * width);
+  if (at.cell == Cell()) {
+    chain.cas_each(first.offset, 0, std::span(next.words).first(width));
+    return;
+  }
+  for (uint32_t i = 0; i < width; ++i) {
+    chain.cas_blindly(first.word(i).offset, at.cell.words[i], next.words[i]);
+  }
+}
+
 // Changes the cells in which the two copies of a page differ.
 inline void change_cells(Round& round, const Page& before, const Page& after) {
   round.change_hints(before.self.home(), {}, [&](Chain&& chain) {
     for (uint32_t i = 0; i < before.capacity(); ++i) {
-      if (before.cell(i) != after.cell(i)) change_cell(chain, before.cell_ref(i), after.cell(i));
+      if (before.cell(i) != after.cell(i))
+        change_cell_blindly(chain, before.cell_ref(i), after.cell(i));
     }
   });
 }
@@ -44,7 +59,7 @@ inline void write_low(Chain& chain, const Page& page) {
 // Changes a cell without waiting, or looking whether that worked.
 inline void post_cell(Memory& memory, Era era, const CellRef& at, const Cell& next) {
   memory.post_hints(era, Urgency::kSoon, at.page.home(),
-                    [&](Chain&& chain) { change_cell(chain, at, next); });
+                    [&](Chain&& chain) { change_cell_blindly(chain, at, next); });
 }
 inline void erase_cell(Attempt attempt, const CellRef& at) {
   post_cell(attempt.memory(), attempt.era(), at, Cell());

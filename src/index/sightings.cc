@@ -10,6 +10,26 @@ constexpr size_t kMostSightings = 1 << 17;
 
 }  // namespace
 
+size_t Sightings::row_of(List list) const {
+  size_t row = first_row_of(list);
+  while (sightings_[row].list.id != list.id && sightings_[row].list.birth != 0) {
+    row = (row + 1) & (sightings_.size() - 1);
+  }
+  return row;
+}
+
+void Sightings::make_room() {
+  if (lists_ >= kMostSightings) {
+    std::ranges::fill(sightings_, Sighting());
+    lists_ = 0;
+  }
+  if (2 * (lists_ + 1) <= sightings_.size()) return;
+  for (const Sighting& old :
+       std::exchange(sightings_, std::vector<Sighting>(2 * sightings_.size()))) {
+    if (old.list.birth != 0) sightings_[row_of(old.list)] = old;
+  }
+}
+
 bool Sightings::vouch_for(List list, Attempt attempt) {
   if (list.birth == 0) return true;
   if (const Era now = memory_.homes().era(); now >= next_reading_) {
@@ -20,16 +40,16 @@ bool Sightings::vouch_for(List list, Attempt attempt) {
                                 [this](Attempt attempt) { return read_count(attempt); });
     }
   }
-  const auto found = lists_.find(list.id);
-  if (found == lists_.end() || found->second.birth != list.birth) return false;
-  if (found->second.is_doomed && !attempt.operation().passes_doom) return false;
-  return lasts_until(found->second, attempt.era());
+  const Sighting& sighting = sightings_[row_of(list)];
+  if (sighting.list.birth != list.birth) return false;
+  if (sighting.is_doomed != 0 && !attempt.operation().passes_doom) return false;
+  return lasts_until(sighting, attempt.era());
 }
 
 bool Sightings::rule_out_release(List list, Era era) const {
   if (is_catalogue(list) || (is_count_fresh(era) && count_ == 0)) return true;
-  const auto found = lists_.find(list.id);
-  return found != lists_.end() && lasts_until(found->second, era);
+  const Sighting& sighting = sightings_[row_of(list)];
+  return sighting.list.birth != 0 && lasts_until(sighting, era);
 }
 
 bool Sightings::lasts_until(const Sighting& sighting, Era era) const {
@@ -39,11 +59,12 @@ bool Sightings::lasts_until(const Sighting& sighting, Era era) const {
 
 void Sightings::note(List list, Era era, bool is_doomed) {
   if (list.birth == 0) return;
-  if (lists_.size() >= kMostSightings) lists_.clear();
-  Sighting& sighting = lists_[list.id];
-  if (sighting.birth != list.birth) sighting = {.birth = list.birth};
-  sighting.era = std::max(sighting.era, era);
-  sighting.is_doomed |= is_doomed;
+  make_room();
+  Sighting& sighting = sightings_[row_of(list)];
+  lists_ += static_cast<size_t>(sighting.list.birth == 0);
+  if (sighting.list.birth != list.birth) sighting = {list};
+  sighting.era = std::max<Era>(sighting.era, era);
+  sighting.is_doomed |= is_doomed ? 1 : 0;
 }
 
 Task<> Sightings::read_count(Attempt attempt) {

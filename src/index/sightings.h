@@ -3,7 +3,7 @@
 // Entries and pages name their list by its id alone, and only the head also has its birth. So a
 // client may follow hints only while it knows that the id cannot have passed on (X2). It knows that
 // for `kEras` after it has *sighted* the head, since the head of a dropped list is kept from reuse
-// for as long (list/quarantine.h).
+// for as long (list/names/quarantine.h).
 //
 // A read of each list's head so often would be dear. So the cluster has a *count of drops*, which
 // rises before any quarantine begins. While that stands still, one read of it renews all sightings.
@@ -13,10 +13,10 @@
 // I1: A list is vouched for in an era only if its head was not in quarantine `kEras` earlier.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
+#include <vector>
 
+#include "base/prefetch.h"
 #include "slots/slot_access.h"
 
 namespace farlist {
@@ -38,14 +38,21 @@ class Sightings {
   bool rule_out_release(List list, Era era) const;
   // An attempt in `era` has read the list's head, which was unmarked.
   void note(List list, Era era, bool is_doomed);
+  void prefetch(List list) const { prefetch_line(&sightings_[first_row_of(list)]); }
 
  private:
   struct Sighting {
-    Era era = 0;
-    uint32_t birth = 0;
-    bool is_doomed = false;
+    List list;  // Without a birth in a vacant row.
+    Era era : 63 = 0;
+    Era is_doomed : 1 = 0;
   };
 
+  size_t first_row_of(List list) const {
+    return (list.id * 0x9e3779b97f4a7c15 >> 40) & (sightings_.size() - 1);
+  }
+  // That of the list's id, or else the vacant one that it would take.
+  size_t row_of(List list) const;
+  void make_room();
   bool is_count_fresh(Era era) const { return count_ && era <= counted_in_ + kEras; }
   bool lasts_until(const Sighting& sighting, Era era) const;
   Task<> read_count(Attempt attempt);
@@ -55,7 +62,9 @@ class Sightings {
   std::optional<uint64_t> count_;
   Era counted_in_ = 0;  // The client's era before the latest reading.
   Era changed_in_ = 0;  // Its era after the first reading that gave this count.
-  absl::flat_hash_map<uint32_t, Sighting> lists_;  // By their ids.
+  // Every call looks here. Open addressing, at most half full, makes that one cache miss.
+  std::vector<Sighting> sightings_ = std::vector<Sighting>(1);
+  size_t lists_ = 0;
 };
 
 }  // namespace farlist

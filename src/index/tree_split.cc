@@ -65,6 +65,28 @@ Task<std::vector<Extent>> read_extents(Attempt attempt, const Page& leaf,
 
 }  // namespace
 
+// Gives the leaf's cells by rising key. Those that their prefixes do not tell from `entries` are
+// read, and left out if they are stale. At a price of many digits that is all of a rush.
+Task<std::vector<Tree::KeyedCell>> Tree::sort_among(Attempt attempt, const Page& leaf,
+                                                    std::span<const Slot> entries) {
+  const auto prefix_of_entry = [](const Slot& entry) { return prefix_of(entry.key); };
+  std::vector<KeyedCell> cells;
+  Page::Indexes tied;
+  for (const uint8_t i : leaf.sorted()) {
+    const Hint hint = leaf.hint(i);
+    if (!FanHint::is_one(hint) &&
+        std::ranges::binary_search(entries, hint.prefix(), {}, prefix_of_entry)) {
+      tied.push_back(i);
+    } else {
+      cells.push_back({hint});
+    }
+  }
+  const std::vector<Extent> extents = co_await read_extents(attempt, leaf, tied);
+  for (const Extent& extent : extents) cells.push_back({leaf.hint(extent.cell), extent.first});
+  std::ranges::stable_sort(cells, {}, [](const KeyedCell& cell) { return cell.hint.prefix(); });
+  co_return cells;
+}
+
 // Claims a page and lays it out, as the only one of its level. Nothing is written yet.
 //
 // New entries go to the home of their leaf, so this also decides where a list lives. A small list
@@ -152,7 +174,10 @@ Task<bool> Tree::reshape(Attempt attempt, const Page& page, Task<bool> change) {
 Task<bool> Tree::cut_and_move(Attempt attempt, const Page& page, Key key,
                               std::span<const Slot>* entries) {
   std::vector<Part> parts;
-  if (entries != nullptr) parts = cut_at_entries(page, *entries);
+  if (entries != nullptr) {
+    const std::vector<KeyedCell> cells = co_await sort_among(attempt, page, *entries);
+    parts = cut_at_entries(page, cells, *entries);
+  }
   if (parts.empty()) entries = nullptr;
   std::optional<Part> only;
   if (parts.empty() && page.level() == 0) only = co_await cut_leaf(attempt, page, key);
@@ -184,7 +209,8 @@ Task<bool> Tree::move_lower_parts(Attempt attempt, const Page& page, std::vector
   if (lower.empty()) co_return false;
   const uint64_t staying = upper.occupied();
   for (uint32_t i = 0; i < page.capacity(); ++i) {
-    if ((staying >> i & 1) == 0 || lower.back().holds(page.cell(i))) upper.set(i, Cell());
+    const auto has_it = [&](const Page& made) { return made.holds(page.cell(i)); };
+    if ((staying >> i & 1) == 0 || std::ranges::any_of(lower, has_it)) upper.set(i, Cell());
   }
 
   const Attempt as_claimed = attempt.in_era(era);
@@ -265,28 +291,29 @@ Tree::Part Tree::cut_branch(const Page& page, Key key) {
 
 // Deals a leaf's hints, and those of `entries`, out to new leaves. Each ends with one of the
 // entries, as only those have whole keys.
-std::vector<Tree::Part> Tree::cut_at_entries(const Page& page,
+std::vector<Tree::Part> Tree::cut_at_entries(const Page& page, std::span<const KeyedCell> cells,
                                              std::span<const Slot> entries) const {
   std::vector<Part> parts;
-  const Page::Indexes cells = page.sorted();
   auto next = cells.begin();
+  const auto first_beyond = [&](const Key& key) {
+    return std::find_if(next, cells.end(), [&, prefix = prefix_of(key)](const KeyedCell& cell) {
+      return cell.hint.prefix() > prefix || cell.key > key;
+    });
+  };
   // The fans of better prices get a leaf of their own, which the splits of this price leave alone.
   if (const int64_t price = entries.front().key.price; price != INT64_MIN) {
     const Key edge = key_at(price - 1, ~Offset{0});
-    const auto end = std::ranges::upper_bound(cells, prefix_of(edge), {},
-                                              [&](uint32_t i) { return page.hint(i).prefix(); });
-    const auto is_of_a_fan = [&](uint32_t i) { return FanHint::is_one(page.hint(i)); };
+    const auto end = first_beyond(edge);
+    const auto is_of_a_fan = [](const KeyedCell& cell) { return FanHint::is_one(cell.hint); };
     if (page.covers(edge) && std::any_of(next, end, is_of_a_fan)) {
-      parts.push_back({edge, cells_of(page, {next, end})});
-      next = end;
+      parts.push_back({edge, {}});
+      for (; next != end; ++next) parts.back().cells.push_back(Cell::of(next->hint));
     }
   }
   const size_t closed = parts.size();
   for (const Slot& entry : entries) {
     if (entry.key >= page.high) break;
-    const auto beyond = std::find_if(next, cells.end(), [&](uint32_t i) {
-      return page.hint(i).prefix() > prefix_of(entry.key);
-    });
+    const auto beyond = first_beyond(entry.key);
     const size_t more = beyond - next + 1;
     if (more > page.capacity()) break;
     if (parts.size() == closed ||
@@ -297,9 +324,9 @@ std::vector<Tree::Part> Tree::cut_at_entries(const Page& page,
     for (; next != beyond; ++next) {
       // A fan that cannot be told from the entry by its prefix is probably still in use ahead of
       // it.
-      const Hint hint = page.hint(*next);
+      const Hint hint = next->hint;
       if (FanHint::is_one(hint) && coarse(hint.bits) == coarse(prefix_of(entry.key))) continue;
-      parts.back().cells.push_back(page.cell(*next));
+      parts.back().cells.push_back(Cell::of(hint));
     }
     parts.back().cells.push_back(Cell::of(entry));
     parts.back().high = entry.key;

@@ -32,24 +32,30 @@ constexpr uint64_t kInsertsBeforeIndex = 4;
 // A list whose root is no higher than this keeps its pages in the home of its head.
 constexpr uint8_t kHighestRootInOneHome = 1;
 
-constexpr uint32_t kHintsNearFront = 6;     // So few entries are reached as soon from the head.
-constexpr uint32_t kHintsInWiderTry = 6;    // After the nearest two were dead.
-constexpr int kLeavesPassedOneByOne = 4;    // Then by branches.
+constexpr uint32_t kHintsNearFront = 6;   // So few entries are reached as soon from the head.
+constexpr uint32_t kHintsInWiderTry = 6;  // After the nearest two were dead.
+// A lookup goes on by samples after so many leaves without a start, or so many dead entries.
+constexpr int kLeavesPassedOneByOne = 4;
+constexpr size_t kCopiesOfARun = 32;
+constexpr uint8_t kHighestLevelOfAGuess =
+    2;                                      // Below a higher page, a run's start is sampled again.
 constexpr uint32_t kMostMarkedLinks = 128;  // That are followed as if they were hints.
-constexpr size_t kCopiesOfALongRun = 512;
-constexpr size_t kMostPassed = 16;
-constexpr size_t kMostEmptied = 64;
-constexpr size_t kRunThatEmptiesLeaves = 32;  // Entries.
-constexpr Nanos kPassedIsRemembered = kSecond;
+constexpr Nanos kRunIsRemembered = kSecond;
 constexpr size_t kMostRestoring = 8;  // Batches of hints, side by side.
 constexpr uint64_t kMovesLeftBeforeTellingParent = 8;
 constexpr int kPutTries = 10;
 constexpr int kWaitsForSplit = 3;
 constexpr Nanos kSplitRoundTrips = 8;
 
-// Signposts. journal/signposts.md
-constexpr int kSizesOfSpans = 8;       // That a scout reads,
-constexpr int kSizesAboveAStride = 2;  // of which so many are wider than a round trip's keys.
-constexpr uint8_t kMostScouts = 48;    // Of one search.
+// The ladders that a client remembers. journal/real-flow.md
+constexpr size_t kMostListsWithLadders = 1024;
+constexpr size_t kMostLaddersOfAList = 64;
+constexpr Nanos kLadderIsRemembered = kSecond;
+constexpr uint64_t kMostTicksBetweenRivals = 64;
+
+// The board. journal/counted-crowds.md
+constexpr size_t kWatchedLevels = 256;
+constexpr size_t kWatchedLists = 256;
+constexpr uint64_t kFindersOfAPost = 4;  // One of so many puts up a missing one.
 
 }  // namespace farlist::tuning

@@ -1,8 +1,49 @@
 add_library(farlist_list STATIC
-  amender.cc calls.cc carrier.cc catalogue.cc clearer.cc closer.cc dropper.cc emptier.cc
-  fan_draft.cc front.cc gap.cc harris.cc intake.cc lifter.cc marked_runs.cc name.cc
-  outcomes.cc outset.cc paces.cc paver.cc
-  quarantine.cc recent.cc search.cc spines.cc take_lines.cc taker.cc traffic.cc trains.cc trawl.cc
-  unlinker.cc walk.cc walk_flights.cc walk_hints.cc walk_patches.cc walk_trails.cc walker.cc
-  wholeness.cc)
+  changes/known_lists.cc
+  changes/tracker.cc
+  core/ambush.cc
+  core/calls.cc
+  core/closer.cc
+  core/front.cc
+  core/glance.cc
+  core/harris.cc
+  core/marked_runs.cc
+  core/outcomes.cc
+  core/outset.cc
+  core/peeker.cc
+  core/recent.cc
+  core/remover.cc
+  core/search.cc
+  core/take_lines.cc
+  core/taker.cc
+  core/trawl.cc
+  core/unlinker.cc
+  crowd/carrier.cc
+  crowd/crowd.cc
+  crowd/fan_draft.cc
+  crowd/gap.cc
+  crowd/intake.cc
+  crowd/lifter.cc
+  crowd/paces.cc
+  crowd/paver.cc
+  crowd/trains.cc
+  members/batch_try.cc
+  members/bridges.cc
+  members/finisher.cc
+  members/members.cc
+  members/sentry.cc
+  members/stake.cc
+  members/stamps.cc
+  names/catalogue.cc
+  names/dropper.cc
+  names/emptier.cc
+  names/name.cc
+  names/quarantine.cc
+  walk/walk.cc
+  walk/walk_flights.cc
+  walk/walk_hints.cc
+  walk/walk_patches.cc
+  walk/walk_trails.cc
+  walk/walker.cc
+  walk/wholeness.cc)
 target_link_libraries(farlist_list PUBLIC farlist_index)

@@ -7,9 +7,7 @@
 #include "base/log.h"
 #include "base/wait_until.h"
 #include "membership/lease.h"
-#include "membership/memento.h"
 #include "membership/seating.h"
-#include "membership/vouchers.h"
 
 namespace farlist {
 namespace {
@@ -55,9 +53,20 @@ tl::unexpected<std::string> too_few(NodeId node, const Term& term, const Seats& 
   std::vector<NodeId> missing;
   for (const Seat& witness : term.missing_from(answering)) missing.push_back(witness.node);
   return failure(
-      "node {} cannot be stopped from here: only {} of its {} witnesses answer, so it may be "
-      "serving beside the others. Wake, start or retire nodes {}",
+      "node {0} cannot be stopped from here: only {1} of its {2} witnesses answer, so it may be "
+      "serving beside the others. Wake or start nodes {3}. Only if you have made sure that its "
+      "process has ended, say so with `farlist retire --node {0} --has-ended`",
       node, answering.size(), term.witnesses.size(), fmt::join(missing, ", "));
+}
+
+Record waiver_for(const NodeInfo& process) {
+  return {fmt::format("waivers/{}", process.id),
+          fmt::format("{}\t{}", process.incarnation, process.heir_since)};
+}
+
+bool has_waiver(Store& store, const NodeInfo& process) {
+  const Record wanted = waiver_for(process);
+  return store.get(wanted.key).map(&Record::value) == wanted.value;
 }
 
 }  // namespace
@@ -66,7 +75,7 @@ Answer<Term> Term::of(ClusterDirectory& directory, const NodeInfo& process) {
   const Answer<Enrolment> held = Enrolment::of(directory, process);
   FARLIST_TRY(held);
   return look_up(directory, held->record.witnesses).map([&](const SeatNews& news) {
-    Term term{held->record, held->record.witnesses, news.ended, news.bequeathed};
+    Term term{held->record, held->record.witnesses, news.ended, news.gone};
     news.apply_to(term.witnesses);
     return term;
   });
@@ -143,16 +152,17 @@ Answer<void> stop_renewals(Store& store, Ledgers& ledgers, NodeId node, Term ter
 }
 
 Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo& process,
-                   const CheckGrounds& check_grounds) {
+                   const CheckGrounds& check_grounds, EtcdIs etcd, ProcessIs said) {
+  const auto check_majority = [&]() -> Answer<void> {
+    if (etcd == EtcdIs::kTrusted) return {};
+    return check_majority_without(directory, ledgers, process.id);
+  };
+  FARLIST_TRY(check_majority());  // So that a refusal seldom leaves a fence behind.
   Answer<Term> term = Term::of(directory, process);
   FARLIST_TRY(term);
-  term->excused = without(term->excused, term->bequeathed);  // Their heirs would vote for it.
   const Seats answering = ledgers.answering(term->witnesses, kTimeToTestify);
-  if (!term->is_quorum(answering)) {
-    const Seats silent = term->missing_from(answering);
-    term->excused =
-        either_of(term->excused, Testimonies::lost_among(directory.store(), ledgers, silent));
-  }
+  term->excused =
+      said == ProcessIs::kEnded ? without(term->witnesses, answering) : term->gone;  // L4
   if (!term->is_quorum(answering)) return too_few(process.id, *term, answering);
   if (!term->record.is_fenced()) {
     const Seats summoning = summon(ledgers, process.id, *term);
@@ -161,6 +171,14 @@ Answer<void> fence(ClusterDirectory& directory, Ledgers& ledgers, const NodeInfo
   FARLIST_TRY(check_grounds());
   FARLIST_TRY(stop_renewals(directory.store(), ledgers, process.id, *term));
   ledgers.pause(kTimeToExpire);
+  return check_majority();
+}
+
+Answer<void> waive_copies(Store& store, const NodeInfo& process) {
+  const Record waiver = waiver_for(process);
+  const Answer<Record> held = store.get(waiver.key);
+  FARLIST_TRY(held);
+  FARLIST_TRY(store.put(waiver.key, waiver.value, held->version));
   return {};
 }
 
@@ -181,29 +199,49 @@ Answer<Coroner> Coroner::open(const std::string& cluster, const std::string& sec
   return coroner;
 }
 
-Fate Coroner::fate_of(const NodeInfo& process) { return examine(process, nullptr); }
-
-Fate Coroner::fate_of_absentee(const NodeInfo& process) { return examine(process, &testimonies_); }
-
-Fate Coroner::examine(const NodeInfo& process, Testimonies* testimonies) {
+Fate Coroner::fate_of(const NodeInfo& process, const std::optional<Heir>& heir) {
+  Testimonies* const testimonies = heir && heir->has_called ? &testimonies_ : nullptr;
   Remains remains = Remains::of(locks_, process.incarnation);
+  const bool may_have_rebooted =
+      remains.lock == Remains::Lock::kMissing && (testimonies != nullptr || process.ended);
+  const bool goes_by_disk = may_have_rebooted && process.incarnation == owner_of_votes_;
+  if (goes_by_disk) remains = votes_;
+  const bool was_reloaded = (may_have_twins() && remains.shows_a_reload) ||
+                            (heir && !remains.ledger.empty() &&
+                             Vouching::in(remains.ledger).shows_a_reload_before(heir->machine));
+  if (was_reloaded) remains.ledger.clear();  // W14
   if (process.has_bequeathed() && remains.last_beat.word == process.bequest) {
-    return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger)};
+    return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger), .is_mark_known = true};
   }
-  if (process.ended || process.is_reservation()) return {Fate::kEnded};
+  if (process.ended || process.is_reservation()) {
+    return {.kind = Fate::kEnded, .is_mark_known = true};  // No vote is left.
+  }
   if (remains.lock == Remains::Lock::kMissing) return {Fate::kUnknown};
   if (remains.lock == Remains::Lock::kHeld) return {Fate::kRunning};
-  if (!may_have_twins()) return {Fate::kEnded};
+  const bool has_ledger = !remains.ledger.empty();
+  if (!may_have_twins()) return {.kind = Fate::kEnded, .is_mark_known = has_ledger};
 
   const Answer<Term> term =
       check_latest(*directory_, *ledgers_, process, remains.last_beat, testimonies);
   // Others may need the testimony until the heir serves the ledger, which takes more than this
   // proof.
-  if (testimonies != nullptr && !remains.ledger.empty()) {
+  if (testimonies != nullptr && has_ledger) {
     std::ignore = testimonies->give(directory_->store(), process, remains.ledger, ledgers_->now());
   }
   if (!term) return {Fate::kUnknown, term.error()};
-  return {.kind = Fate::kEnded, .ledger = std::move(remains.ledger), .term = *term};
+  const bool may_be_a_copy = (goes_by_disk || was_reloaded) && !term->record.is_fenced();
+  if (may_be_a_copy && testimonies == nullptr) return {Fate::kUnknown};  // Until the roll call.
+  if (may_be_a_copy && !may_give_up_copies(process)) {
+    return {Fate::kUnknown,
+            fmt::format(
+                "this machine may be a copy of one where it lives on, and a home may need it. To "
+                "lose such homes' entries, run `farlist retire --node {} --give-up-data`",
+                process.id)};
+  }
+  return {.kind = Fate::kEnded,
+          .ledger = std::move(remains.ledger),
+          .term = *term,
+          .is_mark_known = has_ledger};
 }
 
 // A twin can serve a home only together with its partner. So its lease need not be waited out if
@@ -214,33 +252,40 @@ Answer<void> Coroner::stop_twins(const NodeInfo& process, const Fate& fate) {
   if (!silent_from_.contains(process.incarnation)) {
     FARLIST_TRY(stop_renewals(directory_->store(), *ledgers_, process.id, *fate.term));
     const Nanos expiry = ledgers_->now() + kTimeToExpire;
-    const bool is_spare =
-        check_dispensable_ && check_dispensable_(*directory_, *ledgers_, process.id);
-    silent_from_[process.incarnation] = is_spare ? ledgers_->now() : expiry;
+    silent_from_[process.incarnation] = is_dispensable(process.id) ? ledgers_->now() : expiry;
   }
   if (ledgers_->now() >= silent_from_[process.incarnation]) return {};
   return failure("the lease of the last process of node {} has yet to run out", process.id);
 }
 
-bool Coroner::has_lost_its_ledger(const NodeInfo& process) const {
-  const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id);
-  return memento && memento->process == process.incarnation &&
-         Remains::of(locks_, process.incarnation).lock == Remains::Lock::kMissing;
+bool Coroner::is_dispensable(NodeId node) {
+  return check_dispensable_ && check_dispensable_(*directory_, *ledgers_, node);
 }
 
-Answer<void> Coroner::check_may_forget(const Fate& fate) {
-  if (!ledgers_ || !fate.hides_mark()) return {};
-  return check_etcd_current(*directory_, *ledgers_, unix_now);
+// A partner whose heir waits does not count. That heir may have been sent away only just now, and
+// so may this one. Each looks at its own claim last, so of two at most one goes on.
+bool Coroner::may_give_up_copies(const NodeInfo& claimed) {
+  if (has_waiver(directory_->store(), claimed)) return true;
+  return is_dispensable(claimed.id) &&
+         directory_->node(claimed.id).map(&NodeInfo::heir_since) == claimed.heir_since;
+}
+
+void Coroner::note_votes_on_disk(fabric::Incarnation process, Remains votes) {
+  owner_of_votes_ = process;
+  votes_ = std::move(votes);
+}
+
+Answer<void> Coroner::check_may_forget(const NodeInfo& process, const Fate& fate) {
+  if (!ledgers_ || fate.is_mark_known) return {};
+  return check_majority_without(*directory_, *ledgers_, process.id);
 }
 
 Answer<void> Coroner::check_remains_consent(const NodeInfo& process) {
   if (!ledgers_) return {};
   std::vector<Mark> marks;
-  if (const std::optional<Memento> memento = Memento::read(ledgers_->cluster(), process.id)) {
-    marks.push_back(memento->mark);
-  }
-  if (const Remains remains = Remains::of(locks_, process.incarnation); !remains.ledger.empty()) {
-    marks.push_back({remains.ledger[ledger::kMark / sizeof(uint64_t)]});
+  for (const Remains& remains : {votes_, Remains::of(locks_, process.incarnation)}) {
+    if (!remains.ledger.empty())
+      marks.push_back({remains.ledger[ledger::kMark / sizeof(uint64_t)]});
   }
   if (marks.empty()) return {};
   return check_marks_consent(*directory_, *ledgers_, process.id, marks);
@@ -273,7 +318,7 @@ Answer<void> Coroner::record_own_end(const NodeInfo& self, Beat last, bool beque
   });
   stop_serving();
   FARLIST_TRY(is_the_node);
-  return directory_->declare_ended(self, /*for_good=*/false, bequeaths ? last.word : 0);
+  return directory_->declare_exited(self, /*for_good=*/false, bequeaths ? last.word : 0);
 }
 
 // A process in another pid namespace stands for one on another machine, and is left to the roll
@@ -308,18 +353,20 @@ void Coroner::record_end_if_seen(NodeId node, fabric::Incarnation process) {
   if (!last || last->node.ended || last->node.incarnation != process) return;
   if (!sees_the_end_of(*last) || has_the_third_vote(last->node)) return;
   const Fate fate = fate_of(last->node);
-  if (fate.hides_mark() || !check_remains_consent(last->node)) return;
+  if (fate.kind != Fate::kEnded || !check_remains_consent(last->node)) return;
+  if (!check_may_forget(last->node, fate)) return;
   // The last step changes nothing if a new process has registered meanwhile.
-  if (!stop_twins(last->node, fate) || !directory_->declare_ended(last->node)) return;
+  if (!stop_twins(last->node, fate) || !directory_->declare_exited(last->node)) return;
   log::warn("The process of node {}, incarnation {:016x}, has ended.", node, process);
 }
 
 Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good,
-                                      const CheckGrounds& check_grounds) {
+                                      const CheckGrounds& check_grounds, EtcdIs etcd,
+                                      ProcessIs said) {
   FARLIST_TRY(check_remains_consent(process));
   const Fate fate = fate_of(process);
   if (fate.kind != Fate::kEnded && ledgers_) {
-    FARLIST_TRY(fence(*directory_, *ledgers_, process, check_grounds));
+    FARLIST_TRY(fence(*directory_, *ledgers_, process, check_grounds, etcd, said));
   } else if (fate.kind == Fate::kRunning) {
     return failure(
         "node {} is only paused or cut off: its process has not ended, and could serve again. "
@@ -330,12 +377,16 @@ Answer<void> Coroner::bring_to_an_end(const NodeInfo& process, bool for_good,
         "node {} may only be paused or cut off: {} has no proof that its process has ended. Give "
         "--cluster as the node was given it",
         process.id, locks_.string());
+  } else if (etcd != EtcdIs::kTrusted) {
+    FARLIST_TRY(check_may_forget(process, fate));
   }
   if (Answer<void> stopped = stop_twins(process, fate); !stopped) {
     if (!silent_from_.contains(process.incarnation)) return stopped;
     ledgers_->pause(silent_from_[process.incarnation] - ledgers_->now());
   }
-  return directory_->declare_ended(process, for_good);
+  const bool has_lock = fate.kind == Fate::kEnded && !process.ended;
+  return has_lock || said == ProcessIs::kEnded ? directory_->declare_exited(process, for_good)
+                                               : directory_->declare_ended(process, for_good);
 }
 
 }  // namespace farlist

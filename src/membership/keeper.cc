@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/thread.h"
 #include "directory/runners.h"
+#include "fabric/tcp/address.h"
 
 namespace farlist {
 
@@ -36,7 +37,7 @@ struct Keeper::Mailbox {
 
 Keeper::Keeper(Parts parts)
     : parts_(std::move(parts)),
-      lease_(parts_.self.id),
+      lease_(parts_.self.id, parts_.resumed),
       mailbox_(std::make_shared<Mailbox>()),
       record_{.incarnation = parts_.self.incarnation} {
   mailbox_->gate = parts_.gate;
@@ -56,7 +57,7 @@ Answer<std::unique_ptr<Keeper>> Keeper::start(Parts parts, const Location& locat
   FARLIST_TRY(for_probes);
   FARLIST_TRY(for_visits);
   FARLIST_TRY(for_seating);
-  FARLIST_TRY((*for_beats)->wake_on(parts.gate->keepers_bell().descriptor()));
+  FARLIST_TRY((*for_beats)->serve_keeper(parts.gate->keepers_bell().descriptor()));
 
   std::unique_ptr<Keeper> keeper(new Keeper(std::move(parts)));
   keeper->ledgers_ = std::move(*for_beats);
@@ -86,22 +87,62 @@ LeaseRecord Keeper::record() const {
 void Keeper::run() {
   constexpr std::chrono::milliseconds kCutOffNap{10};
   log::RateLimit limit;
+  const bool on_loopback = fabric::tcp::SocketAddress::parse(parts_.self.endpoint)
+                               .map(&fabric::tcp::SocketAddress::is_loopback) == true;
+  fabric::LoopbackPolling polling(on_loopback, fabric::LoopbackPolling::Core::kSpare);
+  fabric::Errand::Owner errand(parts_.gate->keepers_errand(), [this] { step_if_called_for(); });
   for (Nanos open_at = gate().now();;) {
-    parts_.gate->keepers_bell().silence();
+    parts_.gate->keepers_bell().answer();
     if (stopping_) return;
     if (parts_.cut_off) {
       std::this_thread::sleep_for(kCutOffNap);
       continue;
     }
-    read_mail();
-    const Nanos idle = std::min(lease_.step(*this), tend_seats_if_due());
-    is_outrun_ = lease_.is_outrun();
+    step();
     if (gate().is_open()) open_at = gate().now();
     if (gate().now() > open_at + kSecond && !lease_.is_outrun()) {
       log::warn(limit, "Node {} answers nothing, since too few of its witnesses answer it.",
                 parts_.self.id);
     }
-    for (const Ledgers::Reply& reply : ledgers_->collect(idle)) lease_.hear(reply, gate().now());
+    await_news(polling, errand);
+  }
+}
+
+void Keeper::step() {
+  read_mail();
+  const Nanos idle = std::min(lease_.step(*this), tend_seats_if_due());
+  next_step_at_ = monotonic_now() + idle;
+  is_outrun_ = lease_.is_outrun();
+}
+
+// Gives whether there were any.
+bool Keeper::hear(const std::vector<Ledgers::Reply>& replies) {
+  for (const Ledgers::Reply& reply : replies) lease_.hear(reply, gate().now());
+  return !replies.empty();
+}
+
+// What a step asks leaves with the next `collect`, which must not wait for the helper's next turn.
+void Keeper::step_if_called_for() {
+  const bool is_rung = parts_.gate->keepers_bell().answer();
+  if (!hear(ledgers_->collect(0)) && !is_rung && monotonic_now() < next_step_at_) return;
+  step();
+  if (hear(ledgers_->collect(0))) next_step_at_ = 0;
+}
+
+// Returns once it has heard replies, or the bell rings, or the next step is due, or sooner.
+void Keeper::await_news(fabric::LoopbackPolling& polling, fabric::Errand::Owner& errand) {
+  fabric::CallBell& bell = parts_.gate->keepers_bell();
+  for (;;) {
+    bool has_heard = hear(ledgers_->collect(0));
+    const Nanos now = monotonic_now();
+    if (!has_heard && !bell.is_rung() && now < next_step_at_) {
+      if (errand.stand_by()) return;
+      if (!gate().is_in_bulk() && polling.goes_on(now)) continue;
+      bell.sleep_unless_rung([&] { has_heard = hear(ledgers_->collect(next_step_at_ - now)); });
+      bell.silence();
+    }
+    if (has_heard || bell.is_rung()) polling.note_work(monotonic_now());
+    return;
   }
 }
 
@@ -128,25 +169,29 @@ Nanos Keeper::tend_seats_if_due() {
   const bool misses_another = missed > std::exchange(missed_witnesses_, missed);
   if (now < *tend_at_ && !misses_another) return *tend_at_ - now;
   tend_at_.reset();
-  auto job = [mailbox = mailbox_, seating = seating_, held = lease_.witnesses()](Directory& plain) {
+  auto job = [mailbox = mailbox_, seating = seating_, held = lease_.witnesses(),
+              slow = lease_.slow_witness()](Directory& plain) {
     const auto wish = [&](Seats wanted) { mailbox->post(&Mailbox::Mail::wish, std::move(wanted)); };
     mailbox->post(&Mailbox::Mail::seating_pause,
-                  seating->tend(static_cast<ClusterDirectory&>(plain), held, wish));
+                  seating->tend(static_cast<ClusterDirectory&>(plain), held, slow, wish));
   };
   for_seating_->submit(std::move(job), [] {});
-  auto log = [mailbox = mailbox_, self = parts_.self,
-              beat = lease_.carried_beat()](Directory& plain) {
-    Store& store = static_cast<ClusterDirectory&>(plain).store();
-    mailbox->post(&Mailbox::Mail::logged, log_beat(store, self, beat));
-  };
-  for_seating_->submit(std::move(log), [] {});
+  lease_.wish_to_log();
   return Lease::kBeatPeriod;
+}
+
+void Keeper::begin_logging(BeatLog log) {
+  auto job = [mailbox = mailbox_, self = parts_.self, log](Directory& plain) {
+    Store& store = static_cast<ClusterDirectory&>(plain).store();
+    mailbox->post(&Mailbox::Mail::logged, log.visit(store, self));
+  };
+  for_seating_->submit(std::move(job), [] {});
 }
 
 void Keeper::begin_look() {
   auto job = [mailbox = mailbox_, self = parts_.self](Directory& plain) {
     Store& store = static_cast<ClusterDirectory&>(plain).store();
-    mailbox->post(&Mailbox::Mail::look, log_beat(store, self, Beat()));
+    mailbox->post(&Mailbox::Mail::look, BeatLog::read(store, self));
   };
   for_visits_->submit(std::move(job), [] {});
 }

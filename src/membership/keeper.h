@@ -1,6 +1,7 @@
 // The thread that keeps a real node's lease (lease.h), and the two that visit the directory for it.
 // One of those asks for the record's vote, and the other sees to the seats (seating.h). So neither
-// a silent etcd nor a silent candidate holds up a beat.
+// a silent etcd nor a silent candidate holds up a beat. A server that works in bulk takes the
+// keeper's steps itself (fabric/errand.h).
 #pragma once
 
 #include <atomic>
@@ -10,6 +11,7 @@
 
 #include "directory/location.h"
 #include "fabric/host_gate.h"
+#include "fabric/idle_strategy.h"
 #include "membership/lease.h"
 #include "membership/life_lock.h"
 #include "membership/seating.h"
@@ -23,6 +25,8 @@ class Keeper final : private Lease::Host {
     std::shared_ptr<fabric::HostGate> gate;
     const LifeLock& lock;
     const std::atomic<bool>& cut_off;  // As in TcpServerSettings.
+    Beat resumed{};                    // L14
+    std::function<void(const Electorate&)> save_electorate;
   };
 
   // Requires that the directory names this process.
@@ -47,14 +51,20 @@ class Keeper final : private Lease::Host {
   explicit Keeper(Parts parts);
 
   void run();
+  void step();
+  bool hear(const std::vector<Ledgers::Reply>& replies);
+  void step_if_called_for();
+  void await_news(fabric::LoopbackPolling& polling, fabric::Errand::Owner& errand);
   void read_mail();
   Nanos tend_seats_if_due();
 
   fabric::Gate& gate() override { return *parts_.gate; }
   Ledgers& ledgers() override { return *ledgers_; }
   void begin_visit(RecordVisit visit) override;
+  void begin_logging(BeatLog log) override;
   void begin_look() override;
   void note_beat(Beat beat) override { parts_.lock.note_beat(beat); }
+  void save_electorate(const Electorate& all) override { parts_.save_electorate(all); }
   uint64_t draw() override { return entropy_(); }
 
   const Parts parts_;
@@ -65,6 +75,7 @@ class Keeper final : private Lease::Host {
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<DirectoryRunner> for_visits_;
   std::unique_ptr<DirectoryRunner> for_seating_;
+  Nanos next_step_at_ = 0;            // Unless there is news before.
   std::optional<Nanos> tend_at_ = 0;  // Nothing while the seats are being tended.
   size_t missed_witnesses_ = 0;       // When that last began.
 

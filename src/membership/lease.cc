@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "membership/slow_witnesses.h"
 
 namespace farlist {
 namespace {
@@ -15,13 +16,21 @@ constexpr Nanos kRetryPause = 100 * kMillisecond;
 constexpr Nanos kLeastPatience = 3 * kMillisecond;
 constexpr Nanos kMostPatience = 500 * kMillisecond;
 constexpr Nanos kPatienceInReplyTimes = 4;
+// Between two batches. Beyond that rate, votes would cost more in cores than they save in waiting.
+constexpr Nanos kLeastSpacing = 100 * kMicrosecond;
+constexpr uint32_t kAnswersInLongMean = 128;  // By which a witness's speed is judged.
+constexpr Nanos kLeastSpacingInBulk = 600 * kMicrosecond;
 // Enough to connect to etcd again, and to log in.
 constexpr Nanos kLongestLook = 250 * kMillisecond;
 
-// Says whether the ledger now has the desired word, and makes the swap expect what it has.
-bool settle(Ledgers::Swap& swap, uint64_t found) {
-  swap.expected = found == swap.expected ? swap.desired : found;
-  return swap.expected == swap.desired;
+// What a word is after a CAS that found `found`.
+uint64_t after_cas(uint64_t found, uint64_t expected, uint64_t desired) {
+  return found == expected ? desired : found;
+}
+
+void add_to_mean(Nanos& mean, Nanos sample) {
+  constexpr Nanos kSamplesInMean = 8;
+  mean += (std::min(sample, kMostPatience) - mean) / kSamplesInMean;
 }
 
 }  // namespace
@@ -29,28 +38,51 @@ bool settle(Ledgers::Swap& swap, uint64_t found) {
 Nanos Lease::step(Host& host) {
   fabric::Gate& gate = host.gate();
   if (is_outrun_) {
-    gate.shut();
+    gate.disown();
     return kBeatPeriod;
   }
   if (!is_enrolled()) {
     enrol(host, gate.now());
     return kRetryPause;
   }
+  if (awaits_vouching(host)) {
+    const Nanos now = gate.now();
+    if (is_summoned()) visit_if_due(host, now, {});
+    return std::max(canvass(host, now) - now, kLeastPatience);
+  }
   if (round_ && is_carried_by(round_->in_favour, round_->has_record)) {
-    end_round(gate, *round_);
+    end_round(host, *round_);
     round_.reset();
   }
-  if (batch_ && is_released_by(batch_->in_favour)) {
-    gate.release(batch_->ticket);
-    batch_.reset();
+  // Witnesses that have gone back with it carry nothing once they know that (G13).
+  if (!gate.is_open() && carried_beat_ != Beat() && std::exchange(is_log_due_, false)) {
+    host.begin_logging(log_);
   }
+  release_batches(gate);
   if (!round_) begin_round_if_due(host);
-  if (!batch_) begin_batch_if_due(host);
+  begin_batch_if_due(host);
   const Nanos now = gate.now();
-  Nanos due = round_ || batch_ ? canvass(host, now) : next_beat_at_;
-  if (!round_) due = std::clamp(next_beat_at_, now, std::max(now, due));
+  Nanos due = round_ || !batches_.empty() ? canvass(host, now) : INT64_MAX;
+  if (gate.holds_replies()) due = std::min(due, std::max(now, next_batch_at(gate)));
+  if (!round_) due = std::max(now, std::min(due, next_round_at(now)));
   if (change_ == Change::kAwaitsRecord || is_summoned()) visit_if_due(host, now, {});
   return std::min(due - now, vet_arrivals(host));
+}
+
+// L12. Each step asks this first. So every vote that releases a reply is older than a reading of
+// the generation, and that is enough though the machine may be reloaded at any instant.
+bool Lease::awaits_vouching(Host& host) {
+  fabric::Gate& gate = host.gate();
+  const uint64_t generation = gate.generation();
+  if (gate.is_vouched_for(generation)) return false;
+  gate.shut();
+  if (!round_ || round_->generation != generation) {
+    round_ = Round{{++ballots_, gate.asked()}, gate.now(), generation};
+    host.ledgers().begin_round();
+  }
+  if (!is_carried_by(round_->in_favour, /*has_record=*/false)) return true;
+  gate.vouch_for(generation);
+  return false;
 }
 
 // L11. Gives the time until it should be called again.
@@ -76,7 +108,12 @@ Nanos Lease::vet_arrivals(Host& host) {
 
 void Lease::hear_logged(const Answer<Beat>& logged) {
   lacks_the_log_ = !logged;
-  if (logged && beat_.is_outrun_by(logged->word)) is_outrun_ = true;
+  if (!logged) return;
+  if (log_.is_foreign(*logged)) {  // L9
+    is_outrun_ = true;
+  } else {
+    log_.hear(*logged);
+  }
 }
 
 void Lease::hear_look(const Answer<Beat>& logged) {
@@ -107,6 +144,15 @@ bool Lease::is_released_by(const Seats& in_favour) const {
           without(electorate(), either_of(in_favour, refusing())).empty());
 }
 
+// L7
+bool Lease::is_outrun_by_notch(uint64_t found) const {
+  const auto has_it = [&](const Batch& batch) {
+    return batch.notch.word == (found & ~Notch::kSummons);
+  };
+  const Notch oldest = batches_.empty() ? notch_ : batches_.front().notch;
+  return oldest.is_outrun_by(found) && std::ranges::none_of(batches_, has_it);
+}
+
 bool Lease::is_summoned() const {
   return std::ranges::any_of(
       contacts_, [](const auto& entry) { return entry.second.summoned_in.has_value(); });
@@ -114,6 +160,7 @@ bool Lease::is_summoned() const {
 
 void Lease::enrol(Host& host, Nanos now) {
   if (!wish_ || is_visiting_) return;
+  if (resumed_ != Beat() && !has_drawn_after(resumed_, host)) return;  // L14
   witnesses_ = *wish_;
   visit_if_due(host, now, {});
 }
@@ -126,17 +173,35 @@ void Lease::take_up_wish() {
   next_beat_at_ = 0;
 }
 
+// L13. The disk wakes the keeper once it has the beat.
+bool Lease::has_drawn_after(Beat last, Host& host) {
+  fabric::Disk* const disk = host.gate().disk();
+  if (drawn_ == Beat()) {
+    drawn_ = last.next(host.draw());
+    if (disk != nullptr && is_enrolled()) {
+      host.save_electorate(change_ == Change::kNone ? Electorate{witnesses_}
+                                                    : Electorate{witnesses_, next_witnesses_});
+    }
+    if (disk != nullptr) drawn_in_ = disk->note_beat(drawn_.word);
+  }
+  return disk == nullptr || disk->may_send_beat(drawn_in_);
+}
+
+Nanos Lease::next_round_at(Nanos now) const {
+  return drawn_ != Beat() ? now + kBeatPeriod : next_beat_at_;
+}
+
 // A challenge between two beats only has the last one confirmed.
 void Lease::begin_round_if_due(Host& host) {
   fabric::Gate& gate = host.gate();
-  Round round{{ballots_ + 1, gate.asked()}, gate.now()};
-  if (change_ == Change::kNone) take_up_wish();
-  if (round.began >= next_beat_at_) {  // L2
-    beat_ = beat_.next(host.draw());
+  Round round{{ballots_ + 1, gate.asked()}, gate.now(), gate.vouched_generation()};
+  if (change_ == Change::kNone && drawn_ == Beat()) take_up_wish();
+  if ((drawn_ != Beat() || round.began >= next_beat_at_) && has_drawn_after(beat_, host)) {  // L2
+    beat_ = std::exchange(drawn_, {});
     host.note_beat(beat_);
     next_beat_at_ = round.began + kBeatPeriod;
     round.has_new_beat = true;
-  } else if (!gate.is_challenged()) {
+  } else if (!gate.is_challenged() || change_ == Change::kAwaitsQuorums) {  // L5
     return;
   }
   ++ballots_;
@@ -144,9 +209,13 @@ void Lease::begin_round_if_due(Host& host) {
   host.ledgers().begin_round();
 }
 
-void Lease::end_round(fabric::Gate& gate, const Round& round) {
+void Lease::end_round(Host& host, const Round& round) {
   carried_beat_ = beat_;
-  gate.open(round.ticket, round.began + kLength);  // L3
+  host.gate().open(round.ticket, round.began + kLength);  // L3
+  if (round.has_new_beat && std::exchange(is_log_due_, false)) {
+    log_.offer_if_due(beat_);
+    host.begin_logging(log_);
+  }
   if (change_ == Change::kAwaitsQuorums) change_ = Change::kAwaitsRecord;
   if (is_carried_by(round.in_favour, /*has_record=*/false)) {
     deputies_.reset();
@@ -155,44 +224,70 @@ void Lease::end_round(fabric::Gate& gate, const Round& round) {
   }
 }
 
+void Lease::release_batches(fabric::Gate& gate) {
+  for (; !batches_.empty() && is_released_by(batches_.front().in_favour); batches_.pop_front()) {
+    gate.release(batches_.front().ticket);
+    add_to_mean(usual_batch_time_, gate.now() - batches_.front().began);
+  }
+}
+
+// A batch costs eight packets, and the links slow down with their number. So the next one waits for
+// the last, but for no longer than one usually takes. journal/cheap-votes.md has other paces.
+Nanos Lease::next_batch_at(const fabric::Gate& gate) const {
+  if (batches_.size() == kMostOpenBatches) return INT64_MAX;
+  const Nanos least = gate.is_in_bulk() ? kLeastSpacingInBulk : kLeastSpacing;
+  return last_batch_at_ + std::max(least, batches_.empty() ? 0 : usual_batch_time_);
+}
+
 void Lease::begin_batch_if_due(Host& host) {
-  if (!host.gate().holds_replies()) return;
-  batch_ = {++ballots_, host.gate().close_batch()};
+  fabric::Gate& gate = host.gate();
+  if (!gate.holds_replies() || gate.now() < next_batch_at(gate)) return;
   notch_ = notch_.next(host.draw());  // L7
+  last_batch_at_ = gate.now();
+  batches_.push_back({{++ballots_, gate.close_batch()}, last_batch_at_, notch_});
+}
+
+void Lease::ask_if_due(Host& host, const Seat& witness, Contact& contact, Nanos now) {
+  std::deque<Request>& unanswered = contact.unanswered;
+  const bool is_due = unanswered.empty()
+                          ? !contact.is_broken || now >= contact.sent_at + kRetryPause
+                          : contact.is_in_step && unanswered.size() <= kMostOpenBatches &&
+                                unanswered.back().sent_in < ballots_;
+  if (!is_due) return;
+  const Words expected = unanswered.empty() ? contact.held : unanswered.back().desired;
+  if (const fabric::Disk* disk = host.gate().disk()) stamp_ = beat_.stamp_of(disk->stamp());
+  unanswered.push_back({expected, {beat_.word, notch_.word, stamp_}, ballots_, now});
+  host.ledgers().ask_for_vote(witness, self_, {expected.beat, beat_.word},
+                              {expected.notch, notch_.word}, {expected.stamp, stamp_});
+  contact.sent_at = now;
+  if (!contact.silent_since) contact.silent_since = now;
 }
 
 // Asks those who have not voted, and the record if they are unlikely to suffice. Gives the time at
 // which to look again.
 Nanos Lease::canvass(Host& host, Nanos now) {
   const Nanos patience =
-      batch_ || host.gate().is_challenged()
+      !batches_.empty() || host.gate().is_challenged()
           ? std::clamp(kPatienceInReplyTimes * usual_reply_time_, kLeastPatience, kMostPatience)
           : kMostPatience;
   const Seats all = electorate();
   Seats prompt;
   Nanos due = now + kRetryPause;
   for (const Seat& witness : all) {
-    const auto lacks = [&](auto& one) { return one && !includes(one->in_favour, witness.ledger); };
-    if (!lacks(round_) && !lacks(batch_)) continue;
+    const auto lacks = [&](const Ballot& one) { return !includes(one.in_favour, witness.ledger); };
+    if (!(round_ && lacks(*round_)) && std::ranges::none_of(batches_, lacks)) continue;
     Contact& contact = contacts_[witness.peer.incarnation];
-    if (contact.summoned_in && (contact.notch.expected & Notch::kSummons) == 0) continue;  // L10
-    if (!contact.is_asked && (!contact.is_broken || now >= contact.sent_at + kRetryPause)) {
-      contact.beat.desired = beat_.word;
-      contact.notch.desired = notch_.word;
-      host.ledgers().cas_two(witness, ledger::beat_of(self_), contact.beat, contact.notch);
-      contact.is_asked = true;
-      contact.sent_in = ballots_;
-      contact.sent_at = now;
-      if (!contact.silent_since) contact.silent_since = now;
-    }
+    if (contact.summoned_in && (contact.held.notch & Notch::kSummons) == 0) continue;  // L10
+    ask_if_due(host, witness, contact, now);
     const Nanos overdue_at = contact.silent_since.value_or(now) + patience;
     if (contact.is_broken || now >= overdue_at) continue;
     prompt.push_back(witness);
     due = std::min(due, overdue_at);
   }
-  if (batch_ && is_released_by(batch_->in_favour)) due = now;  // It needs nobody (L6).
+  const bool needs_nobody = !batches_.empty() && is_released_by(batches_.front().in_favour);  // L6
+  if (needs_nobody) due = now;
   if (!round_) {
-    if (!is_released_by(either_of(batch_->in_favour, prompt))) next_beat_at_ = now;  // L8
+    if (!is_released_by(either_of(batches_.front().in_favour, prompt))) next_beat_at_ = now;  // L8
     return due;
   }
   const Seats hoped = either_of(round_->in_favour, prompt);
@@ -207,39 +302,53 @@ Nanos Lease::canvass(Host& host, Nanos now) {
 void Lease::visit_if_due(Host& host, Nanos now, Seats to_look_up) {
   if (is_visiting_ || now < next_visit_at_) return;
   is_visiting_ = true;
-  const Seats& witnesses = change_ == Change::kAwaitsRecord ? next_witnesses_ : witnesses_;
-  host.begin_visit({ballots_, beat_, witnesses, std::move(to_look_up), is_summoned()});
+  const bool ends_a_change = change_ == Change::kAwaitsRecord;
+  const Seats& witnesses = ends_a_change ? next_witnesses_ : witnesses_;
+  RecordVisit visit{ballots_,      beat_,        witnesses, std::move(to_look_up),
+                    is_summoned(), ends_a_change};
+  if (!is_enrolled()) {  // L14
+    visit.beat = drawn_;
+    visit.resumed = resumed_;
+  }
+  host.begin_visit(std::move(visit));
 }
 
 void Lease::hear(const Ledgers::Reply& reply, Nanos now) {
   if (reply.found && beat_.is_outrun_by(*reply.found)) is_outrun_ = true;
-  if (reply.found && notch_.is_outrun_by(reply.found_next)) is_outrun_ = true;
+  if (reply.found && is_outrun_by_notch(reply.found_next)) is_outrun_ = true;
+  if (reply.found_stamp > stamp_) is_outrun_ = true;  // L13
   Contact& contact = contacts_[reply.seat.peer.incarnation];
-  FARLIST_CHECK(contact.is_asked);
-  contact.is_asked = false;
+  FARLIST_CHECK(!contact.unanswered.empty());
+  const Request request = contact.unanswered.front();
+  contact.unanswered.pop_front();
+  contact.is_in_step = false;
   contact.is_broken = !reply.found;
-  const bool is_refused = contact.is_broken && now - contact.sent_at < kRetryPause;
-  contact.refusals = is_refused ? contact.refusals + 1 : 0;
+  const bool is_refused = contact.is_broken && now - request.sent_at < kRetryPause;
+  // Requests that shared a connection fail together, which shows no more than one would.
+  contact.refusals = is_refused ? contact.refusals + (contact.unanswered.empty() ? 1 : 0) : 0;
   if (!reply.found) return;
 
-  constexpr Nanos kSamplesInMean = 8;
-  const Nanos taken = std::min(now - contact.sent_at, kMostPatience);
-  usual_reply_time_ += (taken - usual_reply_time_) / kSamplesInMean;
-  contact.silent_since.reset();
+  add_to_mean(usual_reply_time_, now - request.sent_at);
+  contact.answers = std::min(contact.answers + 1, kAnswersInLongMean);
+  contact.mean_reply_time += (now - request.sent_at - contact.mean_reply_time) / contact.answers;
+  contact.silent_since = contact.unanswered.empty() ? std::nullopt : std::optional(now);
   // An heir may have taken up a ledger that had ended.
   std::erase_if(ended_, [&](const Seat& seat) { return seat.ledger == reply.seat.ledger; });
   // The reply to the swap that removed a summons may have been lost.
-  if (((reply.found_next | contact.notch.expected) & Notch::kSummons) != 0) {
+  if (((reply.found_next | request.expected.notch) & Notch::kSummons) != 0) {
     contact.summoned_in = ++ballots_;
   }
-  const bool has_beat = settle(contact.beat, *reply.found);
-  if (!settle(contact.notch, reply.found_next) || !has_beat || contact.summoned_in) return;
-  const auto count_in = [&](auto& ballot) {
-    if (!ballot || contact.sent_in < ballot->number) return;
-    if (!includes(ballot->in_favour, reply.seat.ledger)) ballot->in_favour.push_back(reply.seat);
+  contact.held = {after_cas(*reply.found, request.expected.beat, request.desired.beat),
+                  after_cas(reply.found_next, request.expected.notch, request.desired.notch),
+                  after_cas(reply.found_stamp, request.expected.stamp, request.desired.stamp)};
+  contact.is_in_step = contact.held == request.desired && !contact.summoned_in;
+  if (!contact.is_in_step) return;
+  const auto count_in = [&](Ballot& ballot) {
+    if (request.sent_in < ballot.number || includes(ballot.in_favour, reply.seat.ledger)) return;
+    ballot.in_favour.push_back(reply.seat);
   };
-  count_in(round_);
-  count_in(batch_);
+  if (round_) count_in(*round_);
+  std::ranges::for_each(batches_, count_in);
 }
 
 void Lease::hear(const RecordVisit& visit, Nanos now) {
@@ -259,6 +368,7 @@ void Lease::hear(const RecordVisit& visit, Nanos now) {
     beat_ = visit.beat;
     notch_ = Notch::first_for(beat_);
     witnesses_ = visit.witnesses;
+    if (resumed_ != Beat()) wish_.reset();  // It was made without knowing these.
   } else if (round_ && visit.round >= round_->number) {
     round_->has_record = true;
   }
@@ -277,8 +387,18 @@ void Lease::forget_former_witnesses() {
   std::erase_if(ended_, [&](const Seat& seat) { return !includes(all, seat.ledger); });
   std::erase_if(contacts_, [&](const auto& entry) {
     const auto is_its = [&](const Seat& seat) { return seat.peer.incarnation == entry.first; };
-    return !entry.second.is_asked && std::ranges::none_of(all, is_its);
+    return entry.second.unanswered.empty() && std::ranges::none_of(all, is_its);
   });
+}
+
+std::optional<Seat> Lease::slow_witness() const {
+  std::vector<TimedSeat> timed;
+  for (const Seat& witness : witnesses_) {
+    const auto contact = contacts_.find(witness.peer.incarnation);
+    if (contact == contacts_.end() || contact->second.answers < kAnswersInLongMean) continue;
+    timed.push_back({witness, contact->second.mean_reply_time});
+  }
+  return slow_one_among(timed);
 }
 
 size_t Lease::missed_witnesses(Nanos now) const {

@@ -27,8 +27,8 @@ std::string LeaseRecord::key(NodeId node) {
 }
 
 std::string LeaseRecord::encode() const {
-  return fmt::format("{}\t{}\t{}\t{}", incarnation, beat.word, encode_seats(witnesses),
-                     dying_beat.word);
+  return fmt::format("{}\t{}\t{}\t{}\t{:d}", incarnation, beat.word, encode_seats(witnesses),
+                     dying_beat.word, is_hearsay);
 }
 
 Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
@@ -43,6 +43,7 @@ Answer<LeaseRecord> LeaseRecord::decode(const Record& record) {
     return failure("the directory has a damaged record of a lease");
   }
   lease.witnesses = *witnesses;
+  lease.is_hearsay = fields.size() > 4 && fields[4] != "0";
   return lease;
 }
 
@@ -83,38 +84,29 @@ Answer<SeatNews> look_up(Directory& directory, const Seats& seats) {
   return SeatNews::of(seats, nodes);
 }
 
-Answer<Beat> log_beat(Store& store, const NodeInfo& self, Beat carried) {
-  constexpr uint64_t kBeatsBetweenWrites = 10;
-  Answer<Record> record = store.get(fmt::format("beats/{}", self.id));
-  FARLIST_TRY(record);
-  const std::string own = fmt::format("{}\t", self.incarnation);
-  Beat logged;
-  if (!record->value.starts_with(own) ||
-      !parse_decimal(std::string_view(record->value).substr(own.size()), logged.word)) {
-    logged = {};
-  }
-  if (Beat::Serial::of(carried.word) >= Beat::Serial::of(logged.word) + kBeatsBetweenWrites) {
-    record->value = fmt::format("{}{}", own, carried.word);
-    std::ignore = store.put_untraced(*record);
-  }
-  return logged;
-}
-
 void RecordVisit::run(ClusterDirectory& directory, const NodeInfo& self) {
   Answer<Enrolment> held = Enrolment::of(directory, self);
   if (!held) return;
   LeaseRecord& record = held->record;
-  if (beat == Beat()) {
-    beat = record.beat.first_of_term();
+  const bool resumes = resumed != Beat();
+  if (resumes && record.is_hearsay) return;  // W16
+  if (beat == Beat() || resumes) {
+    if (!resumes) beat = record.beat.first_of_term();
     if (!held->is_new) witnesses = record.witnesses;  // A twin may have chosen others.
+  }
+  // Its own write may have landed unheard.
+  if (resumes && record.beat != beat && resumed.is_outrun_by(record.beat.word)) {  // L14
+    vote = Vote::kOutrun;
+    return;
   }
   if (beat.is_outrun_by(record.beat.word)) {
     vote = Vote::kOutrun;
     return;
   }
-  if (answers_summons || held->is_new || record.beat != beat || record.witnesses != witnesses) {
+  const bool is_news = held->is_new || record.beat != beat || ends_a_change;  // L5
+  if (is_news || answers_summons) {
     record.beat = beat;
-    record.witnesses = witnesses;
+    if (is_news) record.witnesses = witnesses;
     if (!record.put(directory.store(), self.id)) return;
   }
   vote = Vote::kInFavour;

@@ -1,7 +1,7 @@
 // What the directory knows of a node's lease (lease.h).
 //
-//   leases/ID   incarnation, the latest beat that needed the record, witnesses, the dying beat
-//   beats/ID    incarnation, a recent beat (L9)
+//   leases/ID   incarnation, the latest beat that needed the record, witnesses, the dying beat,
+//               and whether it is hearsay
 #pragma once
 
 #include "base/bits.h"
@@ -34,6 +34,8 @@ struct Beat {
   Beat first_of_term() const { return {Term::put(Term::of(word))}; }
   Beat first_of_next_term() const { return {Term::put(Term::of(word) + 1)}; }
   Beat last_of_term() const { return {first_of_next_term().word - 1}; }
+  // L13. The stamps of a later term are greater.
+  uint64_t stamp_of(uint64_t group) const { return first_of_term().word | group; }
   // L2
   bool is_outrun_by(uint64_t found) const {
     return found != word && Serial::of(found) >= Serial::of(word);
@@ -53,9 +55,11 @@ struct Notch {
 
   uint64_t word = 0;
 
+  // A process that resumes (L14) begins in the midst of its term, and elsewhere each time.
   static Notch first_for(Beat beat) {
     constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-    return {(Beat::Term::of(beat.word) * kGoldenRatio) & ~kSummons};
+    const uint64_t within_term = beat.word - beat.first_of_term().word;
+    return {((Beat::Term::of(beat.word) + (within_term << 8)) * kGoldenRatio) & ~kSummons};
   }
   Notch next(uint64_t random) const {
     return {word - Noise::of(word) + Count::put(1) + Noise::of(random)};
@@ -78,6 +82,8 @@ struct LeaseRecord {
   uint64_t version = 0;
   // If the process was fenced on the word of its lock, the last beat in that (fate.h).
   Beat dying_beat{};
+  // `recover` has written it without the process, so it may lack beats that it voted for (W16).
+  bool is_hearsay = false;
 
   bool is_fenced() const { return beat == beat.last_of_term(); }
 
@@ -101,10 +107,6 @@ struct Enrolment {
 // Fails unless the directory answers for all of them.
 Answer<SeatNews> look_up(Directory& directory, const Seats& seats);
 
-// L9. Gives the beat that has been logged for this process, if any. If that is some seconds older
-// than `carried`, which must have had a quorum, it logs this one.
-Answer<Beat> log_beat(Store& store, const NodeInfo& self, Beat carried);
-
 // A lease's request for the record's vote. It blocks, so it runs beside the lease.
 struct RecordVisit {
   enum class Vote : uint8_t { kNoAnswer, kInFavour, kOutrun };
@@ -114,6 +116,8 @@ struct RecordVisit {
   Seats witnesses;
   Seats to_look_up;
   bool answers_summons = false;  // The record then gets a new version, even if it says the same.
+  bool ends_a_change = false;    // L5
+  Beat resumed{};  // L14. The beat on the disk, if this enrols a process with the one after it.
 
   Vote vote = Vote::kNoAnswer;
   SeatNews news;

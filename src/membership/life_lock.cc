@@ -8,13 +8,17 @@
 #include <climits>
 
 #include "base/trust.h"
-#include "directory/ledgers.h"
+#include "disk/data_folder.h"
+#include "disk/vote_log.h"
 #include "fabric/gate.h"
+#include "fabric/vmclock.h"
+#include "membership/vouching.h"
 
 namespace farlist {
 namespace {
 
-constexpr off_t kPathOffset = sizeof(Beat);
+constexpr off_t kVotesOffset = sizeof(Beat);
+constexpr off_t kVmclockOffset = 8 << 10;
 constexpr off_t kLedgerOffset = 64 << 10;  // A multiple of every size of page.
 static_assert(LifeLock::kFileBytes == kLedgerOffset + fabric::kLedgerBytes);
 
@@ -27,10 +31,23 @@ std::filesystem::path file_of(const std::filesystem::path& place, fabric::Incarn
 }
 
 // Empty if the lock names none.
-std::filesystem::path other_file_of(const Descriptor& lock) {
+std::filesystem::path path_at(const Descriptor& lock, off_t offset) {
   std::array<char, PATH_MAX> path{};
-  std::ignore = pread(lock.get(), path.data(), path.size() - 1, kPathOffset);
+  std::ignore = pread(lock.get(), path.data(), path.size() - 1, offset);
   return path.data();
+}
+
+bool put_path(const Descriptor& lock, off_t offset, const std::string& path) {
+  return pwrite(lock.get(), path.data(), path.size(), offset) == std::ssize(path);
+}
+
+// The lock is of this boot, as the ledger's words are.
+bool shows_a_reload_on(const std::filesystem::path& device, std::span<const uint64_t> ledger) {
+  if (ledger.empty()) return !device.empty();
+  const Vouching then = Vouching::in(ledger);
+  if (device.empty()) return then.shows_a_reload_before(then);
+  const Answer<fabric::Vmclock> vmclock = fabric::Vmclock::open(device);
+  return !vmclock || then.shows_a_reload_before({then.boot, vmclock->generation()});
 }
 
 std::vector<uint64_t> read_ledger(const Descriptor& file) {
@@ -38,17 +55,6 @@ std::vector<uint64_t> read_ledger(const Descriptor& file) {
   const ssize_t bytes = pread(file.get(), words.data(), fabric::kLedgerBytes, kLedgerOffset);
   if (bytes != fabric::kLedgerBytes) words.clear();
   return words;
-}
-
-// The room is taken first, since a store to a full file system would end the process. After a
-// failure the file is cut back, or the next process would take its zeros for the ledger.
-Answer<fabric::NodeMemory> map_ledger(const Descriptor& file, const std::filesystem::path& place) {
-  const int error = posix_fallocate(file.get(), 0, LifeLock::kFileBytes);
-  Answer<fabric::NodeMemory> ledger = failure("there is no room in {}", place.string());
-  if (error == 0)
-    ledger = fabric::NodeMemory::of_file(file.get(), kLedgerOffset, fabric::kLedgerBytes);
-  if (!ledger) std::ignore = ftruncate(file.get(), 0);
-  return ledger;
 }
 
 }  // namespace
@@ -60,10 +66,20 @@ Remains Remains::of(const std::filesystem::path& place, fabric::Incarnation proc
   if (flock(file->get(), LOCK_SH | LOCK_NB) != 0) return {Lock::kHeld};
   Remains remains{Lock::kReleased};
   std::ignore = pread(file->get(), &remains.last_beat.word, sizeof(uint64_t), 0);
-  if (const Answer<Descriptor> other = open_own_file(other_file_of(*file), O_RDONLY))
-    remains.ledger = read_ledger(*other);
-  if (remains.ledger.empty()) remains.ledger = read_ledger(*file);
+  if (const std::filesystem::path folder = path_at(*file, kVotesOffset); folder.empty()) {
+    remains.ledger = read_ledger(*file);
+  } else if (const auto log = disk::open_to_read(folder / disk::kLogName)) {
+    remains.ledger = disk::VoteLog::read(**log).value_or(disk::VoteLog::Found()).ledger;
+  }
+  remains.shows_a_reload = shows_a_reload_on(path_at(*file, kVmclockOffset), remains.ledger);
   return remains;
+}
+
+// The next incarnation may be of this very process, and a mapping of the file would keep it locked.
+LifeLock::~LifeLock() {
+  if (!file_) return;
+  if (!is_left_) remove(own_);
+  flock(file_.get(), LOCK_UN);
 }
 
 // Nobody knows the incarnation yet, so nobody can find the file before it is locked.
@@ -79,39 +95,26 @@ Answer<void> LifeLock::take() {
   return {};
 }
 
-Answer<fabric::NodeMemory> LifeLock::make_ledger() const { return map_ledger(file_, place_); }
-
-Answer<fabric::NodeMemory> LifeLock::make_ledger_in(const std::filesystem::path& other_place) {
-  std::ignore = make_ledger();  // The room for a copy of the mark. The ledger does without it.
-  const std::string path = file_of(other_place, own_);
-  Answer<Descriptor> other = open_own_file(path, O_RDWR | O_CREAT);
-  FARLIST_TRY(other);
-  Answer<fabric::NodeMemory> ledger = map_ledger(*other, other_place);
-  if (ledger && pwrite(file_.get(), path.data(), path.size(), kPathOffset) != std::ssize(path))
-    ledger = system_failure("cannot write to {}", place_.string());
-  if (ledger) {
-    other_file_ = std::move(*other);
-  } else {
-    unlink(path.c_str());
+// The room is taken first, since a store to a full file system would end the process. After a
+// failure the file is cut back, or the next process would take its zeros for the ledger.
+Answer<fabric::NodeMemory> LifeLock::make_ledger() const {
+  Answer<fabric::NodeMemory> ledger = failure("there is no room in {}", place_.string());
+  if (posix_fallocate(file_.get(), 0, kFileBytes) == 0) {
+    ledger = fabric::NodeMemory::of_file(file_.get(), kLedgerOffset, fabric::kLedgerBytes);
   }
+  if (!ledger) std::ignore = ftruncate(file_.get(), 0);
   return ledger;
 }
 
-void LifeLock::copy_mark() const {
-  uint64_t mark = 0;
-  if (other_file_ &&
-      pread(other_file_.get(), &mark, sizeof mark, kLedgerOffset + ledger::kMark) > 0)
-    set_ledger_word(ledger::kMark, mark);
+Answer<std::filesystem::path> LifeLock::name_folder_of_votes() const {
+  const std::string path = file_of(place_, own_).string() + ".votes";
+  if (put_path(file_, kVotesOffset, path)) return path;
+  return system_failure("cannot write to {}", place_.string());
 }
 
-uint64_t LifeLock::ledger_word(uint32_t offset) const {
-  uint64_t word = 0;
-  std::ignore = pread(file_.get(), &word, sizeof word, kLedgerOffset + offset);
-  return word;
-}
-
-void LifeLock::set_ledger_word(uint32_t offset, uint64_t word) const {
-  std::ignore = pwrite(file_.get(), &word, sizeof word, kLedgerOffset + offset);
+// Without the name the file would prove too much.
+void LifeLock::name_vmclock(const std::filesystem::path& device) const {
+  if (file_ && !device.empty() && !put_path(file_, kVmclockOffset, device)) remove(own_);
 }
 
 // If this fails, the file is behind, and proves nothing.
@@ -121,8 +124,10 @@ void LifeLock::note_beat(Beat beat) const {
 
 void LifeLock::remove(fabric::Incarnation process) const {
   const std::filesystem::path path = file_of(place_, process);
-  if (const Answer<Descriptor> file = open_own_file(path, O_RDONLY))
-    unlink(other_file_of(*file).c_str());
+  if (const Answer<Descriptor> file = open_own_file(path, O_RDONLY)) {
+    std::error_code error;
+    remove_all(path_at(*file, kVotesOffset), error);
+  }
   unlink(path.c_str());
 }
 

@@ -11,8 +11,9 @@
 // lock too, so it speaks only of the process on this machine, which may be a twin (fate.h).
 //
 //   offset 0       the latest beat that the process has sent
-//   offset 8       the path of another file that has its ledger, at the same offset, if any
-//   offset 65536   its ledger, if that is kept here. With another file, only a recent mark
+//   offset 8       the path of a folder with a log of its ledger (disk/vote_log.h), if any
+//   offset 8192    the path of its vmclock, if any
+//   offset 65536   its ledger, if that is kept here
 #pragma once
 
 #include <filesystem>
@@ -31,9 +32,10 @@ struct Remains {
   enum class Lock : uint8_t { kMissing, kHeld, kReleased };
 
   Lock lock = Lock::kMissing;
-  // These two are read only once it is released.
+  // These three are read only once it is released.
   Beat last_beat;
-  std::vector<uint64_t> ledger;  // Empty if it was kept elsewhere.
+  std::vector<uint64_t> ledger;  // Empty if it was in no file, or that is gone.
+  bool shows_a_reload = false;   // W14 of vouching.h. Also if its vmclock cannot be read.
 
   // `place` is the folder for the files.
   static Remains of(const std::filesystem::path& place, fabric::Incarnation process);
@@ -47,23 +49,19 @@ class LifeLock {
       : place_(std::move(place)), own_(own) {}
   LifeLock(const LifeLock&) = delete;
   LifeLock& operator=(const LifeLock&) = delete;
-  ~LifeLock() {
-    if (file_) remove(own_);
-  }
+  ~LifeLock();  // Requires that the node serves no more.
 
   Answer<void> take();
   // Leaves the file to the next process, for its ledger or as the proof of this one's end.
-  void leave() { file_.keep_open(); }
+  void leave() { is_left_ = true; }
 
   // An empty ledger that lies in the file. Fails unless the lock has been taken.
   Answer<fabric::NodeMemory> make_ledger() const;
-  // The same in a file of another folder, which may be lost while the lock is not. No process may
-  // take over such a ledger, since only what `copy_mark` has saved may be left of it.
-  Answer<fabric::NodeMemory> make_ledger_in(const std::filesystem::path& other_place);
-  void copy_mark() const;
-  // These two are for any thread, while the ledger of `make_ledger` is served.
-  uint64_t ledger_word(uint32_t offset) const;
-  void set_ledger_word(uint32_t offset, uint64_t word) const;
+  // In its place, if the file is on a disk, where a mapping can keep the server waiting. Gives the
+  // folder for a log, which goes with the file. No process takes over such a ledger.
+  Answer<std::filesystem::path> name_folder_of_votes() const;
+  // So that whoever finds the lock released can tell whether the machine has been loaded since.
+  void name_vmclock(const std::filesystem::path& device) const;
   void note_beat(Beat beat) const;
 
   // For a process that the directory no longer names.
@@ -73,7 +71,7 @@ class LifeLock {
   std::filesystem::path place_;
   fabric::Incarnation own_;
   Descriptor file_;
-  Descriptor other_file_;
+  bool is_left_ = false;
 };
 
 }  // namespace farlist

@@ -1,7 +1,6 @@
 #include "membership/seating.h"
 
 #include <algorithm>
-#include <array>
 
 #include "membership/lease.h"
 
@@ -61,7 +60,8 @@ Seats sorted(Seats seats) {
 
 }  // namespace
 
-Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& wish) {
+Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const std::optional<Seat>& slow,
+                    const Wish& wish) {
   // The nodes come last, so that their records are no older than the seats.
   const Answer<Record> council = directory.store().get(kCouncilKey);
   const Answer<std::vector<NodeInfo>> nodes = nodes_with_ledgers(directory);
@@ -73,18 +73,24 @@ Nanos Seating::tend(ClusterDirectory& directory, const Seats& held, const Wish& 
   const auto is_a_quorum = [&](const Seats& in_favour, const Seats& ended) {
     return is_quorum(held, in_favour, /*has_record=*/true, ended);
   };
-  const Seats wanted =
-      choose(held, std::move(others), {kLeastMachines - 1, Lease::kWitnesses, is_a_quorum});
+  Seats wanted = choose(held, others, {kLeastMachines - 1, Lease::kWitnesses, is_a_quorum});
   wish(wanted);
   const Answer<Role> role =
       council ? tend_council(directory, *council, *nodes) : tend_deserted_council(directory);
   if (role == Role::kSeated) std::ignore = tend_own_mark(directory.store());
+  if (wanted == held && (slow || !slow_witnesses_.is_idle())) {
+    wanted = review_speeds(held, slow, std::move(others));
+    if (wanted != held) wish(wanted);
+  }
 
   const auto count = static_cast<Nanos>(nodes->size());
   const Nanos longest = role != Role::kSeated
                             ? std::max(kPauseOfTheSeated, count * kPauseForEachNode)
                             : kPauseOfTheSeated;
-  pause_ = std::clamp(2 * pause_, kFirstPause, longest);
+  // A new node looks again soon only for a vacancy. Hundreds may start at once.
+  const bool is_content = role == Role::kOutside && wanted.size() == Lease::kWitnesses;
+  const Nanos least = is_content ? std::max(kFirstPause, longest - kPauseOfTheSeated) : kFirstPause;
+  pause_ = std::clamp(2 * pause_, least, longest);
   // A seat may have fallen silent for a moment only, and its machine is then wanted back soon.
   if (count_among(wanted, held) < held.size()) pause_ = std::min(pause_, kPauseOfTheSeated);
   return pause_;
@@ -113,21 +119,35 @@ Seats Seating::choose(Seats held, std::vector<NodeInfo> nodes, const Body& body)
   }
   if (chosen.size() >= most) return sorted(chosen);
 
-  for (size_t left = nodes.size(); left > 1; --left) {
-    std::swap(nodes[left - 1], nodes[random_.below(left)]);
-  }
-  Seats candidates;
-  for (const NodeInfo& node : nodes) {
-    if (includes(held, node.ledger) || has_machine(chosen, node.machine)) continue;
-    fill(candidates, {Seat::of(node)}, kMostCandidates);
-  }
-  const Seats willing = answering(candidates);
+  const Seats willing = answering(draw_candidates(std::move(nodes), held, chosen, kMostCandidates));
   fill(chosen, willing, most);
   fill(chosen, held, least);
   // A silent newcomer costs nothing as long as the others have a quorum without it.
   const size_t answering = count_among(either_of(present, willing), chosen);
   if (answering + 1 == least) fill(chosen, reserves, least);
   return sorted(chosen);
+}
+
+// Some nodes at random that are not `held`, each of a machine that has none of the `chosen`.
+Seats Seating::draw_candidates(std::vector<NodeInfo> nodes, const Seats& held, const Seats& chosen,
+                               size_t most) {
+  for (size_t left = nodes.size(); left > 1; --left) {
+    std::swap(nodes[left - 1], nodes[random_.below(left)]);
+  }
+  Seats candidates;
+  for (const NodeInfo& node : nodes) {
+    if (includes(held, node.ledger) || has_machine(chosen, node.machine)) continue;
+    fill(candidates, {Seat::of(node)}, most);
+  }
+  return candidates;
+}
+
+Seats Seating::review_speeds(const Seats& held, const std::optional<Seat>& slow,
+                             std::vector<NodeInfo> nodes) {
+  std::erase_if(
+      nodes, [](const NodeInfo& node) { return node.ended || node.draining || node.leaving != 0; });
+  const Seats free = draw_candidates(std::move(nodes), held, held, SIZE_MAX);
+  return sorted(slow_witnesses_.review(*ledgers_, held, slow, free));
 }
 
 Seats Seating::answering(const Seats& seats) {
@@ -177,14 +197,12 @@ Answer<void> Seating::tend_own_mark(Store& store) {
   const std::string renewed = fmt::format("{}\t{}", council->encode(), random_.next());
   const Answer<Record> held = store.put(kCouncilKey, renewed, record->version);
   FARLIST_TRY(held);
-  const Answer<etcd::Sighting> head = store.get(etcd::kHeadKey).and_then([](const Record& one) {
-    return etcd::Sighting::decode(0, std::array{etcd::Stored{one}});
-  });
+  const Answer<Mark> head = Mark::latest_in(store);
   FARLIST_TRY(head);
   // `recover` voids a mark by the last count of a generation.
-  const bool is_void = etcd::generation_of(mark.count() + 1) > head->generation();
+  const bool is_void = etcd::generation_of(mark.count() + 1) > etcd::generation_of(head->count());
   if (held->value != renewed || is_void) return {};
-  ledgers_->cas(own, ledger::kMark, mark.word, Mark::of(*head).word);
+  ledgers_->cas(own, ledger::kMark, mark.word, head->word);
   ledgers_->answering({own}, kTimeToTurnUp);  // That sends it.
   return {};
 }

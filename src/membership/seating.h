@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "directory/council.h"
 #include "membership/lease_record.h"
+#include "membership/slow_witnesses.h"
 
 namespace farlist {
 
@@ -28,7 +29,9 @@ class Seating {
 
   // Wishes for the witnesses that the node should have in place of those `held`, and then mends the
   // council. It blocks. Gives the time until the next call, unless a witness falls silent first.
-  Nanos tend(ClusterDirectory& directory, const Seats& held, const Wish& wish);
+  // One that is `slow` may lose its seat (slow_witnesses.h).
+  Nanos tend(ClusterDirectory& directory, const Seats& held, const std::optional<Seat>& slow,
+             const Wish& wish);
 
  private:
   // How this node stands towards the council.
@@ -47,6 +50,10 @@ class Seating {
   };
 
   Seats choose(Seats held, std::vector<NodeInfo> nodes, const Body& body);
+  Seats draw_candidates(std::vector<NodeInfo> nodes, const Seats& held, const Seats& chosen,
+                        size_t most);
+  Seats review_speeds(const Seats& held, const std::optional<Seat>& slow,
+                      std::vector<NodeInfo> nodes);
   Seats answering(const Seats& seats);
   Seats disputed_among(Seats seats);
   void note_unseated(const std::string& machine, const std::vector<NodeInfo>& nodes);
@@ -60,6 +67,7 @@ class Seating {
   std::shared_ptr<ClusterDirectory> unvouched_;
   Seats council_;  // As last read.
   Random random_;
+  SlowWitnesses slow_witnesses_;
   Nanos pause_ = 0;
   Nanos next_look_at_mark_ = 0;
   Mark sound_mark_;  // The last that was found in the directory.

@@ -10,9 +10,7 @@ namespace {
 
 std::string testimony_key(NodeId node) { return fmt::format("testimony/{}", node); }
 
-// Places among a testimony's numbers.
-constexpr size_t kIsLost = 2;
-constexpr size_t kFirstPair = 3;
+constexpr size_t kFirstPair = 2;  // Its place among a testimony's numbers.
 
 // Zero if the ledger had no beat of that node.
 uint64_t beat_in(std::span<const uint64_t> numbers, NodeId about) {
@@ -29,8 +27,7 @@ Answer<void> Testimonies::give(Store& store, const NodeInfo& process,
   const auto [last, is_first] = given_at_.try_emplace(process.id, now);
   if (!is_first && now < last->second + kPeriod) return {};
   last->second = now;
-  std::string text =
-      fmt::format("{}\t{}\t{:d}", process.incarnation, fabric::draw_id(), words.empty());
+  std::string text = fmt::format("{}\t{}", process.incarnation, fabric::draw_id());
   for (NodeId node = 0; node < fabric::kMaxNodes; ++node) {
     const size_t at = ledger::beat_of(node) / sizeof(uint64_t);
     if (at < words.size() && words[at] != 0) text += fmt::format("\t{}\t{}", node, words[at]);
@@ -53,18 +50,6 @@ std::vector<uint64_t> Testimonies::read_fresh(Store& store, const Seat& seat) {
   const bool is_whole = numbers.size() >= kFirstPair && (numbers.size() - kFirstPair) % 2 == 0;
   if (!is_whole || numbers.front() != seat.peer.incarnation) return {};
   return numbers;
-}
-
-Seats Testimonies::lost_among(Store& store, Ledgers& clock, const Seats& seats) {
-  Testimonies testimonies;
-  Seats lost;
-  for (const Nanos until = clock.now() + 3 * kPeriod;; clock.pause(kPeriod / 4)) {
-    for (const Seat& seat : without(seats, lost)) {
-      const std::vector<uint64_t> numbers = testimonies.read_fresh(store, seat);
-      if (!numbers.empty() && numbers[kIsLost] != 0) lost.push_back(seat);
-    }
-    if (lost.size() == seats.size() || clock.now() >= until) return lost;
-  }
 }
 
 std::optional<std::vector<uint64_t>> Testimonies::read(Store& store, const Seats& seats,

@@ -2,8 +2,7 @@
 //
 // An heir that finds the lock of such a process released copies the beats from its ledger into the
 // directory, once a second for as long as that end is in doubt. That is the ledger's *testimony*.
-// An heir that finds the process's memento but no lock, as after a reboot, testifies that the
-// ledger is *lost*. A fence can do without those, since nobody will vote from them again.
+// After a reboot it takes them from the disk (node/vote_folder.h).
 //
 // T1: Testimonies count only if every witness that does not answer has one. Clones of a node and of
 //     some of its witnesses would otherwise vouch for each other.
@@ -12,8 +11,7 @@
 // T3: Testimonies are given and taken only for a process that has left its heir's roll call
 //     unanswered. Clones of all machines would otherwise depose originals that still reach etcd.
 //
-//   testimony/ID   incarnation, a number that differs each time, 1 if the ledger is lost and
-//                  otherwise 0, and then node and beat in pairs
+//   testimony/ID   incarnation, a number that differs each time, and then node and beat in pairs
 #pragma once
 
 #include <map>
@@ -26,11 +24,9 @@ class Testimonies {
  public:
   static constexpr Nanos kPeriod = kSecond;
 
-  // For a process whose lock is released, with the words of its ledger. None if that is lost.
+  // For a process whose lock is released, with the words of its ledger.
   Answer<void> give(Store& store, const NodeInfo& process, std::span<const uint64_t> words,
                     Nanos now);
-  // Those whose ledgers are testified to be lost during this call, which takes some seconds.
-  static Seats lost_among(Store& store, Ledgers& clock, const Seats& seats);
   // The beats of node `about` in the ledgers of these seats. Nothing unless all have testified.
   std::optional<std::vector<uint64_t>> read(Store& store, const Seats& seats, NodeId about);
 

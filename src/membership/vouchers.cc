@@ -1,10 +1,7 @@
 #include "membership/vouchers.h"
 
-#include <algorithm>
-
-#include "membership/quorums.h"
-#include "membership/testimony.h"
-#include "membership/vigil.h"
+#include "directory/records.h"
+#include "membership/lease_record.h"
 
 namespace farlist {
 namespace {
@@ -18,10 +15,13 @@ struct Vouchers {
   Seats ended;
   bool is_opposed = false;
 
-  static Answer<Vouchers> ask(ClusterDirectory& directory, Ledgers& ledgers);
+  // Seats of the `barred` nodes are not asked. It waits for no more once `enough` are in favour.
+  static Answer<Vouchers> ask(ClusterDirectory& directory, Ledgers& ledgers,
+                              const std::set<NodeId>& barred = {}, size_t enough = SIZE_MAX);
 };
 
-Answer<Vouchers> Vouchers::ask(ClusterDirectory& directory, Ledgers& ledgers) {
+Answer<Vouchers> Vouchers::ask(ClusterDirectory& directory, Ledgers& ledgers,
+                               const std::set<NodeId>& barred, size_t enough) {
   const Answer<Council> council = directory.store().get(kCouncilKey).and_then(Council::decode);
   FARLIST_TRY(council);
   Seats members = council->members();
@@ -29,32 +29,39 @@ Answer<Vouchers> Vouchers::ask(ClusterDirectory& directory, Ledgers& ledgers) {
   FARLIST_TRY(news);
   news->apply_to(members);
   members = without(members, news->ended);
+  std::erase_if(members, [&](const Seat& seat) { return barred.contains(seat.node); });
 
   Vouchers vouchers{.council = *council, .ended = news->ended};
-  const Ledgers::Words marks = ledgers.read_all(members, ledger::kMark, kTimeToVouch);
-  for (const Seat& seat : members) {
-    if (!marks.contains(seat.ledger)) continue;
-    const Answer<bool> is_there = Mark{marks.at(seat.ledger)}.is_in(directory.store());
-    FARLIST_TRY(is_there);
-    if (*is_there) vouchers.in_favour.push_back(seat);
-    vouchers.is_opposed |= !*is_there;
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& seat : members) ledgers.read(seat, ledger::kMark);
+  // Only the waits count, since the seats are not to blame for a slow etcd.
+  for (Nanos left = kTimeToVouch;
+       left > 0 && ledgers.awaits_reply() && vouchers.in_favour.size() < enough;) {
+    const Nanos began = ledgers.now();
+    const std::vector<Ledgers::Reply> replies = ledgers.collect(left);
+    left -= ledgers.now() - began;
+    for (const Ledgers::Reply& reply : replies) {
+      if (reply.round != round || !reply.found) continue;
+      const Answer<bool> is_there = Mark{*reply.found}.is_in(directory.store());
+      FARLIST_TRY(is_there);
+      if (*is_there) vouchers.in_favour.push_back(reply.seat);
+      vouchers.is_opposed |= !*is_there;
+    }
   }
   return vouchers;
 }
 
-bool is_any_in_a_vigil(Ledgers& ledgers, const Seats& seats,
-                       const std::function<UnixTime()>& time_of_day) {
-  constexpr Nanos kTimeBetweenLooks = 100 * kMillisecond;
-  const Ledgers::Words before = ledgers.read_all(seats, Vigil::kOffset, kTimeToVouch);
-  const Nanos until = ledgers.now() + Vigil::kLongestGap;
-  while (!before.empty() && ledgers.now() < until) {
-    ledgers.pause(kTimeBetweenLooks);
-    for (const auto& [ledger, word] : ledgers.read_all(seats, Vigil::kOffset, kTimeToVouch)) {
-      const bool has_changed = before.contains(ledger) && before.at(ledger) != word;
-      if (has_changed && Vigil::is_recent(word, time_of_day())) return true;
-    }
+Answer<std::set<NodeId>> nodes_being_given_up(ClusterDirectory& directory) {
+  const Answer<std::set<fabric::Incarnation>> fenced = fenced_processes(directory.store());
+  FARLIST_TRY(fenced);
+  const Answer<std::vector<Registration>> registered = directory.registrations();
+  FARLIST_TRY(registered);
+  std::set<NodeId> nodes;
+  for (const Registration& one : *registered) {
+    if (one.node.heir_since != 0 || fenced->contains(one.node.incarnation))
+      nodes.insert(one.node.id);
   }
-  return false;
+  return nodes;
 }
 
 // C10
@@ -91,34 +98,64 @@ Answer<void> check_marks_consent(ClusterDirectory& directory, Ledgers& ledgers, 
       id);
 }
 
-Answer<void> check_etcd_current(ClusterDirectory& directory, Ledgers& ledgers,
-                                const std::function<UnixTime()>& time_of_day) {
-  const Answer<Vouchers> vouchers = Vouchers::ask(directory, ledgers);
+Answer<void> check_majority_without(ClusterDirectory& directory, Ledgers& ledgers, NodeId id) {
+  Answer<std::set<NodeId>> barred = nodes_being_given_up(directory);
+  FARLIST_TRY(barred);
+  barred->insert(id);
+  const Answer<Vouchers> vouchers = Vouchers::ask(directory, ledgers, *barred);
   FARLIST_TRY(vouchers);
   const auto& [council, in_favour, ended, is_opposed] = *vouchers;
-  if (council.is_carried_by(in_favour, {})) return {};
-  if (!is_opposed && !in_favour.empty() &&
-      (council.is_carried_by(in_favour, ended) ||
-       is_any_in_a_vigil(ledgers, in_favour, time_of_day))) {
-    return {};
-  }
+  const bool may_excuse = !is_opposed && !in_favour.empty();  // C5
+  if (council.is_carried_by(in_favour, may_excuse ? ended : Seats())) return {};
   return failure(
-      "nothing shows that etcd is current: too few machines answer, and none of those has read "
-      "etcd without a gap since the others fell silent and has a clock within 5 s of this host's. "
-      "Wake or reconnect the others. If they are gone, and etcd has not been restored, use "
-      "`farlist "
-      "retire --give-up-data`. Beside a restored etcd that loses updates");
+      "nothing shows that etcd is current: without node {0}, only {1} of the {2} machines that "
+      "watch it vouch for it. Wake or reconnect the others. If they are gone or have lost their "
+      "disks, and "
+      "etcd has not been restored, say so with `farlist retire --node {0} --trust-etcd`, which "
+      "--give-up-data implies. Beside a restored etcd that loses updates",
+      id, in_favour.size(), council.members().size());
 }
 
-bool are_only_lost_votes_missed(ClusterDirectory& directory, Ledgers& ledgers) {
-  const Answer<Quorums> quorums = Quorums::survey(directory, ledgers);
-  if (!quorums || quorums->are_whole()) return false;
-  const Answer<Vouchers> vouchers = Vouchers::ask(directory, ledgers);
-  if (!vouchers) return false;
-  const auto& [council, in_favour, ended, is_opposed] = *vouchers;
-  const Seats silent = without(council.members(), either_of(in_favour, ended));
-  const Seats lost = Testimonies::lost_among(directory.store(), ledgers, silent);
-  return council.is_carried_by(in_favour, either_of(ended, lost));
+Answer<void> check_may_inherit(ClusterDirectory& directory, Ledgers& ledgers,
+                               const NodeInfo& last) {
+  const Answer<Vouchers> vouchers = Vouchers::ask(directory, ledgers, {}, /*enough=*/1);
+  FARLIST_TRY(vouchers);
+  const Seats members = vouchers->council.members();
+  std::vector<NodeId> awaited;
+  for (const Seat& seat : without(members, vouchers->ended)) awaited.push_back(seat.node);
+  if (!includes(members, last.ledger) || awaited.empty() || !vouchers->in_favour.empty()) return {};
+  return failure(
+      "nothing shows that etcd is current: nodes {} may have gone on while node {} was stopped, "
+      "and "
+      "none of them vouches for it. Wake or reconnect one, or else `farlist retire` them",
+      fmt::join(awaited, ", "), last.id);
+}
+
+// C2. Whoever has changed the mark meanwhile knows this process, and so has a write as late.
+Answer<void> catch_up_and_succeed(Store& store, fabric::Gate& gate, fabric::Incarnation last) {
+  uint64_t& word = gate.ledger().region(0)[ledger::kMark / sizeof(uint64_t)];
+  std::unique_lock lock(gate.ledgers_mutex());
+  const Mark found{word};
+  lock.unlock();
+  const Answer<bool> is_there = found.is_in(store);
+  FARLIST_TRY(is_there);
+  const Answer<Mark> latest = Mark::latest_in(store);
+  FARLIST_TRY(latest);
+  lock.lock();
+  if (*is_there && word == found.word) word = latest->word;
+  gate.succeed(last);
+  return {};
+}
+
+Answer<std::set<fabric::Incarnation>> fenced_processes(Store& store) {
+  const Answer<std::vector<Record>> leases = store.list(records::kLeasePrefix);
+  FARLIST_TRY(leases);
+  std::set<fabric::Incarnation> fenced;
+  for (const Record& record : *leases) {
+    const Answer<LeaseRecord> lease = LeaseRecord::decode(record);
+    if (lease && lease->is_fenced()) fenced.insert(lease->incarnation);
+  }
+  return fenced;
 }
 
 }  // namespace farlist

@@ -33,12 +33,14 @@ class Filler {
   using Line = std::array<uint64_t, kLineWords>;
 
   Task<> run();
+  Task<bool> copy_all(Copy target, Copy source);
   Task<> admit(Route route, std::vector<HeldChain> chains);
   Task<Completion> copy_lines(Route route, std::span<const uint32_t> lines);
 
   Batcher& batcher_;
   const Homes& homes_;
   Geometry geometry_;
+  uint32_t fills_ = 0;  // That are under way.
   // Some lines that this client knows a primary to have, each with its home and epoch.
   absl::flat_hash_set<uint64_t> present_;
 };

@@ -48,10 +48,13 @@ Protection Sighting::protection() const {
   if (record.at.standby.exists() && !blank && !standby.is_copy_of(record.home, record.at.epoch)) {
     // Until it is renewed without the standby that is gone, the loss of either copy would stop it.
     const bool one_left = !mirrored && (found.primary || found.mirror);
-    return one_left ? Protection::kUnproven : Protection::kUnmirrored;
+    const Site missing = found.primary ? record.at.mirror : record.at.primary;
+    const bool is_unproven = one_left && record.at.may_join_standby(missing);
+    return is_unproven ? Protection::kUnproven : Protection::kUnmirrored;
   }
   if (!mirrored || is_being_renewed()) return Protection::kUnmirrored;
-  return blank ? Protection::kWithStandby : Protection::kMirrored;
+  const bool either_can_fail = blank && !record.at.standby_is_beside_a_copy();
+  return either_can_fail ? Protection::kWithStandby : Protection::kMirrored;
 }
 
 }  // namespace farlist

@@ -8,7 +8,7 @@
 
 // The simulator narrows the version, so that it is always about to wrap.
 #ifndef FARLIST_VERSION_BITS
-#define FARLIST_VERSION_BITS 22
+#define FARLIST_VERSION_BITS 21
 #endif
 
 namespace farlist {

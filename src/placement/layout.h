@@ -27,6 +27,8 @@ struct Node {
   uint32_t margin = 0;  // So many spare regions are kept from standbys, for repairs and moves.
   Standing standing = Standing::kSilent;
   bool draining = false;
+  // It is slow, and should give up so many copies (upkeep/relief.h). It must not be settled.
+  uint32_t surplus = 0;
 };
 
 // That is at most half of what the homes leave over (capacity.h), so it costs no home its standby.
@@ -55,6 +57,7 @@ struct Step {
   NodeId from = kNone;
   NodeId to = kNone;
   bool can_wait = false;  // No copy waits for this move.
+  bool relieves = false;  // It is off a slow node.
 };
 
 // Its steps are of different homes, and none needs a region that another frees. So any of them may

@@ -60,6 +60,8 @@ class Planner {
   void make_room(Machines shunned, Need need);
   std::optional<Step> displace(HomeId home, Machines shunned, std::array<NodeId, 2> targets,
                                Need need, bool by_move);
+  std::vector<NodeId> takers() const;
+  void relieve_slow_nodes();
   bool even_out(bool within_machine);
   bool move_a_copy(NodeId from, NodeId to);
   std::optional<NodeId> next_standby(const Home& home, NodeId from, NodeId to);
@@ -151,7 +153,8 @@ void Planner::add(const Step& step) {
   }
   --copies_[step.from];
   ++copies_[step.to];
-  if (plan_.moves.size() < kMostMoves) plan_.moves.push_back(step);
+  const size_t most = step.relieves ? kMostMovesOfRelief : kMostMoves;
+  if (plan_.moves.size() < most) plan_.moves.push_back(step);
 }
 
 void Planner::renew(HomeId home) {
@@ -172,10 +175,13 @@ Plan Planner::plan(Scope scope) && {
   if (scope >= Scope::kProtection) give_standbys();
   if (scope < Scope::kProtection || copies_wait_) return std::move(plan_);
   for (size_t node = 0; node < nodes_.size(); ++node) restore_margin(node);
-  for (bool moved = scope == Scope::kBalance; moved && plan_.moves.size() < kMostMoves;) {
+  if (scope < Scope::kBalance) return std::move(plan_);
+  relieve_slow_nodes();
+  const bool relieves = std::ranges::any_of(plan_.moves, &Step::relieves);
+  for (bool moved = !relieves; moved && plan_.moves.size() < kMostMoves;) {
     moved = even_out(/*within_machine=*/false) || even_out(/*within_machine=*/true);
   }
-  if (scope == Scope::kBalance && plan_.empty()) spread_spare_regions();
+  if (plan_.empty()) spread_spare_regions();
   return std::move(plan_);
 }
 
@@ -194,7 +200,7 @@ void Planner::drain(HomeId home) {
   if (!admits(to)) to = take(choose(machines(stays, from), Need::kCopy));
   if (to == kNone) to = take(choose(machines(stays), Need::kCopy));
   if (to == kNone) return make_room(machines(stays), Need::kCopy);
-  // Within a machine, a home without a standby is sealed and copied, and gets none.
+  // Within a machine, the home had no place for a standby, and gets none.
   const bool brings_standby = plan_.moves.size() < kMostMoves && machine(to) != machine(from);
   add({home, brings_standby ? standby_beside(to, stays) : kNone, from, to});
 }
@@ -297,19 +303,46 @@ std::optional<Step> Planner::displace(HomeId home, Machines shunned, std::array<
   return std::nullopt;
 }
 
+// The nodes that take copies for the sake of balance, the emptiest first.
+std::vector<NodeId> Planner::takers() const {
+  std::vector<NodeId> takers;
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    const Node& it = nodes_[node];
+    if (it.standing == Standing::kSettled && !it.draining) takers.push_back(node);
+  }
+  std::ranges::stable_sort(takers, {}, [this](NodeId node) { return load(node, 1); });
+  return takers;
+}
+
+// Speed is not worth a standby. And while those are short, a copy might have to come back to make
+// room for one (I3).
+void Planner::relieve_slow_nodes() {
+  std::vector<NodeId> slow;
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (nodes_[node].surplus == 0) continue;
+    FARLIST_CHECK(nodes_[node].standing < Standing::kSettled);
+    if (copies_[node] != 0) slow.push_back(node);
+  }
+  while (!slow.empty() && !standbys_are_short_ && plan_.moves.size() < kMostMovesOfRelief) {
+    const NodeId from = slow[random_.below(slow.size())];
+    const bool moved = std::ranges::any_of(
+        takers(), [&](NodeId to) { return machine(to) != machine(from) && move_a_copy(from, to); });
+    if (!moved || --nodes_[from].surplus == 0) std::erase(slow, from);
+  }
+}
+
 // Moves one copy to a node that is then no fuller than the one that it has left.
 bool Planner::even_out(bool within_machine) {
   std::vector<NodeId> givers;
-  std::vector<NodeId> takers;
   for (size_t node = 0; node < nodes_.size(); ++node) {
-    if (nodes_[node].standing == Standing::kSilent || nodes_[node].draining) continue;
-    givers.push_back(node);
-    if (nodes_[node].standing == Standing::kSettled) takers.push_back(node);
+    if (nodes_[node].standing != Standing::kSilent && !nodes_[node].draining) {
+      givers.push_back(node);
+    }
   }
   std::ranges::stable_sort(givers, std::greater{}, [this](NodeId node) { return load(node, -1); });
-  std::ranges::stable_sort(takers, {}, [this](NodeId node) { return load(node, 1); });
+  const std::vector<NodeId> emptiest_first = takers();
   for (const NodeId from : givers) {
-    for (const NodeId to : takers) {
+    for (const NodeId to : emptiest_first) {
       if (load(to, 1) > load(from, -1)) break;
       if ((machine(from) == machine(to)) == within_machine && move_a_copy(from, to)) return true;
     }
@@ -321,8 +354,11 @@ bool Planner::even_out(bool within_machine) {
 bool Planner::move_a_copy(NodeId from, NodeId to) {
   const std::vector<HomeId>& held = homes_on_[from];
   const size_t start = random_.below(held.size());
+  // Standbys may have taken all room elsewhere. A renewal then gives the slow node one of them.
+  const bool relieves = nodes_[from].surplus != 0;
+  const Need need = relieves && plan_.moves.empty() ? Need::kCopy : Need::kStandby;
   for (const bool to_standby : {true, false}) {
-    if (!to_standby && !has_room(to, Need::kStandby)) break;
+    if (!to_standby && !has_room(to, need)) break;
     for (size_t i = 0; i < held.size(); ++i) {
       const HomeId id = held[(start + i) % held.size()];
       const Home& home = homes_[id];
@@ -331,7 +367,7 @@ bool Planner::move_a_copy(NodeId from, NodeId to) {
       if (machine(home.partner_of(from)) == machine(to)) continue;
       const std::optional<NodeId> next = next_standby(home, from, to);
       if (!next) continue;
-      add({id, take(*next), from, to_standby ? to : take(to), /*can_wait=*/true});
+      add({id, take(*next), from, to_standby ? to : take(to), /*can_wait=*/true, relieves});
       return true;
     }
   }
@@ -343,7 +379,7 @@ bool Planner::move_a_copy(NodeId from, NodeId to) {
 // restore, so it is used only if a plan would have no move otherwise.
 std::optional<NodeId> Planner::next_standby(const Home& home, NodeId from, NodeId to) {
   const Machines used = machines(to, home.partner_of(from));
-  // Within a machine, the copy goes by way of the standby. A home without one is sealed instead.
+  // Within a machine, the copy goes by way of the standby, if the home has one.
   if (machine(from) == machine(to) && !admits(home.standby)) {
     return home.standby == kNone ? std::optional(kNone) : std::nullopt;
   }

@@ -1,9 +1,10 @@
 // Decides which nodes hold the homes. It is pure: it reads no memory, clock or directory.
 //
 // A home needs a region on each of three machines, and the needs rank thus: a second copy, a copy
-// off a draining node, a standby, the nodes' margins, an even load. A need that finds no spare
-// region has one *freed*, by a step of some other home. One step is always enough, since a home
-// that does not use the machines that have room must have a region that the needy one can use.
+// off a draining node, a standby, the nodes' margins, a copy off a slow node, an even load. A need
+// that finds no spare region has one *freed*, by a step of some other home. One step is always
+// enough, since a home that does not use the machines that have room must have a region that the
+// needy one can use.
 //
 // I1: No step puts two regions of a home on one machine (B3), or one on a draining node (R12).
 // I2: A home loses its standby only for a copy's sake, or if standbys are short anyway (B15).
@@ -26,6 +27,8 @@ enum class Scope : uint8_t {
 constexpr size_t kMostRenewals = 256;
 // A move costs every client that uses the home a few retries, so moves are spaced out.
 constexpr size_t kMostMoves = 8;
+// But a slow node costs them more, for as long as it has any copy.
+constexpr size_t kMostMovesOfRelief = 32;
 
 // The next steps. Chance breaks ties, so that every node has many partners to be rebuilt from.
 Plan plan_steps(Layout layout, Scope scope, Random& random);

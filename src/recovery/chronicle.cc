@@ -4,6 +4,8 @@
 #include <atomic>
 
 #include "base/log.h"
+#include "base/random.h"
+#include "directory/rebased_store.h"
 #include "directory/records.h"
 #include "mirror/roll_call.h"
 #include "mirror/tuning.h"
@@ -31,6 +33,13 @@ Nanos pause_after(const Records& records) {
 
 bool is_being_called(const NodeInfo& node) {
   return node.missed_calls >= RollCall::kCallsUntilAbsent / 2;
+}
+
+uint64_t Timeliness::digest_of(const Report& memory) {
+  uint64_t digest = 1;
+  for (const auto& [key, record] : memory.snapshot) digest = mix(digest + record.version);
+  for (const NodeId node : memory.called) digest = mix(~digest + node);
+  return digest;
 }
 
 Nanos Chronicle::pause() {
@@ -176,10 +185,41 @@ Answer<void> Chronicle::report_if_asked(Store::Condition condition, const LeaseR
   const Answer<Record> request = unheeding_->get(kRequestKey);
   FARLIST_TRY(request);
   if (!is_due(*request)) return {};
-  memory_.objects = condition == Store::Condition::kGoneBack;
-  memory_.own_leases[self_] = lease;
-  FARLIST_TRY(send_report(*unheeding_, *request, self_, memory_));
-  answered_ = *request;
+  return answer(*request, condition == Store::Condition::kGoneBack, lease);
+}
+
+// These two records need no hearing, which nodes that are in doubt could not give.
+Answer<bool> Chronicle::is_ahead_of(Store& store) const {
+  const std::array keys{std::string(records::kSettingsKey), records::node_key(self_)};
+  return store.get_each(keys).map([this](const std::vector<Record>& held) {
+    return std::ranges::any_of(held, [this](const Record& record) { return is_older(record); });
+  });
+}
+
+bool Chronicle::is_older(const Record& held) const {
+  const auto remembered = memory_.latest.find(held.key);
+  return remembered != memory_.latest.end() && held.version < remembered->second.version;
+}
+
+// Unless etcd lacks the council that this node remembers, that council objects to an old state.
+Answer<void> Chronicle::report_from_disk(const std::function<Answer<LeaseRecord>()>& prove) {
+  const std::array keys{std::string(kRequestKey), std::string(kCouncilKey),
+                        std::string(records::kSettingsKey), records::node_key(self_)};
+  const Answer<std::vector<Record>> held = unheeding_->get_each(keys);
+  FARLIST_TRY(held);
+  if (!is_due(held->front())) return {};
+  const Answer<LeaseRecord> lease = prove();
+  FARLIST_TRY(lease);
+  const auto has_gone_back = [this](const Record& one) { return is_older(without_base(one)); };
+  return answer(held->front(), std::ranges::any_of(*held, has_gone_back), *lease);
+}
+
+Answer<void> Chronicle::answer(const Record& request, bool objects, const LeaseRecord& lease) {
+  Report report = memory_;
+  report.objects = objects;
+  report.own_leases[self_] = lease;
+  FARLIST_TRY(send_report(*unheeding_, request, self_, report));
+  answered_ = request;
   log::info("Node {} has told `recover` what it remembers of the directory.", self_);
   return {};
 }

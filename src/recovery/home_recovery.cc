@@ -205,7 +205,7 @@ Answer<void> HomeRecovery::retire_the_silent() {
   for (const NodeInfo& node : parts_.members.silent()) {
     if (node.is_witness() && parts_.members.carry_the_council()) continue;
     const auto check_silent = [&] { return coroner->check_silent(node); };
-    FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false, check_silent));
+    FARLIST_TRY(coroner->bring_to_an_end(node, /*for_good=*/false, check_silent, EtcdIs::kTrusted));
   }
   return {};
 }

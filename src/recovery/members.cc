@@ -146,6 +146,11 @@ Answer<void> Members::check_enough(const Seats& present) const {
   for (const Seat& seat : council_.members()) {
     if (!includes(accounted_for, seat.ledger)) machines.insert(seat.peer.machine);
   }
+  if (!can_retire &&
+      std::ranges::any_of(nodes_, [](const auto& one) { return one.node.is_durable; })) {
+    return failure("too few machines answer. Start, wake or reconnect {}",
+                   fmt::join(machines, ", "));
+  }
   return failure(
       "too few machines answer. Wake or reconnect {}, unless they have rebooted or are gone. In "
       "that case {}",
@@ -266,6 +271,12 @@ Answer<LeaseRecord> Members::lease_of(const NodeInfo& node) {
     is_fenced |= word == lease->beat.last_of_term().word;
   }
   if (is_fenced) lease->beat = lease->beat.last_of_term();
+  if (node.is_durable && !node.ended && !report_.is_from(node.id, node.incarnation)) {  // W16
+    if (lease->incarnation != node.incarnation) {
+      lease = LeaseRecord{node.incarnation, lease->beat.first_of_next_term()};
+    }
+    lease->is_hearsay = true;
+  }
   return lease;
 }
 

@@ -100,7 +100,7 @@ class HomePlanner {
     }
     const std::optional<Copy> standby = copy_at(route.at.standby);
     const Route filling = route.failed_over(copy.site);
-    if (route.stage != Stage::kRecorded || !standby ||
+    if (route.stage != Stage::kRecorded || !standby || !route.at.may_join_standby(copy.site) ||
         (standby->key != route.standby().key && standby->key != filling.primary().key)) {
       return std::nullopt;
     }
@@ -172,9 +172,24 @@ class HomePlanner {
     if (const std::optional<Copy> standby = standby_ahead_of(newest.copy)) {
       HomePlan plan = beside(outcome, *standby, newest.copy);
       plan.fills = true;
+      // Two regions on one machine make no pair (B17).
+      if (is_current && node_of(standby->site).machine == node_of(newest.copy.site).machine) {
+        plan.next.at = {.epoch = plan.next.at.epoch,
+                        .primary = standby->site,
+                        .fallback = fallback_of(newest.copy)};
+      }
       return plan;
     }
-    return is_current ? with_second_copy(newest.copy) : alone(outcome, newest.copy);
+    HomePlan plan = is_current ? with_second_copy(newest.copy) : alone(outcome, newest.copy);
+    const std::optional<Route> route = route_of(newest);
+    if (route && route->at.standby_is_beside_a_copy()) {
+      const Copy blank = route->standby();
+      const auto is_it = [&](const Copy& one) {
+        return one.site == blank.site && one.key == blank.key;
+      };
+      if (std::erase_if(plan.rivals, is_it) != 0) plan.ruled_out = blank;
+    }
+    return plan;
   }
 
   // P5

@@ -79,6 +79,9 @@ struct HomePlan {
   bool fills = false;  // `kept` is a standby, whose blanks are first filled from `other` (B7).
   // These are freed first, since a paused opener could make a pair of one and a silent copy.
   std::vector<Copy> rivals;
+  // A blank standby beside `kept` (B17). It is sealed instead, and so goes on showing that it has
+  // never served.
+  std::optional<Copy> ruled_out;
 };
 
 // By home, and for all homes that may hold entries, even if no region of theirs is in sight.

@@ -124,6 +124,9 @@ Answer<T> with_note(Answer<T> answer, std::string_view note) {
 }
 
 constexpr std::string_view kUnchanged = "Nothing changed";
+constexpr std::string_view kAfterAPowerCut =
+    "A durable node that has been started again reports once most of its witnesses show that its "
+    "disk is current, and its log says what it is waiting for";
 constexpr std::string_view kHalfDone =
     "Connected clients go on, but no home is repaired until a run of `recover` has finished";
 
@@ -175,8 +178,8 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
     const Answer<void> believed = check_believed(location, options, *report);
     return failure(
         "no node has reported to this etcd under this name{}. Check the URL and the secret. The "
-        "nodes must be running, on TCP, with the same URL. {}",
-        believed ? "" : ", and " + believed.error(), kUnchanged);
+        "nodes must be running, on TCP, with the same URL. {}. {}",
+        believed ? "" : ", and " + believed.error(), kAfterAPowerCut, kUnchanged);
   }
   const Answer<std::string> secret = location.read_secret(options.secret_file);
   const Answer<ClusterSettings> settings = with_note(settings_of(*report), kUnchanged);
@@ -187,7 +190,10 @@ Answer<Summary> recover_from_nodes(const Options& options, const Location& locat
   FARLIST_TRY(ledgers);
   Members members(*report, **ledgers, draft, options.gives_up_data);
   FARLIST_TRY(with_note(gather_from_stragglers(draft, *report, members), kUnchanged));
-  return rebuild_unless_current({options, location, *secret, *settings, draft, *report, members});
+  Answer<Summary> summary =
+      rebuild_unless_current({options, location, *secret, *settings, draft, *report, members});
+  const bool may_be_in_doubt = settings->is_durable && !members.silent().empty();
+  return may_be_in_doubt ? with_note(std::move(summary), kAfterAPowerCut) : summary;
 }
 
 }  // namespace

@@ -4,7 +4,8 @@
 // Nobody has acted on the old state (council.h), so the fence keys are all of one history. Nothing
 // that the old state holds is believed, unless the nodes' ledgers bear it out.
 //
-//   1. The nodes report what they remember (chronicle.h).
+//   1. The nodes report what they remember (chronicle.h). After a power cut, durable nodes have
+//      that on their disks (node/archive.h).
 //   2. The marks are voided, so that no earlier state is believed again, and the records of the
 //      nodes, the leases and the council are written (members.h). The directory now answers about
 //      all but homes (J5), and nodes that need it for their leases serve again.

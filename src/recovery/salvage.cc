@@ -80,6 +80,11 @@ Task<bool> Salvage::move_on(const HomePlan& plan) {
     if (const bool freed = co_await regions_.rekey(rival, FenceKey::free()); !freed)
       co_return false;
   }
+  if (plan.ruled_out) {
+    const Copy standby = *plan.ruled_out;
+    const bool sealed = co_await regions_.rekey(standby, standby.key.as_sealed());
+    if (!sealed) co_return false;
+  }
   if (plan.next.at.lost()) co_return true;
   if (plan.outcome == Outcome::kFailOver) co_return co_await fail_over(plan);
   if (plan.outcome != Outcome::kPair) co_return co_await move_survivor(plan);
@@ -160,7 +165,7 @@ Task<bool> Salvage::move_survivor(const HomePlan& plan) {
     if (const bool full = co_await filler_.fill(kept, other); !full) co_return false;
   }
   if (plan.next.at.unproven) co_return co_await regions_.keep_eras(kept, plan.next);
-  if (!plan.other) co_return co_await give_last_key(plan, kept, plan.next.at.fallback);
+  if (!plan.next.mirrored()) co_return co_await give_last_key(plan, kept, plan.next.at.fallback);
 
   if (const bool copied = co_await regions_.copy(other, kept); !copied) co_return false;
   const bool given = co_await give_last_key(plan, kept, as_fallback(other, plan.next));

@@ -9,14 +9,32 @@ Link first_link(const Held& block, Pointer next, uint32_t stone) {
 
 }  // namespace
 
-std::optional<Slices> Slices::between(const Key& low, Offset end, Grain grain) {
-  const Offset width = (end - offset_of(low)) / kCount;
+std::optional<Slices> Slices::between(const Key& low, Offset end, uint32_t count) {
+  const Offset length = end - offset_of(low) - 1;
+  Offset width = length / count;
+  // All who come to the gap pass what lies before the first stone. With so few keys the remainder
+  // would be much, so the last slice is cut short instead.
+  if (count == kCount && width < kCount / 4 && length != 0 && width < offset_of(low) / kCount &&
+      width < ~end) {
+    const Offset used = (length + width) / (width + 1);
+    return Slices{key_at(low.price, offset_of(low) + 1 - (kCount - used) * (width + 1)), 0,
+                  static_cast<uint16_t>(width + 1)};
+  }
   if (width == 0 || width >> kGreatestShift > kGreatestScale) return std::nullopt;
-  Slices slices{.grain = grain};
+  if (width > end / kCount) return between(low, end);  // No keys are left for the unused stones.
+  Slices slices;
   slices.shift = std::clamp<int>(bit_width(width) - 8, 0, kGreatestShift);
   slices.scale = static_cast<uint16_t>(width >> slices.shift);
   slices.base = key_at(low.price, end - kCount * slices.width());
   return slices;
+}
+
+std::optional<Slices> Slices::filling(const Key& key, uint32_t first) const {
+  const uint32_t next = count_up_to(key);
+  const Key low = key_of(next - 1);
+  const std::optional<Slices> rib = between(low, offset_of(key_of(next)));
+  if (!rib || rib->count_up_to(low) == first) return rib;
+  return between(low, offset_of(key_of(next)), std::min(std::bit_ceil(kCount - first), kCount));
 }
 
 void Fan::write(Round& round, const Held& block, List list, const Slices& slices, Pointer next,

@@ -3,7 +3,11 @@
 // A *stone* is a node of the list that holds no entry: just a link, and a key that follows from its
 // place. A *fan* is a block of stones whose keys are evenly spaced, each of which at first leads to
 // the next. They cut one gap of the list into *slices*, so that inserts which would all have raced
-// for one link each get their own. list/paver.h lays fans, and list/lifter.h takes them away.
+// for one link each get their own. list/crowd/paver.h lays fans, and list/crowd/lifter.h takes them
+// away.
+//
+// Most fans lie within one price. A *ladder* has a stone for each price, and parts those who outbid
+// each other.
 //
 //   word: | 0 owner | 1 zero | 2-4 key of stone 0 | 5 shape | 6 zero | 7 claim | 8 and on: stones |
 //
@@ -35,19 +39,17 @@ constexpr Offset offset_of(const Key& key) { return Offset{key.time} << 64 | key
 constexpr Key key_at(int64_t price, Offset offset) {
   return {price, static_cast<uint64_t>(offset >> 64), static_cast<uint64_t>(offset)};
 }
+constexpr uint64_t price_distance(const Key& a, const Key& b) {
+  return static_cast<uint64_t>(std::max(a.price, b.price)) -
+         static_cast<uint64_t>(std::min(a.price, b.price));
+}
 constexpr int bit_width(Offset offset) {
   const auto high = static_cast<uint64_t>(offset >> 64);
   return high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(offset));
 }
 
-// How many inserts the slices of a fan are meant for. It is advice, and bears on speed alone.
-enum class Grain : uint8_t {
-  kFine,     // Less than one.
-  kUntried,  // It is not known.
-  kSpine,    // Dozens. Each slice is to get a fine fan of its own, a *rib*, from its first insert.
-};
-
-// The keys of a fan's stones. Each slice is `scale` times 2^shift offsets wide.
+// The keys of a fan's stones. Each slice is `scale` times 2^shift offsets wide, or in a ladder so
+// many prices.
 struct Slices {
   static constexpr uint32_t kCount = FARLIST_STONES;
   static constexpr uint32_t kLast = kCount - 1;
@@ -55,34 +57,43 @@ struct Slices {
   static constexpr uint32_t kGreatestScale = 256;
   static_assert(kCount <= WordArray::kMostWords);
 
-  // Its *shape* is the word that tells the rest.   High to low: | grain 2 | scale - 1, 8 | shift 8
-  // |
-  // The grain may be changed later, and on one copy alone.
-  static constexpr uint64_t kGrainBits = 3 << 16;
+  // Its *shape* is the word that tells the rest.
+  // High to low: | ladder 1 | has a hint 1 | spine 1 | scale - 1, 8 | shift 8 |
   static constexpr Slices of(const Key& base, uint64_t shape) {
-    return {base, static_cast<uint8_t>(shape), static_cast<uint16_t>((shape >> 8 & 0xff) + 1),
-            static_cast<Grain>((shape & kGrainBits) >> 16)};
+    return {base,
+            static_cast<uint8_t>(shape),
+            static_cast<uint16_t>((shape >> 8 & 0xff) + 1),
+            (shape >> 16 & 1) != 0,
+            (shape >> 17 & 1) != 0,
+            (shape >> 18 & 1) != 0};
   }
   constexpr uint64_t shape() const {
-    return uint64_t{static_cast<uint8_t>(grain)} << 16 | (scale - 1U) << 8 | shift;
+    return (is_ladder ? 1U << 18 : 0) | (has_hint ? 1U << 17 : 0) | (is_spine ? 1U << 16 : 0) |
+           (scale - 1U) << 8 | shift;
   }
-  // Those that end at `end`, and begin as soon after `low` as they can. Nothing if that is too near
-  // or too far.
-  static std::optional<Slices> between(const Key& low, Offset end, Grain grain);
-  // Those of the rib for the slice that has `key`. Requires that one does.
-  std::optional<Slices> rib_for(const Key& key) const {
-    const uint32_t next = count_up_to(key);
-    return between(key_of(next - 1), offset_of(key_of(next)), Grain::kFine);
-  }
+  // Those that end at `end`, and whose last `count` begin as soon beyond `low` as they can. Nothing
+  // if that is too near or too far.
+  static std::optional<Slices> between(const Key& low, Offset end, uint32_t count = kCount);
+  // Those of a fan that fills the slice which has `key`, and is linked from its stone `first` on.
+  // Requires that a slice has the key, and that the fan's count is kCount or a power of two.
+  std::optional<Slices> filling(const Key& key, uint32_t first) const;
 
   Key base;
   uint8_t shift = 0;
   uint16_t scale = 1;  // A hint tells a key's stone only if this is one.
-  Grain grain = Grain::kFine;
+  // Each slice is meant for dozens of inserts, and is to get a fan of its own, a *rib*. It is
+  // advice.
+  bool is_spine = false;
+  // It stands by itself, and is lifted by itself. Any other is found through the fan around it, and
+  // goes with that. This is advice too.
+  bool has_hint = false;
+  bool is_ladder = false;  // Then its stones have neither time nor id.
 
   constexpr Offset width() const { return Offset{scale} << shift; }
   constexpr Key key_of(uint32_t stone) const {
-    return key_at(base.price, offset_of(base) + (Offset{stone * scale} << shift));
+    const Offset distance = Offset{stone * scale} << shift;
+    if (is_ladder) return key_at(static_cast<int64_t>(base.price + distance), 0);
+    return key_at(base.price, offset_of(base) + distance);
   }
   // The least key beyond the last slice.
   constexpr Key end() const { return key_of(kCount); }
@@ -92,7 +103,9 @@ struct Slices {
   // How many stones have a key of at most `key`.
   constexpr uint32_t count_up_to(const Key& key) const {
     if (!covers(key)) return key < base ? 0 : kCount;
-    return 1 + static_cast<uint32_t>((offset_of(key) - offset_of(base)) >> shift) / scale;
+    const Offset distance =
+        is_ladder ? price_distance(base, key) : offset_of(key) - offset_of(base);
+    return 1 + static_cast<uint32_t>(distance >> shift) / scale;
   }
 
   constexpr bool operator==(const Slices&) const = default;

@@ -72,7 +72,9 @@ class Pointer {
   uint64_t bits_ = 0;
 };
 
-// A versioned word (mirror/version.h).   High to low: | target 40 | mark 2 | version 22 |
+// A versioned word (mirror/version.h).
+//
+//   High to low: | target 40 | mark 2 | reserved 1 | version 21 |
 //
 // Every change raises the version, so a late CAS finds another value. A marked link never changes.
 class Link {
@@ -81,21 +83,22 @@ class Link {
   enum Mark : uint8_t {
     kUnmarked,
     kAnonymous,
-    // No rival writes the same word (V5). It leads to a slot of its author's, or else is the first
-    // cancel by the client that inserted the entry.
+    // No rival writes the same word as either of these (K2). The first leads to a replacement, or
+    // else is the first try to remove the entry by the client that wrote it.
     kSigned,
-    kReceipt,  // The slot is no entry, and was written with this mark (list/amender.h).
+    kReserved,  // Its author had written the value before it (list/core/remover.h).
   };
 
   constexpr Link() = default;
   explicit constexpr Link(uint64_t word) : word_(word) {}
   // The first value of a new block's link.
-  explicit constexpr Link(Pointer target, Mark mark = kUnmarked)
-      : word_(Target::put(target.bits()) | MarkBits::put(mark)) {}
+  explicit constexpr Link(Pointer target) : word_(Target::put(target.bits())) {}
 
   constexpr Pointer target() const { return Pointer(Target::of(word_)); }
   constexpr bool marked() const { return MarkBits::of(word_) != kUnmarked; }
   constexpr Mark mark() const { return static_cast<Mark>(MarkBits::of(word_)); }
+  // Whether somebody is about to mark it. That is advice to rivals, and bears on speed alone.
+  constexpr bool is_reserved() const { return Reserved::of(word_) != 0; }
   constexpr uint64_t version() const { return Version::of(word_); }
   constexpr uint64_t word() const { return word_; }
 
@@ -104,12 +107,15 @@ class Link {
     return Link(Target::put(target.bits()) | MarkBits::put(mark) | Version::put(version() + 1));
   }
 
+  constexpr Link reserved() const { return Link(pointing_to(target()).word_ | Reserved::put(1)); }
+
   constexpr bool operator==(const Link&) const = default;  // Every bit counts, as in a CAS.
 
  private:
   using Target = Field<24, Pointer::kBits>;
   using MarkBits = Field<22, 2>;
-  static_assert(FARLIST_VERSION_BITS <= 22);
+  using Reserved = Field<21, 1>;
+  static_assert(FARLIST_VERSION_BITS <= 21);
 
   uint64_t word_ = 0;
 };

@@ -8,7 +8,8 @@ HomeId Locality::choose_home(HomeId near) {
   // A crowded home is still tried now and then, or nobody would learn that it has room again.
   constexpr uint64_t kVisitsUntilRetry = 16;
   Homes& homes = memory_.homes();
-  if (homes.writable(near) && (!is_crowded(near) || memory_.random().one_in(kVisitsUntilRetry))) {
+  if (homes.writable(near) && !homes.is_slow(near) &&
+      (!is_crowded(near) || memory_.random().one_in(kVisitsUntilRetry))) {
     return near;
   }
   if (overflow_left_ == 0 || !homes.writable(overflow_) || is_crowded(overflow_)) {

@@ -2,7 +2,8 @@
 // written there. Those steps share the round trips of the search for its place:
 //
 //   with the read of the leaf        propose the claim of a candidate slot (locality.h)
-//   with the read of the neighbours  commit that claim, write the entry, and sample more candidates
+//   with the read of the neighbours  commit that claim, write the entry, and perhaps sample
+//   candidates
 //
 // A step that fails or comes too early is repeated in a later round, or in rounds of its own.
 #pragma once
@@ -31,9 +32,13 @@ class NewEntry {
     absorb();
     if (stage_ == Stage::kNoSlot) add_step(round, near, Pointer());
   }
-  // If these change it, it has to be written again.
-  void become(const Entry& entry) { revise(entry, Link::kUnmarked); }
-  void become_receipt(const Key& key) { revise({.key = key}, Link::kReceipt); }
+  // If this changes it, it has to be written again.
+  void become(const Entry& entry);
+  void become_member(const Entry& entry, Condition condition) {
+    become(entry);
+    slot_.extra = condition.word_with(entry.account);
+    written_ = false;
+  }
   bool written() const { return written_; }
   // Whether it is written, on two machines, with a link to `next`.
   bool leads_to(Pointer next) {
@@ -63,8 +68,6 @@ class NewEntry {
     kClaimed,
   };
 
-  void revise(const Entry& entry, Link::Mark mark);
-  bool should_try_again(uint32_t rounds) const;
   void absorb_results();
   void adopt(const Held& block);
   void sample(Round& round, HomeId home);

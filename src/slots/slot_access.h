@@ -62,7 +62,7 @@ inline void set_linked_bit(Memory& memory, Era era, Urgency urgency, Address blo
 
 // The same for a head, by a CAS, since a write that came late would undo its doom.
 inline void set_linked_bit_of_head(Memory& memory, Era era, const Slot& head) {
-  const Owner written(head.owner.list(), Owner::kHead, head.claim);
+  const Owner written = head.owner.as_created();
   memory.post_hints(era, Urgency::kNow, head.self.home(), [&](Chain&& chain) {
     chain.cas(head.address().offset, written.word(), written.as_linked().word());
   });

@@ -84,7 +84,7 @@ Task<> Growth::grow_if_needed(Survey& survey) {
 
 // Every home is sampled, and all along its length, since entries crowd together.
 Task<double> Growth::share_of_slots_in_use() {
-  const BlockRange all = memory_.geometry().slots();
+  const BlockRange all = memory_.geometry().open_slots();
   const size_t each = std::max(kLeastSampledInAHome, kSlotsInSample / homes_.count());
   const auto step = static_cast<uint32_t>(std::max<size_t>(1, all.size() / each));
   const BlockRange some{all.stride * step, (all.first + step - 1) / step,

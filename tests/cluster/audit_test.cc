@@ -1,5 +1,5 @@
 // Damages a cluster's memory directly, and expects `farlist check` to report it.
-#include "cluster/audit.h"
+#include "inspect/audit.h"
 
 #include <future>
 #include <thread>
@@ -10,12 +10,12 @@
 #include "client/connect.h"
 #include "cluster/bootstrap.h"
 #include "cluster/folder.h"
-#include "cluster/node.h"
-#include "cluster/observer.h"
-#include "cluster/status.h"
 #include "directory/embedded_store.h"
 #include "directory/location.h"
 #include "farlist/async_client.h"
+#include "inspect/observer.h"
+#include "node/node.h"
+#include "status/status.h"
 
 namespace farlist {
 namespace {

@@ -1,5 +1,5 @@
 // R23, as a decision on what a node has seen. tests/system/test_restart.py has real signals.
-#include "cluster/departure_rule.h"
+#include "node/departure_rule.h"
 
 #include <gtest/gtest.h>
 

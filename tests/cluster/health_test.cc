@@ -1,4 +1,4 @@
-#include "cluster/health.h"
+#include "status/health.h"
 
 #include <algorithm>
 

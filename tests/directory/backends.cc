@@ -4,9 +4,9 @@
 
 #include "base/check.h"
 #include "base/wait_until.h"
-#include "cluster/local_etcd.h"
 #include "directory/embedded_store.h"
 #include "directory/etcd_store.h"
+#include "local/local_etcd.h"
 
 namespace farlist {
 namespace {
@@ -35,7 +35,7 @@ class Scratch {
 
  private:
   void start_etcd() {
-    const EtcdPlan plan = plan_local_etcd(folder_, 3).value();
+    const EtcdPlan plan = plan_etcd(folder_, free_addresses(6).value(), std::nullopt);
     for (const auto& command : plan.commands) {
       members_.push_back(
           Process::spawn(command, folder_ + "/etcd.log", ChildLifetime::kTied).value());

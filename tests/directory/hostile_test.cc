@@ -703,22 +703,22 @@ Record changed(std::string key, const T& sound, size_t field, const std::string&
   return {std::move(key), absl::StrJoin(fields, "\t"), 1};
 }
 
-using Changes = std::vector<std::pair<size_t, std::string>>;
+using Edits = std::vector<std::pair<size_t, std::string>>;
 
 const Placement kPlacement{1, {0, 1}, {2, 3}, 77, {4, 5}};
 const Registration kNode{{.machine = "m", .endpoint = "a:1", .regions = 8}, {"host", 1}};
 
 TEST(Records, APlacementBeyondTheLimitsIsDamaged) {
   ASSERT_TRUE(records::decode_placement(changed("homes/0", kPlacement, 0, "4094")));
-  for (const auto& [field, value] : Changes{{0, "60000"},
-                                            {0, "4095"},
-                                            {0, "2"},
-                                            {1, "4096"},
-                                            {2, "4096"},
-                                            {4, "16777216"},
-                                            {5, "60000"},
-                                            {5, "0"},
-                                            {6, "65535"}}) {
+  for (const auto& [field, value] : Edits{{0, "60000"},
+                                          {0, "4095"},
+                                          {0, "2"},
+                                          {1, "4096"},
+                                          {2, "4096"},
+                                          {4, "16777216"},
+                                          {5, "60000"},
+                                          {5, "0"},
+                                          {6, "65535"}}) {
     EXPECT_FALSE(records::decode_placement(changed("homes/0", kPlacement, field, value))) << field;
   }
   for (const char* key : {"", "nodes/1", "homes/", "homes/01", "homes/16384"}) {
@@ -729,7 +729,7 @@ TEST(Records, APlacementBeyondTheLimitsIsDamaged) {
 TEST(Records, ANodeBeyondTheLimitsIsDamaged) {
   ASSERT_TRUE(records::decode_registration(changed("nodes/0", kNode, 3, "4096")));
   for (const auto& [field, value] :
-       Changes{{0, "\xff"}, {1, std::string(2000, 'a')}, {3, "4097"}, {5, "\n 1 1"}}) {
+       Edits{{0, "\xff"}, {1, std::string(2000, 'a')}, {3, "4097"}, {5, "\n 1 1"}}) {
     EXPECT_FALSE(records::decode_registration(changed("nodes/0", kNode, field, value))) << field;
   }
   for (const char* key : {"", "nodes/01", "nodes/4095"}) {
@@ -740,13 +740,13 @@ TEST(Records, ANodeBeyondTheLimitsIsDamaged) {
 TEST(Records, SettingsBeyondTheLimitsAreDamaged) {
   const ClusterSettings sound{.region_bytes = 1 << 20, .wire_version = fabric::kWireVersion};
   ASSERT_TRUE(records::decode_settings(changed("settings", sound, 10, "262144")));
-  for (const auto& [field, value] : Changes{{10, "0"},
-                                            {10, "64"},
-                                            {10, "262145"},
-                                            {10, "8388608"},
-                                            {11, "-1"},
-                                            {12, "../a"},
-                                            {14, "60000"}}) {
+  for (const auto& [field, value] : Edits{{10, "0"},
+                                          {10, "64"},
+                                          {10, "262145"},
+                                          {10, "8388608"},
+                                          {11, "-1"},
+                                          {12, "../a"},
+                                          {14, "60000"}}) {
     EXPECT_FALSE(records::decode_settings(changed("settings", sound, field, value))) << value;
   }
 }

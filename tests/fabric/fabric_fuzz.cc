@@ -126,7 +126,8 @@ void fuzz_frames(Bytes input, bool to_server, size_t piece_bytes) {
   in_pieces(input, piece_bytes, [&](Bytes piece) {
     (to_server ? server : client.buffers()).in.append(piece);
     Pass pass;
-    return to_server ? serve_frames(server, memory, counters, pass) == tcp::Served::kAll
+    Service service(memory, counters);
+    return to_server ? serve_frames(server, service, pass) == tcp::Served::kAll
                      : client.deliver(0, reader, /*now=*/0);
   });
 }
@@ -147,6 +148,18 @@ void fuzz_unpacking(Bytes input, size_t piece_bytes) {
     for (; !plain.empty(); plain.pop()) {
       FARLIST_CHECK(plain.front() && plain.front_length() <= tcp::kMaxReplyFrameBytes);
     }
+  }
+}
+
+// Y6. Any contents come out of their parcel as they went in.
+void fuzz_parcels(Bytes input) {
+  relay::Parcels parcels;
+  if (const auto contents = parcels.open(input, kMaxMessageBytes)) {
+    FARLIST_CHECK(contents->size() <=
+                  std::min(kMaxMessageBytes, tcp::kMostExpansion * input.size()));
+  }
+  if (const auto parcel = input.size() <= kMaxReplyBytes ? parcels.wrap(input) : std::nullopt) {
+    FARLIST_CHECK(std::ranges::equal(parcels.open(*parcel, input.size()).value(), input));
   }
 }
 
@@ -250,7 +263,7 @@ void fuzz_relay(Bytes input) {
   ServerCounters counters;
   tcp::Poller poller = tcp::Poller::create().value();
   // Node 0 connects to nobody.
-  relay::Relay relay(identity, {.columns = 2}, context, poller, node.wiped(), counters);
+  relay::Relay relay(identity, {.columns = 2}, context, poller, {node.wiped(), counters});
   std::array<FarEnd, 4> peers{{{relay, {}}, {relay, 1}, {relay, 2}, {relay, {}}}};
   Nanos now = 0;
   for (uint16_t header = 0; input.size() >= sizeof header;) {
@@ -280,6 +293,7 @@ void fuzz(uint8_t choice, Bytes input) {
     stage == 1 ? fuzz_verbs(input) : fuzz_message(input);
   } else if ((choice & 3) == 0) {
     stage == 2 ? fuzz_packing(input, piece_bytes) : fuzz_unpacking(input, piece_bytes);
+    fuzz_parcels(input);
   } else if ((choice & 3) == 2) {
     fuzz_relay(input);
   } else {

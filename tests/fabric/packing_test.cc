@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "fabric/relay/envelope.h"
+#include "fabric/relay/parcel.h"
 #include "message.h"
 
 namespace farlist::fabric::tcp {
@@ -15,8 +16,9 @@ using Frame = std::vector<std::byte>;
 
 Frame copy_of(std::span<const std::byte> bytes) { return {bytes.begin(), bytes.end()}; }
 
-Frame in_envelope(uint64_t client, std::span<const std::byte> contents) {
-  const relay::RouteHeader route{.client = client, .fingerprint = ~client * client, .target = 7};
+Frame in_envelope(uint64_t client, std::span<const std::byte> contents, uint8_t has_parcel = 0) {
+  const relay::RouteHeader route{
+      .client = client, .fingerprint = ~client * client, .target = 7, .has_parcel = has_parcel};
   FrameQueue frame;
   frame.append(std::as_bytes(std::span(&route, 1)));
   frame.append(contents);
@@ -76,10 +78,12 @@ class PackingTest : public testing::Test {
 };
 
 TEST_F(PackingTest, FramesOfEveryKindArriveAsTheyWereInPiecesOfAnySize) {
-  std::vector<Frame> frames{Frame(kMaxReplyFrameBytes), some_bytes(kMaxReplyFrameBytes)};
+  std::vector<Frame> frames{Frame(kMaxReplyFrameBytes), some_bytes(kMaxReplyFrameBytes),
+                            in_envelope(1, some_bytes(kMaxReplyBytes), 1)};
   for (size_t size = 0; size < 100; ++size) {
     const Frame message = some_message();
     frames.insert(frames.end(), {some_bytes(size), message, in_envelope(size % 7, message)});
+    frames.push_back(in_envelope(size % 7, some_bytes(size), 1));
     frames.push_back(copy_of(std::span(message).first(random_() % message.size())));
   }
   const Frame stream = packed_stream(frames);
@@ -98,7 +102,8 @@ TEST_F(PackingTest, AnEnvelopeOnAKnownRouteTakesLessThanAThird) {
 }
 
 TEST_F(PackingTest, X1_ADamagedStreamIsRefusedOrStaysWithinTheBounds) {
-  const Frame sound = packed_stream({some_message(), Frame(900), in_envelope(1, some_message())});
+  const Frame sound = packed_stream({some_message(), Frame(900), in_envelope(1, some_message()),
+                                     in_envelope(1, some_bytes(16), 1)});
   size_t refused = 0;
   for (int i = 0; i < 3000; ++i) {
     Frame stream = sound;
@@ -121,6 +126,47 @@ TEST_F(PackingTest, X1_NeitherAnOverlongFrameNorAnOverlongBlockIsTaken) {
 
   const uint32_t length = 1 << 17;
   EXPECT_EQ(unpacked(std::as_bytes(std::span(&length, 1))), std::nullopt);
+}
+
+TEST_F(PackingTest, ALinkCopiesAParcelAndPacksOnlyItsHeader) {
+  const Frame zeros(1000);
+  const std::vector<Frame> frames(100, in_envelope(1, zeros, 1));
+  const size_t size = packed_stream(frames).size();
+  EXPECT_GT(size, frames.size() * zeros.size());
+  EXPECT_LT(size, frames.size() * (zeros.size() + kExtensionHeaderBytes / 2));
+}
+
+TEST_F(PackingTest, AParcelOpensToWhatWasWrapped) {
+  relay::Parcels sender;
+  relay::Parcels receiver;
+  size_t wrapped = 0;
+  for (size_t i = 0; i < 300; ++i) {
+    for (const Frame& contents : {some_message(), Frame(i), Frame(kMaxReplyBytes - i)}) {
+      const auto parcel = contents.size() <= kMaxReplyBytes ? sender.wrap(contents) : std::nullopt;
+      if (!parcel) continue;
+      ++wrapped;
+      ASSERT_LT(parcel->size(), contents.size());
+      ASSERT_EQ(parcel->size() % sizeof(uint64_t), 0);
+      ASSERT_EQ(copy_of(receiver.open(*parcel, contents.size()).value()), contents);
+      ASSERT_EQ(receiver.open(*parcel, contents.size() - 1), std::nullopt);  // Y6
+    }
+  }
+  EXPECT_GT(wrapped, 400);
+  EXPECT_EQ(sender.wrap(some_bytes(kMaxReplyBytes)), std::nullopt);
+}
+
+TEST_F(PackingTest, Y6_ADamagedParcelIsRefusedOrStaysWithinTheBounds) {
+  relay::Parcels parcels;
+  const Frame sound = copy_of(parcels.wrap(Message().chain(1).read_words(64, 99).bytes()).value());
+  for (size_t size = 0; size < sound.size(); ++size) {
+    EXPECT_EQ(parcels.open(std::span(sound).first(size), kMaxMessageBytes), std::nullopt);
+  }
+  for (int i = 0; i < 3000; ++i) {
+    Frame parcel = sound;
+    parcel[random_() % parcel.size()] = static_cast<std::byte>(random_());
+    const auto contents = parcels.open(parcel, kMaxMessageBytes);
+    ASSERT_LE(contents ? contents->size() : 0, kMostExpansion * parcel.size());
+  }
 }
 
 }  // namespace

@@ -72,6 +72,19 @@ TEST_F(TcpTest, AWrongOrMissingSecretIsReportedOnBothSides) {
   EXPECT_EQ(rig_.counters(0).messages, 0);
 }
 
+TEST(TwoSecrets, ANodeAcceptsEitherAndACallerProvesOnlyTheFirst) {
+  Rig rig({.kind = Kind::kTcp, .secret = "old\nnew"});
+  rig.start(0);
+  const NodeId node = 0;
+  for (const std::string secret : {"old", "new", "new\nother", "other\nold"}) {
+    const auto transport = make_tcp_transport(rig.settings().cluster, secret).value();
+    transport->set_endpoint(node, rig.peer(node));
+    const bool is_refused = secret.starts_with("other");
+    EXPECT_EQ(ping_all(*transport, {&node, 1}, 30 * kSecond), is_refused ? 0U : 1U) << secret;
+    EXPECT_EQ(transport->refusal(node) == Refusal::kWrongSecret, is_refused) << secret;
+  }
+}
+
 TEST_F(TcpTest, ANodeWithoutTheSecretIsReportedOnBothSides) {
   Rig open({.kind = Kind::kTcp, .cluster = rig_.settings().cluster});
   open.start(0);

@@ -31,6 +31,16 @@ TEST(Ledger, AKeptOrderIsThereOrWasFilled) {
   EXPECT_EQ(violation_in({kKept, kFilled, kFilled}), "ghost");
 }
 
+TEST(Ledger, ATakeInDoubtExcusesOneOrderOfItsBook) {
+  const auto losses = [](BookId of_take) {
+    return check_ledger({{7, 3, kKept}, {8, 3, kMissed}, {0, of_take, kTakeInDoubt}})
+        .by_kind.at(static_cast<size_t>(Violation::kLost));
+  };
+  EXPECT_EQ(losses(3), 1U);
+  EXPECT_EQ(losses(4), 2U);
+  EXPECT_EQ(violation_in({kTakeInDoubt, kPresent}), "ghost");
+}
+
 TEST(Ledger, AMissedOrderWasFilled) {
   EXPECT_EQ(violation_in({kMissed, kFilled}), "");
   EXPECT_EQ(violation_in({kMissed}), "lost");

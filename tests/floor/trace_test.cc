@@ -7,6 +7,8 @@
 namespace farlist::floor {
 namespace {
 
+std::vector<Row> rows_of(const Answer<Trace>& trace) { return trace->read(0, SIZE_MAX).value(); }
+
 Answer<Trace> parse(const std::string& rows) {
   std::istringstream text("at_ns,gateway,list,op,price,time,id,value\r\n" + rows);
   return parse_trace(text, "t.csv");
@@ -20,10 +22,10 @@ TEST(Trace, EachRowKnowsTheOneBeforeItOnItsKey) {
       "130,3,a,cancel,-5,1,2,");
   ASSERT_TRUE(trace) << trace.error();
   EXPECT_THAT(trace->lists, testing::ElementsAre("a", "b"));
-  EXPECT_EQ(trace->rows[1].after, Row::kNone);
-  EXPECT_EQ(trace->rows[2].after, 0U);
-  EXPECT_EQ(trace->rows[2].at, 10);
-  EXPECT_EQ(trace->rows[3].after, 2U);
+  EXPECT_EQ(rows_of(trace)[1].after, Row::kNone);
+  EXPECT_EQ(rows_of(trace)[2].after, 0U);
+  EXPECT_EQ(rows_of(trace)[2].at, 10);
+  EXPECT_EQ(rows_of(trace)[3].after, 2U);
 }
 
 TEST(Trace, ABadRowIsRefusedWithItsLine) {
@@ -59,8 +61,8 @@ TEST(Trace, IsTheSameHoweverItWasSaved) {
     const Answer<Trace> trace = parse_file(text);
     ASSERT_TRUE(trace) << trace.error() << " in " << text;
     EXPECT_THAT(trace->lists, testing::ElementsAre("Book"));
-    ASSERT_EQ(trace->rows.size(), 1U);
-    const Row& only = trace->rows.front();
+    ASSERT_EQ(trace->rows, 1U);
+    const Row only = rows_of(trace).front();
     EXPECT_EQ(std::tuple(only.gateway, only.update, only.key, only.value),
               std::tuple(2U, Update::kInsert, Key{-995, 1, 7}, 100U));
   }
@@ -111,7 +113,7 @@ TEST(Trace, NoRowIsPassedOverOrShifted) {
            {head + ",account\n0,2,a,insert,995,7,10,42\n0,2,a,insert,995,8,10,42\n",
             "line 2: has 8 columns, not 9"},
            {head + ",account,note\n0,2,a,insert,995,7,10,42,iceberg\n",
-            "line 2: has 9 columns, not 10"},
+            "line 2: `account` must be"},
            {head + ",\n" + row + ",\n0,1,a,insert,995,1,8,1,500\n",
             "line 3: has a number in column 9, which has no name"},
            {head + ",account,note\n" + row + ",42,iceberg\n" + row + ",\n",
@@ -145,8 +147,51 @@ TEST(Trace, RowsNeedNotBeAsWideAsTheHeader) {
        }) {
     const Answer<Trace> trace = parse_file(text);
     ASSERT_TRUE(trace) << trace.error();
-    ASSERT_EQ(trace->rows.size(), 2U);
-    EXPECT_EQ(trace->rows.front().value, 100U);
+    ASSERT_EQ(trace->rows, 2U);
+    EXPECT_EQ(rows_of(trace).front().value, 100U);
+  }
+}
+
+TEST(Trace, HasAccountsAndNamesTheColumnsThatItIgnores) {
+  const std::string head = "Venue,at_ns,gateway,list,op,price,time,id,value,Account,,\n";
+  const Answer<Trace> trace = parse_file(head +
+                                         "X,0,2,a,insert,9,1,7,1,4294967295,late,\nX,0,2,a,insert,"
+                                         "9,1,8,1,,,\nX,0,2,a,cancel,9,1,8,,n/a,,\n");
+  ASSERT_TRUE(trace) << trace.error();
+  EXPECT_EQ(rows_of(trace)[0].account, UINT32_MAX);
+  EXPECT_EQ(rows_of(trace)[1].account, 0U);
+  EXPECT_THAT(trace->ignored_columns, testing::ElementsAre("venue", "number 11"));
+  EXPECT_THAT(parse_file(head + "X,0,2,a,insert,9,1,7,1,4294967296,,\n").error(),
+              testing::HasSubstr("line 2: `account` must be an unsigned 32-bit"));
+}
+
+// Some of these have a line's end, and some a quoted cell, just where one piece of the text ends.
+TEST(Trace, IsTheSameWhereverItsPiecesEnd) {
+  const std::string row = std::string(1000, ' ') + "0,2,a,insert,9,1,7,1,\"two\r\nlines\"\r\n";
+  constexpr size_t kRows = 1020;
+  const size_t first_shift = (1 << 20) % row.size() - 54;  // The header takes 48.
+  for (size_t shift = first_shift; shift < first_shift + 20; ++shift) {
+    std::string text =
+        std::string(shift, ' ') + "at_ns,gateway,list,op,price,time,id,value,note\r\n";
+    for (size_t i = 0; i < kRows; ++i) text += row;
+    EXPECT_THAT(parse_file(text + "bad\n").error(),
+                testing::HasSubstr(fmt::format("line {}: has 1 columns", 2 * kRows + 2)));
+  }
+}
+
+TEST(Trace, WhatIsNoTextIsRefusedWithItsCause) {
+  using std::string_literals::operator""s;
+  const std::string head = "at_ns,gateway,list,op,price,time,id,value\n";
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"\x1f\x8b\x08\0"s, "gzip"},
+           {"\xfe\xff\0a"s, "UTF-16"},
+           {"a\0t\0"s, "UTF-16"},
+           {head + "\n0,\0"s, "line 3: has a zero byte"},
+           {"Title\n\0"s, "line 2: has a zero byte"},
+           {head + std::string(2 << 20, '1'), "line 2: is longer than 1 MiB"},
+           {head + "\"a" + std::string(3 << 20, '\n'), "line 2: a quoted cell never ends"},
+       }) {
+    EXPECT_THAT(parse_file(text).error(), testing::HasSubstr(cause));
   }
 }
 

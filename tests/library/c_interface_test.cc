@@ -161,5 +161,29 @@ TEST_F(CInterface, ClosingWaitsForOpenCalls) {
   EXPECT_EQ(walk(0).size(), requests.size());
 }
 
+TEST_F(CInterface, SubmitsABatchWhoseStepsAreGoneBeforeItBegins) {
+  {
+    std::vector<farlist_request> steps = inserts(3);
+    steps.push_back({.call = FARLIST_MOVE_IF, .list = list_, .key = {-1, 0, 0}, .new_time = 9});
+    const farlist_request batch{.call = FARLIST_BATCH, .step_count = 4, .steps = steps.data()};
+    farlist_submit(client_, &batch, 1);
+  }
+  while (farlist_poll(client_, &reply_, 1) == 0) farlist_wait(client_, 1000);
+  EXPECT_EQ(reply_.status, FARLIST_OK);
+  EXPECT_THAT(walk(0), testing::ElementsAre(1, 2, 0));
+  EXPECT_EQ(call({.call = FARLIST_MOVE, .key = {-1, 2, 0}, .new_price = -2}), FARLIST_OK);
+  EXPECT_EQ(reply_.value, 2U);
+
+  std::vector<farlist_request> steps = inserts(2);
+  farlist_request batch{.call = FARLIST_BATCH, .step_count = 2, .steps = steps.data()};
+  EXPECT_EQ(call(batch), FARLIST_EXISTS);
+  EXPECT_EQ(reply_.step, 1U);
+  steps[1].call = FARLIST_FIND;
+  EXPECT_EQ(call(batch), FARLIST_INVALID);
+  batch.steps = nullptr;
+  EXPECT_EQ(call(batch), FARLIST_INVALID);
+  EXPECT_THAT(walk(0), testing::ElementsAre(2, 1, 0));
+}
+
 }  // namespace
 }  // namespace farlist

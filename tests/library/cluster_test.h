@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/local_cluster.h"
+#include "local/local_cluster.h"
 
 namespace farlist {
 

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "cluster/local_cluster.h"
 #include "farlist/farlist.h"
+#include "local/local_cluster.h"
 
 namespace farlist {
 namespace {

@@ -1,4 +1,4 @@
-#include "list/batch_sizer.h"
+#include "list/walk/batch_sizer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "list/recent.h"
+#include "list/core/recent.h"
 
 #include <gtest/gtest.h>
 
@@ -11,8 +11,12 @@ Slot entry_in(List list, const Key& key, Claim claim = Claim().taken_in(1)) {
   return {.owner = Owner(list, Owner::kEntry, claim), .key = key, .claim = claim};
 }
 
-void add(RecentInserts& recent, List list, const Key& key) {
-  recent.add(list, key, 1) = {entry_in(list, key), Pointer(), Link(), false, Pointer(), 0};
+// Each id has a slot of its own.
+Slot add(OwnEntries& own, List list, const Key& key) {
+  Slot entry = entry_in(list, key);
+  entry.self = Pointer::to_block(key.id + 1, entry.claim.generation());
+  own.add_recent(list, key, 1) = {entry, Pointer(), Link(entry.self), false, Pointer(), 0};
+  return entry;
 }
 
 TEST(RecentInsert, KeepsEveryBitInOneCacheLine) {
@@ -46,28 +50,53 @@ TEST(RecentInsert, KeepsEveryBitInOneCacheLine) {
   }
 }
 
-TEST(RecentInserts, GivesAnInsertOnceAndOnlyForItsOwnListAndKey) {
+TEST(OwnEntries, GivesAnInsertOnceAndOnlyForItsOwnListAndKey) {
   constexpr List kList{0x1'0007};
   constexpr Key kKey{1, 2, 3};
-  RecentInserts recent;
+  OwnEntries recent;
   add(recent, kList, kKey);
-  for (uint32_t high = 2; high < 100; ++high) EXPECT_FALSE(recent.take({high << 16 | 7}, kKey));
-  for (uint64_t id = 4; id < 100; ++id) EXPECT_FALSE(recent.take(kList, {1, 2, id}));
-  EXPECT_TRUE(recent.take(kList, kKey));
-  EXPECT_FALSE(recent.take(kList, kKey));
+  for (uint32_t high = 2; high < 100; ++high)
+    EXPECT_FALSE(recent.take_recent({high << 16 | 7}, kKey, 0));
+  for (uint64_t id = 4; id < 100; ++id) EXPECT_FALSE(recent.take_recent(kList, {1, 2, id}, 0));
+  EXPECT_TRUE(recent.take_recent(kList, kKey, 0));
+  EXPECT_FALSE(recent.take_recent(kList, kKey, 0));
 }
 
-TEST(RecentInserts, GrowsUntilItKeepsMostOfTheLatest) {
+TEST(OwnEntries, GrowsUntilItKeepsMostOfTheLatest) {
   constexpr List kList{7};
   constexpr uint64_t kInserts = tuning::kMostRecentInserts;
   constexpr uint64_t kLatest = kInserts / 8;
-  RecentInserts recent;
+  OwnEntries recent;
   for (uint64_t id = 0; id < kInserts; ++id) add(recent, kList, {100, 1000 * id, id});
   uint64_t kept = 0;
   for (uint64_t id = kInserts - kLatest; id < kInserts; ++id) {
-    kept += recent.take(kList, {100, 1000 * id, id}) ? 1 : 0;
+    kept += recent.take_recent(kList, {100, 1000 * id, id}, 0) ? 1 : 0;
   }
   EXPECT_GT(kept, kLatest * 9 / 10);
+}
+
+TEST(OwnEntries, KeepsNearlyAllRestingEntriesAndGivesEachRightOnce) {
+  constexpr List kList{7};
+  constexpr uint64_t kInserts = 10 * tuning::kMostRecentInserts;
+  OwnEntries own;
+  std::vector<Slot> entries;
+  for (uint64_t id = 0; id < kInserts; ++id) entries.push_back(add(own, kList, {100, id, id}));
+  uint64_t rights = 0;
+  for (const Slot& entry : entries) {
+    const std::optional<Held> found = own.find(kList, entry.key);
+    const bool has_right = own.take_right(entry);
+    ASSERT_EQ(has_right, found && found->pointer == entry.self);
+    ASSERT_FALSE(own.take_right(entry));
+    rights += has_right ? 1 : 0;
+  }
+  EXPECT_GT(rights, kInserts * 99 / 100);
+}
+
+TEST(OwnEntries, GivesNoRightToAnotherUseOfTheSlot) {
+  OwnEntries own;
+  Slot entry = add(own, {7}, {1, 2, 3});
+  entry.claim = Claim(entry.claim.word() + 2);  // The same generation, in a later era.
+  EXPECT_FALSE(own.take_right(entry));
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // How victims are batched. Unlinking them needs a cluster, and is tested in tests/sim.
-#include "list/unlinker.h"
+#include "list/core/unlinker.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "list/walk_backoff.h"
+#include "list/walk/walk_backoff.h"
 
 #include <gtest/gtest.h>
 

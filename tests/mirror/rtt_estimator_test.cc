@@ -5,11 +5,13 @@
 namespace farlist {
 namespace {
 
-// An estimator that hears a reply every millisecond.
+constexpr Nanos kOften = 250 * kMicrosecond;
+
+// An estimator that by default hears a reply every millisecond.
 class RttEstimatorTest : public testing::Test {
  protected:
-  void hear(Nanos round_trip, Nanos duration = 10 * kSecond) {
-    for (const Nanos until = now_ + duration; now_ < until; now_ += kMillisecond) {
+  void hear(Nanos round_trip, Nanos duration = 10 * kSecond, Nanos spacing = kMillisecond) {
+    for (const Nanos until = now_ + duration; now_ < until; now_ += spacing) {
       rtt_.replied(round_trip);
       rtt_.age(now_);
     }
@@ -56,6 +58,32 @@ TEST_F(RttEstimatorTest, FalseSuspicionDoublesTheTimeout) {
   const Nanos before = rtt_.timeout();
   rtt_.suspected_wrongly();
   EXPECT_EQ(rtt_.timeout(), 2 * before);
+}
+
+TEST_F(RttEstimatorTest, HiccupsOfAQuickLinkLeaveTimeToFailOverWithin50Ms) {
+  hear(400 * kMicrosecond, 10 * kSecond, kOften);
+  rtt_.replied(12 * kMillisecond);
+  EXPECT_LE(rtt_.timeout(), 20 * kMillisecond);
+  EXPECT_EQ(rtt_.patience(), 48 * kMillisecond);
+  rtt_.replied(100 * kMillisecond, /*silence=*/kMillisecond);  // The client itself was away.
+  EXPECT_LE(rtt_.timeout(), 20 * kMillisecond);
+}
+
+TEST_F(RttEstimatorTest, SlimMarginsAreNotForJanitorsOrFewRepliesAndDoubleToo) {
+  hear(400 * kMicrosecond);
+  rtt_.replied(12 * kMillisecond);
+  EXPECT_EQ(rtt_.timeout(), rtt_.patience());
+  hear(400 * kMicrosecond, 10 * kSecond, kOften);
+  rtt_.replied(12 * kMillisecond);
+  ASSERT_LT(rtt_.timeout(), rtt_.patience());
+  RttEstimator janitors = rtt_;
+  janitors.never_be_hasty();
+  EXPECT_EQ(janitors.timeout(), janitors.patience());
+  const Nanos before = rtt_.timeout();
+  rtt_.suspected_wrongly();
+  EXPECT_EQ(rtt_.timeout(), 2 * before);
+  hear(3 * kMillisecond, 10 * kSecond, kOften);
+  EXPECT_EQ(rtt_.timeout(), rtt_.patience() - 30 * kMillisecond);
 }
 
 TEST_F(RttEstimatorTest, OnlyManyQuickRepliesShortenTheTimeoutBelowThePatience) {

@@ -21,8 +21,12 @@ from pathlib import Path
 import record
 from clusters import Cluster, LocalCluster, SplitCluster
 from faults import Faults
+from games import GAMES
+from games.table import Table
 from network import Network
-from processes import Trader, Violation, own_pids
+from processes import Trader, Violation, own_pids, wait_until
+
+SHELLS = 4
 
 
 def parse_options():
@@ -36,6 +40,7 @@ def parse_options():
     add("--transport", choices=["shm", "tcp"], default="shm")
     add("--directory", choices=["embedded", "etcd"], default="embedded")
     add("--namespaces", action="store_true", help="tcp and etcd, with partitions; needs root")
+    add("--durable", action="store_true", help="with --namespaces: disks that lose unsynced writes, and power cuts")
     add("--shared-pids", action="store_true",
         help="keep the nodes that `up` starts, instead of giving each a pid namespace of its own")
     add("--cluster", help="a new cluster of yours, whose machines you fail yourself")
@@ -46,15 +51,20 @@ def parse_options():
     add("--traders", type=int, default=6)
     add("--calls-per-s", type=int, default=90_000, help="the most that all traders together send")
     add("--faults", nargs="+", metavar="NAME", help="only these, by their names in faults.py")
+    add("--games", nargs="*", choices=GAMES, default=[], help="which shells play beside the traders; see games/")
     add("--fill", action="store_true", help="once, take all free memory")
     add("--lose", action="store_true", help="end by losing two machines at once")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.durable and (options.lose or not options.namespaces):
+        parser.error("--durable takes --namespaces, and no --lose")
+    return options
 
 
-def trade_through_faults(cluster, faults, options):
+def trade_through_faults(cluster, faults, table, options):
     cluster.start()
     cluster.create_lists(*record.list_names())
     cluster.start_traders()
+    table.start(SHELLS if options.games else 0)
     faults.await_progress()
     end = time.monotonic() + options.seconds
     for fault in faults.deck():
@@ -68,6 +78,9 @@ def trade_through_faults(cluster, faults, options):
     faults.await_mirrors()
     faults.await_progress()
     faults.await_day_trading()
+    wait_until(table.has_played, "every game has been played")
+    table.stop()
+    wait_until(table.read_what_is_left, "the games' lists are read")
     if options.lose:
         faults.inject(faults.lose_machines)
 
@@ -112,17 +125,22 @@ def main():
     kind = Cluster if options.cluster else SplitCluster if options.namespaces else LocalCluster
     cluster = kind(options, folder, random.Random(options.seed))
     faults = Faults(cluster, log)
+    table = Table({name: GAMES[name] for name in options.games}, cluster.start_shell, folder / "records")
     began, violations = time.monotonic(), []
     try:
-        trade_through_faults(cluster, faults, options)
+        trade_through_faults(cluster, faults, table, options)
         read_what_is_left(cluster, faults)
     except Violation as violation:
         log(f"VIOLATION, {violation}")
         violations.append(f"after {faults.latest}, {violation}")
     finally:
+        table.stop()
         cluster.stop()
     seconds = time.monotonic() - began
-    violations = violations_on_record(options, folder, faults.loss_ns) + violations
+    for complaint in (complaints := list(table.complaints())[:20]):
+        print(f"VIOLATION, {complaint}")
+    violations = violations_on_record(options, folder, faults.loss_ns) + complaints + violations
+    print(" ".join(f"{name}={count}" for name, count in sorted(table.tally().items())))
     print(" ".join(f"{name}={count}" for name, count in sorted(faults.counts.items())))
     print(f"{'FAILED' if violations else 'PASSED'}: seed {options.seed}, {faults.counts.total()} faults, {seconds:.0f} s")
     if violations:

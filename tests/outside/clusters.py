@@ -18,6 +18,7 @@ class Cluster:
 
     network = None
     memory_mib = MEMORY_MIB
+    drive = None  # The library that gives a durable node's disk a write cache.
 
     def __init__(self, options, folder, random):
         self.options, self.folder, self.random = options, folder, random
@@ -30,6 +31,12 @@ class Cluster:
 
     def start(self):
         pass
+
+    def disk_at(self, address):
+        return self.folder / "disks" / address
+
+    def disk_words(self, address):
+        return ["--data-dir", self.disk_at(address)] if self.drive else []
 
     def start_traders(self):
         for number in range(self.options.traders):
@@ -84,6 +91,13 @@ class Cluster:
                 return answer.removeprefix("error ").split()[0]
 
             yield ask
+
+    def start_shell(self, deadline_ms, **pipes):
+        host = secrets.choice(self.machines or [None])  # `random` is for the faults alone, so that a seed repeats them.
+        with open(self.folder / "shells.log", "ab") as log:
+            command = self.on(host, self.command("shell", "--deadline-ms", deadline_ms))
+            self.children.append(child := subprocess.Popen(command, stderr=log, env=self.environment, **pipes))
+        return child
 
     def create_lists(self, *names):
         with self.shell() as ask:
@@ -140,10 +154,10 @@ class LocalCluster(Cluster):
             self.adopt("etcd", row, lambda words=words: self.restart_member(words))
 
     def restart_member(self, words):
-        """Behind a gate, and where its peers are (src/cluster/etcd_gate.h)."""
+        """Behind a gate, and where its peers are (src/local/etcd_gate.h)."""
         url = next(word for word in words if word.startswith("--listen-client-urls"))
         peers = [one.pid for one in self.with_role("etcd") if Path(f"/proc/{one.pid}/ns/net").exists()]
-        gate = ["etcd-gate", f"--port={url.split(':')[-1]}", f"--network-of={0 if 'unix:' in url else peers[0]}"]
+        gate = ["etcd-gate", f"--port={url.split(':')[-1]}", f"--network-of={0 if 'https:' in url else peers[0]}"]
         there = ["env", "--chdir", self.address / "etcd", Path(self.options.programs, "farlist").resolve()]
         return self.spawn("etcd", None, [*there, *gate, "--", *words]).pid
 
@@ -202,6 +216,8 @@ class SplitCluster(Cluster):
         for machine in self.network.hosts:
             self.set_clock(machine, 0)
         self.make_secret()
+        if self.options.durable:
+            self.make_drives()
         self.start_etcd()
         for number in range(self.options.nodes):
             machine = self.machines[number % len(self.machines)]
@@ -212,6 +228,13 @@ class SplitCluster(Cluster):
             self.add_witness(self.network.hosts[2])
         for number in range(self.JANITORS):
             self.add("janitor", number, self.machines[-1 - number], self.command("janitor"))
+
+    def make_drives(self):
+        """From now on, to kill a node is to cut its power."""
+        self.drive = self.folder / "drive.so"
+        source = Path(__file__).parents[1] / "system/drive.cc"
+        subprocess.check_call(["g++", "-std=c++20", "-O1", "-shared", "-fPIC", "-o", self.drive, source])
+        (self.folder / "disks").mkdir()
 
     def make_secret(self):
         secret = self.folder / "secret"
@@ -241,8 +264,9 @@ class SplitCluster(Cluster):
             Process(role, name, machine, lambda: self.spawn(name, machine, command).pid))
 
     def add_witness(self, host):
-        self.add("witness", 0, host, self.command("node", "--witness", "--id", self.WITNESS_ID,
-                                                  "--machine", host, "--listen", self.new_address(host)))
+        address = self.new_address(host)
+        self.add("witness", 0, host, self.command("node", "--witness", "--id", self.WITNESS_ID, "--machine", host,
+                                                  "--listen", address, *self.disk_words(address)))
         wait_until(lambda: (self.status() or {}).get("survives_next_failure"), "the witness has its seats")
 
     def host_of_trader(self, number):
@@ -255,7 +279,7 @@ class SplitCluster(Cluster):
 
     def on(self, machine, command):
         if machine and command[0] != "etcd":  # Go does not ask libc for the time.
-            command = ["env", f"LD_PRELOAD={self.FAKETIME}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            command = ["env", f"LD_PRELOAD={self.FAKETIME} {self.drive or ''}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
                        "FAKETIME_FORCE_MONOTONIC_FIX=0", "FAKETIME_CACHE_DURATION=1",
                        f"FAKETIME_TIMESTAMP_FILE={self.folder}/{machine}.clock", *command]
         return super().on(machine, self.network.inside(machine, command))

@@ -29,6 +29,8 @@ class Faults:
             deck += self.faults_of_a_pair()
         elif self.cluster.machines:
             deck += self.faults_with_a_spare_machine()
+        if self.cluster.drive:
+            deck += self.power_cuts()
         if self.cluster.options.faults:
             deck = [getattr(self, name) for name in self.cluster.options.faults]
         self.random.shuffle(deck)
@@ -58,6 +60,10 @@ class Faults:
         deck = [self.kill_janitors, self.pause_janitors, self.bounce_node, self.stutter_node,
                 self.leave_one_machine, self.pause_two_machines]
         return deck + ([self.cut_client_then_crash] if self.cluster.network else [])
+
+    def power_cuts(self):
+        deck = [self.cut_power, self.cut_power_of_some, self.cut_power_twice, self.cut_power_and_lose_etcd]
+        return deck + ([self.cut_power_and_put_a_disk_back] if len(self.cluster.machines) > 2 else [])
 
     def faults_of_addresses(self):
         if not all(getattr(node, "listen", None) for node in self.cluster.with_role("node")):
@@ -377,6 +383,63 @@ class Faults:
         wait_until(lose_two, "`status` owns up to a loss")
         # The homes that lost one copy and their standby wait for an operator.
         self.cluster.farlist("accept", "--loss")
+
+    # Power, in a durable cluster. The traders keep theirs, and so know what was in doubt.
+
+    @contextlib.contextmanager
+    def without_power(self, hosts):
+        """They go off at one instant or within a moment, and come back in any order."""
+        servers = [one for one in self.cluster.processes if one.role != "trader" and one.machine in hosts]
+        longest_gap_s = self.random.choice([0, 0.1])
+        for host in self.random.sample(hosts, len(hosts)):
+            self.strike([one for one in servers if one.machine == host], signal.SIGSTOP)
+            time.sleep(self.random.uniform(0, longest_gap_s))
+        with self.killed(self.random.sample(servers, len(servers))):
+            yield
+
+    def cut_power(self):
+        with self.without_power(self.cluster.network.hosts):
+            pass
+        self.await_progress()
+
+    def cut_power_of_some(self):
+        machines = self.cluster.machines
+        with self.without_power(self.random.sample(machines, self.random.randint(2, len(machines)))):
+            time.sleep(self.random.uniform(0, 2))
+        self.await_progress()
+
+    def cut_power_twice(self):
+        """The second cut meets the nodes as they resume."""
+        with self.without_power(self.cluster.network.hosts):
+            pass
+        time.sleep(self.random.uniform(0.5, 3))
+        self.cut_power()
+
+    def cut_power_and_put_a_disk_back(self):
+        """The disk is from before some updates. Its node must notice that, and catch up."""
+        node = self.any("node")
+        disk, backup = self.cluster.disk_at(node.listen), self.cluster.folder / "backup"
+        with self.paused([node]):
+            shutil.copytree(disk, backup, ignore=shutil.ignore_patterns("chronicle*"))
+        self.await_share([node])
+        self.await_progress()
+        wait_until(lambda: (self.cluster.status() or {}).get("survives_next_failure"), "any machine may fail")
+        with self.without_power(self.cluster.network.hosts):
+            shutil.rmtree(disk)
+            backup.rename(disk)
+        self.await_progress()
+
+    def cut_power_and_lose_etcd(self):
+        wait_until(lambda: (self.cluster.status() or {}).get("survives_next_failure"), "any machine may fail")
+        nodes = self.cluster.with_role("node")
+        wait_until(lambda: all(self.cluster.disk_at(node.listen).joinpath("chronicle").exists() for node in nodes),
+                   "every node has saved what it remembers")
+        with self.without_power(self.cluster.network.hosts):
+            for disk in self.cluster.folder.glob("etcd-*"):
+                shutil.rmtree(disk)
+        self.cluster.etcd_leader()
+        self.cluster.farlist("recover")
+        self.await_progress()
 
     # The directory.
 

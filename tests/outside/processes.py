@@ -89,6 +89,7 @@ class Node(Process):
         self.name = f"node{self.number}"
         words = ["--id", self.number, "--machine", self.label, "--memory-mib", self.cluster.memory_mib]
         words += ["--listen", self.listen] if self.listen else []
+        words += self.cluster.disk_words(self.listen)
         command = [*own_pids(), *self.cluster.command("node", *words)]
         self.child = self.cluster.spawn(self.name, self.machine, command)
         if not own_pids():

@@ -306,6 +306,39 @@ TEST(Planner, TwoHundredMachinesExchangeOneByMovingLittleMoreThanItsShare) {
   EXPECT_LE(model.moves(), 3 * share);
 }
 
+TEST(Planner, SlowNodesTradeTheirCopiesForStandbys) {
+  for_many_seeds(100, [](Model& model) {
+    const uint32_t machines = 3 + model.random().below(12);
+    const uint32_t regions = 32 << model.random().below(3);
+    for (uint32_t machine = 0; machine < machines; ++machine) model.add_node(machine, regions);
+    model.grow();
+    const uint32_t slow = std::max(1U, machines / 4);
+    for (Node& node : std::span(model.layout().nodes).first(slow)) {
+      node.standing = Standing::kKnown;
+      node.surplus = regions;
+    }
+    ASSERT_EQ(model.complaint_at_rest(), "");
+    for (const Home& home : model.layout().homes) ASSERT_GE(std::ranges::min(home.copies), slow);
+    const size_t shares = slow * (2 * model.layout().homes.size() / machines + 1);
+    ASSERT_LE(model.moves(), shares + shares / 4);
+  });
+}
+
+TEST(Planner, SlowNodesLeaveNoHomeUnprotected) {
+  for_many_seeds(300, [](Model& model) {
+    model.draw_machines();
+    model.grow();
+    for (Node& node : model.layout().nodes) {
+      if (!model.random().one_in(3)) continue;
+      node.standing = Standing::kKnown;
+      node.surplus = node.regions;
+    }
+    ASSERT_EQ(model.complaint_at_rest(), "");
+    model.kill(model.nodes_of(model.random().below(model.machines())));
+    ASSERT_EQ(model.complaint_at_rest(), "");
+  });
+}
+
 TEST(Planner, B16_NodeIsGivenOnlyWhatItsStandingAllows) {
   const auto plan_for = [](Standing standing, bool drains) {
     Model model(1);

@@ -7,6 +7,7 @@
 #include "directory/etcd_history.h"
 #include "directory/rebased_store.h"
 #include "directory/records.h"
+#include "recovery/chronicle.h"
 #include "recovery/draft.h"
 
 namespace farlist::recovery {
@@ -158,6 +159,21 @@ TEST(Report, ADamagedOneIsRefused) {
   for (const char* text : {"latest key", "latest key x value", "called - 70000 -", "other - 1 -"}) {
     EXPECT_FALSE(Report::decode(text)) << text;
   }
+}
+
+TEST(Timeliness, HoldsOnlyForAMarkInTimeAndTheMemoryThatItWasTrueOf) {
+  const Report memory{.snapshot = {{"homes/0", {"homes/0", "", 3}}}, .called = {2}};
+  const uint64_t digest = Timeliness::digest_of(memory);
+  const auto noted = [](const Report& found, Timeliness timeliness) {
+    Chronicle chronicle(1, nullptr, found);
+    chronicle.note_last_mark({77}, timeliness);
+    return chronicle.memory().timely_marks;
+  };
+  EXPECT_EQ(noted(memory, {10, 11, digest}), (std::map<NodeId, uint64_t>{{1, 77}}));
+  EXPECT_TRUE(noted(memory, {11, 11, digest}).empty());
+  EXPECT_TRUE(noted(memory, {0, 0, digest}).empty());
+  EXPECT_TRUE(noted({.snapshot = memory.snapshot}, {10, 11, digest}).empty());
+  EXPECT_TRUE(noted({.called = memory.called}, {10, 11, digest}).empty());
 }
 
 }  // namespace

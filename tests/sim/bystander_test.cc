@@ -1,6 +1,6 @@
-// Known issues in which a client's calls fail in a sound cluster, because of what another client
-// does or has left. Each story first runs without its trigger, and must pass. With the trigger it
-// has one expectation, which fails. CMakeLists.txt says with which words.
+// A client's calls in a sound cluster, beside what another client does or has left. Each story
+// first runs without its trigger, and must pass. With the trigger it has one expectation, which
+// fails if the story is of a known issue. CMakeLists.txt says with which words.
 #include <numeric>
 
 #include "sim/story.h"
@@ -57,7 +57,7 @@ TEST_F(AmendedOrder, DISABLED_LetsASlowerClientInsertBehindIt) {
   expect_success([](Caller& slow, List list) { return slow.insert(list, at(25), 25); });
 }
 
-enum class Verb : uint8_t { kInsert, kRemove, kFind, kFirst };
+enum class Verb : uint8_t { kInsert, kRemove, kReplace, kInsertBehind, kFind, kFirst };
 
 // Orders with rising times at one price. The calls are too many for the history.
 class Book {
@@ -125,6 +125,10 @@ class Book {
       std::string_view end;
       if (job.verb == Verb::kRemove) {
         end = answer(co_await client.remove(list, key));
+      } else if (job.verb == Verb::kReplace) {
+        end = answer(co_await client.replace(list, key, 5, 6));
+      } else if (job.verb == Verb::kInsertBehind) {
+        end = answer(co_await client.insert(list, key.successor().value(), 5));
       } else if (job.verb == Verb::kFind) {
         end = answer(co_await client.find(list, key));
       } else if (job.verb == Verb::kFirst) {
@@ -164,7 +168,7 @@ std::vector<uint64_t> sample_of(size_t count, size_t step) {
 
 // A gateway removes all orders but the last, with all its calls open at once. What its death leaves
 // depends on the moment, so several are tried.
-TEST(BulkWork, DISABLED_DeathInAMassRemovalLeavesTheFirstEntryInReach) {
+TEST(BulkWork, DeathInAMassRemovalLeavesTheFirstEntryInReach) {
   constexpr size_t kOrders = 20'000;
   const auto is_served_after = [](size_t answers) {
     Book book(1000);
@@ -184,9 +188,23 @@ TEST(BulkWork, DISABLED_DeathInAMassRemovalLeavesTheFirstEntryInReach) {
   EXPECT_TRUE(is_served) << "a call ended unavailable";
 }
 
-// Rising orders at a price of many digits leave stretches that the index does not help with, though
-// their gateway has settled. The sweep does not mend them. Not every rush leaves one.
-TEST(BulkWork, DISABLED_RushThatEndsInOrderLeavesEveryOrderInReach) {
+// The old entries stay marked, and the new ones lack their hints and their linked bits.
+TEST(BulkWork, DeathInAMassReplaceFailsNoInsert) {
+  constexpr size_t kOrders = 20'000;
+  for (const size_t answers : {kOrders / 4, kOrders / 2}) {
+    Book book(1000);
+    book.load(book.story.new_client(), shuffled(kOrders), 16);
+    Caller& gateway = book.new_client(30 * kSecond);
+    const Book::Job& job = book.start(gateway, Verb::kReplace, oldest_first(kOrders), kOrders);
+    book.story.run_until([&] { return job.ended >= answers; });
+    gateway.process().crash();
+    EXPECT_TRUE(book.is_served(book.new_client(), Verb::kInsertBehind, sample_of(kOrders, 1000)));
+  }
+}
+
+// Rising orders at a price of many digits have tied prefixes, and crowd into the slices of fans.
+// Not every rush leaves a stretch without hints, so several are tried.
+TEST(BulkWork, RushThatEndsInOrderLeavesEveryOrderInReach) {
   const auto is_served_after_loading = [](const std::vector<uint64_t>& orders) {
     Book book(6'500'000'000'000);
     book.load(book.new_client(), orders, 1024);

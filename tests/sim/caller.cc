@@ -1,6 +1,8 @@
 #include "sim/caller.h"
 
+#include "sim/auction.h"
 #include "sim/delisting.h"
+#include "sim/twins.h"
 
 namespace farlist::sim {
 namespace {
@@ -88,7 +90,9 @@ Task<Result<std::vector<std::string>>> Caller::names() {
     History::Walk walk{process_.id, part.catalogue(), began, Key::min()};
     for (const std::string& text : *names) {
       const Name name = Name::parse(text).value_or(Name());
-      if (name.part == part.part && text != Delisting::kName)
+      if (name.part == part.part && text != Delisting::kName &&
+          std::ranges::count(Auction::kNames, text) == 0 &&
+          std::ranges::count(Twins::kNames, text) == 0)
         walk.entries.push_back({name.key, kTaken});
     }
     std::ranges::sort(walk.entries, {}, &Entry::key);

@@ -27,6 +27,23 @@ class Caller {
   Task<Result<Removed>> remove(List list, Key key, std::optional<uint64_t> expected = std::nullopt);
   Task<Result<Taken>> take(List list, int64_t limit_price, uint64_t quantity,
                            std::optional<uint32_t> account = std::nullopt, Cost* cost = nullptr);
+  // `to` must have the id of `key`.
+  Task<Result<Moved>> move(List list, Key key, Key to, Cost* cost = nullptr);
+  // What the history is to demand of the other list.
+  struct Crossing {
+    std::span<const Key> keys;  // All that it can have.
+    // Whether only posts add entries to it, which all cross this one. It must then be without an
+    // entry at the very moment at which the post takes effect.
+    bool only_posts = false;
+  };
+  Task<Result<Posted>> post(List list, Entry entry, Ban ban, Crossing crossing,
+                            Cost* cost = nullptr);
+  Task<Result<Posted>> post(List list, Entry entry, Ban ban) {
+    return post(list, entry, ban, Crossing());
+  }
+  Task<Result<Changes>> changed(uint64_t token);
+  // No step may be at odds with an earlier one.
+  Task<Result<Batched>> batch(std::vector<BatchStep> steps, Cost* cost = nullptr);
   Task<Result<uint64_t>> find(List list, Key key);
   Task<Result<Entry>> first(List list);
   Task<> settle();
@@ -46,8 +63,18 @@ class Caller {
   struct InDoubt {
     Doubt doubt;
     History::Call* call;
+    std::vector<History::Call*> others{};  // Of a batch's other keys.
+  };
+  // What a batch does with one key.
+  struct Part {
+    History::Call* call;
+    size_t first_step;
   };
 
+  std::vector<Part> begin_batch(std::span<const BatchStep> steps);
+  void end_batch(std::span<const BatchStep> steps, std::span<const Part> parts,
+                 const Result<Batched>& answer);
+  void keep(Doubt doubt, std::span<const Part> parts);
   Doubt* if_asked(Doubt& doubt) const { return asks_for_doubts_ ? &doubt : nullptr; }
   void keep(Doubt doubt, History::Call& call);
   void describe_take(History::Call& call, const Taken& taken);

@@ -68,11 +68,11 @@ void Caller::keep(Doubt doubt, History::Call& call) {
 }
 
 Task<Result<Resolution>> Caller::resolve() {
-  const auto [doubt, call] = InDoubt(doubts_.front());
+  const auto [doubt, call, others] = InDoubt(doubts_.front());
   doubts_.pop_front();
   const Result<Resolution> result = co_await watch("resolve", process_.client().resolve(doubt));
   if (!result) {
-    doubts_.push_back({doubt, call});
+    doubts_.push_back({doubt, call, others});
     note(result.error());
     co_return result;
   }
@@ -84,6 +84,9 @@ Task<Result<Resolution>> Caller::resolve() {
   if (result->verdict == Resolution::kDone) check_answer(*call, result->answer);
   if (result->verdict != Resolution::kForgotten) {
     history_.resolved(*call, result->verdict == Resolution::kDone);
+    for (History::Call* other : others)
+      history_.resolved(*other, result->verdict == Resolution::kDone);
+    world_.tally()[Rare::kBatchResolved] += call->step.batch != 0 ? 1 : 0;
   } else if (!may_forget(doubt)) {
     world_.timeline().fail("p{} was told `forgotten` without cause", process_.id);
   }
@@ -101,15 +104,26 @@ void Caller::check_answer(History::Call& call, const Resolution::Answer& answer)
     world_.timeline().fail("p{} was given the answer of another call", process_.id);
   }
   if (removed != nullptr) call.step.before = removed->value;
+  if (const auto* const moved = std::get_if<Moved>(&answer)) call.step.before = moved->value;
 }
 
 // K6
 bool Caller::may_forget(Doubt doubt) {
   Engine& engine = process_.engine();
   const auto question = engine.calls().outcomes().question(doubt);
-  return !question || question->mark.mark() == Link::kAnonymous ||
-         engine.memory().homes().era() > question->era + Claim::kErasKept ||
-         world_.tally()[Rare::kRelease] != 0;
+  if (!question) return true;
+  const Era now = engine.memory().homes().era();
+  const Link::Mark mark = question->mark.mark();
+  const auto has_crossed_late = [&] {
+    const auto& copies = world_.route(question->victim->pointer.home()).at;
+    return std::ranges::any_of(std::array{copies.primary, copies.mirror}, [&](Site site) {
+      if (!site.exists()) return false;
+      const uint64_t note = world_.words(site)[header::kWrapGuard / kWordBytes];
+      return Eras::fits_a_lap(question->era, Eras::last_crossing(note));
+    });
+  };
+  return mark == Link::kAnonymous || (mark == Link::kReserved && has_crossed_late()) ||
+         now > question->era + Claim::kErasKept || world_.tally()[Rare::kRelease] != 0;
 }
 
 }  // namespace farlist::sim

@@ -1,4 +1,5 @@
-// Short walks of a busy list whose oldest orders are cancelled, many in each round trip.
+// Short walks of, and takes from, a busy list whose oldest orders are cancelled, many in each round
+// trip.
 #include <array>
 #include <deque>
 
@@ -13,10 +14,11 @@ constexpr Nanos kRoundTrip = 10 * kMillisecond;
 // too many for the history.
 class RestingOrders : public Story {
  public:
-  RestingOrders(Nanos between_orders, Nanos life)
+  RestingOrders(Nanos between_orders, Nanos life, bool by_strangers = false)
       : Story({}, {.slots_per_home = 8000, .pages_per_home = 250, .fans_per_home = 100}),
         between_orders_(between_orders),
-        resting_(life / between_orders / gateways_.size()) {
+        resting_(life / between_orders / gateways_.size()),
+        by_strangers_(by_strangers) {
     Process& janitor = new_distant_client().process();
     janitor.engine().become_janitor();
     run_until([&] { return janitor.stats().eras_advanced != 0; });
@@ -48,18 +50,29 @@ class RestingOrders : public Story {
   Task<> enter_order(Gateway& gateway) {
     AsyncClient& client = gateway.process->client();
     const Key key{0, static_cast<uint64_t>(world().timeline().now()), ++orders_};
-    const Result<Handle> order = co_await client.insert(list(), key, 1);
+    const Result<Handle> order = co_await client.insert(list(), key, 2);
     if (order) gateway.orders.push_back(*order);
     if (gateway.orders.size() <= resting_) co_return;
     const Handle oldest = gateway.orders.front();
     gateway.orders.pop_front();
-    std::ignore = co_await client.cancel(oldest);
+    if (by_strangers_) {
+      Process& stranger = *gateways_[(&gateway - gateways_.data() + 1) % gateways_.size()].process;
+      stranger.spawn(cancel_with_a_doubt(stranger.client(), oldest));
+    } else {
+      std::ignore = co_await client.cancel(oldest);
+    }
+  }
+
+  static Task<> cancel_with_a_doubt(AsyncClient& client, Handle order) {
+    Doubt doubt;
+    std::ignore = co_await client.cancel(order, nullptr, &doubt);
   }
 
   std::array<Gateway, 4> gateways_;
   Random random_{1};
   Nanos between_orders_;
   size_t resting_;
+  bool by_strangers_;
   uint64_t orders_ = 0;
 };
 
@@ -89,10 +102,47 @@ int failures_of_first(Nanos between_orders, int calls) {
   return asked.failed;
 }
 
-// A known issue (journal/bugs/first-behind-cancels.md).
-TEST(CancelledFront, DISABLED_FirstSucceedsBesideTwoThousandCancelsASecond) {
+TEST(CancelledFront, FirstSucceedsBesideTwoThousandCancelsASecond) {
   ASSERT_EQ(failures_of_first(10 * kMillisecond, 10), 0);
   EXPECT_EQ(failures_of_first(500 * kMicrosecond, 30), 0) << "calls have failed";
+}
+
+Task<> note_answer(Task<Result<Taken>> take, std::vector<std::string_view>& answers) {
+  const Result<Taken> taken = co_await take;
+  answers.push_back(answer(taken));
+}
+
+// Four gateways cancel their own oldest orders or each other's, so many in each round trip. Every
+// second take leaves a part of its order.
+std::vector<std::string_view> answers_of_takes(int cancels, bool by_strangers, size_t takes) {
+  RestingOrders flow(kRoundTrip / cancels, 2 * kSecond, by_strangers);
+  Process& matcher = flow.new_distant_client().process();
+  std::vector<std::string_view> answers;
+  const auto take = [&](uint64_t quantity) {
+    return note_answer(matcher.client().take(flow.list(), 0, quantity), answers);
+  };
+  for (size_t i = 0; i < takes; ++i) {
+    matcher.spawn(take(1 + i % 2));
+    while (answers.size() == i) flow.trade_for(kRoundTrip);
+    flow.trade_for(10 * kRoundTrip);
+  }
+  return answers;
+}
+
+TEST(CancelledFront, TakeSucceedsBesideTheOwnersCancels) {
+  EXPECT_THAT(answers_of_takes(2, false, 10), testing::Each("ok"));
+  EXPECT_THAT(answers_of_takes(8, false, 10), testing::Each("ok"));
+}
+
+TEST(CancelledFront, TakeSucceedsBesideStrangersCancels) {
+  EXPECT_THAT(answers_of_takes(2, true, 10), testing::Each("ok"));
+  EXPECT_THAT(answers_of_takes(8, true, 10), testing::Each("ok"));
+}
+
+// A known issue: now and then the walk through the run at the front takes most of the deadline.
+TEST(CancelledFront, DISABLED_TakeSucceedsBesideTwentyCancelsInARoundTrip) {
+  EXPECT_THAT(answers_of_takes(20, false, 10), testing::Each("ok")) << "takes have failed";
+  EXPECT_THAT(answers_of_takes(20, true, 10), testing::Each("ok")) << "takes have failed";
 }
 
 }  // namespace

@@ -136,7 +136,7 @@ TEST(Carrier, E3_FanIsLinkedInTheEraOfItsClaim) {
   race.lose(1, Race::kEndOfGap - 1);
   EXPECT_EQ(race.end(), "ok");
   race.world().timeline().run_for(kMillisecond);
-  race.pass_eras(2);
+  race.pass_eras(tuning::kErasAheadOfAFansClaim + 2);
   race.run(race.loser, race.loser.find(race.list(), Key::min()));
   race.offer();
   EXPECT_LT(race.claim_of_the_fan().era(), race.loser.process().engine().memory().homes().era());

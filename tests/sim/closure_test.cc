@@ -2,35 +2,10 @@
 #include "cluster/closure.h"
 
 #include "sim/command.h"
+#include "sim/settings_store.h"
 
 namespace farlist::sim {
 namespace {
-
-// Holds the settings, which are all that a closure needs of the store. Each call is a step.
-class SettingsStore final : public Store {
- public:
-  SettingsStore(Record& settings, Command& command) : settings_(settings), command_(command) {}
-
-  Answer<Record> get(std::string_view /*key*/) override {
-    command_.take_step();
-    return settings_;
-  }
-  Answer<std::vector<Record>> list(std::string_view /*prefix*/) override {
-    return failure("a closure lists nothing");
-  }
-  Answer<std::vector<Record>> put_each(std::span<const Record> records,
-                                       std::span<const Record> guards) override {
-    command_.take_step();
-    if (!guards.empty() && guards.front() != settings_) return {};
-    const auto& [key, value, version] = records.front();
-    if (version == settings_.version) settings_ = {key, value, version + 1};
-    return std::vector{settings_};
-  }
-
- private:
-  Record& settings_;
-  Command& command_;
-};
 
 class Shutdown {
  public:
@@ -90,7 +65,8 @@ class Shutdown {
 
  private:
   std::unique_ptr<ClusterDirectory> directory_of(Command& command) {
-    return std::make_unique<ClusterDirectory>(std::make_unique<SettingsStore>(settings_, command));
+    return std::make_unique<ClusterDirectory>(
+        std::make_unique<SettingsStore>(settings_, [&command] { command.take_step(); }));
   }
 
   size_t closed_copies() {

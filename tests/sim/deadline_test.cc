@@ -117,8 +117,12 @@ TEST(Deadline, D1_SearchOfAllMemoryMayOutlastADeadline) {
     Operation operation = hoarder.memory().begin();
     taken = story.run(founder, hoarder.slots().take(operation)).has_value();
   }
+  story.pass_eras(kLag + 1);  // A later call goes by a search only if memory was at rest (A1).
   // In some timings one message takes a whole timeout, and its node counts as silent for a while.
-  Caller& client = story.new_client({.latency = kMillisecond, .deadline = kDeadline});
+  // The client is a puppet, since a sweep would free the hoard.
+  Caller client(story.world(),
+                story.world().add_process({.latency = kMillisecond, .deadline = kDeadline}));
+  story.run(client, client.process().engine().memory().homes().reload());
   story.world().network().interleave_odds = 16;
   for (int tries = 0; story.insert(client, 10) != "full"; ++tries) ASSERT_LT(tries, 60);
   story.world().network().interleave_odds = 0;

@@ -90,7 +90,18 @@ Task<> Delisting::drop(AsyncClient& client) {
 Task<> Delisting::insert(AsyncClient& client, Life& life) {
   const Entry entry{draw_key(), ++values_, static_cast<uint32_t>(dice_.below(2))};
   Insert& insert = life.inserts.emplace_back(Insert{entry, begin()});
-  end(life, insert.span, co_await client.insert_entry(life.list, entry));
+  if (!dice_.strikes(plan_.batch_odds)) {
+    end(life, insert.span, co_await client.insert_entry(life.list, entry));
+    co_return;
+  }
+  // The second step changes nothing, but makes a member of an older entry.
+  std::vector<BatchStep> steps(1,
+                               BatchStep::insert(life.list, entry.key, entry.value, entry.account));
+  const Entry older = dice_.among(life.inserts).entry;
+  steps.push_back(BatchStep::replace(life.list, older.key, older.value, older.value));
+  Result<Batched> answer = co_await client.batch(steps);
+  if (answer && !answer->done()) answer = tl::unexpected(Error::kExists);
+  end(life, insert.span, answer);
 }
 
 Task<> Delisting::cancel(AsyncClient& client, Life& life) {

@@ -77,8 +77,8 @@ TEST_F(Doom, X1_ListInAHomeThatDoesNotExistIsRefused) {
 
 TEST_F(Doom, X1_SameHeadHasAnotherBirthInAnotherCluster) {
   Engine& engine = holder_.process().engine();
-  Catalogue of_another(engine.memory(), engine.slots(), engine.calls(), engine.walker(),
-                       engine.dropper(), /*cluster_id=*/7);
+  Catalogue of_another(engine.memory(), engine.slots(), engine.search(), engine.list(),
+                       engine.calls(), engine.walker(), engine.dropper(), /*cluster_id=*/7);
   const auto create = [&](Attempt attempt) {
     return of_another.create(attempt, *Name::parse("bids"));
   };

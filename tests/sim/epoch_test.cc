@@ -90,8 +90,7 @@ TEST(Upkeep, StandbysMakeRoomForAHomeWhoseMergeWasInterrupted) {
   Caller& repairer = story.new_puppet();
   Regions& regions = memory(repairer).regions();
   const Site left = world.record(home).at.primary;
-  ASSERT_TRUE(
-      story.run(repairer, memory(repairer).repair().move(home, left, {{fourth.info.id, 0}})));
+  ASSERT_TRUE(story.run(repairer, story.move(repairer, home, left, {{fourth.info.id, 0}})));
   collect_everywhere(story, repairer);
   ASSERT_TRUE(story.run(repairer, memory(repairer).failover().replace_standby(
                                       world.record(home), Copy{left, FenceKey::free()})));
@@ -278,7 +277,7 @@ TEST(Epochs, R9_GatewayFindsAHomeThatHasLeftTheNodeWhichItSpares) {
   gateway.process().mute = world.nodes_of(machine);
   const auto move = [&](Site from, NodeId node) {
     const Copy to = spare_of(world, node);
-    ASSERT_TRUE(story.run(insider, memory(insider).repair().move(home, from, to)));
+    ASSERT_TRUE(story.run(insider, story.move(insider, home, from, to)));
     world.words(from)[0] = FenceKey::free().word();
   };
   const Placement first = world.record(home).at;

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "list/search.h"
+#include "list/core/search.h"
+#include "sim/atomicity.h"
 
 namespace farlist::sim {
 namespace {
@@ -173,6 +174,39 @@ void History::check() {
                           show(subject.second), show(List{subject.first}), of_key[*wrong].began,
                           show_steps(of_key));
   }
+  check_sights(steps);
+  check_batches(steps);
+}
+
+void History::check_sights(const std::map<Subject, std::vector<Step>>& steps) {
+  for (const Sight& sight : sights_) {
+    const auto may_have_been_present = [&](const Subject& subject) {
+      const auto found = steps.find(subject);
+      if (found == steps.end()) return false;
+      std::vector<Step> with_it = found->second;
+      with_it.push_back(
+          {.began = sight.began, .ended = sight.ended, .before = kAnyValue, .settles = false});
+      return !find_unexplained(with_it);
+    };
+    if (std::ranges::any_of(sight.subjects, may_have_been_present)) continue;
+    return timeline_.fail("p{}'s post at #{} crossed nothing", sight.process, sight.began);
+  }
+}
+
+void History::check_batches(const std::map<Subject, std::vector<Step>>& steps) {
+  const auto is_of_a_batch = [](const Step& step) { return step.batch != 0; };
+  std::vector<std::vector<Step>> keys;
+  for (const auto& [subject, of_key] : steps) {
+    if (std::ranges::any_of(of_key, is_of_a_batch)) keys.push_back(of_key);
+  }
+  const std::optional<Moment> torn = find_torn_batch(std::move(keys));
+  if (!torn) return;
+  std::string text;
+  for (const auto& [subject, of_key] : steps) {
+    if (std::ranges::count(of_key, *torn, &Step::batch) == 0) continue;
+    text += fmt::format("\n {}:{}", show(subject.second), show_steps(of_key));
+  }
+  timeline_.fail("the batch that began at #{} did not take effect at one moment:{}", *torn, text);
 }
 
 }  // namespace farlist::sim

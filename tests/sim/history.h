@@ -49,6 +49,10 @@ class History {
   // Says what became of a call that had failed with kUnknown.
   void resolved(Call& call, bool took_effect);
   void walked(Walk walk);
+  // A call that ends now has found one of these keys present.
+  void saw_one_of(ProcessId process, Moment began, std::vector<Subject> subjects) {
+    sights_.push_back({process, began, timeline_.moment(), std::move(subjects)});
+  }
 
   // The process's open calls will never end.
   void abandon(ProcessId process);
@@ -70,6 +74,15 @@ class History {
     std::optional<Entry> entry;
   };
 
+  struct Sight {
+    ProcessId process;
+    Moment began;
+    Moment ended;
+    std::vector<Subject> subjects;
+  };
+
+  void check_sights(const std::map<Subject, std::vector<Step>>& steps);
+  void check_batches(const std::map<Subject, std::vector<Step>>& steps);
   void leave_convoy(Call& call);
   void add_walk(const Walk& walk, std::map<Subject, std::vector<Step>>& steps);
 
@@ -80,6 +93,7 @@ class History {
   std::map<std::pair<ProcessId, Subject>, std::vector<Call*>> convoys_;
   std::vector<Walk> walks_;
   std::vector<Mark> marks_;
+  std::vector<Sight> sights_;
 };
 
 std::string show(const Key& key);

@@ -1,4 +1,4 @@
-// Stories of the README's known issues in which a fault costs more than it should. Each asserts
+// Stories of docs/known-issues.md in which a fault costs more than it should. Each asserts
 // that a milder scene goes well, and then has one expectation, which fails.
 #include "sim/story.h"
 
@@ -19,37 +19,6 @@ void season(Story& story, Caller& client) {
     story.walk(client);
     story.world().timeline().run_for(60 * kMillisecond);
   }
-}
-
-// The removal takes effect, but its client hears nothing more until the call has ended.
-std::string_view verdict_on(const auto& removal, bool is_full) {
-  Story story({10});
-  Caller& filler = story.new_client();
-  for (int64_t price = 100; is_full && story.insert(filler, price) != "full";) ++price;
-  Caller& client = story.new_puppet();
-  story.befall(client, story.link_on_mirror(), Fate::kUnanswered);
-  story.befall(client, story.link_on_primary(), Fate::kUnanswered);
-  const auto removed = story.start(client, removal(client, story.list()));
-  story.await_cues();
-  client.process().mute.set();
-  EXPECT_EQ(answer(story.finish(removed)), "unknown");
-  client.process().mute.reset();
-  constexpr std::array<std::string_view, 3> kVerdicts{"done", "not_done", "forgotten"};
-  return kVerdicts.at(story.run(client, client.resolve()).value().verdict);
-}
-
-TEST(WithoutAFreeSlot, DISABLED_CancelCanBeResolved) {
-  const auto cancel = [](Caller& client, List list) { return client.remove(list, at(10)); };
-  ASSERT_EQ(verdict_on(cancel, false), "done");
-  const std::string_view told = verdict_on(cancel, true);
-  EXPECT_EQ(told, "done") << "the verdict was " << told;
-}
-
-TEST(WithoutAFreeSlot, DISABLED_TakeCanBeResolved) {
-  const auto take = [](Caller& client, List list) { return client.take(list, 10, 10); };
-  ASSERT_EQ(verdict_on(take, false), "done");
-  const std::string_view told = verdict_on(take, true);
-  EXPECT_EQ(told, "done") << "the verdict was " << told;
 }
 
 // The round trip is 20 ms. A death that breaks the connections shows what the failover itself
@@ -105,7 +74,8 @@ TEST(OverloadedNode, DISABLED_IsNotTakenForFailed) {
 Process& pause_in_a_repair(Story& story, HomeId home) {
   Caller& repairer = story.new_puppet();
   story.pause_before(repairer, [](const Access& access) {
-    return access.key.state() == FenceKey::kSealed && access.writes();
+    return access.key.state() == FenceKey::kSealed && access.writes() &&
+           access.offset() == header::kIntent;
   });
   memory(repairer).repair().start(home);
   story.world().timeline().wake(repairer.process(), 0);
@@ -115,7 +85,7 @@ Process& pause_in_a_repair(Story& story, HomeId home) {
 
 // One of two machines comes back empty, and the repairer runs for a moment in every 25 ms. If the
 // machine has died again in an earlier repair, the home has had two epochs with one copy (R16).
-TEST(StutteringRepairer, DISABLED_CostsLittleAfterARepairThatWasUndone) {
+TEST(StutteringRepairer, CostsLittleAfterARepairThatWasUndone) {
   constexpr Nanos kTolerableWait = 200 * kMillisecond;
   const auto wait_after = [](int deaths) {
     Story story({10}, {.machines = 2, .slots_per_home = 43'000, .pages_per_home = 1'400});

@@ -1,8 +1,9 @@
-// Stories of the README's known issues in which calls fail without any fault. Each asserts that a
-// milder load is served, and then has one expectation, which fails. Their calls are too many for
-// the history.
+// Stories of docs/known-issues.md in which calls fail without any fault. Each asserts that a
+// milder load is served, and then has one expectation, which fails if the story is DISABLED. Their
+// calls are too many for the history.
 #include <fmt/format.h>
 
+#include "base/for_each_concurrently.h"
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -38,6 +39,7 @@ class Load : public Story {
     return list;
   }
 
+  int64_t doubts() const { return doubts_; }
   void rest(Nanos time) { world().timeline().run_for(time); }
 
   // Makes `call(client, i)` for each i below `calls`, all at once, and gives how many have failed.
@@ -50,12 +52,37 @@ class Load : public Story {
     return failed_;
   }
 
+  // The same, but no more are open at once than the calls in bulk have.
+  int64_t failures_in_bulk(Caller& caller, int64_t calls, const auto& call) {
+    open_ = calls;
+    failed_ = 0;
+    int64_t next = 0;
+    Process& process = caller.process();
+    for (size_t i = 0; i < kDefaultConcurrency; ++i) {
+      process.spawn(count_in_turn(process.client(), next, calls, call));
+    }
+    while (open_ != 0) {
+      const int64_t before = open_;
+      run_until([&] { return open_ <= std::max<int64_t>(before - 1000, 0); });
+    }
+    return failed_;
+  }
+
  private:
+  template <typename Call>
+  Task<> count_in_turn(AsyncClient& client, int64_t& next, int64_t calls, const Call& call) {
+    while (next < calls) {
+      Task<> one = count(call(client, next++));
+      co_await one;
+    }
+  }
+
   template <typename T>
   Task<> count(Task<Result<T>> call) {
     const Result<T> result = co_await call;
     EXPECT_THAT(answer(result), testing::AnyOf("ok", "unavailable", "unknown"));
     failed_ += static_cast<int64_t>(!result);
+    doubts_ += static_cast<int64_t>(answer(result) == "unknown");
     --open_;
   }
 
@@ -63,6 +90,7 @@ class Load : public Story {
   int lists_ = 0;
   int64_t open_ = 0;
   int64_t failed_ = 0;
+  int64_t doubts_ = 0;
 };
 
 // These two keep the name alive. `Load::fill` gives the same names.
@@ -80,7 +108,7 @@ auto count_of(List list) {
   return [list](AsyncClient& client, int64_t /*i*/) { return client.count(list); };
 }
 
-TEST(AllAtOnce, DISABLED_ThousandsOfClearsSucceed) {
+TEST(AllAtOnce, ThousandsOfClearsSucceed) {
   const auto failures = [](int64_t count) {
     Load load;
     std::vector<List> lists(count);
@@ -92,7 +120,7 @@ TEST(AllAtOnce, DISABLED_ThousandsOfClearsSucceed) {
   EXPECT_EQ(failures(6000), 0) << "calls have failed";
 }
 
-TEST(AllAtOnce, DISABLED_ThousandsOfDropsSucceed) {
+TEST(AllAtOnce, ThousandsOfDropsSucceed) {
   const auto failures = [](int64_t count) {
     Load load;
     for (int64_t i = 0; i < count; ++i) load.fill(0);
@@ -102,28 +130,62 @@ TEST(AllAtOnce, DISABLED_ThousandsOfDropsSucceed) {
   EXPECT_EQ(failures(9000), 0) << "calls have failed";
 }
 
-TEST(AllAtOnce, DISABLED_ThousandsOfCreatesSucceed) {
-  const auto failures = [](int64_t count) {
-    Load load;
-    return load.failures(load.new_client(kBusy), count, create);
-  };
-  ASSERT_EQ(failures(50), 0);
-  EXPECT_EQ(failures(8000), 0) << "calls have failed";
+// Those that wait must not each spend a deadline of their own.
+TEST(AllAtOnce, ClearsThatCannotBeServedFailTogether) {
+  Load load;
+  const List list = load.fill(6);
+  Caller& caller = load.new_client();
+  caller.process().client().limit_begun_calls(2);
+  caller.process().mute.set();
+  const Nanos began = load.world().timeline().now();
+  const auto clear = [&](AsyncClient& client, int64_t /*i*/) { return client.clear(list); };
+  EXPECT_EQ(load.failures(caller, 100, clear), 100);
+  EXPECT_LT(load.world().timeline().now() - began, 5 * kSecond);
 }
 
-TEST(AllAtOnce, DISABLED_ReplacesOfOneKeySucceed) {
-  const auto failures = [](int64_t count) {
+// For more calls than the client can serve in a deadline. `prepare` sets the scene, and gives the
+// call. In bulk all succeed. Made all at once they are served about as fast, and the excess is
+// `unavailable`, but for a few whose time runs out in their CAS.
+void overload(const Temperament& temperament, int64_t calls, const auto& prepare) {
+  double served_in_time = 0;
+  {
     Load load;
-    const List list = load.fill(1);
-    return load.failures(load.new_client({}), count, [&](AsyncClient& client, int64_t /*i*/) {
+    const auto call = prepare(load);
+    const Nanos began = load.world().timeline().now();
+    EXPECT_EQ(load.failures_in_bulk(load.new_client(temperament), calls, call), 0);
+    served_in_time = 0.75 * static_cast<double>(temperament.deadline * calls) /
+                     static_cast<double>(load.world().timeline().now() - began);
+  }
+  Load load;
+  const auto call = prepare(load);
+  Caller& caller = load.new_client(temperament);
+  const int64_t failed = load.failures(caller, calls, call);
+  EXPECT_GE(calls - failed, 0.5 * std::min<double>(served_in_time, calls)) << "too few were served";
+  EXPECT_LE(load.doubts(), calls / 100);
+}
+
+TEST(AllAtOnce, OfThousandsOfCreatesOnlyTheExcessFails) {
+  overload(kBusy, 8000, [](Load& /*load*/) { return &create; });
+}
+
+TEST(AllAtOnce, OfReplacesOfOneKeyOnlyTheExcessFails) {
+  overload({}, 1000, [](Load& load) {
+    return [list = load.fill(1)](AsyncClient& client, int64_t /*i*/) {
       return client.replace(list, at(0), 1, 1);
-    });
-  };
-  ASSERT_EQ(failures(50), 0);
-  EXPECT_EQ(failures(1000), 0) << "calls have failed";
+    };
+  });
 }
 
-TEST(AllAtOnce, DISABLED_LongClearsLeaveAPlaceForAFind) {
+TEST(AllAtOnce, DISABLED_OfTensOfThousandsOfCancelsOnlyTheExcessFails) {
+  constexpr int64_t kCancels = 40'000;
+  overload(kBusy, kCancels, [](Load& load) {
+    return [list = load.fill(kCancels)](AsyncClient& client, int64_t i) {
+      return client.cancel(list, at(i * 7919 % kCancels));
+    };
+  });
+}
+
+TEST(AllAtOnce, LongClearsLeaveAPlaceForAFind) {
   const auto find_beside_a_clear = [](size_t places) {
     Load load;
     const List large = load.fill(15'000);
@@ -134,11 +196,11 @@ TEST(AllAtOnce, DISABLED_LongClearsLeaveAPlaceForAFind) {
     const auto cleared = load.start(caller, client.clear(large));
     const std::string_view end = answer(load.run(caller, client.find(small, at(0))));
     EXPECT_EQ(answer(load.finish(cleared)), "ok");
+    EXPECT_EQ(caller.process().stats().calls_refused, end == "ok" ? 0U : 1U);
     return end;
   };
-  ASSERT_EQ(find_beside_a_clear(2), "ok");
-  const std::string_view end = find_beside_a_clear(1);
-  EXPECT_EQ(end, "ok") << "the search ended " << end;
+  EXPECT_EQ(find_beside_a_clear(2), "ok");
+  find_beside_a_clear(1);  // There is no place to leave (P91), so it may be refused (P88).
 }
 
 // Each node sends 20 Mbit/s.
@@ -253,18 +315,6 @@ TEST(Crowd, DISABLED_AtOnePriceIsServedWithFewFans) {
   EXPECT_EQ(failures(1), 0) << "calls have failed";
 }
 
-TEST(AllAtOnce, DISABLED_TensOfThousandsOfCancelsSucceed) {
-  const auto failures = [](int64_t count) {
-    Load load;
-    const List list = load.fill(count);
-    return load.failures(load.new_client(kBusy), count, [&](AsyncClient& client, int64_t i) {
-      return client.cancel(list, at(i * 7919 % count));
-    });
-  };
-  ASSERT_EQ(failures(1000), 0);
-  EXPECT_EQ(failures(40'000), 0) << "calls have failed";
-}
-
 TEST(FromAfar, DISABLED_LongWalksSucceedThoughTheRoundTripVaries) {
   const auto failures = [](bool is_steady) {
     Load load;
@@ -279,7 +329,7 @@ TEST(FromAfar, DISABLED_LongWalksSucceedThoughTheRoundTripVaries) {
   EXPECT_EQ(failures(false), 0) << "calls have failed";
 }
 
-TEST(FromAfar, DISABLED_CreateSucceedsBesideALongDropOfItsName) {
+TEST(FromAfar, CreateSucceedsBesideALongDropOfItsName) {
   const auto create_beside_a_drop = [](int64_t entries) {
     Load load;
     const List list = load.fill(entries);

@@ -1,4 +1,4 @@
-// Stories of the README's known issues. Each sets its scene with assertions, and then has one
+// Stories of docs/known-issues.md. Each sets its scene with assertions, and then has one
 // expectation, which fails. CMakeLists.txt says with which words.
 #include <numeric>
 
@@ -41,7 +41,7 @@ TEST(WithoutTheDirectory, DISABLED_ClientReachesANodeThatHasJustJoined) {
   const HomeId home = story.slot_of(10).home();
   Caller& mover = story.new_puppet();
   const Site from = world.record(home).at.primary;
-  ASSERT_TRUE(story.run(mover, memory(mover).repair().move(home, from, {{node, 0}})));
+  ASSERT_TRUE(story.run(mover, story.move(mover, home, from, {{node, 0}})));
   ASSERT_EQ(end_of_a_walk(story, mover), "ok");
   const std::string end = end_of_a_walk(story, client);
   EXPECT_EQ(end, "ok") << "the walk ended " << end;
@@ -149,6 +149,29 @@ TEST(LastMachine, DISABLED_ServesReadsThoughTheDirectoryHasNoRoomForItsLinks) {
   EXPECT_EQ(end, "ok") << "the walk ended " << end;
 }
 
+// One reply that a busy client has read late makes it patient, and leaves its timeout short.
+TEST(FillingHome, D1_BlankWordFailsInTime) {
+  Story story({10}, kWithStandbys);
+  World& world = story.world();
+  Caller& client = story.new_puppet();
+  for (HomeId home = 0; home < world.homes(); ++home) {
+    const Route record = world.record(home);
+    ASSERT_TRUE(story.run(client, memory(client).failover().fail_over(record, record.mirror())));
+  }
+  ASSERT_EQ(story.insert(client, 20), "ok");
+  RttEstimator& rtt = memory(client).batcher().rtt() = RttEstimator();
+  for (Nanos ahead = 0; ahead < 10 * kSecond; ahead += kSecond / 10) {
+    for (int i = 0; i < 100; ++i) rtt.replied(2 * Story::kLatency);
+    rtt.age(memory(client).scheduler().now() + ahead);
+  }
+  rtt.replied(kSecond, 0);
+  const Nanos timeout = rtt.timeout();
+  ASSERT_GT(rtt.patience(), 10 * timeout);
+  const Nanos due = world.timeline().now() + memory(client).deadline();
+  EXPECT_NE(story.insert(client, static_cast<int64_t>(kBlank)), "ok");
+  EXPECT_LE(world.timeline().now(), due + 4 * timeout);
+}
+
 TEST(FillingHome, DISABLED_TakesTheBlankWord) {
   Story story({10}, kWithStandbys);
   World& world = story.world();
@@ -197,7 +220,7 @@ TEST(NewerEntries, DISABLED_WalkGetsPastThemHoweverLongItTakes) {
 
 // The same search in two clusters, of which one has no pages. There it takes a round trip for each
 // entry, and a deadline has time for about 200.
-TEST(WithoutAnIndex, DISABLED_FirstSearchGetsPastALongStretch) {
+TEST(WithoutAnIndex, FirstSearchGetsPastALongStretch) {
   Prices prices(300);
   std::iota(prices.rbegin(), prices.rend(), 1);
   const auto find_last = [&](uint32_t pages_per_home) {

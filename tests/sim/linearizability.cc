@@ -32,11 +32,19 @@ Seats lowest(const Seats& seats) {
 }
 
 bool fits(const Step& step, uint64_t value) {
+  if (value == kAnything || (value == kAnyValue && step.before != kNothing)) return true;
   return step.before == kAnyValue ? value != kNothing : value == step.before;
 }
 
 uint64_t value_after(const Step& step, uint64_t value) {
+  if (step.takes != 0 && value >= kAnything) return kAnything;
   return step.takes != 0 && step.takes < value ? value - step.takes : step.after.value_or(value);
+}
+
+// Whether the step can do nothing but leave `value` as it is. A batch may cancel an absent key.
+bool only_looks(const Step& step, uint64_t value) {
+  if (!step.after) return fits(step, value);
+  return value == step.before && value == *step.after && value != kAnyValue && step.takes == 0;
 }
 
 template <typename Seats>
@@ -95,8 +103,7 @@ class Checker {
   Possibility with_lookers(Possibility p) const {
     for (Seats rest = taken_ & ~p.done; rest != 0; rest ^= lowest(rest)) {
       const Call& call = calls_[first_of(rest)];
-      const bool harmless = !call.step->after && (call.settled & ~p.done) == 0;
-      if (harmless && fits(*call.step, p.value)) p.done |= lowest(rest);
+      if ((call.settled & ~p.done) == 0 && only_looks(*call.step, p.value)) p.done |= lowest(rest);
     }
     return p;
   }

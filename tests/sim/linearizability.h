@@ -10,9 +10,11 @@ namespace farlist::sim {
 
 constexpr Moment kForever = UINT64_MAX;
 
-// A key is absent, or holds a value. Entries never hold these two.
+// A key is absent, or holds a value. Entries never hold these three. A move that is in doubt leaves
+// any value, and a take of unknown outcome may then leave anything.
 constexpr uint64_t kNothing = UINT64_MAX;
 constexpr uint64_t kAnyValue = UINT64_MAX - 1;
+constexpr uint64_t kAnything = UINT64_MAX - 2;
 
 // What one call claims: that it found `before`, and perhaps left `after`.
 struct Step {
@@ -27,6 +29,7 @@ struct Step {
   // If it is not zero, this much was taken from whatever value it found, and `after` is left only
   // if that was all.
   uint64_t takes = 0;
+  Moment batch = 0;  // If it is not zero, all steps that have it take effect together.
 };
 
 // The index of a step that no order explains, if there is one.

@@ -1,5 +1,6 @@
 #include "sim/link_monitor.h"
 
+#include <map>
 #include <set>
 
 #include "slots/fan.h"
@@ -57,11 +58,42 @@ class ClosingWatcher {
   std::set<uint32_t> mended_;  // Lists.
 };
 
+// K2. A win on a mirror that is being replaced counts if the primary has it too.
+class ReservationWatcher {
+ public:
+  explicit ReservationWatcher(World& world) : world_(world) {}
+
+  void operator()(const Effect& effect) {
+    const Access& access = effect.access;
+    if (!access.is_cas() || access.fills() || !access.on_mirror()) return;
+    if (!access.at_slot_word(world_.geometry(), Slot::kLinkWord)) return;
+    const HomeId home = access.key.home();
+    writers_[{home, access.offset(), access.desired}][world_.is_current(effect) ? 0 : 1] =
+        effect.process;
+    if (Link(access.desired).mark() != Link::kReserved) return;
+    if (std::ranges::count(writers_[{home, access.offset(), access.expected}], effect.process) ==
+        0) {
+      world_.timeline().fail("p{} marked a link that it had not reserved", effect.process);
+    }
+  }
+
+ private:
+  World& world_;
+  // Who last gave each link each value, on the current mirror and on another. After a failover a
+  // CAS may win once more.
+  std::map<std::tuple<HomeId, uint32_t, uint64_t>, std::array<std::optional<ProcessId>, 2>>
+      writers_;
+};
+
 }  // namespace
 
 LinkMonitor::LinkMonitor(World& world) : world_(world) {
   world.network().watchers.emplace_back([this](const Effect& effect) { on_effect(effect); });
   world.network().watchers.emplace_back(ClosingWatcher(world));
+  const auto reservations = std::make_shared<ReservationWatcher>(world);
+  for (auto* watchers : {&world.network().watchers, &world.network().watchers_of_superseded}) {
+    watchers->emplace_back([reservations](const Effect& effect) { (*reservations)(effect); });
+  }
 }
 
 // The current mirror picks the winner of every change.

@@ -1,6 +1,7 @@
 // The monitor's part for links. It asserts what must hold at the moment when a link changes: that
 // keys still rise (S1), and that a new entry or fan is ready to be reached (E3, S2). It also
-// asserts that only a list that a loss has broken is closed (H8).
+// asserts that only a list that a loss has broken is closed (H8), and that a link is marked as
+// reserved only by the client that wrote its last value (K2).
 #pragma once
 
 #include "sim/world.h"

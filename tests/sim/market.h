@@ -3,9 +3,12 @@
 
 #include <deque>
 
+#include "sim/auction.h"
 #include "sim/caller.h"
 #include "sim/delisting.h"
 #include "sim/plan.h"
+#include "sim/publisher.h"
+#include "sim/twins.h"
 
 namespace farlist::sim {
 
@@ -29,6 +32,8 @@ class Market {
   Task<> demand_progress(Process& process);
   // The same with reads alone, of every key.
   Task<> demand_reads(Process& process);
+  // Requires that all calls have ended.
+  Task<> check_auction(Process& process);
   // What those are waiting for.
   const std::string& demand() const { return demand_; }
   Nanos time_in_answered_finds() const { return time_in_answered_finds_; }
@@ -40,7 +45,10 @@ class Market {
     kJanitor,
     kHastyJanitor,
     kPartialJanitor,
-    kDelister
+    kDelister,
+    kPublisher,
+    kMatcher,
+    kOnlooker
   };
   struct Member {
     Caller caller;
@@ -62,9 +70,15 @@ class Market {
   Task<> trade(Member& member);
   Task<> call(Caller& caller, Book& book);
   Task<> match(Caller& caller, Book& book);
+  Task<> make_batch(Caller& caller, Book& book);
+  void add_steps(const Book& book, std::span<const Entry> seen, std::vector<BatchStep>& steps);
+  const Key& draw_key_of_a_batch(const Book& book);
+  Key draw_destination(const Book& book, const Key& from);
   uint32_t account_of(const Key& key) const;
   Task<> look_up(Caller& caller, Book& book);
   Task<> insert(Caller& caller, Book& book, size_t key);
+  Task<Result<Posted>> post(Caller& caller, const Book& book, const Key& key, uint64_t value);
+  Task<> run_publisher(Caller& caller);
   Task<> run_hasty_janitor(Process& process);
   Task<> run_partial_janitor(Process& process);
   Task<> advance_partially(Attempt attempt, Engine& engine);
@@ -80,6 +94,9 @@ class Market {
   Dice& dice_;
   const Plan& plan_;
   Delisting delisting_{world_, plan_};
+  Auction auction_{world_};
+  Twins twins_{world_};
+  Publisher publisher_{world_};
   std::deque<Member> members_;
   std::vector<Book> books_;
   size_t calls_left_;

@@ -42,6 +42,12 @@ TEST_F(UnusedHome, R25_WaitsForRoom) {
   EXPECT_TRUE(world_.sound(home_));
 }
 
+TEST_F(UnusedHome, R25_TakesARegionThatAFailedTryHasReservedForIt) {
+  story_.take_spares([this] { return FenceKey::reserved(home_, 2, 0); });
+  repair_for_a_while();
+  EXPECT_TRUE(world_.sound(home_));
+}
+
 TEST_F(UnusedHome, R25_WaitsForTheErasHome) {
   const Placement at = world_.record(0).at;
   const auto set_state = [&](Node::State state) {

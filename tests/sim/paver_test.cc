@@ -1,4 +1,7 @@
 // Traders append to one price level as fast as they can, so that one of them lays fans.
+#include <map>
+#include <set>
+
 #include "sim/story.h"
 
 namespace farlist::sim {
@@ -164,23 +167,24 @@ Slices slices_of(Rush& rush, Pointer stone) {
 
 // A rib's own client would lift it far later, so none is left for those or for the sweep.
 TEST(Paver, HotPriceGetsASpineWhoseRibsAreLiftedWithIt) {
-  // Nobody cancels, and the eighth rib may take over 8,000 orders.
+  // Nobody cancels, and the fourth rib may take over 8,000 orders.
   Rush rush(/*fans_per_home=*/100, /*slots_per_home=*/4096);
   while (rush.traders.size() < 96) rush.traders.push_back(&rush.new_puppet());
-  size_t ribs = 0;
+  std::map<uint32_t, std::set<uint32_t>> ribs;  // By spine: the slices that were offered one.
   Pointer spine;
   const Cue links_a_rib = [&, linking = rush.linking()](const Access& access) {
     if (!linking(access) || !access.on_mirror() || !access.at_stone(rush.world().geometry()))
       return false;
     const Slices outer = slices_of(rush, access.stone());
     const Slices inner = slices_of(rush, Link(access.desired).target());
-    if (outer.grain != Grain::kSpine || inner.end() != outer.key_of(access.stone().stone() + 1))
-      return false;
-    spine = access.stone();
+    if (!outer.is_spine || inner.end() != outer.key_of(access.stone().stone() + 1)) return false;
+    std::set<uint32_t>& slices = ribs[access.stone().block()];
+    slices.insert(access.stone().stone());
+    if (slices.size() == 4 && !spine) spine = access.stone();
     return true;
   };
-  rush.on_each(links_a_rib, [&](Process&) { return ++ribs, Fate::kDelivered; });
-  rush.trade_until([&] { return ribs >= 8; });
+  rush.on_each(links_a_rib, [&](Process&) { return Fate::kDelivered; });
+  rush.trade_until([&] { return static_cast<bool>(spine); });
   EXPECT_LE(rush.appended, 9000U);
   rush.run_until([&] { return !rush.on_primary(spine).claim.held(); });
   const auto lifted = [](const Caller* trader) { return stats(*trader).fans_lifted; };
@@ -291,10 +295,10 @@ void settle_in_a_rush(uint64_t fans) {
   uint64_t laid = 0;
   std::vector<std::pair<const Process*, Slot>> offered;
   Pointer fan;
-  const Cue linking = [&, is_linking = rush.linking()](const Access& access) {
-    return is_linking(access) && (fan = Link(access.desired).target());
+  const Cue writing = [&](const Access& access) {
+    return access.writes() && access.at_stone(rush.world().geometry()) && (fan = access.stone());
   };
-  rush.on_each(linking, [&](Process& process) {
+  rush.on_each(writing, [&](Process& process) {
     offered.emplace_back(&process, rush.on_primary(fan));
     return Fate::kDelivered;
   });
@@ -311,6 +315,8 @@ void settle_in_a_rush(uint64_t fans) {
     return settled && settled->has_value();
   });
   EXPECT_EQ(stats(*rush.leaving).fans_laid, laid);
+  // It takes 10 to 35 ms. To wait until its fans are still would take up to 150.
+  EXPECT_LT(rush.world().timeline().now(), grace_until + 80 * kMillisecond);
   for (const auto& [process, stone] : offered) {
     if (process != &rush.leaving->process()) continue;
     EXPECT_NE(rush.on_primary(stone.self).claim, stone.claim) << "its fan is still there";

@@ -200,20 +200,6 @@ TEST_F(Doubting, K2_CancelDoesNotTakeARivalsMarkForItsOwn) {
   EXPECT_EQ(verdict(), "not_done");
 }
 
-TEST_F(Doubting, K3_ReceiptIsNotSweptWhileAMarkOnThePrimaryLeadsToIt) {
-  const Placement copies = story_.placement(story_.slot_of(10));
-  leave_in_doubt(Update::kTakeAll, Fate::kLost, Fate::kUnanswered);
-  const Pointer receipt = story_.on_primary(story_.slot_of(10)).link.target();
-  Slot draft = story_.on_primary(receipt);
-  draft.set_link(draft.link);
-  ASSERT_TRUE(draft.link.marked());
-  EXPECT_FALSE(draft.is_known_to_be_removed());
-  story_.reclaim();
-  EXPECT_FALSE(story_.on_primary(receipt).claim.held());
-  story_.lose_and_mend(copies.mirror);
-  EXPECT_EQ(story_.walk(), (Prices{10, 20}));
-}
-
 TEST_F(Doubting, K4_SlotThatTheClearerRetiresIsKeptToo) {
   leave_in_doubt(Update::kTakeAll, Fate::kUnanswered, Fate::kUnanswered);
   Slot victim = story_.on_primary(story_.slot_of(10));
@@ -266,13 +252,27 @@ TEST_F(Doubting, K4_LongDeadlineLeavesTheCallerItsMinute) {
   EXPECT_EQ(verdict(patient), "done");
 }
 
-TEST_F(Doubting, K6_CancelInFullMemoryWorksWithoutAReceiptAndClaimsNoMark) {
-  Caller& filler = story_.new_client();
-  for (int64_t price = 100; story_.insert(filler, price) != "full";) ++price;
+class WithoutAFreeSlot : public EachUpdate {
+ protected:
+  WithoutAFreeSlot() {
+    Caller& filler = story_.new_client();
+    for (int64_t price = 100; story_.insert(filler, price) != "full";) ++price;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Doubting, WithoutAFreeSlot,
+                         testing::Values(Update::kCancel, Update::kRemove, Update::kTakeAll));
+
+TEST_P(WithoutAFreeSlot, RemovalThatWasDoneIsResolved) {
+  leave_in_doubt(GetParam(), Fate::kUnanswered, Fate::kUnanswered);
+  EXPECT_EQ(verdict(), "done");
+}
+
+TEST_P(WithoutAFreeSlot, RemovalThatARivalForestalledIsResolved) {
   EXPECT_EQ(answer(story_.run(rival_, rival_.take(list_, kAnyPrice, 3))), "full");
-  leave_in_doubt(Update::kRemove, Fate::kLost, Fate::kLost);
+  leave_in_doubt(GetParam(), Fate::kLost, Fate::kLost);
   EXPECT_EQ(story_.run(rival_, rival_.take(list_, kAnyPrice, 10))->quantity, 10U);
-  EXPECT_EQ(verdict(), "forgotten");
+  EXPECT_EQ(verdict(), "not_done");
 }
 
 TEST_F(Doubting, ClientHasManyInDoubtAndEachGetsItsOwnAnswer) {

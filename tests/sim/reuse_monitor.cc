@@ -37,7 +37,7 @@ void ReuseMonitor::on_effect(const Effect& effect) {
   if (!access.is_cas()) return;
   if (access.offset() == header::kEra && access.on_primary()) on_era(access);
   if (access.offset() == header::kMinEra) note_if_safe(without_closure(access.desired));
-  if (access.at_link(world_.geometry())) on_link(access);
+  if (access.at_link(world_.geometry()) && !is_at_a_status(effect)) on_link(access);
 
   const std::optional<Pointer> block = claimed_block(access);
   const Claim before(access.expected);
@@ -100,6 +100,14 @@ void ReuseMonitor::on_era(const Access& access) {
   const Era era = EraWord{access.key.home(), access.desired}.era();
   world_.tally()[Rare::kEraCarry] += static_cast<uint64_t>(EraWord{0, access.desired}.used_up());
   if (era < std::exchange(era_, era)) world_.timeline().fail("the era went back");  // E7
+}
+
+// Its link leads to the batch's next slip, and no reader follows that.
+bool ReuseMonitor::is_at_a_status(const Effect& effect) {
+  const Access& access = effect.access;
+  if (access.at_stone(world_.geometry())) return false;
+  const Pointer slot(access.key.home(), access.offset() / Geometry::kSlotBytes, 0);
+  return world_.slot({effect.node, access.region}, slot).owner.kind() == Owner::kStatus;
 }
 
 // Readers follow the mirror's link, which may change before or after the primary's. A loser's value

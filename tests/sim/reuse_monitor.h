@@ -30,6 +30,7 @@ class ReuseMonitor {
   void on_safe_era(Era safe);
   void note_if_safe(Era era);
   void on_era(const Access& access);
+  bool is_at_a_status(const Effect& effect);
   void on_link(const Access& access);
   void note_unlinked(Link before, Link after);
   void on_new_segment(const Access& access);

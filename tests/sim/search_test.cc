@@ -1,4 +1,4 @@
-#include "list/search.h"
+#include "list/core/search.h"
 
 #include <numeric>
 
@@ -172,6 +172,7 @@ TEST(Search, StartThatTurnsOutMarkedWhileReadingPastARunIsReplaced) {
   operation.deadline += 100 * kSecond;
   Position at(story.list(), tied(6), Position::Goal::kGap);
   at.seen.emplace_back(start).set_link(start.link);
+  at.hops_until_seek = 0;
   for (uint64_t id = 0; id < 6; ++id) mark_and_crash(story, handles[id]);
 
   ASSERT_TRUE(

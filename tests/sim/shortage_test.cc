@@ -143,6 +143,7 @@ class FullAfterALongSearch {
 
   FullAfterALongSearch() {
     story_.run(hoarder_, hoard(hoarder_.process().engine(), SIZE_MAX, slots_));
+    story_.pass_eras(kLag + 1);  // Only then can the notes prove that nothing changes (A1).
     story_.run(client_, engine_.memory().homes().reload());
     EXPECT_EQ(first_definite_answer(), "full");
     story_.run_until([this] { return engine_.scheduler().background_tasks() == 0; });
@@ -228,7 +229,19 @@ TEST_F(LongSearch, A1_NoLongerCountsAfterASecondChangeInTheSameEra) {
   stale.claim = last.claim.taken_in(last.claim.era());
   give_back(stale);  // It is noted, and frees nothing.
   ASSERT_EQ(take_slot(100 * kDeadline), "full");
+  const Site mirror = story_.placement(last.pointer).mirror;
+  uint64_t& note = story_.world().words(mirror)[header::kLastChange / kWordBytes];
+  const uint64_t first_note = note;
   give_back(*std::ranges::find_if(slots_, is_beside));
+  note = first_note;  // Whatever a note holds, the two may be alike.
+  EXPECT_EQ(take_slot(kDeadline), "unavailable");
+}
+
+// The retirement waits for its batch, so no home has noted it yet.
+TEST_F(LongSearch, A1_NoLongerCountsOnceItsOwnClientGivesASlotBack) {
+  ASSERT_EQ(take_slot(100 * kDeadline), "full");
+  story_.pass_eras(1);
+  engine_.slots().retire(slots_.front());
   EXPECT_EQ(take_slot(kDeadline), "unavailable");
 }
 

@@ -48,10 +48,25 @@ TEST(Shortcut, HandleFromAReplaceSavesTheSearch) {
   const Result<Replaced> replaced = story.run(owner, owner.replace(story.list(), at(20), 20, 21));
   ASSERT_EQ(answer(replaced), "ok");
   story.run(owner, owner.process().client().settle());
-  const uint64_t before = stats(owner).round_trips;
-  EXPECT_EQ(answer(story.run(owner, owner.cancel(replaced->handle))), "ok");
-  EXPECT_EQ(stats(owner).round_trips - before, 2U);
+  Caller& other = story.new_puppet();
+  ASSERT_TRUE(story.run(other, other.find(story.list(), at(10))));
+  ASSERT_TRUE(story.run(other, other.find(story.list(), at(10))));
+  story.run(other, other.settle());
+  const uint64_t before = stats(other).round_trips;
+  EXPECT_EQ(answer(story.run(other, other.cancel(replaced->handle))), "ok");
+  EXPECT_EQ(stats(other).round_trips - before, 2U);
   EXPECT_EQ(story.walk(), (Prices{10, 30}));
+}
+
+TEST(Shortcut, YoungReplacementIsMarkedWithoutALook) {
+  Story story({10, 20, 30});
+  Caller& owner = story.new_puppet();
+  ASSERT_EQ(story.insert(owner, 25), "ok");
+  ASSERT_EQ(answer(story.run(owner, owner.replace(story.list(), at(20), 20, 21))), "ok");
+  story.run(owner, owner.settle());
+  EXPECT_EQ(round_trips_to_cancel(story, owner, 20), 1U);
+  EXPECT_EQ(story.walk(), (Prices{10, 25, 30}));
+  story.await_tidiness();
 }
 
 TEST(Shortcut, EntryFoundByItsKeyIsUnlinkedWithoutAnotherSearch) {

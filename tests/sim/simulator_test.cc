@@ -41,6 +41,17 @@ TEST(Linearizability, JudgesHundredsOfOpenCalls) {
   EXPECT_TRUE(find_unexplained(steps));
 }
 
+// If each were tried at every place, this would not end.
+TEST(Linearizability, TakesManyUpdatesThatChangeNothing) {
+  std::vector<Step> steps;
+  for (Moment began = 1; began <= 60; ++began)
+    steps.push_back({.began = began, .ended = 100 + began, .before = kNothing, .after = kNothing});
+  steps.push_back(inserts(70, 80, 7));
+  EXPECT_FALSE(find_unexplained(steps));
+  steps.push_back({.began = 81, .ended = 82, .before = kNothing, .after = kNothing});
+  EXPECT_TRUE(find_unexplained(steps));
+}
+
 TEST(Linearizability, ObjectsToWrongAnswers) {
   EXPECT_FALSE(explained({inserts(1, 2, 7), walks(3, 4, kNothing)}));
   EXPECT_FALSE(explained({inserts(1, 2, 7), finds(3, 4, 8)}));

@@ -1,5 +1,5 @@
-// Walkers that have to wait for their core (list/walk_backoff.h), and the memory of a walk that
-// gets nowhere.
+// Walkers that have to wait for their core (list/walk/walk_backoff.h), and the memory of a walk
+// that gets nowhere.
 #include <numeric>
 
 #include "sim/story.h"
@@ -155,8 +155,8 @@ TEST(WalkMemory, BatchThatDropsItsCopiesKeepsItsPlace) {
       reader, reader.process().client().scan(story.list(), Key::min(), SIZE_MAX, entries));
   EXPECT_EQ(answer(next), "ok");
   EXPECT_TRUE(entries.empty());
-  // To search for its place again would take about twice as long as this.
   EXPECT_LT(story.world().timeline().now() - began, 500 * kMillisecond);
+  EXPECT_LT(stats(reader).round_trips, 64U);  // To search for its place again would make them 80.
 }
 
 }  // namespace

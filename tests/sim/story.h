@@ -71,6 +71,8 @@ class Story {
   void crash_before(Caller& client, Cue cue);
   void pause_before(Caller& client, Cue cue);
   void befall(Caller& client, Cue cue, Fate fate);
+  // The same, and the client is paused once its turn is over, so that it cannot send that again.
+  void pause_after(Caller& client, Cue cue, Fate fate);
   // Until all of those have acted.
   void await_cues();
 
@@ -112,6 +114,9 @@ class Story {
   void clear_linked_bit(Address owner_word);
   // Gives every spare region the key that `key` returns.
   void take_spares(const std::function<FenceKey()>& key);
+
+  // Moves a copy of a sound home, as a janitor would.
+  Task<bool> move(Caller& mover, HomeId home, Site from, Copy to);
 
   size_t machine(Site site) { return world_.node(site).machine; }
   void kill(Site site) { world_.set_state(machine(site), Node::kDead); }

@@ -56,7 +56,8 @@ TEST(Take, TakesThreeRoundTripsWithoutRivals) {
     ASSERT_TRUE(story.run(client, client.take(story.list(), kAnyPrice, 5, std::nullopt, &cost)));
     round_trips.push_back(cost.round_trips);
   }
-  EXPECT_GE(std::ranges::count(round_trips, 3U), 18) << testing::PrintToString(round_trips);
+  EXPECT_GE(std::ranges::count_if(round_trips, [](uint32_t count) { return count <= 3; }), 18)
+      << testing::PrintToString(round_trips);
 }
 
 TEST(Take, LoserGoesOnWithWhatTheWinnerLeft) {
@@ -83,6 +84,42 @@ TEST(Take, GetsPastALongRunOfMarkedEntries) {
     canceller.process().crash();
   }
   EXPECT_EQ(take(story, story.new_puppet(), 1), "1 of 40, leaving 39");
+}
+
+// The first entry lies so far behind the head that a walk finds it. It is then replaced.
+TEST(Take, H18_FollowsAReplacementThatCameAfterItsWalk) {
+  int replacements = 0;
+  for (bool is_replaced = true; is_replaced; ++replacements) {
+    Story story(prices_up_to(20), {.slots_per_home = 200});
+    for (int64_t price = 18; price > 0; --price) {
+      Caller& canceller = story.new_puppet();
+      ASSERT_EQ(story.cancel(canceller, price), "ok");
+      canceller.process().crash();
+    }
+    Caller& rival = story.new_puppet();
+    ASSERT_TRUE(story.run(rival, rival.find(story.list(), at(20))));
+    Caller& matcher = story.new_puppet();
+    const Cue reads = Story::read_of(story.slot_of(19));
+    const uint64_t from = stats(matcher).round_trips + replacements;
+    is_replaced = false;
+    story.world().meddler = [&](Process& process, NodeId, auto message) {
+      const bool is_due = &process == &matcher.process() && stats(matcher).round_trips >= from;
+      if (!is_due || !any_access(message, reads) || std::exchange(is_replaced, true)) {
+        return Fate::kDelivered;
+      }
+      process.pause();
+      return Fate::kHeld;
+    };
+    const auto taken = story.start(matcher, matcher.take(story.list(), 100, 1));
+    story.run_until([&] { return is_replaced || taken->has_value(); });
+    if (is_replaced) {
+      ASSERT_TRUE(story.run(rival, rival.replace(story.list(), at(19), 19, 7)));
+      story.world().network().release();
+      matcher.process().resume();
+    }
+    EXPECT_EQ(story.finish(taken).value().key.price, 19) << replacements;
+  }
+  EXPECT_GT(replacements, 12);
 }
 
 TEST(Take, ForgetsAHintThatLeadsOutOfReach) {

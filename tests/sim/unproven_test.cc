@@ -1,5 +1,6 @@
 // Rule B12: a home that waits for an operator holds up no other.
 #include "sim/story.h"
+#include "sim/turns.h"
 
 namespace farlist::sim {
 namespace {
@@ -78,27 +79,6 @@ TEST_F(BesideAnUnprovenHome, E2_StaleCopyThatIsAcceptedAdmitsNoAttemptThatWasShu
   ASSERT_TRUE(story_.run(
       admin, memory.repair().decide_unproven(record.home, Repair::Verdict::kKeepLastCopy)));
   EXPECT_GE(min_era, safe);
-}
-
-// A known issue. All who knew of the failover die, so nothing tells that the copy is stale.
-TEST_F(BesideAnUnprovenHome, DISABLED_AcceptedCopyHasAllThatWasDecided) {
-  const Route record = world_.record(world_.homes() - 1);
-  Caller& writer = story_.new_puppet();
-  writer.process().mute = world_.nodes_of(story_.machine(record.at.primary));
-  Memory& memory = writer.process().engine().memory();
-  ASSERT_TRUE(story_.run(writer, memory.failover().fail_over(record, record.mirror())));
-  Operation operation = memory.begin();
-  CasRequest change{{record.home, header::kWrapGuard}, 0, 1};
-  ASSERT_TRUE(story_.run(writer, memory.cas_all(Attempt(operation, kTimeless), {&change, 1})));
-  ASSERT_TRUE(change.won);
-  writer.process().crash();
-  leave_unproven(record.home);
-  Caller& admin = story_.new_puppet();
-  Repair& repair = admin.process().engine().memory().repair();
-  const bool accepted =
-      story_.run(admin, repair.decide_unproven(record.home, Repair::Verdict::kKeepLastCopy));
-  const uint64_t served = world_.words(record.at.primary)[header::kWrapGuard / kWordBytes];
-  EXPECT_TRUE(!accepted || served == change.desired) << "a decided change was undone";
 }
 
 // The era's home has a stale copy, and the operator's command dies just before it records the loss.
@@ -338,6 +318,7 @@ TEST_F(ListWithAnUnprovenIndex, H9_IsNotBlocked) {
 // To this client the list is as long as a far longer one is to others.
 TEST_F(ListWithAnUnprovenIndex, H9_IsBlockedIfItsLinksTakeTooLongToFollow) {
   Caller client(world_, world_.add_process({.latency = 10 * kMillisecond, .deadline = kSecond}));
+  const auto turns = take_all_turns(client);
   front_ = kLength - 2;
   EXPECT_EQ(cancel(client), "ok");
   world_.timeline().run_for(10 * kSecond);

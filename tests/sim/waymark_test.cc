@@ -133,6 +133,23 @@ TEST_P(Waymarks, CallThatIsMadeAgainGetsPastTheStretch) {
   EXPECT_GT(tries, 1) << "the stretch is too short";
 }
 
+// As on 200 slow machines, a deadline has time for fewer round trips than lie between waymarks.
+TEST_P(Waymarks, CallsOfADozenRoundTripsGetPastTheStretch) {
+  constexpr uint64_t kPassed = 24;
+  const Key key = at_time(kFirstTime + (entries_.empty() ? 1024 * kPassed : kPassed));
+  std::string_view end = "unavailable";
+  uint64_t tries = 0;
+  for (; end == "unavailable"; ++tries) {
+    ASSERT_LT(tries, kPassed) << "the calls get no further";
+    Caller& client = story_.new_client({.latency = kFar, .deadline = 12 * 2 * kFar});
+    client.process().is_steady = true;
+    end = answer(run(client, client.find(story_.list(), key)));
+    story_.world().timeline().run_for(kEra);
+    client.process().crash();
+  }
+  EXPECT_GT(tries, 1U) << "the stretch is too short";
+}
+
 TEST_P(Waymarks, SweepReachesAMarkedEntryBehindTheStretch) {
   cancel_and_crash(story_, last_);
   story_.new_client({.latency = kFar}).process().engine().become_janitor();
@@ -229,11 +246,15 @@ TEST_F(Waymark, ReadDoesNotDependOnTheErasHome) {
   story_.forge(link_of(story_.slot_of(1)),
                (link.word() & ~Version::kMax) | (Eras::kSegmentVersions - 1));
   Caller& reader = story_.new_puppet();
-  story_.world().meddler = [](Process&, NodeId, std::span<const std::byte> message) {
+  const auto asks = std::make_shared<int>(0);
+  story_.world().meddler = [asks](Process&, NodeId, std::span<const std::byte> message) {
     const auto at_era = [](const Access& access) { return access.offset() == header::kEra; };
-    return any_access(message, at_era) ? Fate::kLost : Fate::kDelivered;
+    if (!any_access(message, at_era)) return Fate::kDelivered;
+    ++*asks;
+    return Fate::kLost;
   };
   EXPECT_EQ(story_.run(reader, find_last(reader)), 40U);
+  EXPECT_EQ(*asks, 0);
 }
 
 TEST_F(Waymark, InsertThatBeatsTheUnlinkIsKept) {

@@ -34,22 +34,32 @@ TEST(Slices, OfIdsCarryIntoTheTime) {
 }
 
 TEST(Slices, SurviveBeingAShape) {
-  constexpr Slices kWidest{
-      {7, 1, 0}, Slices::kGreatestShift, Slices::kGreatestScale, Grain::kSpine};
+  constexpr Slices kWidest{{7, 1, 0}, Slices::kGreatestShift, Slices::kGreatestScale, true};
   for (const Slices& slices : {kByTime, kWidest}) {
     EXPECT_EQ(Slices::of(slices.base, slices.shape()), slices);
   }
 }
 
 TEST(Slices, OfARibFillTheSliceOfItsSpine) {
-  const Slices rib = kByTime.rib_for({7, 109, 5}).value();
-  EXPECT_EQ(rib, kByTime.rib_for({7, 111, 0}));
+  const Slices rib = kByTime.filling({7, 109, 5}, 0).value();
+  EXPECT_EQ(rib, kByTime.filling({7, 111, 0}, 0));
   EXPECT_EQ(rib.end(), kByTime.key_of(3));
   EXPECT_GE(rib.base, kByTime.key_of(2));
   EXPECT_LT(offset_of(rib.base) - offset_of(kByTime.key_of(2)), rib.width());
   for (uint32_t i = 0; i < Slices::kCount; ++i) {
     EXPECT_EQ(rib.count_up_to(rib.key_of(i)), i + 1);
     EXPECT_EQ(rib.count_up_to(key_at(7, offset_of(rib.key_of(i)) - 1)), i);
+  }
+}
+
+TEST(Slices, ThatFillASliceFollowFromTheirFirstStone) {
+  constexpr Slices kLate{{7, 1'000'000, 0}, 64 + 10};
+  const Key key = kLate.key_of(2);
+  for (const uint32_t count : {4U, 16U, 64U, Slices::kCount}) {
+    const Slices inner = Slices::between(key, offset_of(kLate.key_of(3)), count).value();
+    const uint32_t first = inner.count_up_to(key);
+    EXPECT_EQ(first, Slices::kCount - count);
+    EXPECT_EQ(kLate.filling(key, first), inner);
   }
 }
 

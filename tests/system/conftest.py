@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import pytest
+from _pytest.runner import runtestprotocol
 
 import harness
 from apart import ApartCluster, fail_if_namespaces_are_required, unshare_command
@@ -11,6 +12,22 @@ from harness import BUILD, Cluster
 
 NO_PID_NAMESPACES = "this host allows no pid namespace, so the fault tests' nodes share pids with their clients"
 HAS_FAILED = pytest.StashKey()
+TRIES_OF_A_KNOWN_ISSUE = 5
+
+
+def pytest_runtest_protocol(item, nextitem):
+    """A lucky timing may hide a known issue. So it counts as mended, and fails the run, only after several passes."""
+    if not any(mark.kwargs.get("strict") for mark in item.iter_markers("xfail")):
+        return None
+    item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
+    for _ in range(TRIES_OF_A_KNOWN_ISSUE):
+        reports = runtestprotocol(item, log=False, nextitem=nextitem)
+        if [str(report.longrepr)[:15] for report in reports if report.failed] != ["[XPASS(strict)]"]:
+            break
+    for report in reports:
+        item.ihook.pytest_runtest_logreport(report=report)
+    item.ihook.pytest_runtest_logfinish(nodeid=item.nodeid, location=item.location)
+    return True
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -31,7 +48,7 @@ def pytest_terminal_summary(terminalreporter):
 
 @pytest.fixture(autouse=True, scope="session")
 def state_directory(tmp_path_factory):
-    """Nodes that are killed would otherwise leave their mementos in /var/tmp."""
+    """Nodes that are killed would otherwise leave their votes in /var/tmp."""
     os.environ["STATE_DIRECTORY"] = str(tmp_path_factory.mktemp("state"))
 
 
@@ -52,7 +69,7 @@ def up(tmp_path):
         cluster = ApartCluster(folder, memory_mib) if apart else Cluster(folder)
         options |= {"nodes": nodes, "memory_mib": memory_mib}
         given = {name.replace("_", "-"): value for name, value in options.items() if value is not None}
-        cluster.run("up", *(f"--{name}={value}" for name, value in given.items()))
+        cluster.run("up", *(f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()))
         clusters.append(cluster)
         if apart:
             if not unshare_command():

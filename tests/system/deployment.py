@@ -76,7 +76,7 @@ class Deployment(Cluster):
 
     def start_node(self, node, is_witness=False):
         options = ["--id", node, "--machine", f"m{node}", "--listen", self.listen.setdefault(node, free_address())]
-        options += ["--witness"] if is_witness else ["--memory-mib", 4]
+        options += ["--memory-mib", 4, *["--witness"] * is_witness]  # As the packaged unit gives them.
         is_apart = node not in self.neighbours
         through = [*(on_machine(node) if harness.WRAPPER else []), *(unshare_command() if is_apart else [])]
         with open(self.folder / f"node{node}.log", "w") as log:
@@ -88,7 +88,7 @@ class Deployment(Cluster):
 
     def has_served(self, node):
         assert self.nodes[node].poll() is None, self.log_of(node)
-        return " serves " in self.log_of(node)
+        return " regions at " in self.log_of(node)  # The log may also say that etcd serves.
 
     def start_janitor(self):
         with open(self.folder / "janitor.log", "a") as log:

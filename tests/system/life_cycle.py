@@ -102,6 +102,9 @@ def follow_advice(site):
             with ThreadPoolExecutor(16) as pool:
                 complaints = list(pool.map(lambda node: run("retire", "--node", node), gone))
                 if len(taken) == before:
+                    unvouched = [node for node, complaint in zip(gone, complaints) if "--trust-etcd" in complaint]
+                    list(pool.map(lambda node: run("retire", "--node", node, "--trust-etcd"), unvouched))
+                if len(taken) == before:
                     forced = [node for node, complaint in zip(gone, complaints) if "--give-up-data" in complaint]
                     list(pool.map(lambda node: run("retire", "--node", node, "--give-up-data"), forced))
         if "farlist accept" in advice and site.look().get("homes_unproven") and len(taken) == before:

@@ -86,7 +86,7 @@ class Machine:
             node.signal(number)
 
     def stop(self):
-        if self.after_stop is None:  # A second signal would give up data.
+        if self.after_stop is None:
             self.after_stop = []
             self.end_nodes(signal.SIGTERM)
 

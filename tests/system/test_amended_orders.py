@@ -8,8 +8,7 @@ import pytest
 import harness
 from deployment import group_of, on_machine
 from harness import eventually
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
+from test_known_issues import StillThere, known_issue
 
 pytestmark = pytest.mark.long
 
@@ -32,7 +31,7 @@ PROXY = """if True:
     asyncio.run(main())"""
 
 
-@timed_known_issue
+@known_issue
 def test_a_distant_client_reads_many_amended_neighbours(nft, up):
     cluster, prices = up(memory_mib=16, transport="tcp"), range(30)
     cluster.perform(["create a", *(f"insert a {price} 0 0 7" for price in prices)])

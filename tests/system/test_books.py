@@ -2,10 +2,11 @@
 
 import asyncio
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import PATIENCE_S, eventually, inserts
+from harness import DEADLINE_MS, PATIENCE_S, eventually, inserts
 from test_shell_scripts import overlapped
 
 MOST = 2**64 - 1
@@ -136,3 +137,18 @@ def test_asyncio_has_each_call(farlist, up):
             assert await client.names() == []
 
     asyncio.run(main())
+
+
+@pytest.mark.long
+def test_a_long_list_is_dropped_over_a_slow_link(up):
+    """Racing inserts fill it. One that was restored from a dump is dropped in time."""
+    cluster, orders, gateways = up(memory_mib=16, latency_us=20_000), 15_000, 4
+
+    def enter(first):
+        lines = (f"insert book {order * 19 % 100} {order} 0 5\n" for order in range(first, orders, gateways))
+        return cluster.run("shell", "--in-flight", 1024, "--deadline-ms", DEADLINE_MS, stdin="".join(lines).encode())
+
+    cluster.perform(["create book"])
+    with ThreadPoolExecutor(gateways) as pool:
+        assert " ".join(pool.map(enter, range(gateways))).split() == ["ok"] * orders
+    assert cluster.shell(deadline_ms=2000).ask("drop book") == "ok"

@@ -20,8 +20,8 @@ def structure(names):
     return type("Fields", (ctypes.Structure,), {"_fields_": [(one, TYPES.get(one, c_uint64)) for one in names.split()]})
 
 
-Request = structure("tag call list price time id value expected limit high name account")
-Reply = structure("tag status list price time id value more row_count rows account resolved left doubt")
+Request = structure("tag call list price time id value expected limit high name account steps new_price new_time other")
+Reply = structure("tag status list price time id value more row_count rows account resolved left doubt step")
 Options = structure("deadline_ms cache_bytes secret_file metrics_listen")
 
 

@@ -132,9 +132,12 @@ def test_the_documented_way_leads_from_a_lost_home_to_a_healthy_cluster(up, apar
     said = old.run("dump", rescued, "--partial", "--fill-from", last, exits=1)
     from_earlier = names_after("Lists that are saved as they were", said)
     assert set() < names_after("Lists that need a lost home", said) <= from_earlier
+    from_earlier |= (doubtful := names_after("Lists that may have been dropped", said))
     assert set(NAMES) - from_earlier > walkable, "whole lists are saved even if their names are lost"
     new = up(memory_mib=16)
     new.run("restore", rescued)
+    if doubtful:
+        new.run("restore", f"{rescued}.doubtful")
     expected = (walk_lines(then if name in from_earlier else now) for name in NAMES)
     assert new.script(WALKS) == list(itertools.chain(*expected))
     new.await_mirrors()

@@ -8,8 +8,6 @@ from deployment import pids
 from harness import eventually, send
 from test_disasters import NAMES, fill, lose_two_machines, names_after
 from test_dump import forged
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
 
 ENTRIES = 15_000
 
@@ -47,7 +45,10 @@ def test_a_rescue_takes_no_list_that_is_known_to_be_dropped(up, tmp_path):
     said = cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
     assert not gone & names_after("Lists that are saved as they were", said)
     new = up(restore=tmp_path / "rescued")
-    assert set(NAMES[1::2]) <= {line.split()[1] for line in new.script(["names"])[:-1]} <= set(NAMES) - gone
+    assert lists_of(new) <= set(NAMES[1::2])
+    if (tmp_path / "rescued.doubtful").exists():
+        new.run("restore", tmp_path / "rescued.doubtful")
+    assert set(NAMES[1::2]) <= lists_of(new) <= set(NAMES) - gone
 
 
 def rescue_beside_lost_neighbours(up, tmp_path):
@@ -65,17 +66,22 @@ def rescue_beside_lost_neighbours(up, tmp_path):
     return cluster, set(dropped), cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", last, exits=1)
 
 
+def lists_of(cluster):
+    return {line.split()[1] for line in cluster.script(["names"])[:-1]}
+
+
 @pytest.mark.long
-def test_a_rescue_names_the_lists_that_it_takes_on_trust(up, tmp_path):
+def test_a_rescue_keeps_the_lists_that_may_have_been_dropped_apart(up, tmp_path):
     cluster, dropped, said = rescue_beside_lost_neighbours(up, tmp_path)
-    taken, on_trust = names_after("Lists that are saved as they were", said), names_after("Of those, these are", said)
-    assert dropped & taken <= on_trust == taken - names_after("Lists that need a lost home", said)
-    assert all(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in on_trust))
+    doubtful = names_after("Lists that may have been dropped", said)
+    assert doubtful & dropped
+    assert all(answer.startswith("error lost") for answer in cluster.script(f"count {name}" for name in doubtful))
+    new = up(restore=tmp_path / "rescued")
+    assert lists_of(new) == set(NAMES) - dropped - doubtful
+    new.run("restore", tmp_path / "rescued.doubtful")
+    assert lists_of(new) == (set(NAMES) - dropped) | doubtful
 
-
-@pytest.mark.long
-@timed_known_issue
-def test_a_rescue_takes_no_dropped_list_whose_neighbour_is_lost(up, tmp_path):
-    _, dropped, said = rescue_beside_lost_neighbours(up, tmp_path)
-    if revived := dropped & names_after("Lists that are saved as they were", said):
-        raise StillThere(f"{len(revived)} dropped lists are back")
+    # The second file may now be the only record of those lists.
+    before = (tmp_path / "rescued.doubtful").read_bytes()
+    again = cluster.run("dump", tmp_path / "rescued", "--partial", "--fill-from", tmp_path / "rescued", exits=1)
+    assert "from an earlier rescue" in again and (tmp_path / "rescued.doubtful").read_bytes() == before

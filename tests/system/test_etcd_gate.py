@@ -7,6 +7,8 @@ import re
 import shutil
 import signal
 import socket
+import ssl
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -35,20 +37,32 @@ def socket_of(user):
         os.seteuid(0)
 
 
-def is_answered(user, port):
+def is_answered(user, port, host="127.0.0.1", tls=None):
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
         connection.sock = socket_of(user)
         connection.sock.settimeout(PATIENCE_S)
         try:
-            connection.sock.connect(("127.0.0.1", port))
+            connection.sock.connect((host, port))
+            if tls:
+                connection.sock = tls.wrap_socket(connection.sock)
             connection.request("GET", "/version")
             return b"etcdserver" in connection.getresponse().read()
-        except ConnectionError:
+        except (ConnectionError, ssl.SSLError, http.client.HTTPException):
             return False
 
 
 def port_of(member, kind):
     return int(re.search(rf"--listen-{kind}-urls=[^\0]*:(\d+)", Path(f"/proc/{member['pid']}/cmdline").read_text())[1])
+
+
+def check_wants_the_certificate(port, folder):
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    assert not is_answered(STRANGER, port, "127.0.0.2")
+    assert not is_answered(STRANGER, port, "127.0.0.2", tls)
+    assert (folder / "key.pem").stat().st_mode & 0o077 == 0
+    tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+    assert is_answered(STRANGER, port, "127.0.0.2", tls)
 
 
 @pytest.mark.parametrize("starter", STARTERS)
@@ -69,6 +83,10 @@ def test_only_its_owner_reaches_it(sticky, monkeypatch, starter):  # noqa: F811
             eventually(lambda: is_answered(owner, port_of(member, "client")))
             assert not is_answered(STRANGER, port_of(member, "client"))
             assert not is_answered(STRANGER, port_of(member, "peer"))
+            if starter == "no namespaces":
+                check_wants_the_certificate(port_of(member, "client"), sticky / "cluster/etcd")
+        ask = ["etcdctl", f"--endpoints=127.0.0.1:{port_of(members[0], 'client')}", "get", "--prefix", "/farlist/"]
+        eventually(lambda: b"settings" in subprocess.run(ask, capture_output=True).stdout)
     finally:
         cluster.run("down")
     assert len(gates) == 3

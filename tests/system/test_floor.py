@@ -138,6 +138,15 @@ def test_replaces_keep_the_promises_through_faults(workload, report_of, kind):
     assert report["memory"]["leaked_slots"] == 0
 
 
+@pytest.mark.parametrize("kind", ["pause", "kill"])
+def test_takes_keep_the_promises_through_faults(workload, report_of, kind):
+    faults = [fault(0.2, kind, "busiest_machine", 300), fault(0.6, kind, "gateway", 300)]
+    busy = "gateways.fills=0.3 gateways.takes=0.5 gateways.rate=0 gateways.in_flight=8".split()
+    report = report_of("floor", workload(*faults), *(f"--set={one}" for one in busy))
+    assert 0 < report["takes"]["count"] <= report["fills"]["count"] - report["outraced"]["count"]
+    assert report["memory"]["leaked_slots"] == 0
+
+
 def test_a_storm_keeps_the_promises_through_faults(workload, report_of):
     faults = [fault(0.2, "pause", "checker", 600), fault(0.3, "kill", "gateway", 100),
               fault(0.5, "kill", "busiest_machine", 500)]

@@ -119,7 +119,45 @@ def found_all_but_the_mark(cluster, count, sizes=None):
     return nodes
 
 
-# A frozen node stands for one whose machine has rebooted: nobody can know that it has ended.
+def await_seats(cluster):
+    """Until each node's latest process has a seat, and no other."""
+
+    def are_taken():
+        _, seats, outgoing, *_ = records(cluster, "council")["/farlist/floor/council"].split("\t")
+        incarnations = {value.split("\t")[2] for value in records(cluster, "nodes/").values()}
+        return not outgoing and set(seats.split()[3::5]) == incarnations
+
+    eventually(are_taken)
+
+
+def test_init_remakes_the_homes_of_nodes_that_rebooted_after_an_init_ended_early(cluster):
+    nodes = found_all_but_the_mark(cluster, 3)
+    for number in range(3):
+        incarnation = int(records(cluster, "nodes/")[f"/farlist/floor/nodes/{number}"].split("\t")[2])
+        [lock] = Path("/dev/shm").glob(f"farlist-node-{incarnation:016x}*")
+        lock.unlink()
+        replace_node(cluster, nodes, number, 4, signal.SIGKILL)
+        await_seats(cluster)
+    assert "serving" in cluster.run("init", "--nodes", 3)
+    assert_whole(cluster)
+
+
+@pytest.mark.long
+def test_the_operators_word_frees_the_ids_of_lost_machines_before_the_founding(cluster):
+    nodes = found_all_but_the_mark(cluster, 3)
+    await_seats(cluster)
+    for number in 0, 1:
+        nodes[number].send_signal(signal.SIGSTOP)
+    assert "is running" in cluster.run("retire", "--node", 2, "--trust-etcd", exits=2)
+    for number in 0, 1:
+        cluster.run("retire", "--node", number, "--give-up-data")
+    for number in 0, 1:
+        replace_node(cluster, nodes, number, 4, signal.SIGSTOP)
+    assert "serving" in cluster.run("init", "--nodes", 3)
+    assert_whole(cluster)
+
+
+# A frozen node stands for one whose machine is lost: nobody can know that it has ended, or read its votes.
 @pytest.mark.parametrize(
     "count, restarted, how",
     [(2, 2, signal.SIGTERM), (3, 2, signal.SIGKILL), (3, 3, signal.SIGSTOP), (5, 3, signal.SIGKILL)],
@@ -127,6 +165,8 @@ def found_all_but_the_mark(cluster, count, sizes=None):
 def test_init_remakes_the_homes_of_nodes_that_restarted_after_an_init_ended_early(cluster, count, restarted, how):
     nodes = found_all_but_the_mark(cluster, count)
     for number in range(restarted):
+        if how == signal.SIGSTOP:  # To give up a majority's votes at once would take the operator's word.
+            await_seats(cluster)
         replace_node(cluster, nodes, number, 4, how)
     assert "serving" in cluster.run("init", "--nodes", count)
     assert_whole(cluster)

@@ -45,6 +45,19 @@ def test_a_client_that_locks_its_memory_does_not_fill_shared_memory(farlist, up,
     assert status == 0 and 0 < sum(file.stat().st_blocks * 512 for file in shared_files(cluster)) < 100 << 20
 
 
+def test_a_client_that_locks_its_future_memory_connects_without_the_right_to_lock_more(farlist, up):
+    program = """if True:
+        import ctypes, farlist, sys
+        assert ctypes.CDLL(None).mlockall(2) == 0  # MCL_FUTURE
+        farlist.connect(sys.argv[1]).names()"""
+    limits = ["prlimit", f"--memlock={8 << 20}", *(["setpriv", "--bounding-set=-ipc_lock"] * (os.geteuid() == 0))]
+    subprocess.run(
+        [*limits, sys.executable, "-c", program, up(transport="tcp").address],
+        cwd=Path(farlist.__file__).parents[1],
+        check=True,
+    )
+
+
 @as_root
 def test_the_owner_is_served_though_another_user_takes_the_names_of_deleted_shared_memory(up):
     cluster = up()

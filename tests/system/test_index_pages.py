@@ -14,9 +14,9 @@ def test_status_shows_the_pages_of_the_index(up):
     status = cluster.status()
     pages = status["index_pages"]
     assert pages["in_use"] == 0
-    # The slots, of 64 bytes each, have two thirds of the memory, fans a 16th and signposts a 128th.
+    # The slots, of 64 bytes each, have two thirds of the memory, fans a 16th, two tables a 128th each, and spares a 256th.
     memory = status["slots"]["total"] * 64 * 3 / 2
-    rest = memory * (1 / 3 - 1 / 16 - 1 / 128)
+    rest = memory * (1 / 3 - 1 / 16 - 2 / 128 - 1 / 256)
     assert pages["total"] * pages["bytes_each"] == pytest.approx(rest, rel=0.02)
     assert f"{pages['total']} in all; 0 in use." in cluster.run("status")
 

@@ -44,23 +44,3 @@ def test_without_a_janitor_homes_get_their_mirrors_back(cluster, tmp_path):  # n
         cluster.start("janitor")
         cluster.await_mirrors()
         raise StillThere("the mirrors came back only once a janitor had come")
-
-
-@pytest.mark.xfail(strict=False, raises=StillThere, reason="a known issue, which depends on timing")
-@pytest.mark.long
-def test_a_take_succeeds_while_the_oldest_orders_are_being_cancelled(up, tmp_path):
-    """Eight go in each round trip, and many stay."""
-    quick, keys = up(), [f"asks 995 {time} {time}" for time in range(4000)]
-    quick.perform(["create asks", *(f"insert {key} 100" for key in keys)])
-    quick.run("down", "--save", tmp_path / "dump")
-    slow = up(latency_us=20_000, restore=tmp_path / "dump")
-    gateway, matcher = slow.shell(in_flight=1024), slow.shell(deadline_ms=2000)
-    assert gateway.ask("count asks") == "ok 4000"
-    began = time.monotonic()
-    for number, key in enumerate(keys[:2000]):
-        time.sleep(max(0, began + number / 400 - time.monotonic()))
-        gateway.tell(f"cancel {key}")
-        if number == 600:
-            matcher.tell("take asks 995 1")
-    if not (answer := matcher.hear()).startswith("ok"):
-        raise StillThere(answer)

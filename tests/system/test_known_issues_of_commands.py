@@ -1,7 +1,7 @@
 """Known issues of the commands, and those that show only in some timings. See test_known_issues.py."""
 
+import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -41,20 +41,26 @@ def test_an_embedded_directory_that_was_replaced_by_an_old_copy_is_rebuilt(up):
 
 @timed_known_issue
 def test_the_last_machine_serves_an_idle_client_beside_a_slow_etcd(way_to_etcd, deploy):  # noqa: F811
+    def answer_after_a_rest(number):
+        gateway.process.send_signal(signal.SIGSTOP)  # A shell that runs has calls of its own.
+        time.sleep(1)
+        gateway.process.send_signal(signal.SIGCONT)
+        return gateway.ask(f"find list{number} 0 0 0").split()[0]
+
     def answers_after_rests():
-        return {time.sleep(1) or gateway.ask(f"find list{number} 0 0 0").split()[0] for number in range(3)}
+        return set(map(answer_after_a_rest, range(3)))
 
     pair = deploy(2, neighbours=(0, 1))
     pair.kill(1)
     pair.assert_whole()
     gateway = pair.gateway(deadline_ms=2000)
     eventually(lambda: answers_after_rests() == {"ok"})
-    way_to_etcd.delay_s = 0.25
+    way_to_etcd.delay_s = 0.8
     if answers_after_rests() != {"ok"}:
         raise StillThere("a call has failed")
 
 
-@timed_known_issue
+@known_issue
 def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
     trio = deploy(3, neighbours=(0, 1, 2))
     gateway = trio.gateway(deadline_ms=2000)
@@ -68,37 +74,6 @@ def test_two_of_three_machines_serve_without_etcd(deploy):  # noqa: F811
         trio.start_etcd()
         eventually(lambda: gateway.ask("find list0 0 0 0") == "ok 0")
         raise StillThere("calls were served only once etcd was back")
-
-
-@timed_known_issue
-def test_a_death_in_a_mass_replace_fails_no_insert_of_another_client(up, farlist, tmp_path):
-    program = """if True:
-        import asyncio, sys, farlist.aio
-        async def main():
-            async with await farlist.aio.connect(sys.argv[1], deadline_s=30) as client:
-                book = await client.open("book")
-                calls = [asyncio.ensure_future(book.replace((1000, i, 0), 5, 6)) for i in range(50_000)]
-                await asyncio.wait([calls[25_000]])
-                print("halfway", flush=True)
-                await asyncio.gather(*calls, return_exceptions=True)
-        asyncio.run(main())"""
-    quick = up(memory_mib=16)
-    quick.perform(["create book", *(f"insert book 1000 {order} 0 5" for order in range(50_000))])
-    quick.run("down", "--save", tmp_path / "orders")
-    slow = up(memory_mib=64, latency_us=4000, restore=tmp_path / "orders")
-    with farlist.connect(slow.address) as client:
-        book = client.open("book")
-        command = [sys.executable, "-c", program, slow.address]
-        gateway = subprocess.Popen(command, cwd=Path(farlist.__file__).parents[1], stdout=subprocess.PIPE)
-        slow.children.append(gateway)
-        assert gateway.stdout.readline()
-        gateway.kill()
-        gateway.wait()
-        try:
-            for order in range(50_000, 0, -1000):
-                book.insert((1000, order, 1), 1)
-        except (farlist.Unavailable, farlist.Unknown) as error:
-            raise StillThere("an insert has failed") from error
 
 
 @timed_known_issue

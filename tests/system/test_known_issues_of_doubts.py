@@ -8,15 +8,14 @@ import pytest
 
 from harness import eventually, send
 from test_dump import forged
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
+from test_known_issues import StillThere, known_issue
 
 
 def has_answered(shell):
     return select.select([shell.process.stdout], [], [], 0)[0]
 
 
-@timed_known_issue
+@known_issue
 @pytest.mark.long
 @pytest.mark.parametrize("call", ["clear", "drop"])
 def test_a_long_call_that_ended_unknown_can_be_resolved(up, tmp_path, call):

@@ -13,7 +13,7 @@ import pytest
 from apart import OWN_PIDS, fail_if_namespaces_are_required
 from harness import PATIENCE_S, PROGRAM, eventually, free_address
 from test_hosts import shared_files
-from test_known_issues import StillThere
+from test_known_issues import StillThere, known_issue
 from test_known_issues_of_commands import timed_known_issue
 from test_metrics import flood
 
@@ -37,7 +37,7 @@ def run_beside_children(farlist, steps, *arguments):
     return subprocess.check_output(line, cwd=Path(farlist.__file__).parents[1], text=True).strip()
 
 
-@timed_known_issue
+@known_issue
 def test_a_forked_child_does_not_keep_its_parents_port_for_metrics(farlist, up):
     steps = """
         connect(metrics_listen=sys.argv[2]).close()
@@ -52,7 +52,7 @@ def test_a_forked_child_does_not_keep_its_parents_port_for_metrics(farlist, up):
         raise StillThere(complaint)
 
 
-@timed_known_issue
+@known_issue
 def test_a_forked_child_does_not_keep_its_parents_shared_memory(farlist, up):
     cluster, clients = up(), 20
 
@@ -71,7 +71,7 @@ def test_a_forked_child_does_not_keep_its_parents_shared_memory(farlist, up):
         raise StillThere(f"{clients} clients that came and went took {with_children} MiB, and not {usual}")
 
 
-@timed_known_issue
+@known_issue
 def test_homes_get_their_mirrors_back_while_dev_shm_is_full(tmp_path):
     """The cluster has a small /dev/shm of its own, and ends with its pid namespace."""
     apart = ["unshare", *OWN_PIDS, "sh", "-ec"]

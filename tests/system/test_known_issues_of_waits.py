@@ -3,21 +3,19 @@
 import asyncio
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from apart import OWN_PIDS, fail_if_namespaces_are_required
-from harness import DEADLINE_MS, PATIENCE_S, PROGRAM, eventually
+from harness import PATIENCE_S, PROGRAM, eventually
 from test_asyncio_waits import aio, run  # noqa: F401
 from test_etcd_disks import floor  # noqa: F401
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
+from test_known_issues import StillThere, known_issue
 
 pytestmark = pytest.mark.long
 
 
-@timed_known_issue
+@known_issue
 def test_a_parted_member_of_etcd_shows_before_the_next_write(floor):  # noqa: F811
     def states():
         return sorted(member["state"] for member in cluster.status()["etcd"]["members"])
@@ -34,7 +32,7 @@ def test_a_parted_member_of_etcd_shows_before_the_next_write(floor):  # noqa: F8
         raise StillThere("both members showed as up until one had a write")
 
 
-@timed_known_issue
+@known_issue
 def test_a_call_behind_a_long_batch_ends_by_its_deadline(farlist, aio, up):  # noqa: F811
     cluster, key, deadline_s = up(latency_us=20_000), (995, 1, 7), 2
     allowed_s = deadline_s + 4 * 0.6  # The promises allow four timeouts more.
@@ -61,7 +59,7 @@ def test_a_call_behind_a_long_batch_ends_by_its_deadline(farlist, aio, up):  # n
     run(story())
 
 
-@timed_known_issue
+@known_issue
 def test_a_new_client_is_served_while_dev_shm_is_full(tmp_path):
     """The cluster has a small /dev/shm of its own, and ends with its pid namespace.
 
@@ -85,21 +83,3 @@ def test_a_new_client_is_served_while_dev_shm_is_full(tmp_path):
     assert (created, filled, afterwards) == ("ok", "full", "ok 0")
     if meanwhile != "ok 0":
         raise StillThere(meanwhile)
-
-
-@timed_known_issue
-def test_a_long_list_is_dropped_over_a_slow_link(up):
-    """Racing inserts fill it. One that was restored from a dump is dropped in time."""
-    cluster, orders, gateways = up(memory_mib=16, latency_us=20_000), 15_000, 4
-
-    def enter(first):
-        lines = (f"insert book {order * 19 % 100} {order} 0 5\n" for order in range(first, orders, gateways))
-        return cluster.run("shell", "--in-flight", 1024, "--deadline-ms", DEADLINE_MS, stdin="".join(lines).encode())
-
-    cluster.perform(["create book"])
-    with ThreadPoolExecutor(gateways) as pool:
-        assert " ".join(pool.map(enter, range(gateways))).split() == ["ok"] * orders
-    answer = cluster.shell(deadline_ms=2000).ask("drop book")
-    if answer != "ok":
-        assert answer.startswith(("error unknown", "error unavailable"))
-        raise StillThere(answer)

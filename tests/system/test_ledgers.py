@@ -1,6 +1,9 @@
 """What becomes of a node's votes, and of what it remembers, when its process stops, crashes or is cloned."""
 
+import base64
+import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -8,11 +11,12 @@ from pathlib import Path
 
 import pytest
 
+import harness
 from apart import unshare_command
 from deployment import LEASE_S, NAMES, deploy  # noqa: F401
 from harness import eventually, long
 from test_succession import Newcomer
-from test_twins import clone_lock_of, lock_of, read_word
+from test_twins import clone_lock_of, lock_of
 
 
 def stop(cluster, node):
@@ -25,12 +29,16 @@ def start(cluster, node):
     eventually(lambda: cluster.has_served(node))
 
 
-def power_off(cluster, node):
-    incarnation = int(record(cluster, f"nodes/{node}").split("\t")[2])
-    mementos = Path(os.environ["STATE_DIRECTORY"])
-    eventually(lambda: incarnation in [read_word(file, 0) for file in mementos.iterdir()])
+def votes_of(cluster, node):
+    number = int(record(cluster, "council").split("\t")[0])
+    return Path(os.environ["STATE_DIRECTORY"], f"farlist-votes-{number:016x}-{node}")
+
+
+def power_off(cluster, node, loses_disk=False):
     lock_of(cluster.nodes[node]).unlink()
     cluster.kill(node)
+    if loses_disk:
+        shutil.rmtree(votes_of(cluster, node))
 
 
 def await_service(cluster):
@@ -40,8 +48,14 @@ def await_service(cluster):
     cluster.assert_whole()
 
 
-def record(cluster, key, *options):
-    line = ["etcdctl", f"--endpoints={cluster.member}", "get", "--print-value-only", f"/farlist/floor/{key}"]
+def retire_on_the_operators_word(cluster, node):
+    assert f"farlist retire --node {node} --trust-etcd" in cluster.run("retire", "--node", node, exits=2)
+    cluster.run("retire", "--node", node, "--trust-etcd")
+
+
+def record(cluster, key, *options, as_json=False):
+    form = "--write-out=json" if as_json else "--print-value-only"
+    line = [*harness.WRAPPER, "etcdctl", f"--endpoints={cluster.member}", "get", form, f"/farlist/floor/{key}"]
     return subprocess.run([*line, *options], capture_output=True, text=True).stdout
 
 
@@ -59,10 +73,61 @@ def test_three_machines_serve_again_if_one_dies_while_another_is_stopped(deploy)
     await_service(cluster)
 
 
+@pytest.mark.sanitized
 def test_two_machines_serve_again_after_one_has_rebooted(deploy):  # noqa: F811
     cluster = deploy(2)
     power_off(cluster, 1)
     start(cluster, 1)
+    await_service(cluster)
+
+
+@pytest.mark.long
+def test_a_node_that_has_stopped_in_order_keeps_its_vote_through_a_reboot(deploy):  # noqa: F811
+    cluster = deploy(3)
+    lock = lock_of(cluster.nodes[0])
+    stop(cluster, 0)
+    lock.unlink()
+    give_the_seats_time_to_pass()
+    power_off(cluster, 1, loses_disk=True)
+    start(cluster, 0)
+    await_service(cluster)
+
+
+def test_a_node_serves_though_it_cannot_keep_its_votes(deploy):  # noqa: F811
+    cluster = deploy(2)
+    votes_of(cluster, 2).write_text("no folder")
+    start(cluster, 2)
+    assert "keeps no votes on disk" in cluster.log_of(2)
+    cluster.await_protection()
+
+
+def test_the_votes_of_a_cluster_go_with_it(deploy):  # noqa: F811
+    cluster = deploy(2)
+    folders = [votes_of(cluster, node) for node in cluster.nodes]
+    assert all(folder.exists() for folder in folders)
+    cluster.run("down", "--give-up-data")
+    eventually(lambda: not any(folder.exists() for folder in folders))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("disk", ["empty", "old", "damaged"])
+def test_two_machines_serve_again_on_the_operators_word_after_one_has_lost_its_votes(deploy, disk):  # noqa: F811
+    cluster = deploy(2)
+    log = votes_of(cluster, 1) / "log"
+    cluster.freeze(1)
+    old = log.read_bytes()
+    cluster.thaw(1)
+    time.sleep(1)
+    await_service(cluster)
+    power_off(cluster, 1, loses_disk=disk == "empty")
+    if disk != "empty":
+        log.write_bytes(old if disk == "old" else old[:8192] + bytes(len(old) - 8192))
+    cluster.start_node(1)
+    eventually(lambda: "farlist retire" in cluster.log_of(1))
+    time.sleep(10)
+    assert not cluster.has_served(1) and "--trust-etcd" in cluster.run("status")
+    retire_on_the_operators_word(cluster, 1)
+    eventually(lambda: cluster.has_served(1))
     await_service(cluster)
 
 
@@ -74,34 +139,13 @@ def test_a_rebooted_node_does_not_make_an_old_etcd_count_beside_a_stale_one(depl
     give_the_seats_time_to_pass()
     cluster.freeze(0)
     cluster.back_up_etcd("backup")
-    cluster.run("retire", "--node", 0)
+    cluster.run("retire", "--node", 0, "--trust-etcd")
     power_off(cluster, 1)
     cluster.start_etcd("backup")
     cluster.thaw(0)
     cluster.start_node(1)
     eventually(lambda: cluster.has_served(1) or "that node 1 has heard of" in cluster.log_of(1))
     assert "gone back in time" in cluster.run("retire", "--node", 1, exits=2)
-    assert not cluster.has_served(1)
-    cluster.run("shell", exits=2)
-
-
-@pytest.mark.long
-def test_a_disk_that_is_restored_with_etcd_does_not_make_that_count(deploy):  # noqa: F811
-    """Nothing on machine 1 knows that node 0 was retired. But node 0 knows that it has slept."""
-    cluster = deploy(2)
-    cluster.janitor.kill()
-    give_the_seats_time_to_pass()
-    cluster.freeze(0)
-    cluster.back_up_etcd("backup")
-    mementos = {file: file.read_bytes() for file in Path(os.environ["STATE_DIRECTORY"]).iterdir()}
-    cluster.run("retire", "--node", 0)
-    power_off(cluster, 1)
-    for file, words in mementos.items():
-        file.write_bytes(words)
-    cluster.start_etcd("backup")
-    cluster.thaw(0)
-    cluster.start_node(1)
-    time.sleep(35)
     assert not cluster.has_served(1)
     cluster.run("shell", exits=2)
 
@@ -118,19 +162,20 @@ def test_a_refused_start_leaves_no_file_behind(deploy, tmp_path):  # noqa: F811
 
 
 @pytest.mark.long
-def test_status_names_retire_after_two_of_three_machines_have_rebooted(deploy):  # noqa: F811
+def test_status_names_retire_after_two_of_three_machines_have_lost_their_disks(deploy):  # noqa: F811
     cluster = deploy(3)
     lock = lock_of(cluster.nodes[0])
     stop(cluster, 0)
     lock.unlink()
+    shutil.rmtree(votes_of(cluster, 0))
     give_the_seats_time_to_pass()
-    power_off(cluster, 1)
+    power_off(cluster, 1, loses_disk=True)
     start(cluster, 0)
     cluster.start_node(1)
     eventually(lambda: record(cluster, "nodes/1").split("\t")[8] != "0")  # Its heir waits.
     advice = cluster.run("status")
     assert "farlist retire" in advice and "farlist recover" not in advice
-    cluster.run("retire", "--node", 1)
+    retire_on_the_operators_word(cluster, 1)
     eventually(lambda: cluster.has_served(1))
     await_service(cluster)
 
@@ -161,7 +206,7 @@ def test_a_machine_that_died_long_ago_can_be_retired_after_most_of_its_witnesses
     assert " m3 " not in record(cluster, "council")
     power_off(cluster, 1)
     for node in 0, 1, 3:
-        cluster.run("retire", "--node", node)
+        cluster.run("retire", "--node", node, "--trust-etcd")
     cluster.assert_whole()
 
 
@@ -218,8 +263,17 @@ def test_the_ids_of_two_cloned_partners_pass_only_once_their_leases_have_run_out
     for node in cloned:
         clone_lock_of(cluster.nodes[node])
 
+    originals = {node: record(cluster, f"nodes/{node}").split("\t")[2] for node in cloned}
+
     def is_fenced(node):
-        return (int(record(cluster, f"leases/{node}").split("\t")[1]) + 1) % (1 << 44) == 0
+        """Goes by the original's last record, which its heir may have replaced."""
+        revision = 0
+        while True:
+            [held] = json.loads(record(cluster, f"leases/{node}", f"--rev={revision}", as_json=True))["kvs"]
+            incarnation, beat, *_ = base64.b64decode(held["value"]).decode().split("\t")
+            if incarnation == originals[node]:
+                return (int(beat) + 1) % (1 << 44) == 0
+            revision = held["mod_revision"] - 1
 
     unfenced_at = [time.monotonic()]
 

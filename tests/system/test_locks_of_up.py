@@ -1,6 +1,5 @@
-"""What crashed nodes leave behind in a cluster of `up` on TCP and etcd, if /dev/shm fails them."""
+"""What crashed nodes leave behind in a cluster of `up` on TCP and etcd, if /dev/shm or the disk fails them."""
 
-import os
 import shutil
 import signal
 import subprocess
@@ -11,13 +10,11 @@ import pytest
 
 import harness
 import test_old_etcd_in_up as scenes
-from harness import eventually, send
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
+from harness import send
+from test_ledgers import retire_on_the_operators_word
 
 pytestmark = pytest.mark.long
 ON_ETCD = {"transport": "tcp", "directory": "etcd"}
-MARK_OFFSET = 65536 + 16  # life_lock.h and ledgers.h
 
 
 @pytest.fixture
@@ -31,8 +28,14 @@ def shm(nft, monkeypatch):
         yield Path(f"/proc/{keeper.pid}/root/dev/shm")
 
 
-def ledgers_of(cluster, shm=Path("/dev/shm")):
-    return shm / (Path(cluster.address, "shm-name").read_text() + ".locks")
+def log_out(shm):
+    for file in shm.iterdir():
+        shutil.rmtree(file) if file.is_dir() else file.unlink()
+
+
+def lose_votes(cluster):
+    for folder in scenes.votes_of(cluster):
+        shutil.rmtree(folder)
 
 
 def await_rest(cluster):
@@ -45,42 +48,40 @@ def crash_and_restart(cluster, node):
     await_rest(cluster)
 
 
-def test_one_of_two_nodes_comes_back_from_a_crash_after_a_logout(up):
+@pytest.mark.parametrize("has_votes", [True, False])
+def test_one_of_two_nodes_comes_back_after_a_logout_unless_its_votes_are_gone_too(shm, up, has_votes):
     cluster = up(nodes=2, **ON_ETCD)
     cluster.perform(f"create {name}" for name in scenes.NAMES)
     nodes = cluster.await_status(lambda s: not s["homes_without_mirror"])["nodes"]
     scenes.trade(cluster)
-    shutil.rmtree(ledgers_of(cluster))
+    log_out(shm)
+    if not has_votes:
+        lose_votes(cluster)
     send(signal.SIGKILL, nodes[1:])
+    if not has_votes:
+        assert "farlist retire --node 1 --trust-etcd" in cluster.run("restart", "--node", 1, exits=2)
+        retire_on_the_operators_word(cluster, 1)
     cluster.restart(1)
     cluster.await_share(1)
     scenes.assert_whole(cluster)
 
 
-def test_a_node_starts_though_another_user_has_the_folder_for_its_ledger(shm, up):
-    cluster = up(**ON_ETCD)
-    ledgers = ledgers_of(cluster, shm)
-    shutil.rmtree(ledgers)
-    ledgers.mkdir(mode=0o777)
-    os.chown(ledgers, 4243, 4243)
-    crash_and_restart(cluster, 1)
-    assert not list(ledgers.iterdir())
-
-
 def test_a_restart_removes_the_ledger_of_the_crashed_process(up):
     cluster = up(**ON_ETCD)
     crash_and_restart(cluster, 1)
-    assert len(list(ledgers_of(cluster).iterdir())) == 3
+    assert len(scenes.votes_of(cluster)) == 3
 
 
-@pytest.mark.parametrize("trouble", ["emptied", "full", "open to all"])
+@pytest.mark.parametrize("trouble", ["emptied", "full", "open to all", "no help to lost votes"])
 def test_crashes_make_no_old_etcd_count_though_dev_shm_is(nft, shm, up, tmp_path, trouble):
     def troubled_up(**options):
         if trouble == "open to all":
             shm.chmod(0o777)
         cluster = up(**options)
         if trouble == "emptied":
-            shutil.rmtree(ledgers_of(cluster, shm))
+            log_out(shm)
+        if trouble == "no help to lost votes":
+            lose_votes(cluster)
         if trouble == "full":
             for node in 1, 2:
                 with open(shm / "filler", "ab") as filler:
@@ -91,44 +92,42 @@ def test_crashes_make_no_old_etcd_count_though_dev_shm_is(nft, shm, up, tmp_path
         return cluster
 
     scenes.test_an_old_etcd_does_not_come_to_count_because_those_who_knew_better_have_crashed(
-        nft, troubled_up, tmp_path
+        nft, troubled_up, tmp_path, has_ledgers=trouble != "no help to lost votes"
     )
 
 
-def test_a_ledger_is_kept_in_dev_shm_though_the_disk_is_nearly_full(shm, up):
+def test_a_node_serves_and_warns_if_the_disk_has_no_room_for_its_votes(shm, up):
     cluster = up(**ON_ETCD)
     script = f'mount -t tmpfs -o size=64k,mode=700 disk {cluster.address}/processes && exec "$@"'
     through = ["unshare", "--mount", "sh", "-c", script, "sh"]
     options = ["--id", 3, "--machine", "m3", "--memory-mib", 4]
     node = cluster.start("node", *options, through=through, stderr=subprocess.PIPE)
-    assert any(" serves " in line for line in node.stderr)
-    assert len(list(ledgers_of(cluster, shm).iterdir())) == 4
+    assert any("keeps no votes on disk" in line for line in node.stderr)
+    cluster.await_share(3)
 
 
-def test_up_counts_the_ledgers_among_what_it_needs_of_dev_shm(shm, tmp_path):
-    cluster = harness.Cluster(tmp_path / "cluster")
-    try:
-        said = cluster.run("up", "--nodes=48", "--memory-mib=4", "--transport=tcp", "--directory=etcd", exits=2)
-    except AssertionError:
-        cluster.run("down")
-        raise
-    assert "17 MiB in /dev/shm" in said
-
-
-@timed_known_issue
-def test_the_latest_mark_of_a_crashed_node_outlasts_dev_shm(up):
+def test_votes_that_are_lost_are_not_given_up_without_a_majority(up):
     cluster = up(**ON_ETCD)
     nodes = await_rest(cluster)["nodes"]
     time.sleep(2)
+    lose_votes(cluster)
+    send(signal.SIGSTOP, nodes[1:])
+    send(signal.SIGKILL, nodes[1:])
+    for node in 1, 2:
+        assert "--trust-etcd" in cluster.run("retire", "--node", node, exits=2)
+    time.sleep(3)  # For the neighbours, which record ends too.
+    assert not any(node["retired"] for node in cluster.status()["nodes"])
 
-    def marks_in(folder):
-        return sorted(file.read_bytes()[MARK_OFFSET:][:8] for file in folder.glob("farlist-node-*"))
 
-    before = marks_in(ledgers_of(cluster))
-    cluster.start("drain", "--node", 0)
-    eventually(lambda: marks_in(ledgers_of(cluster)) != before)
-    send(signal.SIGSTOP, nodes)
-    is_saved = marks_in(ledgers_of(cluster)) == marks_in(Path(cluster.address, "processes"))
-    send(signal.SIGKILL, nodes)
-    if not is_saved:
-        raise StillThere("only /dev/shm has the latest mark")
+@pytest.mark.parametrize("directory", ["embedded", "etcd"])
+def test_a_second_process_of_a_node_on_shared_memory_is_refused_after_a_logout(shm, up, directory):
+    cluster = up(transport="shm", directory=directory)
+    cluster.perform(["create a", "insert a 1 1 1 1"])
+    gateway, first = cluster.shell(), cluster.status()["nodes"][1]
+    assert gateway.ask("find a 1 1 1") == "ok 1"
+    log_out(shm)
+    options = ["--id", 1, "--machine", first["machine"], "--memory-mib", 4]
+    second = cluster.start("node", *options, stderr=subprocess.PIPE)
+    assert " serves " not in second.communicate(timeout=harness.PATIENCE_S)[1] and second.returncode == 2
+    assert harness.is_running(first["pid"])
+    assert [gateway.ask("insert a 2 2 2 2"), gateway.ask("find a 1 1 1")] == ["ok", "ok 1"]

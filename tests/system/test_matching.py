@@ -197,3 +197,21 @@ def test_eight_matchers_conserve_every_share_while_nodes_and_matchers_are_killed
             matcher.result()
     print(f"{sum(floor.calls)} calls, and of those that ended unknown {Counter(d.split()[0] for d in floor.doubts)}")
     cluster.await_tidy(live=floor.check())
+
+
+@pytest.mark.long
+def test_a_take_succeeds_while_the_oldest_orders_are_being_cancelled(up, tmp_path):
+    """Eight go in each round trip, and many stay."""
+    quick, keys = up(), [f"asks 995 {time} {time}" for time in range(4000)]
+    quick.perform(["create asks", *(f"insert {key} 100" for key in keys)])
+    quick.run("down", "--save", tmp_path / "dump")
+    slow = up(latency_us=20_000, restore=tmp_path / "dump")
+    gateway, matcher = slow.shell(in_flight=1024), slow.shell(deadline_ms=2000)
+    assert gateway.ask("count asks") == "ok 4000"
+    began = time.monotonic()
+    for number, key in enumerate(keys[:2000]):
+        time.sleep(max(0, began + number / 400 - time.monotonic()))
+        gateway.tell(f"cancel {key}")
+        if number == 600:
+            matcher.tell("take asks 995 1")
+    assert matcher.hear().startswith("ok")

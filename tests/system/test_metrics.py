@@ -70,6 +70,21 @@ def test_a_client_shows_its_waits(up, farlist):
     assert seen["farlist_client_round_trips_total"] > 10
 
 
+def test_a_client_shows_its_round_trips_and_the_gaps_between_its_polls(up, farlist):
+    address = harness.free_address()
+    with farlist.connect(up().address, deadline_s=60, metrics_listen=address) as client:
+        book = client.create("a")
+
+        def trips():
+            assert len(list(book)) == 0
+            seen = scrape(f"http://{address}/metrics")
+            return [value for name, value in seen.items() if name.startswith("farlist_client_round_trip_seconds_sum{node=")]
+
+        eventually(lambda: len(trips()) >= 2)
+        assert all(value > 0 for value in trips())
+        assert scrape(f"http://{address}/metrics")["farlist_client_poll_gap_seconds_count"] > 0
+
+
 FILES = 128  # That the process behind `endpoint` may have open.
 NUISANCES = {
     "silent": b"",

@@ -9,8 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import eventually, inserts, send, walk_lines
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
+from test_known_issues import StillThere, known_issue
 from test_local_etcd import LocalEtcd
 from test_recover import CHRONICLE_S
 
@@ -66,7 +65,9 @@ def test_a_crashed_node_is_neither_replaced_nor_retired_on_an_old_etcd(up, tmp_p
     assert_whole(cluster)
 
 
-def test_an_old_etcd_does_not_come_to_count_because_those_who_knew_better_have_crashed(nft, up, tmp_path):
+def test_an_old_etcd_does_not_come_to_count_because_those_who_knew_better_have_crashed(
+    nft, up, tmp_path, has_ledgers=True
+):
     cluster, etcd, nodes, janitors = found(up)
     send(signal.SIGSTOP, [*janitors, nodes[0]])
     nft("add table inet t; add chain inet t in { type filter hook input priority 0; }")
@@ -82,12 +83,19 @@ def test_an_old_etcd_does_not_come_to_count_because_those_who_knew_better_have_c
         status = cluster.start("status", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         return status.communicate()[0]
 
-    said = eventually(look, lambda said: "gone back" in said or "retired" in said)
-    assert "gone back" in said and "farlist recover" in said
+    if has_ledgers:
+        said = eventually(look, lambda said: "gone back" in said or "retired" in said)
+        assert "gone back" in said and "farlist recover" in said
+    else:  # Nobody can tell, so it would take the operator's word.
+        for node in 1, 2:
+            assert "--trust-etcd" in cluster.run("retire", "--node", node, exits=2)
+        time.sleep(3)
+        assert not any(node["retired"] for node in cluster.status()["nodes"])
+        cluster.run("shell", exits=2)
     assert "has ended" not in Path(cluster.address, "logs/node-0.log").read_text()
 
 
-@timed_known_issue
+@known_issue
 def test_recover_proves_a_survivor_that_was_paused_as_etcd_was_lost(up, tmp_path):
     cluster, etcd, nodes, janitors = found(up)
     leave_node_0_behind(cluster, etcd, nodes, janitors, tmp_path / "backup")
@@ -100,20 +108,23 @@ def test_recover_proves_a_survivor_that_was_paused_as_etcd_was_lost(up, tmp_path
     assert_whole(cluster)
 
 
+def votes_of(cluster):
+    return list(Path(cluster.address, "processes").glob("*.votes"))
+
+
 def test_down_removes_the_ledgers_of_crashed_nodes(up):
     cluster, _, nodes, _ = found(up)
-    pattern = Path(cluster.address, "shm-name").read_text() + "*"
     send(signal.SIGKILL, nodes[:1])
-    assert len(list(Path("/dev/shm").glob(pattern + "/*"))) == 3
+    assert len(votes_of(cluster)) == 3
     cluster.run("down")
-    assert not list(Path("/dev/shm").glob(pattern))
+    assert [path.name for path in Path(cluster.address).iterdir()] == ["logs"]
 
 
-def test_a_crashed_node_comes_back_though_its_lock_was_deleted(up):
-    """systemd does that at a user's last logout."""
+def test_a_crashed_node_comes_back_though_its_votes_were_deleted(up):
     cluster, _, nodes, _ = found(up)
     trade(cluster)
-    shutil.rmtree(Path("/dev/shm", Path(cluster.address, "shm-name").read_text() + ".locks"))
+    for folder in votes_of(cluster):
+        shutil.rmtree(folder)
     send(signal.SIGKILL, nodes[1:2])
     cluster.restart(1)
     cluster.await_share(1)

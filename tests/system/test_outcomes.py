@@ -1,18 +1,14 @@
-"""The shell, Python and the tutorial tell their callers what took effect, and in the right order."""
+"""The shell and Python tell their callers what took effect, and in the right order."""
 
 import contextlib
 import itertools
 import random
-import re
 import select
 import signal
 import subprocess
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
@@ -40,34 +36,6 @@ def rival(cluster, lines, pause_s):
 def ask_all(shell, lines):
     shell.tell("\n".join(lines))
     return [shell.hear() for _ in lines]
-
-
-def tutorial_functions():
-    page, code = (Path(__file__).parents[2] / "docs/tutorial.md").read_text(), {}
-    for block in re.findall("```python\n(.*?)```", page, re.DOTALL):
-        if "farlist.connect" not in block:
-            exec(block, code)
-    return code
-
-
-def test_the_tutorial_gives_the_fills_that_came_before_an_error(farlist, up):
-    code = tutorial_functions()
-    with farlist.connect(up().address, deadline_s=PATIENCE_S) as client:
-        book = code["book_of"](client)
-        code["submit"](client, book, 1, code["SELL"], 995, 10)
-        client.drop("ACME.bids")
-        with pytest.raises(farlist.NoSuchList) as raised:
-            code["submit"](client, book, 2, code["BUY"], 995, 25)
-    assert raised.value.fills == [(995, 10)]
-
-
-def test_the_tutorial_can_be_typed_at_the_prompt(farlist, up):
-    page = (Path(__file__).parents[2] / "docs/tutorial.md").read_text()
-    code = "\n".join([*re.findall("```python\n(.*?)```", page, re.DOTALL), "print('the end')\n"])
-    code = code.replace('"/tmp/book"', f"{up().address!r}, deadline_s={PATIENCE_S}")
-    how = {"cwd": Path(farlist.__file__).parents[1], "capture_output": True, "text": True, "timeout": PATIENCE_S}
-    done = subprocess.run([sys.executable, "-i"], input=code, **how)
-    assert "Error" not in done.stderr and "the end" in done.stdout
 
 
 def test_replay_under_nohup_outlasts_a_hangup(up, tmp_path):
@@ -221,96 +189,15 @@ def test_the_shell_overlaps_ranges_that_share_no_price(up):
     assert time.monotonic() - began < count * round_trip_s
 
 
-def test_the_tutorial_gives_up_on_a_silent_cluster_and_keeps_its_doubt(farlist):
-    code, unknown, tries = tutorial_functions(), farlist.Unknown("in doubt"), iter(range(1000))
-    code["PATIENCE_S"] = 0.01
-
-    class Client:
-        def take(self):
-            raise unknown
-
-        def resolve(self, _):
-            next(tries)
-            time.sleep(0.001)
-            raise farlist.Unavailable("silent")
-
-    with pytest.raises(farlist.Unknown) as raised:
-        code["surely"](Client(), Client().take)
-    assert raised.value is unknown
-
-
-def test_the_tutorial_gives_up_a_disconnect_and_names_an_order_that_it_leaves(farlist):
-    code, silent = tutorial_functions(), [farlist.Unavailable("silent")] * 10
-    code["PATIENCE_S"] = -1
-    with pytest.raises(farlist.Unavailable):
-        code["disconnect"](Mock(clear_all=Mock(side_effect=silent)), 1)
-    side = Mock(take=Mock(return_value=None), first=Mock(side_effect=silent))
-    with pytest.raises(farlist.Unavailable) as raised:
-        code["submit"](Mock(), {-1: side, 1: side}, 1, 1, 995, 10)
-    assert raised.value.resting == side.insert.call_args.args[0]
-
-
-def test_the_tutorial_names_an_order_whose_insert_stays_in_doubt(farlist):
-    code, silent = tutorial_functions(), farlist.Unavailable("silent")
-    code["PATIENCE_S"] = -1
-    side = Mock(take=Mock(return_value=None), insert=Mock(side_effect=farlist.Unknown("in doubt")))
-    with pytest.raises(farlist.Unknown) as raised:
-        code["submit"](Mock(resolve=Mock(side_effect=silent)), {-1: side, 1: side}, 1, 1, 995, 10)
-    assert raised.value.resting == side.insert.call_args.args[0]
-    side.insert.side_effect = silent
-    with pytest.raises(farlist.Unavailable) as raised:
-        code["submit"](Mock(), {-1: side, 1: side}, 1, 1, 995, 10)
-    assert not hasattr(raised.value, "resting")
-
-
-def test_the_tutorial_keeps_a_doubt_whose_outcome_is_lost(farlist):
-    client, take = Mock(resolve=Mock(side_effect=farlist.Lost("lost"))), Mock(side_effect=farlist.Unknown("in doubt"))
-    with pytest.raises(farlist.Unknown):
-        tutorial_functions()["surely"](client, take)
-
-
-def test_the_tutorial_keeps_a_fill_that_ctrl_c_meets(farlist):
-    def take(*_):
-        signal.raise_signal(signal.SIGINT)
-        return farlist.Taken(farlist.Key(995, 1, 7), 10, 0, 0)
-
-    side, handler = Mock(take=take), signal.signal(signal.SIGINT, signal.default_int_handler)
-    with pytest.raises(KeyboardInterrupt) as raised:
-        tutorial_functions()["submit"](Mock(), {-1: side, 1: side}, 1, -1, 995, 10)
-    signal.signal(signal.SIGINT, handler)
-    assert raised.value.fills == [(995, 10)]
-
-
-def test_ctrl_c_hides_no_resting_order_of_the_tutorial(farlist):
-    def first():
-        signal.raise_signal(signal.SIGINT)
-        raise farlist.Lost("lost")
-
-    side = Mock(take=Mock(return_value=None), first=first)
-    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
-    with pytest.raises(BaseException) as raised:
-        tutorial_functions()["submit"](Mock(), {-1: side, 1: side}, 1, -1, 995, 10)
-    signal.signal(signal.SIGINT, handler)
-    assert raised.value.resting == side.insert.call_args.args[0]
-
-
-def test_the_tutorial_gives_up_a_call_that_is_never_done(farlist):
-    code = tutorial_functions()
-    code["PATIENCE_S"] = -1
-    call = Mock(side_effect=[farlist.Unknown("in doubt")] * 10)
-    with pytest.raises(farlist.Unavailable):
-        code["surely"](Mock(resolve=Mock(side_effect=farlist.NotDone("not done"))), call)
-
-
 @pytest.mark.long
 def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
-    """In full memory a cancel leaves no receipt, and is forgotten at once. Only some pauses catch one."""
+    """A cancel is forgotten once inserts have needed its slot. Only some pauses catch one."""
     quick = up()
     prices = list(range(quick.status()["slots"]["free"] - 1500))
     quick.perform(["create a", "create b", *inserts("a", prices)])
     quick.run("down", "--save", tmp_path / "dump")
     cluster = up(transport="tcp", latency_us=3000, restore=tmp_path / "dump")
-    nodes, shell = cluster.status()["nodes"], cluster.shell(deadline_ms=300, in_flight=256)
+    nodes, shell = cluster.status()["nodes"], cluster.shell(deadline_ms=300, in_flight=32)
     filler, more = cluster.shell(in_flight=256), itertools.count(len(prices))
     random.shuffle(prices)
 
@@ -338,10 +225,12 @@ def test_a_forgotten_doubt_hides_no_earlier_one_of_the_shell(up, tmp_path):
         return doubts_of(["clear b"], lambda: filler.ask("find b 0 0 0") == "absent")
 
     eventually(clear_is_in_doubt)
-    for _ in range(25):
-        eventually(lambda: "error full" in ask_all(filler, inserts("a", itertools.islice(more, 70)))[-1])
-        lines = cancels("a", [prices.pop() for _ in range(60)])
+    for _ in range(40):
+        lines = cancels("a", [prices.pop() for _ in range(200)])
         doubts = doubts_of(lines, lambda: not time.sleep(random.uniform(0.01, 0.13)))
+        eventually(lambda: "error full" in ask_all(filler, inserts("a", itertools.islice(more, 250)))[-1])
         if "forgotten" in " ".join(resolve_or_dismiss() for _ in range(doubts)):
             break
+    else:
+        pytest.fail("no cancel was forgotten")
     assert "a clear or a drop" in resolve()

@@ -8,6 +8,7 @@ from deployment import NAMES, deploy, group_of, on_machine, outlast_leases  # no
 from harness import eventually, long
 from test_succession import Newcomer
 from test_twins import clone_lock_of
+from test_ledgers import retire_on_the_operators_word
 
 
 def is_down(status, node):
@@ -138,7 +139,10 @@ def test_the_last_machine_serves_reads_once_the_others_are_retired(deploy, fail)
     getattr(cluster, fail)(1)
     assert "too few machines answer" in cluster.run("shell", exits=2)
     for node in 0, 1:
-        cluster.run("retire", "--node", node)
+        if fail == "freeze":
+            retire_on_the_operators_word(cluster, node)
+        else:  # Their ledgers are on this host.
+            cluster.run("retire", "--node", node)
     cluster.assert_whole()
     cluster.run("dump", cluster.folder / "dump")
 

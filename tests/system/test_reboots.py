@@ -1,13 +1,15 @@
 """Most machines lose their ledgers at once. The cluster must come back, but never on an old etcd."""
 
+import shutil
+
 import pytest
 
 from deployment import NAMES, deploy  # noqa: F401
 from harness import eventually
-from test_known_issues import StillThere
-from test_known_issues_of_commands import timed_known_issue
-from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record
-from test_retirement import retire_together
+from test_known_issues import StillThere, known_issue
+from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record, votes_of
+from test_succession import Newcomer
+from test_twins import lock_of
 
 pytestmark = pytest.mark.long
 
@@ -48,7 +50,7 @@ def test_a_woken_machine_serves_again_after_the_last_one_has_rebooted(deploy, th
     await_service(cluster)
 
 
-@timed_known_issue
+@known_issue
 def test_status_counts_the_copies_that_a_woken_machine_has_kept(deploy):  # noqa: F811
     cluster = deploy(2)
     cluster.start_node(2, is_witness=True)
@@ -64,15 +66,21 @@ def test_status_counts_the_copies_that_a_woken_machine_has_kept(deploy):  # noqa
         raise StillThere("the node seems to be empty")
 
 
+def give_up_the_copies_of(cluster, nodes):
+    """As the logs of their heirs advise."""
+    for node in nodes:
+        eventually(lambda: f"farlist retire --node {node} --give-up-data" in cluster.log_of(node))
+    assert not any(map(cluster.has_served, nodes))
+    for node in nodes:
+        cluster.run("retire", "--node", node, "--give-up-data")
+        eventually(lambda: cluster.has_served(node))
+
+
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
     cluster = deploy(4)
     cluster.end_janitor_at_rest()
     reboot_together(cluster, range(3))
-    eventually(lambda: all(record(cluster, f"testimony/{node}") for node in range(3)))
-    assert "farlist retire" in cluster.run("status")
-    for said, code in retire_together(cluster, range(3), "--give-up-data"):
-        assert code == 0, said
-    eventually(lambda: all(map(cluster.has_served, range(3))))
+    give_up_the_copies_of(cluster, range(3))
 
     cluster.start_janitor()
     cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
@@ -86,13 +94,33 @@ def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dump
     assert (cluster.folder / "dump").exists()
 
 
+def test_copies_of_the_disks_of_two_silent_partners_cost_no_list(deploy, tmp_path, monkeypatch):  # noqa: F811
+    """The copies have the latest beats, and are started at the same addresses. So it looks like a reboot of both."""
+    cluster = deploy(3)
+    cluster.end_janitor_at_rest()
+    copied = 0, 1
+    cluster.freeze(*copied)
+    for node in copied:
+        lock_of(cluster.nodes[node]).unlink()
+        shutil.copytree(votes_of(cluster, node), tmp_path / "copies" / votes_of(cluster, node).name)
+    monkeypatch.setenv("STATE_DIRECTORY", str(tmp_path / "copies"))
+    heirs = [Newcomer(cluster, tmp_path, node, "--listen", "127.0.0.1:0") for node in copied]
+    eventually(lambda: all(heir.has_served() or "may be a copy" in heir.log.read_text() for heir in heirs))
+    assert not any(heir.has_served() for heir in heirs)
+
+    cluster.thaw(*copied)
+    eventually(lambda: all(heir.has_served() or heir.process.poll() is not None for heir in heirs))
+    cluster.start_janitor()
+    await_service(cluster)
+
+
 def leave_a_stale_node(cluster):
     """Node 0 wakes beside an etcd from before it was retired. Node 1, which knew, has lost its power."""
     cluster.janitor.kill()
     give_the_seats_time_to_pass()
     cluster.freeze(0)
     cluster.back_up_etcd("backup")
-    cluster.run("retire", "--node", 0)
+    cluster.run("retire", "--node", 0, "--trust-etcd")
     power_off(cluster, 1)
     cluster.start_etcd("backup")
     cluster.thaw(0)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import walk_lines
+from harness import command_line, walk_lines
 from stall import resume, stall  # noqa: F401
 
 HEADER = "at_ns,gateway,list,op,price,time,id,value\n"
@@ -131,3 +131,30 @@ def test_numbered_traces_can_be_put_end_to_end(up, tmp_path, column, cell):
     trace.write_text("".join(f"{column},{HEADER}{cell},0,0,a,insert,{price},0,0,1\n" for price in (5, 6)))
     cluster.run("replay", trace)
     assert cluster.script(["walk a"]) == ["entry 5 0 0 1", "entry 6 0 0 1", "end 2"]
+
+
+def test_orders_get_their_accounts_and_other_columns_are_named(up, tmp_path):
+    (tmp_path / "trace.csv").write_text(HEADER.strip() + ",account,venue\n0,0,asks,insert,995,1,7,100,42,XNAS\n")
+    cluster = up()
+    replay = cluster.start("replay", tmp_path / "trace.csv", "--speed=0", stderr=subprocess.PIPE)
+    assert "are ignored: venue\n" in replay.communicate()[1] and replay.returncode == 0
+    assert cluster.script(["walk asks"]) == ["entry 995 1 7 100 42", "end 1"]
+
+
+def test_endless_and_long_input_is_refused_in_little_memory(up, tmp_path):
+    cluster = up()
+    trace = tmp_path / "long.csv"
+    with trace.open("w") as file:
+        file.write(HEADER)
+        file.writelines(f"0,0,a,insert,1,1,{n},1\n" for n in range(1_500_000))
+        file.write("bad\n")
+    where = ["--cluster", cluster.address]
+    for words, cause in [
+        (["replay", trace, *where], "line 1500002"),
+        (["replay", "/dev/zero", *where], "zero byte"),
+        (["restore", "/dev/zero", *where], "not a farlist dump"),
+        (["floor", "/dev/zero"], "no workload"),
+    ]:
+        limited = ["prlimit", f"--data={100 << 20}", "--fsize=200000000", *command_line(*words)]
+        done = subprocess.run(limited, capture_output=True, text=True)
+        assert done.returncode == 2 and cause in done.stderr, done.stderr

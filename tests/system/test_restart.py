@@ -5,6 +5,7 @@ import secrets
 import signal
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -39,6 +40,11 @@ def found(unfounded):
 
 def stop(cluster, node):
     cluster.nodes[node].terminate()
+    assert cluster.nodes[node].wait(PATIENCE_S) == 0, cluster.log_of(node)
+
+
+def quit_at_once(cluster, node):
+    cluster.nodes[node].send_signal(signal.SIGQUIT)
     assert cluster.nodes[node].wait(PATIENCE_S) == 0, cluster.log_of(node)
 
 
@@ -109,24 +115,47 @@ def test_a_rolling_restart_loses_nothing_with_the_embedded_directory(up, transpo
     assert_nothing_lost(cluster)
 
 
-def test_the_last_copies_are_given_up_only_at_a_second_signal(found):
+def test_the_last_copies_are_given_up_only_at_sigquit(found):
     cluster = found(2)
     stop(cluster, 0)
     cluster.nodes[1].terminate()
     await_words(cluster, 1, "might be lost without it")
     assert [node["leaving"] for node in cluster.status()["nodes"]] == [False, True]
+    for number in signal.SIGTERM, signal.SIGINT, signal.SIGTERM:
+        cluster.nodes[1].send_signal(number)
+        with pytest.raises(subprocess.TimeoutExpired):
+            cluster.nodes[1].wait(1)
     assert cluster.script(["walk a"]) == walk_lines(PRICES)
-    stop(cluster, 1)
-    assert "second signal, and gives up" in cluster.log_of(1)
+    quit_at_once(cluster, 1)
+    assert "SIGQUIT, and gives up" in cluster.log_of(1)
 
 
-def test_a_node_waits_for_etcd_unless_it_has_a_second_signal(found):
+def test_a_node_that_is_signalled_all_the_time_ends_in_order(found):
+    cluster = found(3)
+    eventually(lambda: cluster.nodes[0].terminate() or cluster.nodes[0].poll() is not None)
+    assert cluster.nodes[0].returncode == 0 and "gives up" not in cluster.log_of(0)
+    cluster.start_node(0)
+    assert_nothing_lost(cluster)
+
+
+def test_a_node_stops_in_order_after_its_secrets_file_was_replaced(found, tmp_path):
+    cluster = found(3)
+    old = (tmp_path / "secret").read_text()
+    (tmp_path / "secret").write_text(secrets.token_hex())
+    stop(cluster, 0)
+    (tmp_path / "secret").write_text(old)
+    assert cluster.status()["nodes"][0]["retired"]
+    cluster.start_node(0)
+    assert_nothing_lost(cluster)
+
+
+def test_a_node_waits_for_etcd_unless_it_has_sigquit(found):
     cluster = found(4)
     cluster.end_member(0)
     for node in 0, 1:
         cluster.nodes[node].terminate()
         await_words(cluster, node, "cannot tell whether it is needed")
-    stop(cluster, 1)
+    quit_at_once(cluster, 1)
     assert cluster.nodes[0].poll() is None
     cluster.come_back(0, "disk0")
     cluster.start_node(1)
@@ -171,7 +200,7 @@ def test_a_witness_stays_while_its_vote_is_needed(found):
     assert_nothing_lost(cluster)
 
 
-def test_a_whole_cluster_stops_at_the_second_signal(found):
+def test_a_whole_cluster_stops_at_sigquit(found):
     cluster = found(3)
     end_janitor(cluster)
     for process in cluster.nodes.values():
@@ -179,9 +208,32 @@ def test_a_whole_cluster_stops_at_the_second_signal(found):
     for node in cluster.nodes:
         await_words(cluster, node, "has a signal")
     for process in cluster.nodes.values():
-        process.terminate()
+        process.send_signal(signal.SIGQUIT)
     for process in cluster.nodes.values():
-        assert process.wait(PATIENCE_S) in (0, -signal.SIGTERM)  # The first may just have been exiting anyway.
+        assert process.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.long
+def test_an_overlooked_janitor_does_not_harm_the_next_cluster_of_the_name(found):
+    cluster = found(4)
+    dump = cluster.folder / "dump"
+    cluster.run("dump", dump)
+    for node in cluster.nodes:
+        quit_at_once(cluster, node)
+    cluster.await_status(lambda status: status["homes_lost"])
+    time.sleep(3)  # So that the old janitor has seen it too.
+    cluster.etcdctl(0, "del", "--prefix", "/farlist/floor/").check_returncode()
+    for node in range(4):
+        cluster.start_node(node)
+    cluster.run("init", "--nodes", 4, "--memory-mib", 4)
+    cluster.start("janitor")
+    cluster.run("restore", dump)
+    cluster.run("drain", "--node", 3, "--wait-s", PATIENCE_S)
+    until = time.monotonic() + 8
+    while time.monotonic() < until:
+        status = cluster.status()
+        assert status["homes_lost"] == 0 and all(node["state"] == "up" for node in status["nodes"][:3])
+    assert cluster.script(["walk a"]) == walk_lines(PRICES)
 
 
 def test_a_restart_leaves_an_operators_drain_as_it_was(found):

@@ -9,6 +9,7 @@ from deployment import NAMES, ask_all, deploy, group_of, on_machine, pids  # noq
 from harness import eventually, long, send
 from stall import resume, stall  # noqa: F401
 from test_interrupted_shutdowns import as_etcd_spells
+from test_ledgers import power_off, record
 from test_twins import clone_lock_of
 
 
@@ -33,6 +34,8 @@ def test_retire_refuses_what_may_be_a_last_copy(deploy):  # noqa: F811
     cluster.freeze(0, 1)
     for said, code in retire_together(cluster, [0, 1]):
         assert code == 2 and "--give-up-data" in said, said
+    for said, code in retire_together(cluster, [0, 1], "--trust-etcd"):
+        assert code == 2 and "last current copy" in said, said
     cluster.thaw(0, 1)
     cluster.start_janitor()
     assert not any(node["retired"] for node in cluster.await_protection()["nodes"])
@@ -120,12 +123,46 @@ def test_retired_nodes_that_live_on_answer_nothing_though_their_client_is_cut_of
 
 
 @pytest.mark.long
+def test_retire_does_not_count_on_a_witness_that_was_retired_and_lives_on(nft, deploy):  # noqa: F811
+    """Node 0 never meets its fence, and goes on voting for node 1."""
+    cluster = deploy(2)
+    cluster.janitor.kill()
+    etcd, first, second = (address.rpartition(":")[2] for address in (cluster.member, *cluster.listen.values()))
+    eventually(lambda: " m1 " in record(cluster, "leases/0") and " m0 " in record(cluster, "leases/1"))
+    nft("add table inet t; add chain inet t out { type filter hook output priority 0; }")
+    nft(f"add rule inet t out meta skgid {{ {group_of(0)}, {group_of(1)} }} tcp dport {etcd} drop")
+    nft(f"add rule inet t out meta skgid {group_of(0)} tcp dport {second} drop")
+    nft(f"add rule inet t out meta skgid 0 tcp dport {first} drop")
+    cluster.run("retire", "--node", 0, "--give-up-data")
+    nft(f"add rule inet t out meta skgid 0 tcp dport {second} drop")
+    assert "only 0 of its 1 witnesses answer" in cluster.run("retire", "--node", 1, "--give-up-data", exits=2)
+
+
+@pytest.mark.long
+def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended(deploy, tmp_path):  # noqa: F811
+    cluster = deploy(4)
+    cluster.end_janitor_at_rest()
+    cluster.freeze(0, 1, 2)
+    for node in range(3):
+        power_off(cluster, node, loses_disk=True)
+    assert [code for _, code in retire_together(cluster, range(3), "--give-up-data", "--has-ended")] == [0, 0, 0]
+    cluster.start_janitor()
+    cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
+    cluster.run("accept", "--last-copy")
+    gateway = cluster.shell()
+    answers = [gateway.ask(f"find {name} 0 0 0") for name in NAMES]
+    assert "ok 0" in answers and all(answer.startswith(("ok 0", "error lost")) for answer in answers)
+    cluster.run("dump", "--partial", tmp_path / "dump", exits=1)
+    assert (tmp_path / "dump").exists()
+
+
+@pytest.mark.long
 def test_retire_gives_up_an_unneeded_node_whose_witnesses_have_all_been_restarted(deploy):  # noqa: F811
     cluster = deploy(4)
     cluster.freeze(3)  # Unlike a kill, this leaves no proof on this host.
     for node in 0, 1:
         cluster.await_protection()
-        for stop in signal.SIGTERM, signal.SIGINT:  # There is no room to hand on its copies.
+        for stop in signal.SIGTERM, signal.SIGQUIT:  # There is no room to hand on its copies.
             cluster.nodes[node].send_signal(stop)
         assert cluster.nodes[node].wait() == 0
         cluster.start_node(node)

@@ -15,7 +15,10 @@ SMALL += ["gateways.rate=2000", "checkers.rate=10000", "warmup_seconds=0"]
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("part, rival", [("light", "shards"), ("light-stalls", "a lock")])
+@pytest.mark.parametrize(
+    "part, rival",
+    [("light", "shards"), ("deployed-light", "shards"), ("deployed-light", "farlist"), ("light-stalls", "a lock")],
+)
 def test_a_rival_gives_right_answers(part, rival):
     command = [sys.executable, COMPARE, "--programs", BUILD / "bin", part, "--repeats=1"]
     command += ["--only", rival, *(f"--set={setting}" for setting in SMALL)]

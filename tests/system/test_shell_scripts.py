@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import resource
 import signal
 import subprocess
 import time
@@ -22,7 +23,7 @@ def test_blank_lines_comments_and_letter_case_change_nothing(up):
 
 
 def test_a_hash_within_a_word_begins_no_comment(up):
-    answers = up().script(["create a", "insert a 1 2 3 4#0", "create b#", "quit now", "walk a"])
+    answers = up().script(["create a", "insert a 1 2 3 4#0", "locate a 0#", "quit now", "walk a"])
     assert [answer[:13] for answer in answers] == ["ok", *["error invalid"] * 3, "end 0"]
 
 
@@ -182,3 +183,13 @@ def test_an_answer_does_not_wait_for_more_commands(up):
 @pytest.mark.parametrize("number", [0, 1025])
 def test_in_flight_has_limits(up, number):
     assert "--in-flight" in up().run("shell", "--in-flight", number, exits=2)
+
+
+def test_a_command_costs_no_more_because_more_are_in_flight(up):
+    cluster, seconds = up(), {}
+    cluster.perform(["create a"])
+    for in_flight in 16, 1024:
+        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+        overlapped(cluster, (f"find a {price} 1 1" for price in range(100_000)), in_flight)
+        seconds[in_flight] = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
+    assert seconds[1024] < 3 * seconds[16]

@@ -43,7 +43,7 @@ def save_under_load(cluster, file):
             eventually(lambda: all(len(gateway.resting) > 300 for gateway in gateways))
             assert not any(end.done() for end in ends)
             cluster.run("down", "--save", file)
-            assert {end.result() for end in ends} <= {"unavailable", "unknown", "lost"}
+            assert {end.result() for end in ends} <= {"unavailable", "unknown", "lost", "disconnected"}
         finally:
             for gateway in gateways:
                 gateway.shell.process.kill()

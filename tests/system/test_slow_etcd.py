@@ -1,6 +1,7 @@
-"""An etcd that answers everything, but late, beside nodes that need its vote."""
+"""An etcd that answers late, or comes and goes, beside nodes that need it."""
 
 import contextlib
+import itertools
 import socket
 import socketserver
 import threading
@@ -10,13 +11,16 @@ import pytest
 
 import deployment
 from deployment import deploy  # noqa: F401
-from harness import free_ports
+from harness import eventually, free_ports
 
 pytestmark = pytest.mark.long
 
 
 class Delayer(socketserver.BaseRequestHandler):
-    """Passes a connection on to its server's `target`, and holds the requests back for its `delay_s`."""
+    """Passes a connection on to its server's `target`, and holds the requests back for its `delay_s`.
+
+    It hangs up on those for which its server's `fates` give false.
+    """
 
     def handle(self):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as etcd:
@@ -28,6 +32,8 @@ class Delayer(socketserver.BaseRequestHandler):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 if data.startswith(b"POST "):
+                    if not next(self.server.fates):
+                        break
                     time.sleep(self.server.delay_s)
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
@@ -46,7 +52,7 @@ def way_to_etcd(monkeypatch):
             return start(cluster, command, *arguments, **how)
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", *free_ports(1)), Delayer) as proxy:
-        proxy.daemon_threads, proxy.delay_s = True, 0
+        proxy.daemon_threads, proxy.delay_s, proxy.fates = True, 0, itertools.repeat(True)
         monkeypatch.setattr(deployment.Deployment, "start", start_behind_proxy)
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         yield proxy
@@ -63,3 +69,18 @@ def test_the_last_machine_serves_a_dump_beside_a_slow_etcd(way_to_etcd, deploy, 
     for options in [], ["--partial"]:
         cluster.run("dump", tmp_path / "after", *options)
         assert (tmp_path / "after").read_bytes() == (tmp_path / "before").read_bytes()
+
+
+def test_a_node_waits_for_an_etcd_that_fails_at_any_step_of_its_start(way_to_etcd, deploy):  # noqa: F811
+    """Each time that etcd comes back, it serves one request more, and then refuses all the tries of the next."""
+    cluster = deploy(2, neighbours=(0, 1, 2))
+    cluster.freeze(0, 1)  # So that the requests are those of the new node.
+    spells = ([True] * served + [False] * 8 for served in range(1, 30))
+    way_to_etcd.fates = itertools.chain([fate for spell in spells for fate in spell], itertools.repeat(True))
+    cluster.start_node(2)
+    eventually(lambda: cluster.has_served(2))
+    assert "Starting again" in cluster.log_of(2)
+    way_to_etcd.fates = itertools.repeat(True)
+    cluster.thaw(0, 1)
+    cluster.await_status(lambda status: status["nodes"][2]["homes"])
+    cluster.assert_whole()

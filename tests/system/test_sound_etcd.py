@@ -50,12 +50,13 @@ def test_a_member_that_rejoins_with_a_higher_version_of_the_head_makes_no_copies
     cluster.assert_new_clients_are_served()
 
 
-def test_a_plain_retire_needs_no_majority_in_a_cluster_of_up(up):
+def test_the_operators_word_stands_for_a_majority_in_a_cluster_of_up(up):
     cluster = up(nodes=2, transport="tcp", directory="etcd")
     cluster.perform(["create a", *inserts("a", range(50))])
     give_the_seats_time_to_pass()
     send(signal.SIGSTOP, cluster.nodes_of("m1"))
-    cluster.run("retire", "--node", 1)
+    assert "--trust-etcd" in cluster.run("retire", "--node", 1, exits=2)
+    cluster.run("retire", "--node", 1, "--trust-etcd")
     cluster.await_status(lambda status: status["nodes"][0]["state"] == "up")
     assert cluster.script(["walk a"]) == walk_lines(range(50))
 

@@ -2,7 +2,9 @@
 
 import base64
 import json
+import os
 import select
+import shutil
 import signal
 import socket
 import socketserver
@@ -22,7 +24,8 @@ from test_one_sided_cuts import GROUP, IN_GROUP
 NAMES = [f"list{n}" for n in range(40)]
 PRICES = range(3)
 # As on another machine, even a clone of this one: the same boot id and network, but other files.
-ELSEWHERE = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /dev/shm && exec "$@"', "sh"]
+ON_AN_EMPTY_HOST = 'mount -t tmpfs tmpfs /dev/shm && STATE_DIRECTORY=/dev/shm exec "$@"'
+ELSEWHERE = ["unshare", "--mount", "sh", "-c", ON_AN_EMPTY_HOST, "sh"]
 
 
 def fill(cluster):
@@ -200,6 +203,8 @@ def reboot_node_0(cluster):  # noqa: F811
     incarnation = int(base64.b64decode(ask_etcd(cluster, "nodes/0")["value"]).split(b"\t")[2])
     [lock] = Path("/dev/shm").glob(f"farlist-node-{incarnation:016x}*")
     lock.unlink()
+    for votes in Path(os.environ["STATE_DIRECTORY"]).glob("farlist-votes-*-0"):
+        shutil.rmtree(votes)
     return address
 
 
@@ -226,7 +231,7 @@ def test_retire_does_not_take_an_heir_for_a_sign_of_life(cluster, tmp_path):  # 
 
 
 class FailsAtThePutOfANode(socketserver.BaseRequestHandler):
-    """A way to etcd on which that put still arrives, but no more answers do."""
+    """A way to etcd on which that put still arrives, but no more answers do, until it is mended."""
 
     def handle(self):
         with socket.create_connection(self.server.etcd) as etcd:
@@ -235,23 +240,33 @@ class FailsAtThePutOfANode(socketserver.BaseRequestHandler):
                 if not (data := source.recv(1 << 16)):
                     return
                 (self.request if source is etcd else etcd).sendall(data)
-                if b'"request_put":{"key":"' + base64.b64encode(b"/farlist/floor/nodes/0") in data:
-                    self.server.failed = True
+                is_the_put = b'"request_put":{"key":"' + base64.b64encode(b"/farlist/floor/nodes/0") in data
+                if is_the_put and not self.server.has_tripped:
+                    self.server.failed = self.server.has_tripped = True
                     etcd.recv(1)
 
 
-def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(cluster, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("heir", ["another process", "the same process"])
+def test_a_node_that_never_heard_that_it_was_registered_leaves_proof_of_its_end(cluster, tmp_path, heir):  # noqa: F811
     found_and_kill_node_0(cluster)
     before = ask_etcd(cluster, "nodes/0")
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), FailsAtThePutOfANode) as way:
         way.etcd, way.failed, way.daemon_threads = cluster.etcd.removeprefix("http://").split(":"), False, True
         threading.Thread(target=way.serve_forever, daemon=True).start()
-        Cluster(f"etcd://127.0.0.1:{way.server_address[1]}/floor").run(
-            "node", "--id", 0, "--machine", "m0", "--memory-mib", 4, exits=2
-        )
+        way.has_tripped = False
+        behind_it = Cluster(f"etcd://127.0.0.1:{way.server_address[1]}/floor")
+        behind_it.children = cluster.children
+        node = Newcomer(behind_it, tmp_path, 0)
+        eventually(lambda: "Starting again" in node.log.read_text())
+        eventually(lambda: ask_etcd(cluster, "nodes/0") != before)
+        if heir == "another process":
+            node.process.terminate()
+            node.process.wait()
+            node = Newcomer(cluster, tmp_path, 0)
+        else:
+            way.failed = False
+        assert not node.waits()
         way.shutdown()
-    eventually(lambda: ask_etcd(cluster, "nodes/0") != before)
-    assert not Newcomer(cluster, tmp_path, 0).waits()
 
 
 def test_a_copy_of_a_nodes_lock_does_not_prove_its_end(up, tmp_path):

@@ -100,7 +100,7 @@ def outrun(number, locks):
     """Puts a later beat than a frozen node's own into the ledgers of all nodes, and gives it."""
     beat = read_word(locks[number], OWN_BEAT_IN_LOCK) + 100 * ONE_BEAT
     for witness in locks:
-        write_word(witness, BEATS_IN_LOCK + 16 * number, beat)
+        write_word(witness, BEATS_IN_LOCK + 24 * number, beat)
     return beat
 
 
@@ -155,7 +155,7 @@ class TwoHosts(Cluster):
         beats = {number: read_word(self.locks[number], OWN_BEAT_IN_LOCK) for number in numbers}
         for witness in self.locks:
             for number, beat in beats.items():
-                write_word(witness, BEATS_IN_LOCK + 16 * number, beat)
+                write_word(witness, BEATS_IN_LOCK + 24 * number, beat)
 
     def kill_twin(self):
         self.make_twin(0)

@@ -1,13 +1,15 @@
 """Homes whose last copy cannot be proved current, and `accept`."""
 
 import base64
+import signal
 import time
 
 import pytest
 
-from deployment import NAMES, deploy  # noqa: F401
-from harness import walk_lines
+from deployment import NAMES, deploy, pids  # noqa: F401
+from harness import eventually, send, walk_lines
 from stall import resume, stall  # noqa: F401
+from test_disasters import names_after
 from test_recover import CHRONICLE_S
 
 pytestmark = pytest.mark.long
@@ -49,3 +51,48 @@ def test_an_accept_that_another_overtakes_blames_no_node(deploy, stall, verdict)
     assert not cluster.run("accept", verdict).startswith("0 ")
     assert resume(slower)[0] == 0
     assert cluster.status()["homes_unproven"] == 0
+
+
+def test_stale_copies_are_accepted_without_damage_and_every_list_that_lost_updates_is_named(deploy):  # noqa: F811
+    """While etcd is away, node 0 freezes and its homes fail over. Two others then die with what it has missed."""
+    cluster = deploy(4, neighbours=range(4))
+    books = {}
+
+    def change(shell, name, verb, price):
+        line = f"insert {name} {price} 0 0 {price}" if verb == "insert" else f"cancel {name} {price} 0 0"
+        eventually(lambda: shell.ask(line) in ("ok", "exists", "absent"))
+        (books[name].add if verb == "insert" else books[name].discard)(price)
+
+    gateway = cluster.gateway()
+    for name in NAMES:
+        books[name] = {0}
+        for price in range(10, 60, 10):
+            change(gateway, name, "insert", price)
+    cluster.end_janitor_at_rest()
+    send(signal.SIGSTOP, pids([cluster.etcd]))
+    cluster.freeze(0)
+    for name in NAMES:
+        for verb, price in ("insert", 15), ("cancel", 20), ("insert", 45), ("cancel", 50):
+            change(gateway, name, verb, price)
+    gateway.process.kill()
+    cluster.kill(1, 2)
+    cluster.thaw(0)
+    send(signal.SIGCONT, pids([cluster.etcd]))
+    cluster.start_janitor()
+    for node in 1, 2:
+        cluster.start_node(node)
+    cluster.await_status(lambda status: status["homes_unproven"] and not status["homes_out_of_reach"])
+
+    named = names_after("Lists that may have lost updates", cluster.run("accept", "--last-copy"))
+    cluster.await_mirrors()
+    shell, undone = cluster.shell(), set()
+    for name in NAMES:
+        entries, end = shell.walk(name)
+        if end.startswith("error lost"):
+            continue
+        assert end == f"end {len(entries)}"
+        if entries != [(price, 0, 0, price) for price in sorted(books[name])]:
+            undone.add(name)
+    assert undone <= named
+    checked = cluster.run("check", exits=1 if cluster.status()["homes_lost"] else 0)
+    assert not any(sign in checked for sign in (" leads ", "leaked", "differs")), checked

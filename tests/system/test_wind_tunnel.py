@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -56,3 +57,20 @@ def test_bad_input_is_refused(arguments, complaint):
     refused = blow(*arguments)
     assert refused.returncode == 2
     assert complaint in refused.stderr
+
+
+def test_a_trace_is_played_and_its_lists_are_checked(tmp_path):
+    root, trace, report = Path(__file__).parents[2], tmp_path / "flow.csv", tmp_path / "report.json"
+    subprocess.run([sys.executable, root / "bench/real_shaped.py", trace, "--rows", "3000"], check=True)
+    command = [BUILD / "bin/wind_tunnel", root / "bench/tunnel/replay.toml", "--play", trace, "--report", report]
+    done = subprocess.run([*command, "--round-trip-ms", "2", "--trace"], capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+    assert "HarrisList::" in done.stdout.partition(" inserts: ")[2]
+    told = json.loads(report.read_text())
+    assert told["updates"]["errors"] == 0
+    assert told["inserts"]["count"] == trace.read_text().count(",insert,")
+    assert (told["check"]["final_lists"], told["check"]["violations"]) == (2, 0)
+
+    trace.write_text(trace.read_text().replace("insert", "inserts", 1))
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert refused.returncode == 2 and "flow.csv" in refused.stderr

@@ -1,6 +1,6 @@
 farlist_test(tunnel_test SOURCES scene_test.cc tunnel_test.cc LIBRARIES tunnel SHARDS 4)
 target_compile_definitions(tunnel_test PRIVATE WORKLOADS="${PROJECT_SOURCE_DIR}/workloads")
-likely_to_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateBesideASlowMachine "updates have failed")
-likely_to_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateFromAColdStartOnASlowNetwork
+may_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateBesideASlowMachine "updates have failed")
+may_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateFromAColdStartOnASlowNetwork
   "updates have failed")
-likely_to_fail(tunnel_test BusyList.DISABLED_IsWalkedInTimeByASlowMachine "walks took seconds")
+may_fail(tunnel_test BusyList.DISABLED_IsWalkedInTimeByASlowMachine "walks took seconds")

@@ -64,6 +64,15 @@ TEST(Tunnel, SlowMachinesAndNarrowLinksLengthenIt) {
   EXPECT_GT(round_trip({.node_mb_s = 1}), 1.1 * usual);
 }
 
+// A deadline has time for about ten round trips.
+TEST(Tunnel, ListsAreFilledOverAVerySlowNetwork) {
+  const Report report =
+      blow({.weather = {.round_trip_ms = 100}, .slow_fill = true},
+           {"books.sides=1", "books.deepest=1500", "gateways.count=20", "gateways.rate=20"});
+  EXPECT_GT(report["answers"]["unavailable"], 0);
+  EXPECT_EQ(report["check"]["violations"], 0);
+}
+
 TEST(Tunnel, RampHalvesWhatIsOffered) {
   const Report report = blow({}, {"warmup_seconds=0", "seconds=4", "ramp_seconds=4"});
   EXPECT_NEAR(report["updates"]["offered_per_s"], 300, 60);

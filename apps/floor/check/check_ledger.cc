@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
@@ -19,6 +20,14 @@ class OrderLines {
     if (line.kind == LineKind::kKept || line.kind == LineKind::kInDoubt)
       acknowledged_revision_ = line.revision;
     if (line.kind == LineKind::kPresent) present_revision_ = line.revision;
+  }
+
+  // Whether the order is gone, or was missed, though no fill may have cancelled it.
+  bool needs_a_fill(bool list_was_read) const {
+    if (of(LineKind::kFilled) + of(LineKind::kFillInDoubt) + of(LineKind::kPresent) > 0)
+      return false;
+    const bool is_gone = of(LineKind::kMissed) > 0 || (list_was_read && of(LineKind::kKept) > 0);
+    return of(LineKind::kUnseen) > 0 || (is_gone && of(LineKind::kInDoubt) == 0);
   }
 
   void check(const LedgerLine& about, bool list_was_read, CheckResult& result) const {
@@ -53,7 +62,7 @@ class OrderLines {
  private:
   int of(LineKind kind) const { return lines_.at(static_cast<size_t>(kind)); }
 
-  std::array<int, static_cast<size_t>(LineKind::kUnread)> lines_{};
+  std::array<int, static_cast<size_t>(LineKind::kTakeInDoubt)> lines_{};
   Revision acknowledged_revision_ = 0;
   Revision present_revision_ = 0;
 };
@@ -62,10 +71,12 @@ class OrderLines {
 
 CheckResult check_ledger(std::vector<LedgerLine> ledger) {
   absl::flat_hash_set<BookId> unread;
+  absl::flat_hash_map<BookId, int> takes_in_doubt;
   std::erase_if(ledger, [&](const LedgerLine& line) {
     const bool is_unread = line.kind == LineKind::kUnread || line.kind == LineKind::kUnavailable;
     if (is_unread) unread.insert(line.book);
-    return is_unread;
+    if (line.kind == LineKind::kTakeInDoubt) ++takes_in_doubt[line.book];
+    return is_unread || line.kind == LineKind::kTakeInDoubt;
   });
   const auto subject = [](const LedgerLine& line) { return std::pair(line.order, line.book); };
   std::ranges::sort(ledger, {}, subject);
@@ -77,7 +88,11 @@ CheckResult check_ledger(std::vector<LedgerLine> ledger) {
     for (; line != ledger.end() && subject(*line) == subject(first); ++line) {
       lines.add(*line);
     }
-    lines.check(first, !unread.contains(first.book), result);
+    const bool was_read = !unread.contains(first.book);
+    if (lines.needs_a_fill(was_read) && takes_in_doubt[first.book]-- > 0) {
+      lines.add({.kind = LineKind::kFillInDoubt});
+    }
+    lines.check(first, was_read, result);
   }
   return result;
 }

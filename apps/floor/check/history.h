@@ -11,7 +11,8 @@ namespace farlist::floor {
 // One call on a sampled list. `began` is no later than the call, and `ended` no earlier than its
 // answer. Every order has an ID of its own, so an ID names a key.
 struct Operation {
-  enum class Kind : uint8_t { kInsert, kCancel, kFirst, kReplace };
+  // Only a gateway's log has a kTake. It is checked as a kFirst, beside a kCancel.
+  enum class Kind : uint8_t { kInsert, kCancel, kFirst, kReplace, kTake };
   enum class Outcome : uint8_t {
     kInDoubt,  // `unknown`, or no answer at all.
     kOk,
@@ -54,7 +55,8 @@ struct History {
   std::vector<Operation> operations;
   std::vector<WalkRecord> walks;    // Each walker's are in the order in which it made them.
   std::vector<ShownOrder> changes;  // A replaced order is removed, and added in its new revision.
-  // A gateway's log was full from this time on, so nothing that ended later can be checked.
+  // A gateway's log was full from this time on, or it does not know what it has taken. So nothing
+  // that ended later can be checked.
   Nanos complete_until = kNever;
 };
 
@@ -72,6 +74,7 @@ struct LedgerLine {
     kPresent,         // The last walk of the list showed it.
     kUnseen,          // A spot check missed it before its gateway began to cancel it.
     kVoid,            // A line to ignore: its fill's cancel changed nothing.
+    kTakeInDoubt,     // A take may have taken any one order of `book`. `order` is unused.
     kUnread,          // The last walk of `book` failed. `order` is unused.
     kUnavailable,     // Likewise, but only since something was out of reach.
   };

@@ -44,16 +44,15 @@ class Replay {
   Replay(const Trace& trace, const ReplayOptions& options)
       : address_(options.address),
         replay_{trace, options.gateways, options.speed, arena_.array<List>(trace.lists.size()),
-                arena_.array<std::atomic<bool>>(trace.rows.size())},
+                arena_.array<std::atomic<bool>>(trace.rows)},
         start_(arena_.make<std::atomic<Nanos>>(kNever)) {}
 
   // A rough guess, which only sets the scale of the timeline.
   double expected_seconds() const {
     constexpr double kSlowRowsPerSecond = 10'000;
-    const std::vector<Row>& rows = replay_.trace.rows;
-    const double paced =
-        replay_.speed == 0 || rows.empty() ? 0 : to_seconds(rows.back().at) / replay_.speed;
-    return 1 + std::max(paced, static_cast<double>(rows.size()) / kSlowRowsPerSecond);
+    const Trace& trace = replay_.trace;
+    const double paced = replay_.speed == 0 ? 0 : to_seconds(trace.length) / replay_.speed;
+    return 1 + std::max(paced, static_cast<double>(trace.rows) / kSlowRowsPerSecond);
   }
 
   Answer<void> run(Results& results) {
@@ -102,8 +101,7 @@ class Replay {
     state->worker.number = number;
     const auto body = [this, state](AsyncClient& client) -> Answer<void> {
       client.run(await_start(client, state->worker, start_));
-      run_replayer(replay_, schedule(), *state, client);
-      return {};
+      return Replayer(replay_, schedule(), *state, client).run();
     };
     return workers_.emplace_back(fmt::format("gateway {}", number), state->worker, address_, body)
         .start();
@@ -113,7 +111,7 @@ class Replay {
   // would wait for its rows for ever.
   Answer<void> follow() {
     constexpr Nanos kPollPeriod = 20 * kMillisecond;
-    ProgressBar bar(replay_.trace.rows.size());
+    ProgressBar bar(replay_.trace.rows);
     for (bool running = true; running;) {
       FARLIST_TRY(sleep_until(monotonic_now() + kPollPeriod));
       running = false;

@@ -13,6 +13,8 @@
 
 #include <fmt/format.h>
 
+#include "floor/replay/text.h"
+
 namespace farlist::floor {
 namespace {
 
@@ -22,7 +24,9 @@ constexpr size_t kLastLineOfAHeader = 1000;
 // The rows that are not empty, one after the other, as libcsv splits them.
 class Records {
  public:
-  Records(std::string_view text, char separator) : rest_(text) {
+  // They go on in `more`, if that is given.
+  Records(std::string_view text, char separator, TextPieces* more = nullptr)
+      : rest_(text), more_(more) {
     csv_init(&parser_, CSV_REPALL_NL);
     csv_set_delim(&parser_, separator);
   }
@@ -31,8 +35,9 @@ class Records {
   ~Records() { csv_free(&parser_); }
 
   bool next() {
-    while (!rest_.empty()) {
+    while (has_text()) {
       read_record();
+      if (!outcome) return false;
       if (!std::ranges::all_of(cells, &std::string::empty)) return true;
     }
     return false;
@@ -41,21 +46,31 @@ class Records {
   std::vector<std::string> cells;
   size_t line = 0;  // Where the row begins.
   bool has_newline = false;
-  bool has_open_quote = false;          // It has taken in the rest of the text.
-  std::vector<std::string_view> lines;  // As the text has them.
+  bool has_open_quote = false;     // It has taken in the rest of the text, or too much.
+  std::vector<std::string> lines;  // As the text has them.
+  Answer<void> outcome;            // Once there is no next row.
 
  private:
+  bool has_text() {
+    if (!rest_.empty() || more_ == nullptr || !outcome) return !rest_.empty();
+    Answer<std::string> piece = more_->next();
+    if (!piece) outcome = failure("line {}: {}", lines_read_ + 1, piece.error());
+    rest_ = piece_ = std::move(piece).value_or("");
+    return !rest_.empty();
+  }
+
   void read_record() {
     cells.clear();
     lines.clear();
     line = lines_read_ + 1;
     has_newline = false;
     // A quoted cell may have several lines.
-    while (!has_newline && !rest_.empty()) {
+    for (size_t bytes = 0; !has_newline && bytes <= kLongestLine && has_text();
+         bytes += lines.back().size()) {
       const size_t end = std::min(rest_.find_first_of("\r\n"), rest_.size() - 1);
       const size_t size = end + (rest_.substr(end, 2) == "\r\n" ? 2 : 1);
       csv_parse(&parser_, rest_.data(), size, add_cell, end_row, this);
-      lines.push_back(rest_.substr(0, size));
+      lines.emplace_back(rest_.substr(0, size));
       rest_.remove_prefix(size);
       ++lines_read_;
     }
@@ -75,6 +90,8 @@ class Records {
 
   csv_parser parser_{};
   std::string_view rest_;
+  TextPieces* more_;
+  std::string piece_;
   size_t lines_read_ = 0;
 };
 
@@ -108,6 +125,7 @@ Header find_header(std::string_view text, std::span<const std::string_view> colu
   return best;
 }
 
+// One that the header lacks has the place after its last.
 Answer<std::vector<size_t>> places_of(const Header& header,
                                       std::span<const std::string_view> columns) {
   if (!header.missing.empty()) {
@@ -122,6 +140,18 @@ Answer<std::vector<size_t>> places_of(const Header& header,
     places.push_back(std::ranges::find(header.names, column) - header.names.begin());
   }
   return places;
+}
+
+// One without a name counts only if it has something.
+std::vector<std::string> ignored_columns(const Header& header, std::span<const size_t> places,
+                                         const std::vector<bool>& is_filled) {
+  std::vector<std::string> ignored;
+  for (size_t i = 0; i < header.names.size(); ++i) {
+    const std::string& name = header.names[i];
+    if (std::ranges::count(places, i) != 0 || (name.empty() && !is_filled[i])) continue;
+    ignored.push_back(name.empty() ? fmt::format("number {}", i + 1) : name);
+  }
+  return ignored;
 }
 
 // A row that counts may begin with a hash too, in a column of its own, but fills more cells.
@@ -293,16 +323,17 @@ class Shifts {
 
 }  // namespace
 
-Answer<void> read_table(std::string_view text, std::span<const std::string_view> columns,
-                        RowTest is_like_a_row, CellsTest is_valid,
-                        const std::function<Answer<void>(const TableRow&)>& visit) {
-  if (text.find('\0') != std::string_view::npos) {
-    return failure("line 1: the file is not UTF-8 text; save it as `CSV UTF-8`");
-  }
-  // Files that were put end to end have a byte order mark and a header each.
-  const std::string clean = absl::StrReplaceAll({text.data(), text.size()}, {{"\ufeff", ""}});
+Answer<std::vector<std::string>> read_table(
+    std::istream& text, std::span<const std::string_view> all_columns, size_t required,
+    RowTest is_like_a_row, CellsTest is_valid,
+    const std::function<Answer<void>(const TableRow&)>& visit) {
+  const std::span<const std::string_view> columns = all_columns.first(required);
+  TextPieces pieces(text);
+  const Answer<std::string> beginning = pieces.next();
+  if (!beginning) return failure("line 1: {}", beginning.error());
+  const std::string& clean = *beginning;
   const Header header = find_header(clean, columns);
-  const Answer<std::vector<size_t>> places = places_of(header, columns);
+  const Answer<std::vector<size_t>> all_places = places_of(header, all_columns);
   if (header.names.empty()) {  // A title's quote may have taken it in.
     for (Records records(clean, header.separator); records.next();) {
       if (find_header(absl::StrReplaceAll(records.cells.back(), {{"\"", ""}}), columns)
@@ -312,16 +343,24 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       if (records.line > kLastLineOfAHeader) break;
     }
   }
-  FARLIST_TRY(places);
-  const size_t needed = std::ranges::max(*places) + 1;
+  if (!header.missing.empty() &&
+      header.names.empty()) {  // A line that is no text may be the cause.
+    const Answer<std::string> more = pieces.next();
+    if (!more) return failure("line {}: {}", std::ranges::count(clean, '\n') + 1, more.error());
+  }
+  FARLIST_TRY(all_places);
+  const std::span<const size_t> places = std::span(*all_places).first(required);
+  const size_t needed = std::ranges::max(places) + 1;
 
-  std::vector<std::string_view> wanted(columns.size());
-  Shifts shifts(header, *places, is_valid);
+  std::vector<std::string_view> wanted(all_columns.size());
+  Shifts shifts(header, places, is_valid);
   // In a column that is not wanted, a row may begin with something like #12.
-  const std::string_view remark_sign = std::ranges::min(*places) == 0 ? "#" : "# ";
+  const std::string_view remark_sign = std::ranges::min(places) == 0 ? "#" : "# ";
   size_t line_with_hash = 0;
   bool hash_may_be_a_remark = false;
-  for (Records records(clean, header.separator); records.next();) {
+  std::vector<bool> is_filled(header.names.size());
+  Records records(clean, header.separator, &pieces);
+  while (records.next()) {
     FARLIST_TRY(check_quotes(records, is_like_a_row));
     if (records.line < header.line && !records.cells.front().starts_with(remark_sign) &&
         hides_a_row(records.lines.front(), is_like_a_row)) {
@@ -336,12 +375,17 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
                      header.names.size());
     }
     TableRow row{.line = records.line, .cells = wanted};
-    for (size_t i = 0; i < columns.size(); ++i) {
-      wanted[i] = cells[(*places)[i]];
-      if (!records.has_newline && (*places)[i] + 1 == cells.size()) row.open_column = i;
+    for (size_t i = 0; i < all_columns.size(); ++i) {
+      const size_t place = (*all_places)[i];
+      const bool is_there = place < std::min(cells.size(), header.names.size());
+      wanted[i] = is_there ? std::string_view(cells[place]) : std::string_view();
+      if (is_there && !records.has_newline && place + 1 == cells.size()) row.open_column = i;
     }
     if (const Answer<void> taken = visit(row)) {
       shifts.add(records);
+      for (size_t i = 0; i < std::min(cells.size(), is_filled.size()); ++i) {
+        if (!cells[i].empty()) is_filled[i] = true;
+      }
       const bool has_hash = cells.front().starts_with('#');
       if (has_hash && line_with_hash == 0) line_with_hash = records.line;
       hash_may_be_a_remark |= !has_hash || cells.front().starts_with("# ");
@@ -349,12 +393,14 @@ Answer<void> read_table(std::string_view text, std::span<const std::string_view>
       return failure("line {}: {}", records.line, taken.error());
     }
   }
+  FARLIST_TRY(records.outcome);
   if (line_with_hash != 0 && hash_may_be_a_remark) {
     return failure(
         "line {}: begins with `#`, and may be a row or a remark; remove the line or the sign",
         line_with_hash);
   }
-  return shifts.check();
+  FARLIST_TRY(shifts.check());
+  return ignored_columns(header, *all_places, is_filled);
 }
 
 }  // namespace farlist::floor

@@ -53,7 +53,8 @@ void UpdateCounters::count(const FinishedUpdate& update, const Schedule& schedul
   TimelineRow& row = timeline[schedule.row_of(update.due)];
   const Nanos wait = counted_wait(update.due, update.done, update.acked);
   kinds[static_cast<size_t>(update.kind)].count(update, wait);
-  if (update.kind == Update::kFill) kinds[static_cast<size_t>(Update::kCancel)].count(update, wait);
+  if (update.kind > Update::kFill) kinds[static_cast<size_t>(Update::kFill)].count(update, wait);
+  if (update.kind >= Update::kFill) kinds[static_cast<size_t>(Update::kCancel)].count(update, wait);
   row.waits.add(wait);
   if (!update.acked) {
     ++errors;

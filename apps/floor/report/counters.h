@@ -73,10 +73,11 @@ class StatsMeter {
   Nanos next_ = 0;
 };
 
-// A fill is a cancel of a list's first entry, and is counted among the cancels too.
-enum class Update : uint8_t { kInsert, kCancel, kReplace, kFill };
-constexpr std::array<std::string_view, 4> kUpdateNames = {"inserts", "cancels", "replaces",
-                                                          "fills"};
+// A fill is a cancel of a list's first entry, and is counted among the cancels too. The last two
+// are counted among both: a fill that has found its entry gone, and one that was made by `take`.
+enum class Update : uint8_t { kInsert, kCancel, kReplace, kFill, kOutraced, kTake };
+constexpr std::array<std::string_view, 6> kUpdateNames = {"inserts", "cancels",  "replaces",
+                                                          "fills",   "outraced", "takes"};
 
 // An update's wait is counted if it fell due in the measured seconds, whenever it ended. Its
 // acknowledgement is counted if it came in them, so that a backlog cannot pass for throughput.

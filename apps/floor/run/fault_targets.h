@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "cluster/local_cluster.h"
 #include "floor/run/worker.h"
+#include "local/local_cluster.h"
 
 namespace farlist::floor {
 

@@ -6,9 +6,9 @@
 #include "base/for_each_concurrently.h"
 #include "client/open_or_create.h"
 #include "client/resolved.h"
-#include "cluster/status.h"
 #include "floor/run/drain_watch.h"
 #include "floor/workers/checked_walk.h"
+#include "status/status.h"
 
 namespace farlist::floor {
 namespace {

@@ -9,8 +9,8 @@
 #include "base/files.h"
 #include "base/remark.h"
 #include "client/connect.h"
-#include "cluster/host_limits.h"
 #include "directory/location.h"
+#include "local/host_limits.h"
 
 namespace farlist::floor {
 namespace {

@@ -6,10 +6,10 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/local_cluster.h"
 #include "floor/report/results.h"
 #include "floor/run/evidence.h"
 #include "floor/run/worker.h"
+#include "local/local_cluster.h"
 
 namespace farlist::floor {
 

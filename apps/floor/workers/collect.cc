@@ -30,6 +30,12 @@ void collect_operations(const GatewayState& gateway, Nanos start, History& histo
     // A gateway may have been killed between noting an answer's time and its outcome.
     operation.ended =
         operation.outcome == Operation::Outcome::kInDoubt ? kNever : operation.ended - start;
+    if (operation.kind == Operation::Kind::kTake) {
+      operation.kind = Operation::Kind::kFirst;
+      if (operation.ended == kNever) {
+        history.complete_until = std::min(history.complete_until, operation.began);
+      }
+    }
     history.operations.push_back(operation);
   }
   if (gateway.operations_full_at != kNever) {

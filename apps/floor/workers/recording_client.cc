@@ -177,6 +177,46 @@ Task<> RecordingClient::fill(PendingUpdate& update, BookId book) {
   }
 }
 
+Task<> RecordingClient::take(PendingUpdate& update, BookId book) {
+  update.order = {.book = book};
+  update.list = shared_.list(book);
+  LedgerLine& line = add_line(update.order, Line::kTakeInDoubt);
+  while (update.pending()) {
+    const Result<Taken> answer = co_await send_take(update);
+    if (answer) log_taken(update, *answer);
+    log_answer(update, answer);
+    if (answer || answer.error() == Error::kAbsent) {
+      update.status = PendingUpdate::Status::kDone;
+    } else {
+      fails_on(answer.error(), update);
+    }
+  }
+  if (update.in_doubt) co_return;
+  store_ordered(line.kind, Line::kVoid);
+  void_lines_.push_back(&line);
+}
+
+Task<Result<Taken>> RecordingClient::send_take(PendingUpdate& update) {
+  if (update.in_doubt) return resolve<Taken>(calls_.client(), update);
+  log_call(Operation::Kind::kTake, update);
+  return calls_.client().take(update.list, INT64_MAX, UINT64_MAX, std::nullopt, &update.cost,
+                              &update.doubt);
+}
+
+// To the history a take is a `first` and a cancel, which both last as long as it does.
+void RecordingClient::log_taken(PendingUpdate& update, const Taken& taken) {
+  update.order.key = taken.key;
+  const std::optional<Revision> revision =
+      revision_of(update.order.book, {taken.key, taken.quantity});
+  if (!revision || taken.left != 0) report(Violation::kGarbage, update.order, "is garbage");
+  update.revision = revision.value_or(0);
+  add_line(update.order, Line::kFilled);
+  if (update.operation == nullptr) return;
+  PendingUpdate cancel = {.clock = update.operation->began, .order = update.order};
+  log_call(Operation::Kind::kCancel, cancel);
+  log_answer(cancel, Result<void>());
+}
+
 // Only an update that has been in doubt goes on after a temporary error, until `give_up_at_`.
 bool RecordingClient::fails_on(Error error, PendingUpdate& update) const {
   update.error = error;

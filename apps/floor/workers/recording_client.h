@@ -66,8 +66,12 @@ class RecordingClient {
 
   // Cancels the book's first entry, whoever inserted it. The task ends when the update has.
   Task<> fill(PendingUpdate& update, BookId book);
+  // The same by one `take` of all of it.
+  Task<> take(PendingUpdate& update, BookId book);
 
  private:
+  Task<Result<Taken>> send_take(PendingUpdate& update);
+  void log_taken(PendingUpdate& update, const Taken& taken);
   void select(PendingUpdate& update, RecordId id) const;
   void log_call(Operation::Kind kind, PendingUpdate& update);
   template <typename T>

@@ -92,13 +92,19 @@ Nanos OrderFlow::next_at_full_rate(Nanos previous) {
 
 Order OrderFlow::next_order(Nanos due, uint64_t serial) {
   const BookId book = market_.draw(random_, due);
-  const auto time = static_cast<uint64_t>(kOpeningTime + due + skew_);
+  const auto tick = std::max<uint64_t>(1, std::llround(settings_.clock_tick_us * kMicrosecond));
+  const auto time = static_cast<uint64_t>(kOpeningTime + due + skew_) / tick * tick;
   return {book, {next_price(book, due), time, order_id(gateway_, serial)}};
 }
 
 Victim OrderFlow::next_victim() {
   if (chance(random_, settings_.fills)) return Victim::kFirst;
   return next_own_victim();
+}
+
+// Without takes it draws nothing, so that a seed gives the flow that it always has.
+bool OrderFlow::next_is_a_take() {
+  return settings_.takes != 0 && chance(random_, settings_.takes);
 }
 
 Victim OrderFlow::next_own_victim() {

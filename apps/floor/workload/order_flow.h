@@ -53,6 +53,7 @@ class OrderFlow {
   // A replace is never of the list's first order, only of the gateway's own.
   Victim next_own_victim();
   Victim next_victim();
+  bool next_is_a_take();
   bool next_is_by_key() { return chance(random_, settings_.cancel_by_key); }
   uint32_t pick(uint32_t among) { return static_cast<uint32_t>(random_.below(among)); }
 

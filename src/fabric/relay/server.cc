@@ -8,9 +8,10 @@ namespace farlist::fabric {
 Answer<std::unique_ptr<Server>> start_tcp_server(const TcpServerSettings& settings,
                                                  NodeMemory& memory, ServerCounters& counters) {
   if (settings.relay.columns == 0) return tcp::start_server(settings, memory, counters, {});
-  const auto make_relay = [&](const tcp::TlsContext& context, tcp::Poller& poller) {
+  const auto make_relay = [&](const tcp::TlsContext& context, tcp::Poller& poller,
+                              const Service& service) {
     return std::make_unique<relay::Relay>(settings.identity, settings.relay, context, poller,
-                                          memory, counters, settings.gate);
+                                          service);
   };
   return tcp::start_server(settings, memory, counters, make_relay);
 }

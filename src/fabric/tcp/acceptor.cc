@@ -165,13 +165,14 @@ void Acceptor::admit(Queue::iterator caller) {
   if (is_short_of_descriptors()) ask_for_room();
   poller_.forget(caller->connection.channel.socket());
   std::optional<NodeId> neighbour;
-  if (const uint32_t id = caller->cipher->psk_identity().caller; id < PskIdentity::kClient)
-    neighbour = id;
+  const uint32_t id = caller->cipher->psk_identity().caller;
+  if (id < PskIdentity::kClient) neighbour = id;
   const bool means_this_process = caller->cipher->psk_identity().incarnation == own_.incarnation;
   {
     const std::scoped_lock lock(mutex_);
     admitted_.push_back({std::move(caller->connection), neighbour,
-                         means_this_process ? Pass::Reach::kAll : Pass::Reach::kLedger});
+                         means_this_process ? Pass::Reach::kAll : Pass::Reach::kLedger,
+                         id == PskIdentity::kKeeper});
   }
   eventfd_write(doorbell_.get(), 1);
   drop(caller);

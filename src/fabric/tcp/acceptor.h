@@ -24,6 +24,7 @@ struct Admitted {
   Connection connection;            // Its first messages may have arrived already.
   std::optional<NodeId> neighbour;  // If the caller is a node, and not a client.
   Pass::Reach reach = Pass::Reach::kAll;
+  bool is_keeper = false;
 };
 
 class Acceptor {

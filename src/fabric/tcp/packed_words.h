@@ -17,6 +17,11 @@ namespace farlist::fabric::tcp {
 constexpr size_t kHistoryWords = 8;
 constexpr size_t kLongestPackedPair = 1 + 2 * (1 + sizeof(uint64_t));
 
+constexpr size_t in_whole_pairs(size_t words) { return words + words % 2; }
+constexpr size_t longest_packed(size_t words) {
+  return in_whole_pairs(words) / 2 * kLongestPackedPair;
+}
+
 // Requires an even number of words, and room for kLongestPackedPair bytes for each pair. Returns
 // the end of what it has written.
 std::byte* pack_words(std::span<const uint64_t> words, std::byte* to);

@@ -6,6 +6,9 @@
 //   frame   | label, 5 bytes | its columns (columns.h) as packed words (packed_words.h) |
 //   label   high to low: | chains 12 | route 11 | the frame's length before packing 17 |
 //
+// Of a frame whose body is packed already (session.h), only the header is packed here. The body
+// follows as it is, and the label's chains are then all ones.
+//
 // Frames of one client and target begin much alike. So both ends keep the first words of the latest
 // frame of each *route*, and those are the history from which the next one is predicted.
 //
@@ -47,6 +50,7 @@ class Packer {
 
  private:
   void pack_frame(std::span<const std::byte> frame);
+  void pack_header(std::span<const std::byte> frame);
 
   RouteHistories histories_;
   FrameQueue block_;
@@ -61,6 +65,9 @@ class Unpacker {
 
  private:
   bool unpack_block(std::span<const std::byte> block, FrameQueue& plain);
+  // Each gives the end of what it has taken from `rest`, or null if that is malformed.
+  const std::byte* unpack_frame(uint64_t label, std::span<const std::byte> rest, std::byte* to);
+  const std::byte* unpack_header(uint64_t label, std::span<const std::byte> rest, std::byte* to);
 
   RouteHistories histories_;
   FrameQueue arrived_;

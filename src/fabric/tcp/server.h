@@ -13,7 +13,7 @@
 namespace farlist::fabric::tcp {
 
 // Takes over the connections that do not carry plain messages: those from other nodes, and those on
-// which a client has sent an extension frame (session.h). It runs on the server's thread.
+// which a client has sent an extension frame (session.h). It runs at the front desk (desk.h).
 class Extension {
  public:
   // It watches its sockets with the server's poller, under tags from this one upwards.
@@ -33,7 +33,8 @@ class Extension {
   virtual Nanos tick(Nanos now) = 0;
 };
 
-using ExtensionFactory = std::function<std::unique_ptr<Extension>(const TlsContext&, Poller&)>;
+using ExtensionFactory =
+    std::function<std::unique_ptr<Extension>(const TlsContext&, Poller&, const Service&)>;
 
 // If `make_extension` is empty, the connections that an extension would take are closed.
 Answer<std::unique_ptr<Server>> start_server(const TcpServerSettings& settings, NodeMemory& memory,

@@ -5,15 +5,7 @@ namespace {
 
 constexpr size_t kMostHeldBytes = 16 * kMaxReplyBytes;  // For one connection.
 
-RegionId first_region_of(std::span<const std::byte> message) {
-  ChainHeader first{};
-  if (message.size() < sizeof(MessageHeader) + sizeof first) return 0;
-  std::memcpy(&first, message.data() + sizeof(MessageHeader), sizeof first);
-  return first.region;
-}
-
-Served run_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
-                  Pass& pass) {
+Served run_frames(PlainBuffers& buffers, Service& service, Pass& pass) {
   for (; buffers.in.front_length() <= kMaxRequestFrameBytes; buffers.in.pop()) {
     const auto frame = buffers.in.front();
     if (!frame) return Served::kAll;
@@ -22,17 +14,14 @@ Served run_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& co
       pass.challenge();
       continue;
     }
-    const RegionId first = pass.ledger() != nullptr ? first_region_of(*frame) : 0;
-    if (!pass.reaches(first)) break;
-    const bool is_exempt = first == kToTheLedger || first == kOnlyProbes;  // G4, G5
-    if (!is_exempt && !pass.is_valid()) return Served::kUpToTheGate;
-    // A reply that is not held must not overtake one that is.
-    if (pass.held_bytes() > (is_exempt ? 0 : kMostHeldBytes)) return Served::kUpToTheGate;
-    NodeMemory& memory = first == kToTheLedger ? *pass.ledger() : regions;
-    const std::optional<CheckedMessage> message = memory.check(*frame);
-    if (!message || (first == kOnlyProbes && message->verbs != 0)) break;
-    pass.run(memory, *message, is_exempt, buffers.out);
-    if (!is_exempt) counters.add(1, message->verbs);
+    const Target target = service.target_of(*frame);
+    if (!pass.reaches(target) || !service.takes(*frame)) break;
+    if (!pass.admits(target)) return Served::kUpToTheGate;
+    if (pass.held_bytes() > kMostHeldBytes) return Served::kUpToTheGate;
+    const std::optional<CheckedMessage> message = service.check(target, *frame);
+    if (!message) break;
+    pass.run(service, target, *message);
+    pass.release(service, buffers.out);
   }
   return Served::kUpToMalformed;
 }
@@ -40,10 +29,9 @@ Served run_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& co
 }  // namespace
 
 // A connection is neither closed nor handed on while it is owed replies.
-Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
-                    Pass& pass) {
-  pass.release(buffers.out);
-  const Served served = run_frames(buffers, regions, counters, pass);
+Served serve_frames(PlainBuffers& buffers, Service& service, Pass& pass) {
+  pass.release(service, buffers.out);
+  const Served served = run_frames(buffers, service, pass);
   return served != Served::kAll && pass.held_bytes() != 0 ? Served::kUpToTheGate : served;
 }
 

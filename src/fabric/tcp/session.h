@@ -27,6 +27,11 @@ inline bool is_extension_frame(std::span<const std::byte> frame) {
   return header.reply_bytes == 0;
 }
 
+// The header's last byte is set if what follows is packed already.
+inline bool has_packed_body(std::span<const std::byte> frame) {
+  return is_extension_frame(frame) && frame[kExtensionHeaderBytes - 1] != std::byte{};
+}
+
 enum class Served : uint8_t {
   kAll,
   kUpToExtensionFrame,  // That frame is still in `in`.
@@ -36,8 +41,7 @@ enum class Served : uint8_t {
 
 // A node's end. Runs every whole frame that has arrived, and sends what the gate has released.
 // While the pass holds replies, call it again whenever the keeper wakes the server.
-Served serve_frames(PlainBuffers& buffers, NodeMemory& regions, ServerCounters& counters,
-                    Pass& pass);
+Served serve_frames(PlainBuffers& buffers, Service& service, Pass& pass);
 
 class ClientSession {
  public:
@@ -58,6 +62,7 @@ class ClientSession {
 
   size_t unanswered() const { return unanswered_; }
   bool awaits_reply() const { return unanswered_ > 0; }
+  Nanos answered_at() const { return answered_at_; }
   bool has_had_a_reply() const { return answered_at_ != 0; }
   PlainBuffers& buffers() { return buffers_; }
 

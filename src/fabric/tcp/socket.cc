@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 #include "fabric/idle_strategy.h"
@@ -26,6 +27,11 @@ void set_option(const Descriptor& socket, int level, int name, T value) {
 Descriptor make_socket(const SocketAddress& address) {
   Descriptor result(socket(address.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (result) set_option(result, IPPROTO_TCP, TCP_NODELAY, kOn);
+  // Loopback has no congestion, and the host's choice, such as BBR, costs a tenth of a round trip
+  // there. Linux lets every user choose Reno.
+  if (result && address.is_loopback()) {
+    set_option(result, IPPROTO_TCP, TCP_CONGESTION, std::to_array("reno"));
+  }
   return result;
 }
 

@@ -76,10 +76,11 @@ class TcpTransport final : public DirectTransport {
     connection.refusal.reset();
   }
 
-  void keep_to_ledgers() override { keeps_to_ledgers_ = true; }
+  void keep_to_ledgers() override { caller_ = PskIdentity::kClientOfLedger; }
   void allow_silence(Nanos extra) override { extra_checks_ = extra / kSilenceCheckPeriod; }
-  Answer<void> wake_on(const Descriptor& source) override {
-    return poller_.watch(source, EPOLLIN, kWakeTag);
+  Answer<void> serve_keeper(const Descriptor& bell) override {
+    caller_ = PskIdentity::kKeeper;
+    return poller_.watch(bell, EPOLLIN, kWakeTag);
   }
   void doubt() override {
     for (NodeConnection& connection : connections_) connection.session.count_as_idle();
@@ -92,7 +93,7 @@ class TcpTransport final : public DirectTransport {
       connection.silent_checks = connection.fruitless_checks = 0;
       ++awaiting_reply_;
     }
-    if (!keeps_to_ledgers_) connection.session.challenge_if_idle(now());
+    if (!keeps_to_ledgers()) connection.session.challenge_if_idle(now());
     connection.session.send(message);
     worked_ = true;
     if (connection.unflushed++ == 0) unflushed_.push_back(node);
@@ -101,22 +102,23 @@ class TcpTransport final : public DirectTransport {
   void flush() override {
     if (unflushed_.empty()) return;
     const Nanos began = now();
-    if (!keeps_to_ledgers_ && wave_.holds_back(began)) {
+    if (!keeps_to_ledgers() && wave_.holds_back(began)) {
       held_back_ = true;
       return;
     }
     wave_.begin(began);
     std::erase_if(unflushed_, [&](NodeId node) {
       NodeConnection& connection = connections_[node];
-      // A node that still owes replies to an earlier wave is slow or dead, and is not waited for.
-      const bool prompt = connection.channel.established() && connection.caught_up();
+      const bool was_established = connection.channel.established();
+      const bool had_caught_up = connection.caught_up();
       const size_t bytes = connection.session.buffers().out.bytes().size();
       if (!try_flush(node)) return false;
       connection.unflushed = 0;
-      if (prompt && connection.channel) {
+      if (!was_established || !connection.channel) return true;
+      if (had_caught_up || Wave::awaits_debtor(began - connection.session.answered_at())) {
         wave_.add(node, bytes);
-        if (held_back_) connection.held_back_until = now();
       }
+      if (had_caught_up && held_back_) connection.held_back_until = now();
       return true;
     });
     held_back_ = false;
@@ -148,7 +150,7 @@ class TcpTransport final : public DirectTransport {
     }
     const bool expects_reply = awaiting_reply_ > 0 && !idle_strategy_.should_sleep(began);
     const Nanos safe = expects_reply ? 0 : idle_strategy_.safe_sleep(began, limit);
-    const Nanos nap = beyond_loopback_ || keeps_to_ledgers_ ? limit : safe;
+    const Nanos nap = beyond_loopback_ || keeps_to_ledgers() ? limit : safe;
     if (nap > 0) {
       poller_.sleep(nap);
     } else {
@@ -188,6 +190,8 @@ class TcpTransport final : public DirectTransport {
   }
 
  private:
+  bool keeps_to_ledgers() const { return caller_ != PskIdentity::kClient; }
+
   NodeConnection& connection_to(NodeId node) {
     FARLIST_CHECK(node <= kMaxNodes);
     if (connections_.size() <= node) connections_.resize(node + 1);
@@ -216,8 +220,8 @@ class TcpTransport final : public DirectTransport {
     Answer<Descriptor> socket = address.and_then(connect_to);
     if (socket && poller_.watch(*socket, kEvents, node)) {
       PskIdentity identity = PskIdentity::of_client(connection.wanted, context_);
-      if (keeps_to_ledgers_) identity.caller = PskIdentity::kClientOfLedger;
-      identity.packs = address->is_loopback() || address->is_local() ? 0 : 1;
+      identity.caller = caller_;
+      identity.packs = address->is_loopback() || address->is_local() || keeps_to_ledgers() ? 0 : 1;
       connection.channel = {std::move(*socket), std::make_unique<CallerCipher>(context_, identity)};
     } else {
       disconnect(node);
@@ -313,7 +317,7 @@ class TcpTransport final : public DirectTransport {
   Nanos next_silence_check_ = 0;
   int64_t extra_checks_ = 0;
   IdleStrategy idle_strategy_;
-  bool keeps_to_ledgers_ = false;
+  NodeId caller_ = PskIdentity::kClient;
   bool cold_ = false;
   bool worked_ = false;  // Since the last `wait`.
   // Whether any node is on another machine. The client then sleeps instead of spinning, which would

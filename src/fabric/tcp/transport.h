@@ -17,8 +17,9 @@ class DirectTransport : public Transport {
   // For a transport that talks only to ledgers. They are outside the gate, so it sends no
   // challenges. Nor does it hold messages back, or spin while it waits.
   virtual void keep_to_ledgers() = 0;
-  // From now on `wait` returns while `source` is readable.
-  virtual Answer<void> wake_on(const Descriptor& source) = 0;
+  // For a keeper's, after `keep_to_ledgers`. It then calls at vote desks (desk.h), and `wait`
+  // returns while `bell` is readable.
+  virtual Answer<void> serve_keeper(const Descriptor& bell) = 0;
   // Whether something sent is neither answered nor reported broken.
   virtual bool awaits_reply(NodeId node) const = 0;
 };

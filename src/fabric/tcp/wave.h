@@ -22,6 +22,10 @@ class Wave {
   // The most that a slow node, or a slow network, can delay a message to another node.
   static constexpr Nanos kLongestHold = kMillisecond;
 
+  // Whether to wait for a node that still owes replies to an earlier wave. Under load most do, for
+  // their held replies. One that has also been silent is slow or dead.
+  static constexpr bool awaits_debtor(Nanos silence) { return silence < 3 * kLongestHold; }
+
   // Starts the next wave, and stops waiting for the last.
   void begin(Nanos now) {
     awaited_.clear();

@@ -3,18 +3,18 @@ find_package(nlohmann_json REQUIRED)
 
 add_library(witness_sim STATIC
   ../timeline.cc
-  cluster.cc demands.cc etcd.cc judge.cc network.cc node.cc process.cc saboteur.cc schedule.cc
+  cluster.cc demands.cc disk.cc durable_node.cc etcd.cc judge.cc network.cc node.cc process.cc saboteur.cc schedule.cc
   stage.cc)
 target_include_directories(witness_sim PUBLIC ../..)
-target_link_libraries(witness_sim PUBLIC farlist_membership nlohmann_json::nlohmann_json
+target_link_libraries(witness_sim PUBLIC disk_rig farlist_membership nlohmann_json::nlohmann_json
   PRIVATE absl::strings)
 
 add_executable(farlist_witness_sim main.cc)
 target_link_libraries(farlist_witness_sim PRIVATE witness_sim CLI11::CLI11)
 
 farlist_test(witness_story_test
-  SOURCES copies_test.cc council_test.cc lease_test.cc limits_test.cc reboots_test.cc
-    recover_test.cc seats_test.cc
+  SOURCES batches_test.cc copies_test.cc council_test.cc disks_test.cc lease_test.cc limits_test.cc
+    reboots_test.cc recover_test.cc reloads_test.cc seats_test.cc slow_witnesses_test.cc
   LIBRARIES witness_sim farlist_recovery)
 expected_to_fail(witness_story_test Limits.DISABLED_RestoreAsTheDeputyFallsSilentUndoesNoWrite
   "answers lack an acknowledged write")
@@ -28,16 +28,8 @@ expected_to_fail(witness_story_test Limits.DISABLED_NodesThatAreRestoredTogether
 expected_to_fail(witness_story_test
   Limits.DISABLED_NodeThatIsClonedWithItsWitnessesAnswersNobodyBeforeItAsksEtcd
   "the clone answers from its old memory")
-expected_to_fail(witness_story_test Limits.DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd
-  "the retired node answers")
-expected_to_fail(witness_story_test Limits.DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack
-  "the node cannot be retired")
-expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesComesBackFromARebootThatEtcdShared
-  "a healthy node does not answer")
-expected_to_fail(witness_story_test Limits.DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused
+likely_to_fail(witness_story_test Limits.DISABLED_DisksThatAreRestoredWithEtcdDoNotMakeThatCount
   "a client believes the old etcd")
-expected_to_fail(witness_story_test Limits.DISABLED_NodeThatHasStartedOnAnOldEtcdTakesTheTrueOne
-  "a healthy node does not answer")
 expected_to_fail(witness_story_test Limits.DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt
   "the client refuses a current etcd")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent

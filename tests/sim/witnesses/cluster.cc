@@ -109,7 +109,16 @@ bool Cluster::objects(const NodeInfo& last, Host heir) {
          (network.joins(clone->host(), Etcd::kHost) || network.joins(heir, clone->host()));
 }
 
-void Cluster::start(NodeId id) {
+NodeInfo Cluster::draw_process(NodeId id) {
+  const bool is_witness = shape_.has_witness && machine_of(id) + 1 == machines();
+  return {.id = id,
+          .machine = fmt::format("m{}", machine_of(id)),
+          .endpoint = fmt::format("n{}", id),
+          .regions = is_witness ? 0U : 1U,
+          .incarnation = draw_serial()};
+}
+
+void Cluster::start(NodeId id, const disk::Evidence& known) {
   Slot& slot = slots_[id];
   if (slot.process != nullptr) {
     if (!slot.process->is_dead()) return;
@@ -117,20 +126,22 @@ void Cluster::start(NodeId id) {
     if (slot.process->state() == Process::State::kVanished) slot.remains.clear();
   }
   const Host machine = machine_of(id);
-  const bool is_witness = shape_.has_witness && machine + 1 == machines();
-  const NodeInfo info{.id = id,
-                      .machine = fmt::format("m{}", machine),
-                      .endpoint = fmt::format("n{}", id),
-                      .regions = is_witness ? 0U : 1U,
-                      .incarnation = draw_serial()};
-  const auto memento = slot.process != nullptr ? slot.process->memento() : std::nullopt;
+  const NodeInfo info = draw_process(id);
+  const Node* votes =
+      slot.process != nullptr && shape_.keeps_votes ? slot.process->votes_on_disk() : nullptr;
   slot.process = &make<Node>(*this, machine, info, slot.remains);
-  slot.process->find_on_disk(memento);
+  slot.process->find_on_disk(votes);
+  if (shape_.is_durable) {
+    slot.process->give_disk(slot.platter, known, [this, id](auto learnt) { start(id, learnt); });
+  }
   slot.process->start([this, machine](const NodeInfo& last) { return objects(last, machine); });
 }
 
 void Cluster::set_state(NodeId id, Process::State state) {
   constexpr std::array kTexts{"runs on", "is paused", "is frozen", "crashes", "loses its power"};
+  if (shape_.is_durable && state == Process::State::kVanished) {
+    platter(id) = platter(id)->after_power_cut(timeline.dice());
+  }
   if (node(id).is_dead()) return;
   timeline.trace("{} {}", node(id).name(), kTexts.at(static_cast<size_t>(state)));
   node(id).become(state);
@@ -161,21 +172,40 @@ Node& Cluster::clone(const Node& snapshot, Hosts callers) {
   return *slot.clone;
 }
 
-Cluster::Outcome<Answer<void>> Cluster::retire(NodeId id, bool gives_up_data) {
-  return run_once(kOperatorHost, [this, id, gives_up_data](Process& process) -> Answer<void> {
+void Cluster::give_old_votes(const Node& snapshot) {
+  timeline.trace("the disk of node {} has the votes of {}", snapshot.info().id, snapshot.name());
+  judge.note_copy(snapshot);
+  node(snapshot.info().id).find_on_disk(&snapshot);
+}
+
+Node& Cluster::start_twin(NodeId id, std::shared_ptr<Platter> copy, Hosts callers) {
+  Slot& slot = slots_[id];
+  if (slot.clone != nullptr) slot.clone->become(Process::State::kVanished);
+  slot.clone =
+      &make<Node>(*this, machine_of(id) + kCloneHosts, draw_process(id), std::vector<Node*>());
+  slot.callers_of_clone = callers | only(slot.clone->host());
+  slot.clone->give_disk(std::move(copy), {}, [](auto) {});
+  slot.clone->start([](const NodeInfo&) { return true; });
+  return *slot.clone;
+}
+
+Cluster::Outcome<Answer<void>> Cluster::retire(NodeId id, EtcdIs etcd_is, ProcessIs said) {
+  return run_once(kOperatorHost, [this, id, etcd_is, said](Process& process) -> Answer<void> {
     const Directory directory = open_directory(process, Heed::kObjections);
     FARLIST_TRY(directory->required_settings());
     const Answer<NodeInfo> named = directory->node(id);
     FARLIST_TRY(named);
     if (named->ended) return directory->declare_ended(*named);
-    return retire_process(process, directory, *named, gives_up_data);
+    return retire_process(process, directory, *named, etcd_is, said);
   });
 }
 
 Cluster::Outcome<bool> Cluster::record_end(const Node& process) {
   return run_once(process.host(), [this, &process](Process& janitor) {
+    if (process.shows_a_reload()) return false;
+    judge.note_end_without_majority(process.info().ledger);
     return Node::confirm_end(*this, janitor, process) &&
-           open_directory(janitor, Heed::kObjections)->declare_ended(process.info());
+           open_directory(janitor, Heed::kObjections)->declare_exited(process.info());
   });
 }
 

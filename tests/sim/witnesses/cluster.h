@@ -12,6 +12,8 @@ struct Shape {
   size_t extra_nodes = 0;    // They go round the machines, and so do the ids.
   bool has_witness = false;  // The last machine's nodes have no regions.
   size_t etcd_members = 1;
+  bool is_durable = false;
+  bool keeps_votes = false;  // On disk, without the lists. Otherwise a reboot loses them.
 };
 
 class Cluster : public Stage {
@@ -31,6 +33,7 @@ class Cluster : public Stage {
   bool found();
 
   size_t machines() const { return shape_.machines; }
+  bool is_durable() const { return shape_.is_durable; }
   NodeId nodes() const { return slots_.size(); }
   Host machine_of(NodeId id) const { return id % shape_.machines; }
   std::vector<NodeId> nodes_of(Host machine) const;
@@ -39,14 +42,21 @@ class Cluster : public Stage {
   Node* clone_of(NodeId id) { return slots_[id].clone; }
 
   // Does nothing while the node's machine has a living process of it.
-  void start(NodeId id);
+  void start(NodeId id, const disk::Evidence& known = {});
   void set_state(NodeId id, Process::State state);
   const Node& snapshot(NodeId id);
   Node& restore(const Node& snapshot);
   // The hosts in `callers` then find the clone at the node's address.
   Node& clone(const Node& snapshot, Hosts callers);
+  // To the node's next process, which has just been started.
+  void give_old_votes(const Node& snapshot);
+  // In a durable cluster. A dead node's drive may be exchanged.
+  std::shared_ptr<Platter>& platter(NodeId id) { return slots_[id].platter; }
+  // Starts another machine's process on a copy of the node's disk, at its address for `callers`.
+  Node& start_twin(NodeId id, std::shared_ptr<Platter> copy, Hosts callers);
   // As `farlist retire` does, to the process that the directory names.
-  Outcome<Answer<void>> retire(NodeId id, bool gives_up_data = false);
+  Outcome<Answer<void>> retire(NodeId id, EtcdIs etcd_is = EtcdIs::kInDoubt,
+                               ProcessIs said = ProcessIs::kInDoubt);
   // As a janitor does that finds the lock of a process released.
   Outcome<bool> record_end(const Node& process);
 
@@ -83,9 +93,11 @@ class Cluster : public Stage {
     std::vector<Node*> remains;
     Node* clone = nullptr;
     Hosts callers_of_clone = 0;
+    std::shared_ptr<Platter> platter = std::make_shared<Platter>();
   };
   class Trader;
 
+  NodeInfo draw_process(NodeId id);
   Node* listener(NodeId id, Host caller);
   bool objects(const NodeInfo& last, Host heir);
 

@@ -82,6 +82,22 @@ TEST(Copies, L9_NodeThatIsClonedWithItsWitnessesGivesNoStaleAnswer) {
   EXPECT_FALSE(answers_after_cloning(3)) << "the clone answers from its old memory";
 }
 
+// Two go back by less than etcd's log could tell, and the third reaches only one of them. That one
+// has yet to exit, and its vote and the record would be a quorum for the other.
+TEST(Copies, G13_NodeThatKnowsItselfOutrunVouchesForNoOther) {
+  Story story({.machines = 3});
+  const std::array snapshots{&story.snapshot(0), &story.snapshot(1)};
+  ASSERT_TRUE(story.answers(0));
+  story.run_for(3 * Lease::kBeatPeriod);
+  story.set_state(0, Is::kVanished);
+  story.isolate(0, ~only(2));
+  story.run_for(10 * kMillisecond);
+  const Node& witness = story.restore(*snapshots[1]);
+  story.run_until([&] { return witness.lease().is_outrun(); });
+  story.restore(*snapshots[0]);
+  EXPECT_FALSE(story.answers(0));
+}
+
 // A copy's first routine look at the log comes too late for these clients.
 TEST(Copies, L11_NodesThatAreRestoredTogetherAnswerNoNewConnection) {
   Story story({.machines = 3});

@@ -118,9 +118,9 @@ TEST(Council, C5_LastSeatCarriesItOnlyOnceTheOthersHaveEnded) {
   ASSERT_EQ(story.raised_epoch(), 1);
   story.set_state(1, Is::kVanished);
   story.set_state(2, Is::kVanished);
-  ASSERT_TRUE(story.retires(1));
+  ASSERT_TRUE(story.retires(1, EtcdIs::kTrusted));
   EXPECT_EQ(story.epoch(), 0);
-  ASSERT_TRUE(story.retires(2));
+  ASSERT_TRUE(story.retires(2, EtcdIs::kTrusted));
   EXPECT_EQ(story.epoch(), 1);
 }
 
@@ -165,7 +165,7 @@ TEST(Council, C7_NodeThatTheOldDiskGivesNoSeatDisownsIt) {
   story.etcd.put_back(old);
   story.network.mend(cut);
   story.run_for(3 * kSecond);
-  for (const NodeId id : {1, 2}) EXPECT_FALSE(story.retires(id, /*gives_up_data=*/true));
+  for (const NodeId id : {1, 2}) EXPECT_FALSE(story.retires(id, EtcdIs::kTrusted));
   EXPECT_EQ(story.epoch(), 0);
 
   story.etcd.put_back(latest);
@@ -214,7 +214,7 @@ TEST(Council, J6_NodeThatHasReadAForkVotesForTheTrueDiskAgain) {
   write_unheard(story);
   story.set_state(0, Is::kRunning);
   story.run_for(10 * kSecond);
-  ASSERT_FALSE(latest.has(story.etcd.state_of(story.node(0).memento().value().mark)));
+  ASSERT_FALSE(latest.has(story.etcd.state_of(story.node(0).mark())));
 
   story.etcd.put_back(latest);
   story.network.mend(cut);
@@ -248,6 +248,27 @@ TEST(Council, J2_StoreKeepsToItsOwnWriteThoughAnotherOfItsProcessHasMetAnOldDisk
     return own->placement(0).has_value();
   });
   EXPECT_EQ(story.await(is_believed), false);
+}
+
+TEST(Council, NodeThatHasStartedOnAnOldEtcdTakesTheTrueOne) {
+  const auto joins = [](bool etcd_goes_back) {
+    Story story({.machines = 3});
+    story.stop(0);
+    const State& old = story.etcd.state();
+    EXPECT_EQ(story.raised_epoch(), 1);
+    for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
+    story.run_for(kSecond);
+    const State& latest = story.etcd.state();
+    if (etcd_goes_back) story.etcd.put_back(old);
+    story.start(0);
+    story.run_for(10 * kSecond);
+    if (etcd_goes_back) story.etcd.put_back(latest);
+    for (const NodeId id : {1, 2}) story.set_state(id, Is::kRunning);
+    story.run_for(30 * kSecond);
+    return story.answers(0);
+  };
+  ASSERT_TRUE(joins(false));
+  EXPECT_TRUE(joins(true)) << "a healthy node does not answer";
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ const Node& outdated_snapshot(Story& story) {
 void leave_one_machine(Story& story) {
   for (const NodeId id : {2, 1}) {
     story.set_state(id, Is::kVanished);
-    ASSERT_TRUE(story.retires(id));
+    ASSERT_TRUE(story.retires(id, EtcdIs::kTrusted));
     story.run_for(2 * kSecond);
   }
 }
@@ -75,7 +75,7 @@ TEST(Gate, G2_VotesFromBeforeAChallengeDoNotAnswerIt) {
       story.run_until([&] { return story.node(0).has_an_answered_visit(); });
     }
     story.set_state(0, Is::kFrozen);
-    ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
+    ASSERT_TRUE(story.retires(0, EtcdIs::kTrusted));
     const auto swapped = story.swap(story.node(0).info());
     story.run_for(100 * kMillisecond);
     story.isolate(0, kClients);
@@ -124,7 +124,7 @@ TEST(Gate, G6_RetiredNodesMeetTheirFencesInTheHeirOfTheirWitness) {
   Story story({.machines = 3});
   for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
   const State& old = story.etcd.state();
-  for (const NodeId id : {1, 2}) ASSERT_TRUE(story.retires(id));
+  for (const NodeId id : {1, 2}) ASSERT_TRUE(story.retires(id, EtcdIs::kTrusted));
   for (int restarts = 0; restarts < 2; ++restarts) {
     story.stop(0);
     story.start(0);
@@ -269,7 +269,7 @@ TEST(Lease, L4_FenceOutlastsTheLeaseOfANodeWithASlowClock) {
     story.node(0).set_clock_rate(92);
     story.trade_busily(0);
     story.isolate(0, kClients);
-    ASSERT_TRUE(story.retires(0, /*gives_up_data=*/true));
+    ASSERT_TRUE(story.retires(0, EtcdIs::kTrusted));
     EXPECT_FALSE(story.trades_within(kSecond));
   });
 }
@@ -285,7 +285,7 @@ TEST(Lease, L4_FenceOutlastsALeaseThatWasJustRenewedByASlowClock) {
   };
   const auto fenced = story.run_once(Cluster::kOperatorHost, [&](Process& process) {
     return fence(*story.open_directory(process, Heed::kObjections), *story.open_ledgers(process),
-                 story.node(0).info(), cut_off)
+                 story.node(0).info(), cut_off, EtcdIs::kTrusted)
         .has_value();
   });
   ASSERT_EQ(story.await(fenced), true);
@@ -340,7 +340,7 @@ TEST(Lease, L4_FenceStopsANodeThatHasTheOtherWitnessAndEtcd) {
   story.run_for(kSecond);
   ASSERT_TRUE(story.answers(0));
   story.set_state(0, Is::kPaused);  // Or it would keep renewing its record.
-  ASSERT_TRUE(story.retires(0));
+  ASSERT_TRUE(story.retires(0, EtcdIs::kTrusted));
   story.set_state(0, Is::kRunning);
   EXPECT_FALSE(story.answers(0));
 }
@@ -348,12 +348,43 @@ TEST(Lease, L4_FenceStopsANodeThatHasTheOtherWitnessAndEtcd) {
 TEST(Lease, L4_FenceThatReachesTooFewWitnessesChangesNothing) {
   Story story({.machines = 4});
   story.isolate(Cluster::kOperatorHost, only(1) | kEtcd);
-  EXPECT_FALSE(story.retires(0, /*gives_up_data=*/true));
+  EXPECT_FALSE(story.retires(0, EtcdIs::kTrusted));
   story.set_state(2, Is::kPaused);
   EXPECT_TRUE(story.answers(0));
 }
 
-TEST(Lease, L4_FenceDoesWithoutWitnessesThatHaveEnded) {
+// Node 0 cannot call node 1, and so never meets its fence there.
+TEST(Lease, L4_FenceDoesNotCountOnARetiredPartner) {
+  Story story({.machines = 2});
+  story.network.cut({kMachines, kEtcd});
+  story.network.cut({only(0), kOperator});
+  story.network.cut({only(0), only(1), Cut::kCalls});
+  ASSERT_TRUE(story.retires(0, EtcdIs::kTrusted));
+  EXPECT_FALSE(story.retires(1, EtcdIs::kTrusted));
+  EXPECT_TRUE(story.answers(1));
+}
+
+// The three have their own witnesses outside the island, so their fences never reach it.
+TEST(Lease, L4_FenceDoesNotCountOnRetiredWitnessesOnAnIsland) {
+  Story story({.machines = 8});
+  const auto seat = [&](NodeId id, Hosts hosts) {
+    const auto is_seated = [&] {
+      return story.hosts_of(story.node(id).lease().witnesses()) == hosts;
+    };
+    while (!is_seated()) {
+      story.node(id).wish_for(story.seats_on(hosts));
+      story.run_for(100 * kMillisecond);
+    }
+  };
+  seat(0, 0x1E);
+  for (const NodeId id : {1, 2, 3}) seat(id, 0xF0);
+  story.network.cut({0x0F, ~(0x0F | kClients)});
+  for (const NodeId id : {1, 2, 3}) ASSERT_TRUE(story.retires(id, EtcdIs::kTrusted));
+  EXPECT_FALSE(story.retires(0, EtcdIs::kTrusted));
+  EXPECT_TRUE(story.answers(0));
+}
+
+TEST(Lease, L4_FenceDoesWithoutWitnessesOnlyIfTheProcessIsSaidToHaveEnded) {
   Story story({.machines = 4});
   story.set_state(3, Is::kPaused);
   for (const NodeId id : {0, 1}) {
@@ -361,9 +392,22 @@ TEST(Lease, L4_FenceDoesWithoutWitnessesThatHaveEnded) {
     story.reboot(id);
   }
   story.run_for(5 * kSecond);
-  ASSERT_TRUE(story.retires(3));
+  EXPECT_FALSE(story.retires(3, EtcdIs::kTrusted));
+  ASSERT_TRUE(story.retires(3, EtcdIs::kInDoubt, ProcessIs::kEnded));
   story.set_state(3, Is::kRunning);
   EXPECT_FALSE(story.answers(3));
+}
+
+TEST(Lease, L4_LastMachineServesOnceAllOthersAreSaidToHaveEnded) {
+  for (const NodeId machines : {4, 5, 8}) {
+    Story story({.machines = machines});
+    for (NodeId id = 1; id < machines; ++id) story.set_state(id, Is::kVanished);
+    for (NodeId id = 1; id < machines; ++id) {
+      EXPECT_TRUE(story.retires(id, EtcdIs::kTrusted, ProcessIs::kEnded));
+    }
+    story.run_for(10 * kSecond);
+    EXPECT_TRUE(story.answers(0));
+  }
 }
 
 TEST(Lease, L4_FenceWaitsForWitnessesWhoseHeirsWouldVote) {
@@ -372,7 +416,7 @@ TEST(Lease, L4_FenceWaitsForWitnessesWhoseHeirsWouldVote) {
   story.network.cut({only(3), kEtcd | only(2)});
   story.run_for(5 * kSecond);
   for (const NodeId id : {0, 1}) story.stop(id);
-  EXPECT_FALSE(story.retires(3, /*gives_up_data=*/true));
+  EXPECT_FALSE(story.retires(3, EtcdIs::kTrusted));
   for (const NodeId id : {0, 1}) story.start(id);
   story.run_for(3 * kSecond);
   ASSERT_TRUE(story.retires(3));
@@ -400,12 +444,39 @@ TEST(Lease, L5_OldWitnessesAloneAreNoQuorumOnceTheRecordMayNameTheNew) {
   EXPECT_FALSE(story.answers(0));
 }
 
+// A fence would otherwise go to witnesses that the node no longer asks.
+TEST(Lease, L5_CopyFromTheMidstOfAChangeDoesNotPutTheOldWitnessesBack) {
+  Story story({.machines = 7});
+  const auto recorded = [&] {
+    const auto read = [&](Process& process) {
+      return Term::of(*story.open_directory(process), story.node(0).info()).value().witnesses;
+    };
+    return story.hosts_of(story.await(story.run_once(Cluster::kOperatorHost, read)).value());
+  };
+  const Hosts next = 0x7E & ~recorded();
+  const Seats old = story.node(0).lease().witnesses();
+  const Cut cut{only(0), story.hosts_of({old[0], old[1]})};
+  story.run_until_a_beat_is_sent(0);
+  story.run_for(10 * kMillisecond);
+  story.network.cut(cut);  // So that the change's beat needs the record.
+  story.node(0).wish_for(story.seats_on(next));
+  story.swap(story.node(0).info());  // A client that waits has the record asked within the beat.
+  story.run_until([&] { return story.node(0).is_visiting(); });
+  const Node& snapshot = story.snapshot(0);
+  story.run_until([&] { return story.hosts_of(story.node(0).lease().witnesses()) == next; });
+  story.set_state(0, Is::kPaused);
+  story.clone(snapshot, 0);
+  story.run_until([&] { return !story.clone_of(0)->is_visiting(); });
+  story.clone_of(0)->become(Is::kPaused);
+  EXPECT_EQ(recorded(), next);
+}
+
 TEST(Lease, L6_LastOfTwoMachinesServesOnlyOnceTheOtherHasEnded) {
   Story story({.machines = 2});
   story.set_state(1, Is::kVanished);
   EXPECT_FALSE(story.answers(0));
   EXPECT_FALSE(story.quorums().are_whole());
-  ASSERT_TRUE(story.retires(1));
+  ASSERT_TRUE(story.retires(1, EtcdIs::kTrusted));
   story.run_for(2 * kSecond);
   EXPECT_TRUE(story.answers(0));
 }

@@ -5,89 +5,32 @@
 namespace farlist::witnesses {
 namespace {
 
-constexpr Host kClientOfClones = Cluster::kClientHost + 1;
-
-// Without the council, the operator's writes can be lost with no seat that answers the wiser.
-TEST(Limits, DISABLED_RetirementThatNoMajorityHasHeardOfOutlastsAnOldEtcd) {
-  const auto answers_once_retired = [](bool etcd_goes_back) {
-    Story story({.machines = 3});
-    story.network.cut({only(0) | only(2), only(1) | kOperator});
-    story.run_for(kSecond);
-    for (const NodeId id : {0, 2}) story.set_state(id, Is::kPaused);
-    story.run_for(100 * kMillisecond);
-    const State& old = story.etcd.state();
-    EXPECT_TRUE(story.retires(0));
-    if (etcd_goes_back) story.etcd.put_back(old);
-    for (const NodeId id : {0, 2}) story.set_state(id, Is::kRunning);
-    story.run_for(2 * kSecond);
-    return story.answers(0);
-  };
-  ASSERT_FALSE(answers_once_retired(false));
-  EXPECT_FALSE(answers_once_retired(true)) << "the retired node answers";
-}
-
-TEST(Limits, DISABLED_LastOfFourMachinesCanRetireThreeThatNeverComeBack) {
-  const auto retires_one_of = [](NodeId dead) {
-    Story story({.machines = 4});
-    for (NodeId id = 0; id < dead; ++id) story.set_state(id, Is::kVanished);
-    return story.retires(0, /*gives_up_data=*/true);
-  };
-  ASSERT_TRUE(retires_one_of(2));
-  EXPECT_TRUE(retires_one_of(3)) << "the node cannot be retired";
-}
-
-TEST(Limits, DISABLED_OneOfTwoMachinesComesBackFromARebootThatEtcdShared) {
-  const auto answers_after_an_outage = [](Nanos of_etcd) {
-    Story story({.machines = 2});
-    story.reboot(1);
-    const Cut cut = story.isolate(Etcd::kHost, 0);
-    story.run_for(of_etcd);
-    story.network.mend(cut);
-    story.run_for(60 * kSecond);
-    return story.answers(0);
-  };
-  ASSERT_TRUE(answers_after_an_outage(kSecond));
-  EXPECT_TRUE(answers_after_an_outage(20 * kSecond)) << "a healthy node does not answer";
-}
-
-TEST(Limits, DISABLED_EtcdThatGoesBackWithinAGapOfAVigilIsRefused) {
-  const auto is_believed_after = [](Nanos gap) {
-    Story story({.machines = 3});
+// Node 2 sleeps through a write. The others lose their power, and their disks go back with etcd.
+TEST(Limits, DISABLED_DisksThatAreRestoredWithEtcdDoNotMakeThatCount) {
+  const auto is_believed = [](bool disks_go_back) {
+    Story story({.machines = 3, .keeps_votes = true});
     EXPECT_EQ(story.raised_epoch(), 1);
-    story.set_state(2, Is::kPaused);
-    story.network.cut({only(2), only(0) | only(1) | only(kClientOfClones)});
+    story.run_for(2 * kSecond);
+    story.set_state(2, Is::kFrozen);
+    const Cut cut = story.isolate(2, 0);
     const State& old = story.etcd.state();
-    EXPECT_EQ(story.raised_epoch(kClientOfClones), 2);
+    const std::array disks{&story.snapshot(0), &story.snapshot(1)};
+    EXPECT_EQ(story.raised_epoch(), 2);
+    story.run_for(4 * Lease::kLength);
     for (const NodeId id : {0, 1}) story.set_state(id, Is::kVanished);
-    story.run_for(gap);
+    story.run_for(4 * Lease::kLength);
     story.etcd.put_back(old);
+    story.network.mend(cut);
     story.set_state(2, Is::kRunning);
-    for (const NodeId id : {0, 1}) story.retires(id);
+    for (const NodeId id : {0, 1}) {
+      story.start(id);
+      if (disks_go_back) story.give_old_votes(*disks.at(id));
+    }
+    story.run_for(60 * kSecond);
     return story.epoch() == 1;
   };
-  ASSERT_FALSE(is_believed_after(6 * kSecond));
-  EXPECT_FALSE(is_believed_after(2 * kSecond)) << "a client believes the old etcd";
-}
-
-TEST(Limits, DISABLED_NodeThatHasStartedOnAnOldEtcdTakesTheTrueOne) {
-  const auto joins = [](bool etcd_goes_back) {
-    Story story({.machines = 3});
-    story.stop(0);
-    const State& old = story.etcd.state();
-    EXPECT_EQ(story.raised_epoch(), 1);
-    for (const NodeId id : {1, 2}) story.set_state(id, Is::kPaused);
-    story.run_for(kSecond);
-    const State& latest = story.etcd.state();
-    if (etcd_goes_back) story.etcd.put_back(old);
-    story.start(0);
-    story.run_for(10 * kSecond);
-    if (etcd_goes_back) story.etcd.put_back(latest);
-    for (const NodeId id : {1, 2}) story.set_state(id, Is::kRunning);
-    story.run_for(30 * kSecond);
-    return story.answers(0);
-  };
-  ASSERT_TRUE(joins(false));
-  EXPECT_TRUE(joins(true)) << "a healthy node does not answer";
+  ASSERT_FALSE(is_believed(false));
+  EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
 }
 
 TEST(Limits, DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt) {

@@ -1,9 +1,11 @@
 // Runs many schedules of the witnesses' rules (schedule.h), or replays one.
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <csignal>
 #include <random>
+#include <span>
 
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
@@ -15,6 +17,9 @@ namespace {
 
 // Fewer schedules than this may miss a rare thing by chance.
 constexpr uint64_t kSchedulesToReachAll = 500;
+
+// The rarest is in one schedule of 70, so even those miss it once in thousands of runs.
+constexpr uint64_t kMostSchedulesToReachAll = 2000;
 
 uint64_t current_seed = 0;
 
@@ -47,7 +52,12 @@ bool run_campaign(uint64_t first_seed, uint64_t schedules, uint64_t most_failure
   Tally schedules_with;
   uint64_t finished = 0;
   uint64_t failures = 0;
-  for (; finished < schedules && failures < most_failures; ++finished) {
+  const auto is_still_looking = [&] {
+    const auto needed = std::span(schedules_with.counts).first(static_cast<size_t>(kFirstLimit));
+    return schedules >= kSchedulesToReachAll && finished < kMostSchedulesToReachAll &&
+           std::ranges::count(needed, 0) != 0;
+  };
+  for (; (finished < schedules || is_still_looking()) && failures < most_failures; ++finished) {
     current_seed = first_seed + finished;
     const Verdict verdict = run_schedule(current_seed);
     for (size_t i = 0; i < kRareTexts.size(); ++i) {

@@ -26,7 +26,10 @@ Connection::Connection(Network& network, Link& link, NodeId number, fabric::Iden
 
 void Connection::Direction::take(fabric::FrameQueue& more) {
   if (more.empty()) return;
-  if (frames.empty()) wake_after(connection_.network_.draw_delay());
+  Network& network = connection_.network_;
+  const Nanos lag = network.lag_of(connection_.caller_) +
+                    (connection_.server_ != nullptr ? network.lag_of(connection_.callee_) : 0);
+  if (frames.empty()) wake_after(network.draw_delay() + lag);
   for (; !more.empty(); more.pop()) frames.emplace_back(more.front()->begin(), more.front()->end());
 }
 
@@ -165,7 +168,7 @@ Nanos Link::longest_wait() const {
 std::vector<fabric::Incarnation> Link::debtors() const {
   std::vector<fabric::Incarnation> all;
   for (const Line& line : lines_) {
-    if (line.session.awaits_reply()) all.push_back(line.wanted.incarnation);
+    all.insert(all.end(), line.session.unanswered(), line.wanted.incarnation);
   }
   return all;
 }

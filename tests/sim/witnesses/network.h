@@ -28,6 +28,7 @@ class Connection {
 
   // The server's end.
   void reply();
+  void close() { reset(callee_); }
   void move_to(Node& server);
   fabric::tcp::PlainBuffers buffers;
   fabric::Pass pass;
@@ -80,7 +81,7 @@ class Link final : public fabric::tcp::DirectTransport {
   void set_target(fabric::NodeId number, const std::string& endpoint,
                   const fabric::Identity& wanted) override;
   void keep_to_ledgers() override { keeps_to_ledgers_ = true; }
-  Answer<void> wake_on(const Descriptor& /*source*/) override { return {}; }
+  Answer<void> serve_keeper(const Descriptor& /*bell*/) override { return {}; }
   bool awaits_reply(fabric::NodeId number) const override;
   void send(fabric::NodeId number, std::span<const std::byte> message) override;
   void flush() override;
@@ -91,7 +92,7 @@ class Link final : public fabric::tcp::DirectTransport {
   // For an owner that is no fiber: it is woken by what arrives, and must poll within the time.
   void set_owner(sim::Actor& owner) { waiter_ = &owner; }
   Nanos longest_wait() const;
-  // The processes that owe it a reply.
+  // The processes that owe it replies, once for each.
   std::vector<fabric::Incarnation> debtors() const;
   const Connection* connection(fabric::NodeId number) const { return lines_[number].connection; }
 
@@ -153,8 +154,10 @@ class Network {
     return carries_request(caller, callee) && carries_reply(caller, callee);
   }
   Nanos draw_delay();
+  Nanos lag_of(Host host) const { return lags.contains(host) ? lags.at(host) : 0; }
 
   Weather weather;
+  std::map<Host, Nanos> lags;  // Added to each packet that such a host sends or gets.
 
  private:
   friend class Connection;

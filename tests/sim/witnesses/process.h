@@ -50,9 +50,6 @@ class Process {
 
   // By its own clock.
   Nanos now() const;
-  // It falls behind while the process is frozen, until it is set right.
-  UnixTime time_of_day() const { return (now() + day_lead_) / kSecond; }
-  void set_time_of_day_right() { day_lead_ = timeline_.now() - now(); }
   // How long it really takes for that clock to go on by `span`.
   Nanos real_span(Nanos span) const { return (span * 100 + percent_ - 1) / percent_; }
   void set_clock_rate(int percent);
@@ -67,7 +64,6 @@ class Process {
   Nanos set_at_ = 0;
   Nanos set_to_ = kSecond;
   int percent_ = 100;
-  Nanos day_lead_ = 0;
   etcd::Sightings sightings_;
 };
 

@@ -1,4 +1,5 @@
 // What becomes of the council when ledgers are lost (membership/vouchers.h and testimony.h).
+#include "membership/fate.h"
 #include "sim/witnesses/story.h"
 
 namespace farlist::witnesses {
@@ -16,18 +17,6 @@ TEST(Reboots, ThreeOfFourMachinesThatCrashTogetherComeBack) {
   };
   ASSERT_TRUE(gets_on_after_crashes(1));
   EXPECT_TRUE(gets_on_after_crashes(3)) << "the node can be neither started nor retired";
-}
-
-// A reboot leaves no proof that the last process has ended.
-TEST(Reboots, TwoOfThreeMachinesThatRebootTogetherComeBack) {
-  const auto answers_after_reboots = [](NodeId nodes) {
-    Story story({.machines = 3});
-    for (NodeId id = 0; id < nodes; ++id) story.reboot(id);
-    story.run_for(20 * kSecond);
-    return story.answers(2);
-  };
-  ASSERT_TRUE(answers_after_reboots(1));
-  EXPECT_TRUE(answers_after_reboots(2)) << "a healthy node does not answer";
 }
 
 // Node 2 has slept through the write, and the two that know of it lose their memory.
@@ -54,17 +43,174 @@ TEST(Reboots, OldEtcdIsRefusedThoughAllWhoKnewBetterAreGone) {
   EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
 }
 
-TEST(Reboots, AllButOneOfFourOrFiveMachinesComeBack) {
-  for (const NodeId last : {3, 4}) {
-    Story story({.machines = last + 1U});
-    for (NodeId id = 0; id < last; ++id) story.reboot(id);
-    story.run_for(30 * kSecond);
-    for (NodeId id = 0; id <= last; ++id) EXPECT_TRUE(story.answers(id));
+TEST(Reboots, AnyNumberOfMachinesComeBackUnaidedWithTheirVotes) {
+  for (const NodeId machines : {2, 3, 4, 5}) {
+    for (NodeId rebooted = 1; rebooted <= machines; ++rebooted) {
+      SCOPED_TRACE(fmt::format("{} of {}", rebooted, machines));
+      Story story({.machines = machines, .keeps_votes = true});
+      for (NodeId id = 0; id < rebooted; ++id) story.reboot(id);
+      story.run_for(20 * kSecond);
+      for (NodeId id = 0; id < machines; ++id) EXPECT_TRUE(story.answers(id));
+    }
   }
 }
 
+TEST(Reboots, OldDiskGivesNoVote) {
+  Story story({.machines = 2, .keeps_votes = true});
+  const Node& old_disk = story.snapshot(1);
+  story.run_for(kSecond);
+  story.reboot(1);
+  story.give_old_votes(old_disk);
+  story.run_for(30 * kSecond);
+  EXPECT_FALSE(story.node(1).has_joined());
+}
+
+// If more lose them, too few witnesses are left for a fence (lease_test.cc).
+TEST(Reboots, V2_MachinesComeBackWithoutVotesBesideAMajorityOrOnTheOperatorsWord) {
+  for (const NodeId machines : {2, 3, 4, 5}) {
+    for (NodeId rebooted = 1; 2 * rebooted <= machines + 1; ++rebooted) {
+      SCOPED_TRACE(fmt::format("{} of {}", rebooted, machines));
+      Story story({.machines = machines});
+      for (NodeId id = 0; id < rebooted; ++id) story.reboot(id);
+      story.run_for(30 * kSecond);
+      if (2 * rebooted >= machines) {
+        for (NodeId id = 0; id < rebooted; ++id) EXPECT_FALSE(story.node(id).has_joined());
+        EXPECT_FALSE(story.retires(0));
+        for (NodeId id = 0; id < rebooted; ++id) EXPECT_TRUE(story.retires(id, EtcdIs::kTrusted));
+        story.run_for(10 * kSecond);
+      }
+      for (NodeId id = 0; id < machines; ++id) EXPECT_TRUE(story.answers(id));
+    }
+  }
+}
+
+TEST(Reboots, V2_EtcdThatGoesBackWithinSecondsIsRefused) {
+  for (const Nanos gap : {Nanos{0}, 2 * kSecond, 6 * kSecond}) {
+    Story story({.machines = 3});
+    EXPECT_EQ(story.raised_epoch(), 1);
+    story.set_state(2, Is::kPaused);
+    story.network.cut({only(2), only(0) | only(1) | only(Cluster::kClientHost + 1)});
+    const State& old = story.etcd.state();
+    EXPECT_EQ(story.raised_epoch(Cluster::kClientHost + 1), 2);
+    for (const NodeId id : {0, 1}) story.set_state(id, Is::kVanished);
+    story.run_for(gap);
+    story.etcd.put_back(old);
+    story.set_state(2, Is::kRunning);
+    for (const NodeId id : {0, 1}) EXPECT_FALSE(story.retires(id));
+    EXPECT_EQ(story.epoch(), 0);
+  }
+}
+
+// What the operator's word costs is the limit that journal/forgetting.md proves.
+TEST(Reboots, V2_RetirementThatAnOldEtcdCouldUndoTakesTheOperatorsWord) {
+  Story story({.machines = 3});
+  story.network.cut({only(0) | only(2), only(1) | kOperator});
+  story.run_for(kSecond);
+  for (const NodeId id : {0, 2}) story.set_state(id, Is::kPaused);
+  story.run_for(100 * kMillisecond);
+  EXPECT_FALSE(story.retires(0));
+  for (const NodeId id : {0, 2}) story.set_state(id, Is::kRunning);
+  story.run_for(2 * kSecond);
+  EXPECT_TRUE(story.answers(0));
+
+  for (const NodeId id : {0, 2}) story.set_state(id, Is::kPaused);
+  EXPECT_TRUE(story.retires(0, EtcdIs::kTrusted));
+  for (const NodeId id : {0, 2}) story.set_state(id, Is::kRunning);
+  story.run_for(2 * kSecond);
+  EXPECT_FALSE(story.answers(0));
+}
+
+// Each would otherwise have a majority with the other's victim, and one machine would be left.
+TEST(Reboots, V2_TwoRetirementsAtOnceDoNotAddUpToAMajority) {
+  Story story({.machines = 3});
+  const auto first = story.retire(0);
+  const auto second = story.retire(1);
+  const bool has_first = story.await(first)->has_value();
+  EXPECT_FALSE(story.await(second)->has_value() && has_first);
+}
+
+// It may be given up at any moment, by somebody who has stalled after asking.
+TEST(Reboots, V2_FencedSeatIsNoPartOfAMajority) {
+  Story story({.machines = 3});
+  story.await(story.run_once(Cluster::kOperatorHost, [&](Process& process) {
+    const Stage::Directory directory = story.open_directory(process, Heed::kObjections);
+    const std::unique_ptr<Ledgers> ledgers = story.open_ledgers(process);
+    EXPECT_TRUE(check_majority_without(*directory, *ledgers, 0));
+    const Term term = Term::of(*directory, story.node(1).info()).value();
+    EXPECT_TRUE(stop_renewals(directory->store(), *ledgers, 1, term));
+    EXPECT_FALSE(check_majority_without(*directory, *ledgers, 0));
+    return true;
+  }));
+}
+
+// The third goes on alone meanwhile, and is then lost.
+TEST(Reboots, V4_HeirsOfAStoppedMajorityDoNotVouchForAnOldEtcd) {
+  for (const NodeId ends_in_backup : {0, 1, 2}) {
+    for (const bool third_reboots : {false, true}) {
+      Story story({.machines = 3, .keeps_votes = true});
+      EXPECT_EQ(story.raised_epoch(), 1);
+      const State* old = &story.etcd.state();
+      for (const NodeId id : {0, 1}) {
+        story.stop(id);
+        if (id < ends_in_backup) old = &story.etcd.state();
+      }
+      EXPECT_EQ(story.raised_epoch(), 2);
+      story.set_state(2, Is::kVanished);
+      story.etcd.put_back(*old);
+      if (third_reboots) story.start(2);
+      for (const NodeId id : {0, 1}) story.start(id);
+      story.run_for(20 * kSecond);
+      EXPECT_EQ(story.epoch(), 0);
+    }
+  }
+}
+
+TEST(Reboots, V4_HeirsOfAStoppedMajorityGoOnOnceTheThirdWakesOrIsRetired) {
+  for (const bool wakes : {false, true}) {
+    Story story({.machines = 3});
+    for (const NodeId id : {0, 1}) story.stop(id);
+    story.set_state(2, Is::kPaused);
+    for (const NodeId id : {0, 1}) story.start(id);
+    story.run_for(5 * kSecond);
+    if (wakes) story.set_state(2, Is::kRunning);
+    if (!wakes) {
+      for (const NodeId id : {0, 1, 2}) EXPECT_TRUE(story.retires(id, EtcdIs::kTrusted));
+    }
+    story.run_for(10 * kSecond);
+    for (const NodeId id : {0, 1}) EXPECT_TRUE(story.answers(id));
+  }
+}
+
+// The third has made a council of its own. The heirs never see a write count, so they disown
+// nothing.
+TEST(Reboots, V5_HeirsThatHaveLostTheirSeatsDoNotVouchForTheirOldCouncil) {
+  Story story({.machines = 3});
+  EXPECT_EQ(story.raised_epoch(), 1);
+  for (const NodeId id : {0, 1}) story.stop(id);
+  const State& old = story.etcd.state();
+  story.run_until([&] { return story.council().members().size() == 1; });
+  EXPECT_EQ(story.raised_epoch(), 2);
+  story.set_state(2, Is::kVanished);
+  for (const NodeId id : {0, 1}) story.start(id);
+  story.run_until([&] { return story.node(0).has_joined() && story.node(1).has_joined(); });
+  story.etcd.put_back(old);
+  story.run_for(5 * kSecond);
+  EXPECT_EQ(story.epoch(), 0);
+}
+
+// It then counts as one that has crashed, and that has lost its ledger.
+TEST(Reboots, NodeThatCouldNotRecordItsEndComesBackFromAReboot) {
+  Story story({.machines = 3});
+  const Cut cut = story.isolate(Etcd::kHost, 0);
+  story.stop(0);
+  story.network.mend(cut);
+  story.reboot(0);
+  story.run_for(30 * kSecond);
+  for (NodeId id = 0; id < 3; ++id) EXPECT_TRUE(story.answers(id));
+}
+
 // That one may be serving beside the original of a copied disk.
-TEST(Reboots, V3_HeirRetiresNobodyWhileAnotherSeatIsOnlySilent) {
+TEST(Reboots, V2_HeirRetiresNobodyWhileAnotherSeatIsOnlySilent) {
   Story story({.machines = 3});
   story.set_state(1, Is::kPaused);
   story.reboot(0);
@@ -73,13 +219,12 @@ TEST(Reboots, V3_HeirRetiresNobodyWhileAnotherSeatIsOnlySilent) {
 }
 
 // Node 2 sleeps while the epoch is raised to 2. The others then lose their power, and etcd goes
-// back. Gives what their disks held at the time of the backup.
-std::array<std::optional<Memento>, 2> leave_a_stale_node(Story& story, Is sleep) {
+// back.
+void leave_a_stale_node(Story& story, Is sleep) {
   EXPECT_EQ(story.raised_epoch(), 1);
   story.run_for(2 * kSecond);
   story.set_state(2, sleep);
   const State& old = story.etcd.state();
-  const std::array disks{story.node(0).memento(), story.node(1).memento()};
   const Cut cut = story.isolate(2, 0);
   EXPECT_EQ(story.raised_epoch(), 2);
   story.run_for(4 * Lease::kLength);
@@ -88,31 +233,25 @@ std::array<std::optional<Memento>, 2> leave_a_stale_node(Story& story, Is sleep)
   story.etcd.put_back(old);
   story.network.mend(cut);
   story.set_state(2, Is::kRunning);
-  return disks;
 }
 
 TEST(Reboots, V1_WaitingHeirKeepsEvenAnOperatorFromMakingAnOldEtcdCount) {
   for (const bool has_heir : {false, true}) {
-    Story story({.machines = 3});
+    Story story({.machines = 3, .keeps_votes = true});
     leave_a_stale_node(story, Is::kPaused);
     if (has_heir) story.start(0);
     story.run_for(10 * kSecond);
-    for (const NodeId id : {0, 1}) EXPECT_EQ(story.retires(id, /*gives_up_data=*/true), !has_heir);
+    for (const NodeId id : {0, 1}) EXPECT_EQ(story.retires(id, EtcdIs::kTrusted), !has_heir);
     EXPECT_EQ(story.epoch(), has_heir ? 0 : 1);
   }
 }
 
-TEST(Reboots, V2_NodeThatWasFrozenWithItsClocksDoesNotVouchForOldDisks) {
-  for (const bool is_set_right : {false, true}) {
-    Story story({.machines = 3});
-    const auto disks = leave_a_stale_node(story, Is::kFrozen);
-    if (is_set_right) story.node(2).set_time_of_day_right();
-    for (const NodeId id : {0, 1}) {
-      story.start(id);
-      story.node(id).find_on_disk(disks.at(id));
-    }
+TEST(Reboots, VotesFromDisksRefuseAnOldEtcdBesideAStaleNode) {
+  for (const Is sleep : {Is::kPaused, Is::kFrozen}) {
+    Story story({.machines = 3, .keeps_votes = true});
+    leave_a_stale_node(story, sleep);
+    for (const NodeId id : {0, 1}) story.start(id);
     story.run_for(60 * kSecond);
-    EXPECT_FALSE(story.retires(0));
     EXPECT_EQ(story.epoch(), 0);
   }
 }

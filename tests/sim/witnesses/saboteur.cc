@@ -96,7 +96,8 @@ void Saboteur::end_nodes() {
   const bool is_orderly = dice_.one_in(3);
   for (const NodeId id : draw_node_or_machine()) {
     is_orderly ? cluster_.node(id).stop() : cluster_.set_state(id, Process::State::kEnded);
-    if (!is_orderly && dice_.one_in(4)) cluster_.record_end(cluster_.node(id));
+    if (!is_orderly && !cluster_.is_durable() && dice_.one_in(4))
+      cluster_.record_end(cluster_.node(id));
     undo_later([this, id] { cluster_.start(id); });
   }
 }
@@ -118,18 +119,100 @@ void Saboteur::trouble_network() {
   undo_later([this] { cluster_.network.weather = {}; });
 }
 
+// Now and then several go together, and a disk is put back to a moment before.
 void Saboteur::reboot_a_machine() {
-  for (const NodeId id : cluster_.nodes_of(cluster_.machine_of(draw_node()))) {
-    cluster_.set_state(id, Process::State::kVanished);
-    undo_later([this, id] { cluster_.start(id); });
+  const Hosts machines =
+      only(cluster_.machine_of(draw_node())) | (dice_.one_in(3) ? draw_hosts() : 0);
+  const Nanos delay = dice_.spread(kMillisecond, 3 * kSecond);
+  for (NodeId id = 0; id < cluster_.nodes(); ++id) {
+    if ((machines & only(cluster_.machine_of(id))) == 0) continue;
+    const Node& node = cluster_.node(id);
+    const bool can_be_copied = !node.is_dead() && node.has_joined() && !node.is_stopping();
+    const bool goes_back = can_be_copied && !cluster_.is_durable() && dice_.one_in(4);
+    const Node* const old = goes_back ? &cluster_.snapshot(id) : nullptr;
+    after(delay, [this, id, old] {
+      cluster_.set_state(id, Process::State::kVanished);
+      undo_later([this, id, old] {
+        const bool starts = cluster_.node(id).is_dead();
+        cluster_.start(id);
+        if (starts && old != nullptr) cluster_.give_old_votes(*old);
+      });
+    });
   }
 }
 
-// One client that is always busy, and one that is often idle.
+// Each machine's goes at its own instant. Some had crashed just before.
+void Saboteur::cut_the_power() {
+  const Hosts hosts = dice_.one_in(2) ? kAllHosts : draw_hosts();
+  const Nanos spread = dice_.spread(kMicrosecond, 20 * kMillisecond);
+  for (NodeId id = 0; id < cluster_.nodes(); ++id) {
+    if ((hosts & only(cluster_.machine_of(id))) == 0) continue;
+    after(dice_.between(0, spread), [this, id] {
+      cluster_.set_state(id, dice_.one_in(5) ? Process::State::kEnded : Process::State::kVanished);
+      undo_later([this, id] { cluster_.start(id); });
+    });
+  }
+  if ((hosts & only(Etcd::kHost)) != 0 && dice_.one_in(2)) trouble_etcd();
+}
+
+void Saboteur::trouble_a_disk() {
+  const NodeId id = draw_node();
+  Platter& platter = *cluster_.platter(id);
+  const uint64_t way = dice_.below(3);
+  cluster_.timeline.trace("the disk of node {} has trouble of kind {}", id, way);
+  if (way == 0) platter.most_sync_time = dice_.spread(kMillisecond, 200 * kMillisecond);
+  (way == 1 ? platter.stalls : platter.fails) = way != 0;
+  undo_later([this, id] {
+    Platter& now = *cluster_.platter(id);
+    now.most_sync_time = Platter().most_sync_time;
+    now.stalls = now.fails = false;
+    cluster_.start(id);
+  });
+}
+
+void Saboteur::spoil_a_disk() {
+  const NodeId id = draw_node();
+  if (!cluster_.node(id).has_joined()) return;
+  watch(cluster_.node(id));
+  cluster_.timeline.run_for(dice_.between(0, 300 * kMillisecond));
+  const std::shared_ptr<Platter> backup = cluster_.platter(id)->copy();
+  cluster_.timeline.run_for(dice_.spread(kMillisecond, 3 * kSecond));
+  if (dice_.one_in(2)) cut_the_power();
+  cluster_.set_state(id, Process::State::kVanished);
+  std::shared_ptr<Platter>& platter = cluster_.platter(id);
+  const uint64_t way = dice_.below(4);
+  cluster_.timeline.trace("the disk of node {} is spoilt in way {}", id, way);
+  platter = way == 0   ? std::make_shared<Platter>()
+            : way == 1 ? platter->with_a_flipped_bit(dice_)
+                       : backup;
+  undo_later([this, id] { cluster_.start(id); });
+}
+
+// The original is often held up while the twin asks whether its disk is current.
+void Saboteur::start_a_twin() {
+  const NodeId id = draw_node();
+  Node& original = cluster_.node(id);
+  if (original.is_dead() || !original.has_joined()) return;
+  watch(original);
+  cluster_.timeline.run_for(dice_.between(0, 300 * kMillisecond));
+  if (!dice_.one_in(4)) pause(original);
+  const Node& twin = cluster_.start_twin(id, cluster_.platter(id)->copy(), draw_hosts());
+  if (dice_.one_in(2)) cut({only(twin.host()), draw_hosts() & ~only(twin.host())});
+}
+
+// One client that is always busy, and one that is often idle. Sometimes a few more all call at
+// about the same moments, so that their batches are open together.
 void Saboteur::watch(const Node& process) {
   const auto host = [this] { return static_cast<Host>(Cluster::kClientHost + dice_.below(4)); };
   cluster_.trade(process.info(), host(), [this] { return dice_.between(0, 190 * kMillisecond); });
   cluster_.trade(process.info(), host(), [this] { return dice_.between(0, 2 * kSecond); });
+  for (int more = dice_.one_in(3) ? 4 : 0; more > 0; --more) {
+    cluster_.trade(process.info(), host(), [this] {
+      constexpr Nanos kPeriod = 150 * kMillisecond;
+      return kPeriod - cluster_.timeline.now() % kPeriod +
+             dice_.between(0, 2 * cluster_.network.weather.most_delay);
+    });
+  }
 }
 
 void Saboteur::copy_a_node() {
@@ -178,8 +261,65 @@ void Saboteur::retire_a_node() {
     cluster_.network.cut(parting);
     after(dice_.between(4 * kSecond, 12 * kSecond), [=, this] { cluster_.network.mend(parting); });
   }
-  after(dice_.spread(kMillisecond, 2 * kSecond),
-        [this, id] { cluster_.retire(id, /*gives_up_data=*/true); });
+  const EtcdIs etcd_is = dice_.one_in(3) ? EtcdIs::kInDoubt : EtcdIs::kTrusted;
+  after(dice_.spread(kMillisecond, 2 * kSecond), [=, this] { cluster_.retire(id, etcd_is); });
+}
+
+// The island keeps its clients. The operator loses its machines one by one, and retires them.
+void Saboteur::retire_an_island() {
+  const Hosts island = (dice_.next() | dice_.next()) & ((Hosts{1} << cluster_.machines()) - 1);
+  const Hosts clients = Hosts{0xF} << Cluster::kClientHost;
+  std::vector<NodeId> victims;
+  for (NodeId id = 0; id < cluster_.nodes(); ++id) {
+    if ((island & only(cluster_.machine_of(id))) != 0) victims.push_back(id);
+  }
+  if (victims.empty()) return;
+  std::ranges::rotate(victims, victims.begin() + dice_.below(victims.size()));
+  cluster_.timeline.trace("hosts {:x} become an island", island);
+  Hosts parted = 0;
+  cluster_.network.cut({island, only(Etcd::kHost)});
+  for (const NodeId id : victims) {
+    parted |= only(cluster_.machine_of(id));
+    cluster_.network.cut({parted, ~(island | clients)});
+    if (dice_.one_in(2)) cluster_.network.cut({parted, island & ~parted, Cut::kCalls});
+    watch(cluster_.node(id));
+    cluster_.await(cluster_.retire(id, EtcdIs::kTrusted), 10 * kSecond);
+  }
+}
+
+// The operator retires whoever is silent, before and after, but never vouches for etcd.
+void Saboteur::forget_a_write() {
+  const State* old = &cluster_.etcd.state();
+  if (old->council.seats.empty()) return;
+  const Hosts sleepers = draw_hosts() & ((Hosts{1} << cluster_.machines()) - 1);
+  enum : uint8_t { kCutOff, kRetired, kStopped, kWays };
+  const uint64_t way = dice_.below(kWays);
+  const Cut parting{way == kStopped ? 0 : sleepers, ~sleepers};
+  cluster_.timeline.trace("hosts {:x} sleep through a write, in way {}", sleepers, way);
+  cluster_.network.cut(parting);
+  std::vector<NodeId> knowers;
+  std::vector<NodeId> stopped;
+  for (NodeId id = 0; id < cluster_.nodes(); ++id) {
+    if ((sleepers & only(cluster_.machine_of(id))) == 0) {
+      knowers.push_back(id);
+    } else if (way == kRetired) {
+      watch(cluster_.node(id));
+      cluster_.retire(id);
+    } else if (way == kStopped) {
+      cluster_.node(stopped.emplace_back(id)).stop();
+      cluster_.timeline.run_for(dice_.spread(kMillisecond, kSecond));
+      if (dice_.one_in(2)) old = &cluster_.etcd.state();
+    }
+  }
+  cluster_.raise_epoch(Cluster::kClientHost);
+  cluster_.timeline.run_for(dice_.spread(200 * kMillisecond, 15 * kSecond));
+  for (const NodeId id : knowers) cluster_.set_state(id, Process::State::kVanished);
+  cluster_.etcd.put_back(*old);
+  cluster_.network.mend(parting);
+  for (const NodeId id : stopped) cluster_.start(id);
+  for (const NodeId id : knowers) dice_.one_in(2) ? cluster_.start(id) : void(cluster_.retire(id));
+  cluster_.timeline.run_for(dice_.between(0, 15 * kSecond));
+  cluster_.read_epoch(Cluster::kClientHost);
 }
 
 // Before the first council there is nobody who could object.

@@ -13,12 +13,22 @@ class Saboteur {
   void make_weather();
   void copy_a_node();
   void retire_a_node();
+  void retire_an_island();
   void put_etcd_back();
   void reboot_a_machine();
+  // Some machines sleep through a write. The others go, and etcd goes back.
+  void forget_a_write();
+  // These four are for durable clusters.
+  void cut_the_power();
+  void trouble_a_disk();
+  // A node comes back with an old, damaged or empty disk, and perhaps after a power cut.
+  void spoil_a_disk();
+  void start_a_twin();
   // Undoes all that can be undone.
   void relent();
 
   Hosts draw_hosts();
+  void watch(const Node& process);
 
  private:
   void undo_later(std::function<void()> undo);
@@ -32,7 +42,6 @@ class Saboteur {
   void end_nodes();
   void trouble_etcd();
   void trouble_network();
-  void watch(const Node& process);
   void wake_copy(const Node& snapshot);
 
   Cluster& cluster_;

@@ -10,8 +10,9 @@ namespace {
 
 using Cut = Network::Cut;
 
-enum class Kind : uint8_t { kInTurn, kRelay, kWeather, kLopsided, kHavoc };
-constexpr std::array kKindNames{"in turn", "relay", "weather", "lopsided", "havoc"};
+enum class Kind : uint8_t { kInTurn, kRelay, kWeather, kLopsided, kHavoc, kOutage, kRot };
+constexpr std::array kKindNames{"in turn", "relay",  "weather", "lopsided",
+                                "havoc",   "outage", "rot"};
 
 // A node may come back with a change of its witnesses under way, which `Quorums` cannot see.
 constexpr Nanos kTimeToFinishAChange = 300 * kMillisecond;
@@ -106,15 +107,44 @@ void make_trouble(Cluster& cluster, Saboteur& saboteur, Kind kind) {
     if (dice.one_in(2)) faults.push_back(&Saboteur::copy_a_node);
     if (dice.one_in(3)) faults.push_back(&Saboteur::retire_a_node);
     if (dice.one_in(2)) faults.push_back(&Saboteur::put_etcd_back);
+    if (dice.one_in(5)) faults.push_back(&Saboteur::forget_a_write);
   }
   if (kind == Kind::kHavoc && dice.one_in(4)) faults.push_back(&Saboteur::reboot_a_machine);
+  const bool ends_on_an_island = kind == Kind::kHavoc && dice.one_in(16);
   for (int64_t left = dice.between(2, 10); left > 0; --left) {
     timeline.run_for(dice.spread(10 * kMillisecond, 3 * kSecond));
     (saboteur.*dice.among(faults))();
   }
+  if (ends_on_an_island) saboteur.retire_an_island();
   timeline.run_for(kind == Kind::kHavoc ? 8 * kSecond : dice.between(0, 6 * kSecond));
   visitor.become(Process::State::kEnded);
   saboteur.relent();
+}
+
+// With one bad disk at most, a cluster of three machines or more must come back by itself.
+void trouble_disks(Cluster& cluster, Saboteur& saboteur, Kind kind) {
+  Timeline& timeline = cluster.timeline;
+  sim::Dice& dice = timeline.dice();
+  Process& visitor = cluster.visit(Cluster::kClientHost + dice.below(4),
+                                   [&dice] { return dice.spread(20 * kMillisecond, 3 * kSecond); });
+  for (int i = 0; i < 2; ++i) saboteur.watch(cluster.node(dice.below(cluster.nodes())));
+  std::vector faults{&Saboteur::make_weather, &Saboteur::cut_the_power, &Saboteur::trouble_a_disk};
+  if (kind == Kind::kRot) {
+    faults.push_back(dice.one_in(3) ? &Saboteur::start_a_twin : &Saboteur::spoil_a_disk);
+    faults.push_back(faults.back());
+    if (dice.one_in(3)) faults.push_back(&Saboteur::retire_a_node);
+    if (dice.one_in(3)) faults.push_back(&Saboteur::put_etcd_back);
+  } else if (cluster.machines() >= kLeastMachines && dice.one_in(2)) {
+    saboteur.spoil_a_disk();
+  }
+  for (int64_t left = dice.between(2, 8); left > 0; --left) {
+    timeline.run_for(dice.spread(10 * kMillisecond, 3 * kSecond));
+    (saboteur.*dice.among(faults))();
+  }
+  timeline.run_for(dice.between(0, 6 * kSecond));
+  visitor.become(Process::State::kEnded);
+  saboteur.relent();
+  if (kind == Kind::kRot) timeline.run_for(5 * kSecond);
 }
 
 void cut_on_one_side(Cluster& cluster) {
@@ -134,7 +164,8 @@ Verdict run_schedule(uint64_t seed, bool traced) {
   sim::Dice dice(mix(seed + 1));
   constexpr std::array kKinds{Kind::kInTurn,  Kind::kInTurn,   Kind::kRelay, Kind::kWeather,
                               Kind::kWeather, Kind::kLopsided, Kind::kHavoc, Kind::kHavoc,
-                              Kind::kHavoc,   Kind::kHavoc,    Kind::kHavoc};
+                              Kind::kHavoc,   Kind::kHavoc,    Kind::kHavoc, Kind::kOutage,
+                              Kind::kRot};
   constexpr std::array<size_t, 10> kMachines{2, 3, 3, 3, 3, 4, 4, 5, 6, 7};
   const Kind kind = dice.among(kKinds);
   size_t machines = dice.among(kMachines);
@@ -142,8 +173,11 @@ Verdict run_schedule(uint64_t seed, bool traced) {
   const Shape shape{.machines = machines,
                     .extra_nodes = dice.one_in(3) ? dice.below(4) : 0,
                     .has_witness = machines > 2 && dice.one_in(4),
-                    .etcd_members = dice.one_in(3) ? 3U : 1U};
+                    .etcd_members = dice.one_in(3) ? 3U : 1U,
+                    .is_durable = kind >= Kind::kOutage,
+                    .keeps_votes = !dice.one_in(3)};
   Cluster cluster(seed, shape, traced);
+  cluster.has_vmclocks = dice.one_in(3) && !shape.is_durable;
   Saboteur saboteur(cluster);
   const char* const name = kKindNames.at(static_cast<size_t>(kind));
   cluster.timeline.trace("{}: {} nodes on {} machines", name, cluster.nodes(), machines);
@@ -155,10 +189,12 @@ Verdict run_schedule(uint64_t seed, bool traced) {
     demand_relay(cluster, 6);
   } else if (kind == Kind::kLopsided) {
     cut_on_one_side(cluster);
+  } else if (shape.is_durable) {
+    trouble_disks(cluster, saboteur, kind);
   } else {
     make_trouble(cluster, saboteur, kind);
   }
-  if (kind == Kind::kWeather) {
+  if (kind == Kind::kWeather || kind == Kind::kOutage) {
     // A call to a silent etcd takes 15 s to fail.
     demand_recovery(cluster, 30 * kSecond);
     demand_rest(cluster, 20 * kSecond);

@@ -7,6 +7,10 @@
 //             again by itself, and come to rest.
 //   lopsided  A cut that works in one direction only stays. The seats must stop changing.
 //   havoc     Nodes and etcd are also put back in time, cloned and retired.
+//   outage    As weather, but nodes have disks, which may stall or fail, and any machines lose
+//   their
+//             power. One disk may come back old, damaged or empty.
+//   rot       As havoc, with disks, of which any may be spoilt, or be copied for a twin.
 //
 // In all of them the judge watches (judge.h).
 #pragma once

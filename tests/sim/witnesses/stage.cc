@@ -3,7 +3,6 @@
 #include "directory/etcd_store.h"
 #include "directory/records.h"
 #include "membership/fate.h"
-#include "membership/vouchers.h"
 
 namespace farlist::witnesses {
 namespace {
@@ -91,19 +90,18 @@ Stage::Directory Stage::open_directory(Process& process, Heed::Kind heed) {
 }
 
 Answer<void> Stage::retire_process(Process& process, const Directory& directory,
-                                   const NodeInfo& named, bool gives_up_data) {
-  if (!gives_up_data) {
-    FARLIST_TRY(check_etcd_current(*directory, *open_ledgers(process),
-                                   [&] { return process.time_of_day(); }));
-  }
+                                   const NodeInfo& named, EtcdIs etcd_is, ProcessIs said) {
+  if (etcd_is == EtcdIs::kTrusted) judge.note_word(named);
   timeline.trace("the fence of node {} (process {}) begins", named.id, named.incarnation);
   judge.note_fence_begun(named);
-  const Answer<void> fenced = fence(*directory, *open_ledgers(process), named, check_grounds);
+  const Answer<void> fenced =
+      fence(*directory, *open_ledgers(process), named, check_grounds, etcd_is, said);
   timeline.trace("the fence of node {}: {}", named.id, fenced ? "complete" : fenced.error());
   if (!fenced) ++tally[Rare::kFenceRefused];
   FARLIST_TRY(fenced);
   judge.note_fence(named, **directory.latest_lease);
-  return directory->declare_ended(named);
+  return said == ProcessIs::kEnded ? directory->declare_exited(named)
+                                   : directory->declare_ended(named);
 }
 
 }  // namespace farlist::witnesses

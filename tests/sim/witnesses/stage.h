@@ -2,6 +2,7 @@
 #pragma once
 
 #include "directory/cluster_directory.h"
+#include "membership/fate.h"
 #include "sim/witnesses/judge.h"
 
 namespace farlist::witnesses {
@@ -34,13 +35,15 @@ class Stage {
   Directory open_directory(Process& process, Heed::Kind heed = Heed::kCouncil);
   // As in cluster/retirement.h, for a cluster without lists. `directory` heeds only objections.
   Answer<void> retire_process(Process& process, const Directory& directory, const NodeInfo& named,
-                              bool gives_up_data);
+                              EtcdIs etcd_is, ProcessIs said);
   // Neither gives the same twice. The real draws of traces and of beats can, by a small chance.
   uint64_t draw_serial() { return ++serials_; }  // For a process.
   uint64_t draw_unique() { return ++draws_; }
 
   // By default none are asked for, so that nodes are fenced in every state.
   std::function<Answer<void>()> check_grounds = [] { return Answer<void>(); };
+  bool is_recovery_asked = false;  // In place of the request in etcd.
+  bool has_vmclocks = false;       // Each copy then wakes in another generation (G9).
   Timeline timeline;
   Tally tally;
   Network network;

@@ -70,8 +70,8 @@ class Story : public Cluster {
   uint32_t raised_epoch(Host client = kClientHost) {
     return await(raise_epoch(client))->value_or(0);
   }
-  bool retires(NodeId id, bool gives_up_data = false) {
-    return await(retire(id, gives_up_data))->has_value();
+  bool retires(NodeId id, EtcdIs etcd_is = EtcdIs::kInDoubt, ProcessIs said = ProcessIs::kInDoubt) {
+    return await(retire(id, etcd_is, said))->has_value();
   }
   Quorums quorums() { return await(survey())->value(); }
   const Council& council() const { return etcd.state().council; }

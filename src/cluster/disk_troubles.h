@@ -1,0 +1,23 @@
+// The latest thing that has gone wrong with each node's disk, for `status`. Nothing else goes by
+// it.
+//
+//   disks/ID    when, and a clause that says what
+#pragma once
+
+#include <map>
+
+#include "base/time.h"
+#include "directory/directory.h"
+#include "directory/store.h"
+
+namespace farlist {
+
+struct DiskTrouble {
+  UnixTime at = 0;
+  std::string text;
+
+  Answer<void> put(Store& store, NodeId node) const;
+  static Answer<std::map<NodeId, DiskTrouble>> list(Store& store);
+};
+
+}  // namespace farlist

@@ -1,0 +1,45 @@
+// All that one call of `changed` hands on to the next, which may be another client's.
+#pragma once
+
+#include <optional>
+
+#include "base/bits.h"
+#include "mirror/geometry.h"
+
+namespace farlist {
+
+// How the cluster stood when its footprints were read.
+struct Vantage {
+  Era era = 0;  // No CAS that lands later is older (CH2).
+  // The sum of the serials of the homes' routes, and of a number that stands for the cluster.
+  // Serials only rise, so the sum is the same only while each home has the same mirror (CH3).
+  uint64_t routes = 0;
+};
+
+// The high bits of the era go into the sum. So once in 2^24 eras, which are ten days, all is named.
+//
+//   High to low: | zero 1 | one 1 | the sum 38 | low bits of the era 24 |
+class ChangeToken {
+ public:
+  explicit constexpr ChangeToken(uint64_t word) : word_(word) {}
+  explicit constexpr ChangeToken(const Vantage& vantage)
+      : word_(One::put(1) | LowEra::put(LowEra::of(vantage.era)) |
+              Sum::put((vantage.routes + mix(vantage.era & ~LowEra::kMax)) & Sum::kMax)) {}
+
+  // Each update since the token was given has left a footprint of this era or a later one. Nothing
+  // if one may have left none.
+  constexpr std::optional<Era> era_beside(const Vantage& now) const {
+    if (((word_ ^ ChangeToken(now).word_) & ~LowEra::kMax) != 0) return std::nullopt;
+    return (now.era & ~LowEra::kMax) | LowEra::of(word_);
+  }
+  constexpr uint64_t word() const { return word_; }
+
+ private:
+  using One = Field<62, 1>;
+  using Sum = Field<24, 38>;
+  using LowEra = Field<0, 24>;
+
+  uint64_t word_;
+};
+
+}  // namespace farlist

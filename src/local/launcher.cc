@@ -1,0 +1,117 @@
+#include "local/launcher.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include "base/files.h"
+#include "base/wait_until.h"
+#include "cluster/stop_signals.h"
+#include "directory/etcd_store.h"
+#include "directory/location.h"
+#include "local/etcd_tls.h"
+#include "local/private_network.h"
+
+namespace farlist {
+namespace {
+
+constexpr Nanos kStartTimeout = 120 * kSecond;
+
+std::string last_line_of(const std::filesystem::path& log) {
+  std::string text = read_file(log).value_or("");
+  absl::StripTrailingAsciiWhitespace(&text);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+}  // namespace
+
+Answer<std::string> Launcher::start_etcd(const EtcdAddresses& addresses) const {
+  const Process resident = make_private_network().value_or(Process());
+  const absl::Cleanup dismiss = [&] { std::ignore = kill_all({resident}); };
+  const EtcdPlan plan = plan_etcd(folder_.etcd_data(), addresses, resident.pid());
+  FARLIST_TRY(trusted_folder(folder_.etcd_data(), IfMissing::kCreate));
+  if (resident.pid() == 0) FARLIST_TRY(make_etcd_certificate(folder_.etcd_data()));
+  Starting members;
+  for (size_t index = 0; index < kEtcdMembers; ++index) {
+    const Answer<Process> member =
+        folder_.launch(Role::kEtcd, index, plan.commands[index], lifetime_);
+    FARLIST_TRY(member);
+    members.emplace(index, *member);
+  }
+  // Two would serve, but the third needs the resident too, until it has become etcd.
+  FARLIST_TRY(await(Role::kEtcd, members, [](Starting& starting) {
+    std::erase_if(starting, [](const auto& one) {
+      std::error_code error;
+      const std::string program = fmt::format("/proc/{}/exe", one.second.pid());
+      return !std::filesystem::equivalent(program, "/proc/self/exe", error) && !error;
+    });
+  }));
+  const Answer<std::unique_ptr<Store>> store = open_etcd_store(plan.url, {.is_local = true});
+  FARLIST_TRY(store);
+  FARLIST_TRY(await(Role::kEtcd, members, [&](Starting& starting) {
+    if ((*store)->get("any key")) starting.clear();
+  }));
+  return plan.url;
+}
+
+Answer<void> Launcher::start_nodes(std::span<const NodeOptions> nodes,
+                                   std::optional<Nanos> patience) const {
+  const auto directory = open_directory(folder_.path());
+  FARLIST_TRY(directory);
+  Starting processes;
+  for (const NodeOptions& node : nodes) {
+    std::vector<std::string> command = own_command("node");
+    command.insert(command.end(),
+                   {"--id", std::to_string(*node.id), "--machine", node.machine, "--memory-mib",
+                    std::to_string(node.memory_mib), "--listen", node.listen});
+    if (!node.data_dir.empty()) command.insert(command.end(), {"--data-dir", node.data_dir});
+    const Answer<Process> process = folder_.launch(Role::kNode, *node.id, command, lifetime_);
+    FARLIST_TRY(process);
+    processes.emplace(*node.id, *process);
+  }
+  const Nanos began = monotonic_now();
+  return await(Role::kNode, processes, [&](Starting& starting) {
+    if (patience && monotonic_now() > began + *patience) {
+      std::erase_if(starting, [](const auto& one) { return one.second.alive(); });
+    }
+    const Answer<std::vector<Registration>> registered = (*directory)->registrations();
+    if (!registered) return;
+    for (const auto& [node, process, installation] : *registered) {
+      const auto ours = starting.find(node.id);
+      if (node.regions != 0 && ours != starting.end() && ours->second.identity() == process) {
+        starting.erase(ours);
+      }
+    }
+  });
+}
+
+Answer<void> Launcher::start_janitor(size_t index) const {
+  std::vector<std::string> command = own_command("janitor");
+  command.push_back(fmt::format("--index={}", index));
+  FARLIST_TRY(folder_.launch(Role::kJanitor, index, command, lifetime_));
+  return {};
+}
+
+std::vector<std::string> Launcher::own_command(const char* name) const {
+  return {this_program(),       name, "--cluster", folder_.path(), "--secret-file",
+          folder_.secret_file()};
+}
+
+Answer<void> Launcher::await(Role role, Starting starting,
+                             const std::function<void(Starting&)>& remove_ready) const {
+  const auto first_ended = [&] {
+    return std::ranges::find_if(starting, [](const auto& one) { return !one.second.alive(); });
+  };
+  const bool in_time = wait_until(kStartTimeout, [&] {
+    remove_ready(starting);
+    return starting.empty() || StopSignals::pending() || first_ended() != starting.end();
+  });
+  if (starting.empty()) return {};
+  if (StopSignals::pending()) return failure("interrupted");
+  const std::string log = folder_.log(role, (in_time ? first_ended() : starting.begin())->first);
+  if (!in_time) return failure("a process took too long to start; see {}", log);
+  return failure("a process ended as it started, and {} says: {}", log, last_line_of(log));
+}
+
+}  // namespace farlist

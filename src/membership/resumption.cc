@@ -1,0 +1,126 @@
+#include "membership/resumption.h"
+
+#include "directory/council.h"
+#include "membership/beat_log.h"
+#include "membership/fate.h"
+
+namespace farlist {
+namespace {
+
+using disk::Standing;
+
+constexpr Nanos kTimeToShowAVote = kSecond;
+
+// One without an incarnation if there is none.
+Answer<NodeInfo> record_in(ClusterDirectory& directory, NodeId id) {
+  return directory.registration(id).map(
+      [](const std::optional<Registration>& held) { return held ? held->node : NodeInfo(); });
+}
+
+// Gives those in favour, or nothing if one objects. All that answer in time are heard, and not only
+// a quorum, since their disks may be old too.
+std::optional<Seats> ask_witnesses(const Resumer& resumer, Beat beat, const Seats& witnesses,
+                                   Ledgers& ledgers) {
+  const uint32_t round = ledgers.begin_round();
+  for (const Seat& witness : witnesses) ledgers.read_vote(witness, resumer.self.id);
+  Seats in_favour;
+  const Nanos until = ledgers.now() + kTimeToShowAVote;
+  while (ledgers.awaits_reply() && ledgers.now() < until) {
+    for (const Ledgers::Reply& reply : ledgers.collect(until - ledgers.now())) {
+      if (reply.round != round || !reply.found) continue;
+      if (beat.is_outrun_by(*reply.found)) return std::nullopt;
+      if (reply.found_stamp > beat.stamp_of(resumer.stamp)) return std::nullopt;
+      in_favour.push_back(reply.seat);
+    }
+  }
+  return in_favour;
+}
+
+tl::unexpected<std::string> too_few_answer(const Seats& missing) {
+  std::vector<NodeId> ids;
+  for (const Seat& witness : missing) ids.push_back(witness.node);
+  if (ids.empty()) return failure("it had no witnesses. See --trust-disk in `farlist node --help`");
+  return failure(
+      "too few of its witnesses answer. Start nodes {}. If their disks are gone, see --trust-disk "
+      "in `farlist node --help`",
+      fmt::join(ids, ", "));
+}
+
+// Nothing unless it is this process's, and is hearsay.
+Answer<std::optional<LeaseRecord>> hearsay_about(Store& store, const NodeInfo& self) {
+  const Answer<LeaseRecord> held =
+      store.get(LeaseRecord::key(self.id)).and_then(LeaseRecord::decode);
+  FARLIST_TRY(held);
+  if (held->incarnation != self.incarnation || !held->is_hearsay) return std::nullopt;
+  return *held;
+}
+
+}  // namespace
+
+Answer<Standing> Resumer::find_standing(ClusterDirectory& unvouched, ClusterDirectory& vouched,
+                                        Ledgers& ledgers) const {
+  Answer<NodeInfo> record = record_in(unvouched, self.id);
+  // An etcd that has gone back would say that of a good log too.
+  if (record && record->incarnation != self.incarnation && !record->ended) {
+    FARLIST_TRY(vouched.store().get(kCouncilKey));
+    record = record_in(vouched, self.id);
+  }
+  FARLIST_TRY(record);
+  if (record->incarnation != self.incarnation) return Standing::kSuperseded;
+  if (record->ended) return Standing::kRetired;
+
+  const Answer<Term> term = Term::of(unvouched, self);
+  FARLIST_TRY(term);
+  const Answer<Beat> logged = BeatLog::read(unvouched.store(), self);
+  FARLIST_TRY(logged);
+  // A process that has made no beat has still enrolled with the first of its term.
+  const Beat own{std::max(beat.word, term->record.beat.first_of_term().word)};
+  if (own.is_outrun_by(term->record.beat.word) || own.is_outrun_by(logged->word)) {
+    return Standing::kOutrun;
+  }
+  if (term->record.is_hearsay) {
+    const Answer<std::optional<Standing>> settled = settle_hearsay(unvouched.store(), ledgers);
+    FARLIST_TRY(settled);
+    return settled->value_or(Standing::kUnknown);
+  }
+  const std::optional<Seats> in_favour = ask_witnesses(*this, own, term->witnesses, ledgers);
+  if (!in_favour) return Standing::kOutrun;
+  if (term->is_quorum(*in_favour) || has_operators_word) return Standing::kCurrent;
+  return too_few_answer(term->missing_from(*in_favour));
+}
+
+Answer<Standing> Resumer::find_standing_alone(Ledgers& ledgers) const {
+  const std::optional<Seats> in_favour = ask_witnesses(*this, beat, electorate.all(), ledgers);
+  if (!in_favour) return Standing::kOutrun;
+  if (electorate.is_met_by(*in_favour) || has_operators_word) return Standing::kCurrent;
+  return too_few_answer(without(electorate.all(), *in_favour));
+}
+
+LeaseRecord Resumer::lease() const {
+  return {self.incarnation, beat, electorate.next.value_or(electorate.witnesses)};
+}
+
+Answer<std::optional<Standing>> Resumer::settle_hearsay(Store& store, Ledgers& ledgers) const {
+  const Answer<std::optional<LeaseRecord>> held = hearsay_about(store, self);
+  FARLIST_TRY(held);
+  const std::optional<LeaseRecord>& hearsay = *held;
+  if (!hearsay) return std::nullopt;
+  if (beat.is_outrun_by(hearsay->beat.word)) return Standing::kOutrun;
+  const Answer<Standing> standing = find_standing_alone(ledgers);
+  FARLIST_TRY(standing);
+  LeaseRecord own = lease();
+  own.version = hearsay->version;
+  if (*standing == Standing::kCurrent) FARLIST_TRY(own.put(store, self.id));
+  return *standing;
+}
+
+Answer<void> confirm_record(Store& store, const NodeInfo& self) {
+  Answer<std::optional<LeaseRecord>> held = hearsay_about(store, self);
+  FARLIST_TRY(held);
+  std::optional<LeaseRecord>& hearsay = *held;
+  if (!hearsay) return {};
+  hearsay->is_hearsay = false;
+  return hearsay->put(store, self.id);
+}
+
+}  // namespace farlist

@@ -1,0 +1,115 @@
+// A node's dealings with its data folder (disk/data_folder.h): it resumes from the log there, or
+// makes a new one, and tells of all that goes wrong.
+//
+// A node with a folder leaves no proof of an end, since it may always come back: no lock,
+// and no word in its record. Only `retire` and an heir end its incarnation.
+#pragma once
+
+#include <unistd.h>
+
+#include "cluster/disk_troubles.h"
+#include "disk/data_folder.h"
+#include "disk/restart.h"
+#include "disk/scribe.h"
+#include "membership/resumption.h"
+#include "membership/vouching.h"
+#include "node/archive.h"
+#include "recovery/chronicle.h"
+
+namespace farlist {
+
+class Storage {
+ public:
+  // A durable node's ledger has its timeliness and its electorate behind the usual words.
+  static constexpr size_t kLedgerBytes = fabric::kLedgerBytes + (size_t{8} << 10);
+
+  // The cluster that the node joins.
+  struct Venue {
+    std::string cluster;
+    Location location;
+    std::string secret_file;
+    ClusterSettings settings;
+    bool trusts_disk = false;  // As in NodeOptions.
+  };
+
+  static Answer<std::unique_ptr<Storage>> open(const std::string& folder, Venue venue);
+
+  // The node whose log it is, as far as the label tells.
+  std::optional<NodeInfo> owner() const;
+  void apply_as(disk::Applicant applicant) { applicant_ = std::move(applicant); }
+  bool may_resume() const { return !starts_empty(restart()); }
+
+  // Empty unless the folder has that of the log's incarnation.
+  recovery::Report remembered() const;
+
+  // A process that has read its log, and serves in doubt.
+  struct Candidate {
+    fabric::HostGate& gate;
+    disk::Scribe& scribe;
+    recovery::Chronicle& chronicle;
+  };
+  // To resume, these come in turn, for as long as it `may_resume`. The first gives null if the log
+  // is damaged. The second takes as long as too few witnesses answer, or etcd lacks what the node
+  // remembers. It calls `meanwhile` between its tries. The third is called until it has enrolled.
+  std::unique_ptr<disk::Scribe> read_log(fabric::HostGate& gate, fabric::NodeMemory& memory,
+                                         recovery::Chronicle& chronicle);
+  Answer<void> await_standing(const Candidate& node, const std::function<void()>& meanwhile);
+  Answer<void> tend_enrolment(const Candidate& node);
+  Beat resumed_beat() const { return resumer_.beat; }
+  // G12. It may be repeated.
+  Answer<void> end_doubt(fabric::HostGate& gate, disk::Scribe& scribe);
+
+  // To start empty, these three do. The node takes its id before the last. The first takes as long
+  // as etcd has lost the cluster.
+  Answer<void> await_settings();
+  Answer<std::unique_ptr<disk::Scribe>> draft_log(NodeId id, fabric::HostGate& gate,
+                                                  fabric::NodeMemory& memory);
+  Answer<void> install_log(const NodeInfo& self, disk::Log& log);
+
+  // To be called every so often. Fails once the drive has, and otherwise gives whether it works.
+  Answer<bool> watch(disk::Scribe& scribe);
+  // W14. To be called before the log's first group, and then every so often.
+  void note_vouching(const fabric::Gate& gate, disk::Log& log);
+  // For the keeper's thread.
+  void save_electorate(const Electorate& electorate, disk::Log& log);
+  // To be called after each reading of the node's record, once it has enrolled.
+  void tend_records(const NodeInfo& record, const recovery::Chronicle& chronicle, disk::Log& log);
+  // For the log of a cluster that has been shut down.
+  void discard_log();
+
+ private:
+  Storage(std::string folder, Venue venue) : folder_(std::move(folder)), venue_(std::move(venue)) {}
+
+  disk::Restart restart() const { return decide_restart(applicant_, evidence_); }
+  Answer<disk::Standing> find_standing(const Candidate& node);
+  void answer_recover(const Candidate& node);
+  bool is_old_log_spare();
+  void report(const std::string& trouble);
+  void send_report();
+
+  const std::string folder_;
+  const Venue venue_;
+  std::unique_ptr<ClusterDirectory> directory_;
+  std::unique_ptr<disk::Drive> drive_;
+  Archive archive_;
+  std::unique_ptr<disk::File> found_file_;
+  disk::Applicant applicant_;
+  disk::Evidence evidence_;
+  std::string damage_;
+  bool was_named_ = false;  // The directory had the old log's incarnation, and not as retired.
+  Resumer resumer_;
+  std::unique_ptr<ClusterDirectory> unvouched_;  // These two are for the resumer.
+  std::unique_ptr<Ledgers> ledgers_;
+  Electorate electorate_;      // As the log has it.
+  uint64_t confirmed_at_ = 0;  // The revision of the node's record (W16).
+  const ProcessIdentity process_ = ProcessIdentity::of(getpid());
+  Vouching vouching_;  // As the log has it.
+
+  Nanos timely_until_ = 0;  // Likewise.
+
+  NodeId id_ = 0;
+  Nanos stalled_for_ = 0;
+  std::optional<DiskTrouble> unsent_;
+};
+
+}  // namespace farlist

@@ -1,0 +1,1 @@
+farlist_test(batch_test SOURCES batch_plan_test.cc stance_test.cc LIBRARIES farlist_batch)

@@ -1,0 +1,1 @@
+farlist_test(upkeep_test SOURCES relief_test.cc LIBRARIES farlist_upkeep)
