@@ -66,6 +66,7 @@ done
 mkdir -p "$work"
 cd "$work"
 export FARLIST_SECRET_FILE=$PWD/secret
+export TMPDIR=$PWD # So that a failed floor leaves its clients' logs beside the others.
 (umask 077 && echo "${FARLIST_SECRET:-a benchmark, whose secret everybody knows}" >secret)
 
 # A node that is asked to stop first hands on what it holds, and here all stop at once.
