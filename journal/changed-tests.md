@@ -663,7 +663,7 @@ That is [a consequence of a known issue](bugs/crash-on-a-clone.md#without-a-vmcl
 ## A lifter that searches before it marks
 
 That hid three mutations, since the stories of S6 and of a far fan relied on a search after the marks. The two of S6 now also use a fan that begins with its level, before which no search is made. The far fan is also tried already marked. No limit has changed.
-That hid three mutations, since the stories of S6 and of a far fan relied on a search after the marks. The two of S6 now use a fan that begins with its level, before which no search is made. The far fan is also tried already marked. No limit has changed.
+
 ## A second reader on X5 and the bursts
 
 | change | verdict |
@@ -681,3 +681,14 @@ That hid three mutations, since the stories of S6 and of a far fan relied on a s
 | The stories of moves and of the pulse | As strict, and those of the paused mover are stricter. `R16_RepairsThatFailedLongAgo*` no longer has a repairer that only pauses, which the stories of R26 have. |
 | The monitor's two exceptions for a standby beside a copy | Needed. The second takes the record's word that the standby has been filled, so only the history would show a lost word. |
 | The two stories of S6 | As strict for their mutations. They had lost the scene of a fan in the midst of its level. |
+
+## The last of four machines
+
+Two tests lose three of four machines, and so half of the homes. They demanded that a new client then find some list by its name, and one run of CI failed both on that.
+Nothing promises it: the 60 names come from one client's stock, which lies in a few homes, and all of those can be lost. In 94 repeats of the scene, 1 to 16 lists could be found by name, while in one that we looked at 31 were whole.
+None of the repeats found none, so **that both tests failed in one run is not explained by this alone**, and CI kept no logs.
+
+Both now demand what does not depend on chance, since the heads take the homes in turn. A client that has opened the lists before the loss finds some, and a new client's partial dump has entries.
+Either has at least as many as a new client finds by name. All answers must still be right or `lost`. The old tests did not look at the dump's contents, but the new ones would pass if no name could be read.
+
+Two of 72 repeats, with 36 clusters on six cores, ended earlier: `accept --last-copy` left the homes unproven, and blamed a silent node. The last node kept losing its lease there.

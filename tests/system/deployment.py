@@ -4,6 +4,7 @@ Node N is on machine mN, and runs apart (apart.py). So nobody records its end wh
 unless a test names it among the `neighbours`, which share their pids and see each other's ends.
 """
 
+import re
 import secrets
 import shutil
 import signal
@@ -152,6 +153,20 @@ class Deployment(Cluster):
         for name in NAMES:
             eventually(lambda: shell.ask(f"find {name} 0 0 0") == "ok 0")
         return shell
+
+    def assert_survivors_are_served(self, gateway):
+        """After a loss of about half of the homes. `gateway` has opened every list before it.
+
+        A new client also needs a list's name. The names lie in a few homes, so by chance all of them can be lost.
+        """
+        finds = [f"find {name} 0 0 0" for name in NAMES]
+        by_handle, by_name = [gateway.ask(line) for line in finds], self.script(finds)
+        assert all(answer.startswith(("ok 0", "error lost")) for answer in by_handle + by_name)
+        assert by_handle.count("ok 0") >= max(1, by_name.count("ok 0"))
+
+        said = self.run("dump", "--partial", self.folder / "dump", exits=1)
+        assert int(re.search(r"Dumped (\d+) entries", said)[1]) >= max(1, by_name.count("ok 0")), said
+        assert (self.folder / "dump").exists()
 
 
 def ask_all(shells, lines):

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from deployment import NAMES, deploy  # noqa: F401
+from deployment import deploy  # noqa: F401
 from harness import eventually
 from test_known_issues import StillThere, known_issue
 from test_ledgers import await_service, give_the_seats_time_to_pass, power_off, record, votes_of
@@ -78,6 +78,7 @@ def give_up_the_copies_of(cluster, nodes):
 
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
     cluster = deploy(4)
+    gateway = cluster.gateway()
     cluster.end_janitor_at_rest()
     reboot_together(cluster, range(3))
     give_up_the_copies_of(cluster, range(3))
@@ -87,11 +88,7 @@ def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dump
     cluster.run("accept", "--last-copy")
     status = cluster.await_mirrors()
     assert 0 < status["homes_lost"] < status["homes"]
-    gateway = cluster.shell()
-    answers = [gateway.ask(f"find {name} 0 0 0") for name in NAMES]
-    assert "ok 0" in answers and all(answer.startswith(("ok 0", "error lost")) for answer in answers)
-    cluster.run("dump", "--partial", cluster.folder / "dump", exits=1)
-    assert (cluster.folder / "dump").exists()
+    cluster.assert_survivors_are_served(gateway)
 
 
 def test_copies_of_the_disks_of_two_silent_partners_cost_no_list(deploy, tmp_path, monkeypatch):  # noqa: F811

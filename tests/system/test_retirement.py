@@ -139,8 +139,9 @@ def test_retire_does_not_count_on_a_witness_that_was_retired_and_lives_on(nft, d
 
 
 @pytest.mark.long
-def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended(deploy, tmp_path):  # noqa: F811
+def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended(deploy):  # noqa: F811
     cluster = deploy(4)
+    gateway = cluster.gateway()
     cluster.end_janitor_at_rest()
     cluster.freeze(0, 1, 2)
     for node in range(3):
@@ -149,11 +150,7 @@ def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended
     cluster.start_janitor()
     cluster.await_status(lambda status: status["quorums"]["council_has_majority"] and not status["homes_out_of_reach"])
     cluster.run("accept", "--last-copy")
-    gateway = cluster.shell()
-    answers = [gateway.ask(f"find {name} 0 0 0") for name in NAMES]
-    assert "ok 0" in answers and all(answer.startswith(("ok 0", "error lost")) for answer in answers)
-    cluster.run("dump", "--partial", tmp_path / "dump", exits=1)
-    assert (tmp_path / "dump").exists()
+    cluster.assert_survivors_are_served(gateway)
 
 
 @pytest.mark.long
