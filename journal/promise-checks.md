@@ -641,7 +641,7 @@ Most of it shared 12 cores, and then 32, with itself and the end of CI, at a loa
 | 172 of the 172 scripts of bugs and faults | 162 passed at their first try, `paused_mover` among them. |
 | the known ones | `accepted_copy_undoes_updates` and `restored_as_the_cut_moves` are limits, and `name_reused` cannot set its scene. |
 | `tutorial_loses_fills` | It cannot run, since it calls `book_of`, which the tutorial no longer has. |
-| four that ran a second time, on quieter cores, and then passed | `etcd_recovered` and `threads_leak` had run out of time. In `new_list_born_lost` a clear of 57,600 entries had ended `unknown`. **In `restored_together_without_etcd` one of five restored nodes had died of SIGSEGV,** which was not traced. |
+| four that ran a second time, on quieter cores, and then passed | `etcd_recovered` and `threads_leak` had run out of time. In `new_list_born_lost` a clear of 57,600 entries had ended `unknown`. **In `restored_together_without_etcd` one of five restored nodes had died of SIGSEGV,** which was [traced later](bugs/event-of-a-later-connection.md). |
 | `notice_stream` | **Failed,** with 32% of its rate, while a comparison began on its cores. It did not run again. |
 | the waits, over TCP with etcd, seed 704125: 13 faults, 590,000 calls | The answers were right. **The waits failed in nine faults, and at rest too:** up to 2 s, with 304 errors. The list that had half of the load got about 200 takes a second, and they queued. The cores were not the tester's alone, since CI had not ended. |
 | that load without faults, on four busy cores each, once | f50922fe had 1,216 errors, and 26bd6e2d 766. So nothing shows a regression, but the waits of this commit have not been shown to hold. |

@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <deque>
@@ -70,6 +72,18 @@ TEST_F(TcpTest, AWrongOrMissingSecretIsReportedOnBothSides) {
     expect_logged(rig_, 0, words);
   }
   EXPECT_EQ(rig_.counters(0).messages, 0);
+}
+
+// As after a restore of the process's memory to before it made those connections.
+TEST_F(TcpTest, EventsOfConnectionsThatItDoesNotKnowAreIgnored) {
+  Caller caller(rig_.connect());
+  std::vector<Descriptor> strays;
+  for (const uint64_t tag : {1, 2, 100, int{kMaxNodes}}) {
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = tag}};
+    const int stray = strays.emplace_back(eventfd(1, EFD_CLOEXEC)).get();
+    ASSERT_EQ(epoll_ctl(caller.transport().descriptor(), EPOLL_CTL_ADD, stray, &event), 0);
+  }
+  EXPECT_THAT(caller.call(0, read_word()), Not(IsEmpty()));
 }
 
 TEST(TwoSecrets, ANodeAcceptsEitherAndACallerProvesOnlyTheFirst) {

@@ -128,7 +128,8 @@ class TcpTransport final : public DirectTransport {
     // If these replies end the wave, the messages that they lead to should join the next one.
     const bool in_wave = held_back_ && wave_.holds_back(now());
     for (const epoll_event& event : poller_.ready()) {
-      if (event.data.u64 == kWakeTag) continue;
+      // That is kWakeTag, or a later connection's if the memory was put back but not the kernel.
+      if (event.data.u64 >= connections_.size()) continue;
       handle_event(static_cast<NodeId>(event.data.u64), event.events, receiver);
     }
     if (now() >= next_silence_check_) disconnect_silent();
