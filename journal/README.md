@@ -134,6 +134,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A home went on alone after its other node had answered the roll call](bugs/alone-after-an-answered-roll-call.md)
 - [One amended order kept a distant client from reading or dropping its list](bugs/amended-order-outran-reads.md)
 - [`changed` could hide a drop from clients that took turns](bugs/changed-after-another-client.md)
+- [`changed` still hid a drop from a new shell, and from a client with a token of the same era](bugs/token-of-another-client.md)
 - [Copies of two partners' disks lost their homes](bugs/copied-votes-end-partners.md)
 - [A copy of a node put its old witnesses back into the record](bugs/copy-undoes-a-change-of-witnesses.md)
 - [A create failed beside a long drop of its name](bugs/create-beside-a-long-drop.md)
@@ -220,6 +221,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Exchanging a machine by the manual cost standbys in nearly full memory](bugs/exchange-when-nearly-full.md)
 - [After a machine is exchanged, the cluster lacked room](bugs/exchanged-machine.md)
 - [A program could crash as it exited, if etcd wanted TLS](bugs/exit-during-a-handshake.md)
+- [A node crashed if its memory was put back, but not its kernel](bugs/event-of-a-later-connection.md)
 - [A pause, a new process under the paused node's id, and one crash lost every home](bugs/fallbacks-and-a-new-process.md)
 - [`check` called memory leaked that nobody had swept yet](bugs/false-leaks.md)
 - [A fan of a dropped list was retired with an unmarked stone](bugs/fan-retired-unmarked.md)

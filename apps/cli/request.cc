@@ -74,6 +74,12 @@ std::string name_lines(const Reply& reply) {
   return lines;
 }
 
+// `*` is every list, and so also the dropped ones whose names are gone.
+std::string changed_lines(const Reply& reply) {
+  constexpr uint64_t kMayLackDrops = 2;
+  return (reply.left == kMayLackDrops ? "name *\n" : "") + name_lines(reply);
+}
+
 std::string ok_taken(const Reply& reply, uint64_t /*rows*/) {
   return fmt::format("ok {} {} {} {} {}{}", reply.key.price, reply.key.time, reply.key.id,
                      reply.value, reply.left, account_word(reply.account));
@@ -124,7 +130,7 @@ constexpr auto kForms = std::to_array<Form>({
      entry_lines},
     {"drop LIST", FARLIST_DROP, Reach::kList, kUpdates, ok},
     {"names", FARLIST_NAMES, Reach::kEveryList, kReads, end_count, name_lines},
-    {"changed TOKEN", FARLIST_CHANGED, Reach::kEveryList, kReads, end_token, name_lines},
+    {"changed TOKEN", FARLIST_CHANGED, Reach::kEveryList, kReads, end_token, changed_lines},
 });
 
 Words split(std::string_view text) {

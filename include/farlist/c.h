@@ -81,7 +81,8 @@ enum farlist_call_kind {
   FARLIST_CLEAR_ACCOUNT_LISTING = 31,
 
   FARLIST_POST = 32,  // list, key, value, account, other, high: the limit
-  // value: a token -> rows of farlist_name, value: the next token, left: 1 if it has named all
+  // value: a token -> rows of farlist_name, value: the next token, left: 1 if it has named all,
+  // and 2 if besides it may lack the names of dropped lists
   FARLIST_CHANGED = 33,
 
   // As FARLIST_TAKE -> rows of farlist_fill, even with an error; value: their sum; key, with

@@ -170,6 +170,8 @@ struct Changes {
   std::vector<std::string> names;  // Sorted. Some may have been dropped.
   uint64_t token = 0;              // For the next call.
   bool is_all = false;             // It has named every list, so any other name has none.
+  // Lists may have been dropped that it could not name, so forget all others. Only with `is_all`.
+  bool may_lack_drops = false;
 };
 
 // Names an update that ended with kUnknown, to the client that made it. Zero names none.

@@ -8,6 +8,6 @@
 
 **Cost.** Clients that take turns name all after each create or drop.
 
-**What is left.** Two clients' tokens of one era, about 50 ms, are the same number. And the shell cannot show `is_all` in the lines that it has. To name a dropped list to anybody, the cluster would have to keep its name for as long as tokens last, which is for ever.
+**What was left.** Two clients' tokens of one era were the same number, and the shell could not show `is_all`. [Both are mended](token-of-another-client.md), in a way that replaces this fix.
 
-**Test.** `Changed.CH5_ClientThatWentOnAfterAnother*`, which its mutation fails.
+**Test.** `Changed.CH5_ClientThatWentOnAfterAnother*`.

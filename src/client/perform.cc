@@ -120,7 +120,7 @@ void put(Reply& reply, const std::vector<std::string>& names) {
 void put(Reply& reply, const Changes& changes) {
   put(reply, changes.names);
   reply.value = changes.token;
-  reply.left = changes.is_all ? 1 : 0;
+  reply.left = (changes.is_all ? 1 : 0) + (changes.may_lack_drops ? 1 : 0);
 }
 
 void put(Reply& reply, const std::vector<Level>& levels) { set_rows(reply, levels); }

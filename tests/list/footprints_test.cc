@@ -25,7 +25,7 @@ size_t named_after(size_t changed, bool at_home) {
     for (const uint32_t cell : Footprint::cells_of(list, home, kCells)) tables[home].at(cell) = 7;
   }
   KnownLists known(kCells);
-  known.replace(lists, {}, 0);
+  known.replace(lists, {});
   std::vector<bool> chosen(lists.size());
   size_t named = 0;
   for (HomeId home = 0; home < kHomes; ++home) named += known.choose(home, tables[home], 7, chosen);

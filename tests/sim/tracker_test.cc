@@ -191,5 +191,26 @@ TEST_F(Changed, CH5_ClientThatWentOnAfterAnotherNamesAllThoughItsOwnNamesAreTheS
   EXPECT_TRUE(ask(reader_, of_another.token).is_all);
 }
 
+TEST_F(Changed, CH5_TokenOfAnotherIsNotTakenForItsOwnOfTheSameEra) {
+  ASSERT_TRUE(story_.run(writer_, writing().create("brief")));
+  const farlist::Changes of_another = ask(story_.new_puppet(), token_);
+  ASSERT_THAT(of_another.names, Contains("brief"));
+  ASSERT_EQ(of_another.token % (1 << 24), token_ % (1 << 24));
+  ASSERT_TRUE(story_.run(writer_, writing().drop("brief")));
+  const farlist::Changes changes = ask(reader_, of_another.token);
+  EXPECT_TRUE(changes.is_all);
+  EXPECT_TRUE(changes.may_lack_drops);
+}
+
+TEST_F(Changed, CH5_FailoverHidesNoDropAndFeignsNone) {
+  story_.lose_and_mend(story_.placement(head_of(book_)).mirror);
+  EXPECT_FALSE(ask(story_.new_puppet(), token_).may_lack_drops);
+  ASSERT_TRUE(story_.run(writer_, writing().drop("other")));
+  EXPECT_TRUE(ask(story_.new_puppet(), token_).may_lack_drops);
+  const farlist::Changes own = ask(reader_, token_);
+  EXPECT_THAT(own.names, ElementsAre("book", "other"));
+  EXPECT_FALSE(own.may_lack_drops);
+}
+
 }  // namespace
 }  // namespace farlist::sim

@@ -5,7 +5,6 @@ import importlib
 import signal
 
 from harness import PATIENCE_S, eventually, send
-from test_known_issues import StillThere, known_issue
 
 NAMES = [f"L{number}" for number in range(200)]
 
@@ -41,15 +40,18 @@ def test_a_token_passes_between_shells_and_outlives_a_node(up):
     assert cluster.script(["changed -1"])[0].startswith("error invalid")
 
 
-@known_issue
-def test_a_new_shell_names_a_list_that_was_dropped_since_its_token(up):
+def test_a_new_shell_names_every_list_if_one_was_dropped_since_its_token(up):
     cluster = up()
     cluster.perform(["create a", "create b"])
     follower = Follower(cluster)
-    follower.catch_up()
-    assert cluster.script(["drop a"])[0].startswith("ok")
-    if "a" not in follower.next():
-        raise StillThere("the dropped list was not named")
+    assert follower.next() == ["a", "b"]
+    assert "*" not in follower.next()
+    cluster.perform(["drop a"])
+    assert follower.next() == ["*", "b"]
+    cluster.perform(["drop b"])
+    assert follower.next() == ["*"]
+    assert follower.next() == []
+    assert cluster.script(["create *"])[0].startswith("error invalid")
 
 
 def test_restored_lists_are_named_in_the_same_cluster_and_in_another(up, tmp_path):

@@ -2,11 +2,22 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace farlist {
 namespace {
 
 constexpr size_t kMostRenamings = 1 << 16;
 constexpr size_t kMostTokens = 1 << 12;
+
+uint64_t digest_of(const std::vector<KnownLists::Named>& lists) {
+  uint64_t digest = 0;
+  for (const auto& [name, number] : lists) {
+    digest = mix(digest + number);
+    for (const char letter : name) digest = mix(digest + static_cast<uint8_t>(letter));
+  }
+  return digest;
+}
 
 }  // namespace
 
@@ -15,13 +26,10 @@ bool KnownLists::is_current(const Vantage& now, Era renamed_in) const {
   return read_in && renamed_in < *read_in;
 }
 
-void KnownLists::replace(std::vector<Named> lists, const Vantage& before, Era after) {
+void KnownLists::replace(std::vector<Named> lists, const Vantage& before) {
   std::ranges::sort(lists);
-  if (remembers_after_ == kTimeless) {
-    remembers_after_ = after;
-  } else {
-    note_renamings(lists, after);
-  }
+  if (read_at_.word() != 0) note_renamings(lists);
+  edition_.digest = digest_of(lists);
   read_at_ = ChangeToken(before);
   lists_ = std::move(lists);
   by_cell_.assign(cells_, {});
@@ -32,13 +40,12 @@ void KnownLists::replace(std::vector<Named> lists, const Vantage& before, Era af
   }
 }
 
-void KnownLists::note_renamings(const std::vector<Named>& lists, Era era) {
+void KnownLists::note_renamings(const std::vector<Named>& lists) {
   std::vector<Named> differing;
   std::ranges::set_symmetric_difference(lists_, lists, std::back_inserter(differing));
-  for (Named& one : differing) renamings_.push_back({std::move(one.name), era});
-  for (; renamings_.size() > kMostRenamings; renamings_.pop_front()) {
-    remembers_after_ = std::max(remembers_after_, renamings_.front().era);
-  }
+  for (Named& one : differing) renamings_.push_back(std::move(one.name));
+  edition_.renamings += differing.size();
+  while (renamings_.size() > kMostRenamings) renamings_.pop_front();
 }
 
 size_t KnownLists::choose(HomeId home, std::span<const Era> table, Era era,
@@ -58,19 +65,28 @@ size_t KnownLists::choose(HomeId home, std::span<const Era> table, Era era,
   return added;
 }
 
-void KnownLists::note_token(Era era) {
-  if (tokens_.empty() || era > tokens_.back()) tokens_.push_back(era);
-  if (tokens_.size() > kMostTokens) tokens_.pop_front();
+ChangeToken KnownLists::give_token(const Vantage& now) {
+  const ChangeToken token(now, edition_.digest);
+  if (!given_.empty() && given_.back().token == token.word()) given_.pop_back();
+  given_.push_back({token.word(), edition_});
+  if (given_.size() > kMostTokens) given_.pop_front();
+  return token;
 }
 
-bool KnownLists::remembers_since(Era era) const {
-  return era > remembers_after_ && std::ranges::binary_search(tokens_, era);
+// Another client may have given the same token, but then for the same lists.
+std::optional<KnownLists::Edition> KnownLists::edition_of(ChangeToken token,
+                                                          const Vantage& now) const {
+  const auto own = std::ranges::find(given_.rbegin(), given_.rend(), token.word(), &Given::token);
+  if (own != given_.rend()) return own->edition;
+  if (token.is_for(edition_.digest, now)) return edition_;
+  return std::nullopt;
 }
 
-void KnownLists::add_renamed_since(Era era, std::vector<std::string>& names) const {
-  for (const Renaming& one : renamings_) {
-    if (one.era >= era) names.push_back(one.name);
-  }
+bool KnownLists::add_renamed_since(const Edition& edition, std::vector<std::string>& names) const {
+  const uint64_t since = edition_.renamings - edition.renamings;
+  const auto kept = static_cast<ptrdiff_t>(std::min<uint64_t>(since, renamings_.size()));
+  names.insert(names.end(), renamings_.end() - kept, renamings_.end());
+  return since <= renamings_.size();
 }
 
 }  // namespace farlist

@@ -21,14 +21,19 @@ class KnownLists {
     auto operator<=>(const Named&) const = default;
   };
 
+  // The lists of one reading of the catalogue.
+  struct Edition {
+    uint64_t digest = 0;
+    uint64_t renamings = 0;  // How many this client had seen by then.
+  };
+
   explicit KnownLists(uint32_t cells) : cells_(cells) {}
 
   // Whether it has all the lists that there were at `now`, when the catalogue's latest footprint
   // was of the era `renamed_in`.
   bool is_current(const Vantage& now, Era renamed_in) const;
-  // `lists` were read after `before`, and no token that had been given by then is later than
-  // `after`.
-  void replace(std::vector<Named> lists, const Vantage& before, Era after);
+  // `lists` were read after `before`.
+  void replace(std::vector<Named> lists, const Vantage& before);
 
   size_t size() const { return lists_.size(); }
   const std::string& name(size_t index) const { return lists_[index].name; }
@@ -36,30 +41,29 @@ class KnownLists {
   // how many that has added.
   size_t choose(HomeId home, std::span<const Era> table, Era era, std::vector<bool>& chosen) const;
 
-  // Its client gives out a token of that era.
-  void note_token(Era era);
-  // Whether it knew all names when a token of that era was given, and each change since (CH5).
-  // Another client may have named a list that came and went between two readings of this one.
-  bool remembers_since(Era era) const;
-  // Adds those names, and perhaps a few of just before.
-  void add_renamed_since(Era era, std::vector<std::string>& names) const;
+  // A token for somebody who has been told of the lists that it has now.
+  ChangeToken give_token(const Vantage& now);
+  // The lists that the token's holder has been told of, if it has them now or has given that token.
+  std::optional<Edition> edition_of(ChangeToken token, const Vantage& now) const;
+  // Adds the names that have come, gone, or passed to another list. False if it has forgotten some.
+  bool add_renamed_since(const Edition& edition, std::vector<std::string>& names) const;
 
  private:
-  struct Renaming {
-    std::string name;
-    Era era;  // No token that was given before it is later.
+  struct Given {
+    uint64_t token = 0;
+    Edition edition;
   };
 
-  void note_renamings(const std::vector<Named>& lists, Era era);
+  void note_renamings(const std::vector<Named>& lists);
 
   const uint32_t cells_;
   ChangeToken read_at_{0};
   std::vector<Named> lists_;  // Sorted.
   // Their indexes, under their cells at home and under the first of those abroad.
   std::vector<std::vector<uint32_t>> by_cell_;
-  std::deque<Renaming> renamings_;  // The oldest first.
-  std::deque<Era> tokens_;          // Rising.
-  Era remembers_after_ = kTimeless;
+  Edition edition_;                    // Of `lists_`.
+  std::deque<std::string> renamings_;  // The latest ones, and the oldest first.
+  std::deque<Given> given_;            // Likewise.
 };
 
 }  // namespace farlist

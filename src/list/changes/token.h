@@ -17,20 +17,26 @@ struct Vantage {
 };
 
 // The high bits of the era go into the sum. So once in 2^24 eras, which are ten days, all is named.
+// So does `lists`, a digest of the lists that the token's holder has been told of (CH5).
 //
 //   High to low: | zero 1 | one 1 | the sum 38 | low bits of the era 24 |
 class ChangeToken {
  public:
   explicit constexpr ChangeToken(uint64_t word) : word_(word) {}
-  explicit constexpr ChangeToken(const Vantage& vantage)
+  explicit constexpr ChangeToken(const Vantage& vantage, uint64_t lists = 0)
       : word_(One::put(1) | LowEra::put(LowEra::of(vantage.era)) |
-              Sum::put((vantage.routes + mix(vantage.era & ~LowEra::kMax)) & Sum::kMax)) {}
+              Sum::put((vantage.routes + lists + mix(vantage.era & ~LowEra::kMax)) & Sum::kMax)) {}
 
   // Each update since the token was given has left a footprint of this era or a later one. Nothing
   // if one may have left none.
-  constexpr std::optional<Era> era_beside(const Vantage& now) const {
-    if (((word_ ^ ChangeToken(now).word_) & ~LowEra::kMax) != 0) return std::nullopt;
+  constexpr std::optional<Era> era_beside(const Vantage& now, uint64_t lists = 0) const {
+    if (((word_ ^ ChangeToken(now, lists).word_) & ~LowEra::kMax) != 0) return std::nullopt;
     return (now.era & ~LowEra::kMax) | LowEra::of(word_);
+  }
+  // Whether it has that digest, even if some routes have changed since it was given.
+  constexpr bool is_for(uint64_t lists, const Vantage& now) const {
+    const uint64_t rise = Sum::of(ChangeToken(now, lists).word_) - Sum::of(word_);
+    return One::of(word_) == 1 && (rise & Sum::kMax) < kMostRise;
   }
   constexpr uint64_t word() const { return word_; }
 
@@ -38,6 +44,9 @@ class ChangeToken {
   using One = Field<62, 1>;
   using Sum = Field<24, 38>;
   using LowEra = Field<0, 24>;
+
+  // Of the routes' sum. Another digest comes that close once in 2^28 times.
+  static constexpr uint64_t kMostRise = 1 << 10;
 
   uint64_t word_;
 };

@@ -1,6 +1,7 @@
 #include "list/changes/tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace farlist {
 namespace {
@@ -24,10 +25,11 @@ Task<Result<Changes>> Tracker::changed(uint64_t token, Nanos deadline) {
     deadline = memory_.begin().deadline;
   }
 
-  Changes changes{.token = ChangeToken(seen->vantage).word()};
-  const std::optional<Era> since = ChangeToken(token).era_beside(seen->vantage);
-  changes.is_all =
-      !since || (seen->renamed_in >= *since && !known_.remembers_since(*since));  // CH5
+  const ChangeToken last(token);
+  const std::optional<KnownLists::Edition> told = known_.edition_of(last, seen->vantage);  // CH5
+  const std::optional<Era> since =
+      told ? last.era_beside(seen->vantage, told->digest) : std::nullopt;
+  Changes changes{.is_all = !since};
   if (!changes.is_all) {
     const auto read = [&](Attempt attempt) {
       return add_names(attempt, *seen, *since, changes.names);
@@ -37,15 +39,21 @@ Task<Result<Changes>> Tracker::changed(uint64_t token, Nanos deadline) {
     if (!has_told) co_return tl::unexpected(has_told.error());
     changes.is_all = !*has_told;
   }
+  std::vector<std::string> renamed;
+  if (token != 0) {
+    const bool has_all = known_.add_renamed_since(told.value_or(KnownLists::Edition()), renamed);
+    changes.may_lack_drops = !told || !has_all;
+    if (changes.may_lack_drops && !std::exchange(changes.is_all, true)) changes.names.clear();
+  }
   for (size_t i = 0; changes.is_all && i < known_.size(); ++i) {
     changes.names.push_back(known_.name(i));
   }
   const auto sorted = static_cast<ptrdiff_t>(changes.names.size());
-  if (token != 0) known_.add_renamed_since(since.value_or(0), changes.names);
+  std::ranges::move(renamed, std::back_inserter(changes.names));
   std::sort(changes.names.begin() + sorted, changes.names.end());
   std::ranges::inplace_merge(changes.names, changes.names.begin() + sorted);
   changes.names.erase(std::ranges::unique(changes.names).begin(), changes.names.end());
-  known_.note_token(seen->vantage.era);
+  changes.token = known_.give_token(seen->vantage).word();
   co_return changes;
 }
 
@@ -93,21 +101,12 @@ uint64_t Tracker::sum_of_routes(size_t homes) const {
 Task<Result<void>> Tracker::read_catalogue(Vantage before, Nanos deadline) {
   const Catalogue::Listing listing = co_await catalogue_.read_all(deadline);
   if (!listing.outcome) co_return listing.outcome;
-  const auto read = [this](Attempt attempt) { return read_latest_era(attempt); };
-  const Result<Era> after = co_await memory_.retry(memory_.begin(), read);
-  if (!after) co_return tl::unexpected(after.error());
   std::vector<KnownLists::Named> lists;
   lists.reserve(listing.names.size());
   for (const auto& [name, list] : listing.names) lists.push_back({name.text(), list.number()});
-  known_.replace(std::move(lists), before, *after);
+  known_.replace(std::move(lists), before);
   ++readings_;
   co_return Result<void>();
-}
-
-// That any token can have so far.
-Task<Result<Era>> Tracker::read_latest_era(Attempt attempt) {
-  const EraWord word = co_await eras_.read(attempt);
-  co_return word.era() - kLag;
 }
 
 // Adds the names in their order. Gives false, and adds none, if the footprints cannot tell.

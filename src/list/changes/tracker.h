@@ -34,7 +34,6 @@ class Tracker {
   Task<Result<Survey>> survey(Attempt attempt);
   uint64_t sum_of_routes(size_t homes) const;
   Task<Result<void>> read_catalogue(Vantage before, Nanos deadline);
-  Task<Result<Era>> read_latest_era(Attempt attempt);
   Task<Result<bool>> add_names(Attempt attempt, const Survey& survey, Era since,
                                std::vector<std::string>& names);
 
