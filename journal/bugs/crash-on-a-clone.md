@@ -21,3 +21,17 @@ An original that is cut off from etcd and from its own witnesses does not hear o
 Seed 64473595000000353 of the witnesses' simulator showed that, on an island of two machines that had both been cloned, and it is the only one in over 70,000. To wait for such a witness would be not to believe its lock.
 
 It is a known issue: `test_without_a_vmclock_a_crash_on_a_clone_*`.
+
+## An original that its clone has replaced
+
+A vmclock changes only on the clone. If the original is cut off from its own witnesses, they vouch for the clone (L12), and two machines then serve one ledger. A fence of a third node goes to the clone's, and that node goes on with the original's votes.
+The clone need not even crash. `Limits.DISABLED_OriginalThatItsClone*` shows it on eight machines, with an island of four. The judge excuses that as X3, and as X5 if the clone has exited.
+
+| option | why it was not built |
+| --- | --- |
+| A process votes only while it has a lease | [Once all leases have run out](retired-witnesses-vote.md), nothing would serve until etcd is back. |
+| The end of a process that was ever reloaded counts as no exit (L4) | It mends only the case in which the clone exits. |
+| No fence counts a ledger that was ever reloaded | The council and the proof of a latest beat have the same hole. And a restore in place looks just like a clone, so every harmless one would cost a vote for good. |
+| A process that has been vouched for takes a new ledger, and the old one counts as silent | We think that this is sound. But every node that it witnesses, and the council, must then change seats after each restore, which takes etcd and a quorum without it. That is a new protocol, and no small change. |
+
+So this is no limit of all protocols, as the case above is, but only of ours. It takes a clone whose original runs on, a partition that parts that from all its own witnesses, and a `retire` of a node beside it.

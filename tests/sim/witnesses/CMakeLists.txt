@@ -30,6 +30,9 @@ expected_to_fail(witness_story_test
   "the clone answers from its old memory")
 likely_to_fail(witness_story_test Limits.DISABLED_DisksThatAreRestoredWithEtcdDoNotMakeThatCount
   "a client believes the old etcd")
+expected_to_fail(witness_story_test
+  Limits.DISABLED_OriginalThatItsCloneHasReplacedKeepsNoRetiredNodeServing
+  "a retired node answers")
 expected_to_fail(witness_story_test Limits.DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt
   "the client refuses a current etcd")
 expected_to_fail(witness_story_test Limits.DISABLED_OneOfTwoMachinesServesWhileTheOtherIsSilent

@@ -367,17 +367,8 @@ TEST(Lease, L4_FenceDoesNotCountOnARetiredPartner) {
 // The three have their own witnesses outside the island, so their fences never reach it.
 TEST(Lease, L4_FenceDoesNotCountOnRetiredWitnessesOnAnIsland) {
   Story story({.machines = 8});
-  const auto seat = [&](NodeId id, Hosts hosts) {
-    const auto is_seated = [&] {
-      return story.hosts_of(story.node(id).lease().witnesses()) == hosts;
-    };
-    while (!is_seated()) {
-      story.node(id).wish_for(story.seats_on(hosts));
-      story.run_for(100 * kMillisecond);
-    }
-  };
-  seat(0, 0x1E);
-  for (const NodeId id : {1, 2, 3}) seat(id, 0xF0);
+  story.seat(0, 0x1E);
+  for (const NodeId id : {1, 2, 3}) story.seat(id, 0xF0);
   story.network.cut({0x0F, ~(0x0F | kClients)});
   for (const NodeId id : {1, 2, 3}) ASSERT_TRUE(story.retires(id, EtcdIs::kTrusted));
   EXPECT_FALSE(story.retires(0, EtcdIs::kTrusted));

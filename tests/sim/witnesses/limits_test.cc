@@ -33,6 +33,25 @@ TEST(Limits, DISABLED_DisksThatAreRestoredWithEtcdDoNotMakeThatCount) {
   EXPECT_FALSE(is_believed(true)) << "a client believes the old etcd";
 }
 
+// Node 0 and three of its witnesses are on an island. One of those is cloned on the mainland, where
+// its own witnesses are, and vouch for the clone. The fence of node 0 then goes to the clone.
+TEST(Limits, DISABLED_OriginalThatItsCloneHasReplacedKeepsNoRetiredNodeServing) {
+  const auto serves_though_retired = [](bool is_cloned) {
+    constexpr Hosts kIsland = 0x0F;
+    Story story({.machines = 8});
+    story.has_vmclocks = true;
+    story.seat(0, 0x1E);
+    story.seat(1, 0xF0);
+    const Node& snapshot = story.snapshot(1);
+    story.network.cut({kIsland, ~(kIsland | kClients)});
+    if (is_cloned) story.clone(snapshot, ~kIsland);
+    story.run_for(2 * kSecond);
+    return story.retires(0, EtcdIs::kTrusted) && story.answers(0);
+  };
+  ASSERT_FALSE(serves_though_retired(false));
+  EXPECT_FALSE(serves_though_retired(true)) << "a retired node answers";
+}
+
 TEST(Limits, DISABLED_ClientThatAloneSawAWriteTakesTheEtcdThatHasLostIt) {
   const auto is_answered = [](bool etcd_goes_back) {
     Story story({.machines = 3});

@@ -88,6 +88,13 @@ class Story : public Cluster {
     }
     return seats;
   }
+  // Runs until those hosts are the node's witnesses.
+  void seat(NodeId id, Hosts hosts) {
+    while (hosts_of(node(id).lease().witnesses()) != hosts) {
+      node(id).wish_for(seats_on(hosts));
+      run_for(100 * kMillisecond);
+    }
+  }
 };
 
 }  // namespace farlist::witnesses
