@@ -29,5 +29,20 @@ So the patch counts only gaps in which the guest's own kernel switched threads, 
 - In the one collapsed run whose seconds we have, the waits of 2 s began at the death and at the long freeze, and lasted for three or four seconds each. So it is the repair that tips a starved cluster over.
 - A call in a filling home takes up to three round trips for each one. At 40 ms and more that is most of its deadline.
 - **The lead that we would follow next.** `tuning::words_filled_at_once` grows eightfold as the round trip goes from 1 to 8 ms, to suit a distant link. On a starved host the round trip is a queue, so the janitors then add most where there is least room.
-  It could go by `RttEstimator::distance`. That was not tried.
+  It could go by `RttEstimator::distance`, which [does not cure it in the tunnel](#in-the-wind-tunnel).
 - When cores were stolen, fewer threads in a hold's chain helped. A lone call took 1.3 ms and not 2.7 with [both errands](errands.md) on the front desk, in four or five trials each. Calm trading showed no such gain.
+
+## In the wind tunnel
+
+The tunnel has no cores, but it can limit what a node serves. Five nodes of 32 MiB then collapse alike when one machine stands still for 2 s, at 4,000 updates a second and a round trip of 5 ms. Four such nodes without a fault fail no call.
+That this has the same cause as on a real host is a guess. `StarvedCluster.DISABLED_*` has the scene. These are the updates that failed in 16 s, with one seed:
+
+| a node serves | as it is | pieces go by the distance | pieces are always the smallest |
+| --- | --- | --- | --- |
+| 4 MB/s | 15,822 | 14,887 | 11,859 |
+| 6 MB/s | 3,190 | 2,266 | 639 |
+| 10 MB/s | 293 | 204 | 3 |
+| no limit | 0 | | |
+
+So the size of a piece matters only where there is some room, and neither change was kept. With nodes of 8 MiB the first column is 6,101, 59 and 0, so the trouble grows with what must be copied.
+Even the smallest pieces take their share, whatever the calls need. Filling would have to give way to calls, and homes would then be without a second copy for longer.

@@ -4,3 +4,5 @@ may_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateBesideASlowMachine "updates 
 may_fail(tunnel_test BusyList.DISABLED_FailsNoUpdateFromAColdStartOnASlowNetwork
   "updates have failed")
 may_fail(tunnel_test BusyList.DISABLED_IsWalkedInTimeByASlowMachine "walks took seconds")
+expected_to_fail(tunnel_test StarvedCluster.DISABLED_FailsNoCallTenSecondsAfterAFault
+  "calls still fail")

@@ -107,6 +107,26 @@ TEST(BusyList, DISABLED_IsWalkedInTimeByASlowMachine) {
   EXPECT_LT(report["walks"]["duration_p99_us"].get<double>(), 2.5e6) << "walks took seconds";
 }
 
+// A node that can serve only 4 MB/s stands for one that lacks processor time. Four such nodes bear
+// the load, so five should once one of them has stood still for two seconds.
+TEST(StarvedCluster, DISABLED_FailsNoCallTenSecondsAfterAFault) {
+  const auto errors_from = [](double second, int nodes, Stall stall) {
+    const Report report =
+        blow({.weather = {.round_trip_ms = 5, .jitter = 1, .node_mb_s = 4, .stall = stall}},
+             {fmt::format("cluster.nodes={}", nodes), "cluster.memory_mib=32",
+              "books.instruments=100", "gateways.count=10", "gateways.rate=4000", "seconds=15"});
+    EXPECT_EQ(report["check"]["violations"], 0) << report["check"]["examples"];
+    uint64_t errors = 0;
+    for (const Report& row : report["timeline"]) {
+      if (row["at_s"] >= second) errors += row["errors"].get<uint64_t>();
+    }
+    return errors;
+  };
+  ASSERT_EQ(errors_from(0, 4, {}), 0U);
+  EXPECT_EQ(errors_from(13, 5, {.target = Stall::Target::kMachine, .at_s = 1, .for_ms = 2000}), 0U)
+      << "calls still fail";
+}
+
 class Stalled : public testing::TestWithParam<Stall::Target> {};
 
 TEST_P(Stalled, ShowsInTheTimelineAndChangesNoAnswer) {
