@@ -54,6 +54,9 @@ void add_check(CLI::App& program) {
              "How long a flaw must last not to be taken for work in progress", 0, UINT32_MAX)
       ->capture_default_str();
   add_secret_option(command, arguments->secret_file);
+  add_notes(command, R"(
+It exits with 1 on disorder, differing copies or leaks. Without a janitor it exits with
+3 if it cannot tell a leak. If it reports leaks under overload, check again at rest.)");
 }
 
 }  // namespace farlist::cli

@@ -30,6 +30,12 @@ CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<
   return command;
 }
 
+void add_notes(CLI::App& command, const std::string& notes) {
+  std::string footer = command.get_footer();
+  if (!footer.ends_with('\n')) footer += '\n';
+  command.footer(footer + notes);
+}
+
 Answer<void> bind_now(const std::string& cluster, const std::string& secret_file) {
   const auto directory = open_directory(cluster, secret_file);
   FARLIST_TRY(directory);

@@ -30,6 +30,9 @@ struct Help {
 // Adds a command, which runs once its options are parsed. An error is printed, and is kRefused.
 CLI::App& add_command(CLI::App& program, const Help& help, std::function<Answer<Exit>()> run);
 
+// Ends the command's help with its fine print. `notes` begins with a newline.
+void add_notes(CLI::App& command, const std::string& notes);
+
 // For a command that either works or is refused.
 inline Answer<Exit> to_exit(const Answer<void>& outcome) {
   return outcome.map([] { return Exit::kOk; });

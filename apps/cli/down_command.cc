@@ -215,6 +215,10 @@ void add_down(CLI::App& program) {
       ->excludes(save)
       ->excludes(give_up);
   add_secret_option(command, arguments->secret_file);
+  add_notes(command, R"(
+--save refuses if a home is lost, unproven or out of reach, or if etcd is full. If it
+cannot write the file or read a list, the cluster serves again. Nodes at the same
+addresses keep their ids for the next `init`.)");
 }
 
 }  // namespace farlist::cli

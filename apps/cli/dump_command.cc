@@ -175,6 +175,8 @@ void add_dump(CLI::App& program) {
                   "may have been dropped since go into FILE.doubtful")
       ->needs(partial);
   add_secret_option(command, arguments->options.secret_file);
+  add_notes(command, R"(
+A dump fails if another has replaced its file meanwhile.)");
 }
 
 }  // namespace farlist::cli

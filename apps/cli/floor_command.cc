@@ -117,6 +117,26 @@ void add_floor(CLI::App& program) {
                                                     "Where a part leaves its file for `merge`");
   part->needs(cluster, part_file)->excludes("--report", "--html");
   part_file->needs(part);
+  add_notes(command, R"(
+A failed run keeps its report, seed and logs in $TMPDIR/farlist-failed-*.
+
+Fields of the report:
+  updates           Rates, waits, round trips and failed CASes. So have inserts,
+                    cancels, replaces, fills, outraced and takes.
+  outraced          The fills that found their order gone.
+  takes             With gateways.takes, fills call `take`, which goes on to the next
+                    order. One that stays in doubt ends the checked history.
+  walks             Entries for each second and each round trip, and waits.
+                    duration_p99_us leaves a checker's backlog out.
+  fabric            The idle and the loaded round trip, and the messages, verbs and
+                    bytes for each update.
+  memory            The peak of slots that awaited reuse, and the slots that leaked.
+  check             What was checked, the violations with examples, and the last words
+                    and stack of each failed process.
+  answers, clients  How often each error came back, warm-up included, and the clients'
+                    counters.
+  hosts, load       Each machine's cores, errors and waits, and each node's messages.
+  faults, timeline  With `distribution`, the data of the HTML page's charts.)");
 }
 
 }  // namespace farlist::cli

@@ -165,6 +165,19 @@ void add_init(CLI::App& program) {
       ->capture_default_str();
   arguments->lists.add_option(command);
   add_secret_option(command, arguments->secret_file);
+  add_notes(command, R"(
+All nodes must have a --data-dir or none, and all processes the same version of the
+memory layout and the messages. A cluster has at most 16,384 homes, and a node at most
+4,096 copies and standbys. If the lists of --restore do not fit, the new cluster is shut
+down again.
+
+If the cluster is to grow far past 100 nodes, give --relay-columns the square root of
+its final size. On a network that often stalls, --relay-always saves needless repairs.
+Near 1,000 machines on one subnet, raise net.ipv4.neigh.default.gc_thresh3.
+
+From 512 homes or 32 nodes on, start the janitors before the clients. They keep a digest
+of etcd's records, which makes connecting much cheaper. A process that starts waits a
+second for each silent member of etcd, or up to 10 s with a password.)");
 }
 
 }  // namespace farlist::cli

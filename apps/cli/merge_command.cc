@@ -39,6 +39,8 @@ void add_merge(CLI::App& program) {
           "The most that two parts' clocks differed; by default, the bound that they measured")
       ->check(real_between(0, kMaxClockErrorUs));
   arguments->outputs.add_options(command);
+  add_notes(command, R"(
+It needs about 130 bytes of memory for each call on a list whose history is checked.)");
 }
 
 }  // namespace farlist::cli

@@ -188,6 +188,25 @@ void add_node(CLI::App& program) {
                    "For one start, if most other disks are gone: take this one for current, so "
                    "that the other nodes can be retired. If it is old, updates are undone");
   add_secret_option(command, options->secret_file);
+  add_notes(command, R"(
+An old --id needs its old --machine. The node then waits until no home needs the old
+process, unless that is known to have ended. A file in /dev/shm proves the end on the
+same host, so a container should keep that folder.
+
+Under a drained node's id it stays drained until `drain --undo`, unless that node was
+retired --for-good. Even then it stays drained if it may be the removed machine itself:
+if its /etc/machine-id is the same, is missing, or is on a tmpfs or an overlay.
+
+Its votes outlast a stop, a crash and a reboot. Without --data-dir it keeps them in 552
+KiB under $STATE_DIRECTORY or /var/tmp, and syncs those five times a second. A disk that
+stalls or fails then costs only its vote on etcd.
+
+SIGTERM and SIGINT end a node with --data-dir at once. Any other first hands on its
+copies, however often it is signalled. If the others have no room, it ends once each of
+its homes has a sound copy elsewhere, and those take no writes until it is back. It does
+not end while it has a home's only copy, while the others need its vote, or while etcd
+is away. SIGQUIT ends it at once, or in 2 s if etcd is silent, and gives up whatever
+only it holds.)");
 }
 
 }  // namespace farlist::cli

@@ -43,6 +43,20 @@ void add_recover(CLI::App& program) {
                    "If some home may have its current copy only on silent machines, or too few "
                    "answer, retire those. Homes without a copy are then lost");
   add_secret_option(command, options->secret_file);
+  add_notes(command, R"(
+It calls etcd current only if every running node confirms that. A refusal changes no
+node or home, unless it says so. It refuses in these cases:
+
+- etcd holds another cluster of this name, and is a backup from before the last `init`.
+  Run `etcdctl del --prefix /farlist/NAME/`, and then this command. After a power cut,
+  start the nodes again between the two.
+- `init` was run after etcd was lost. End the new cluster with `down --save`, or with
+  `down --give-up-data` if `init` never finished. Then run this command.
+- A home's current copy may be only on silent machines, or keeping their copies would
+  take over 256 MiB of links in etcd. Wake the machines that it names, or add
+  --give-up-data, which retires all silent nodes and leaves such homes unproven or lost.
+- Most of the up to five machines that watch etcd are silent, and --give-up-data cannot
+  retire them. If you found the cluster anew instead, restart the nodes that are left.)");
 }
 
 }  // namespace farlist::cli

@@ -86,6 +86,21 @@ void add_replay(CLI::App& program) {
   command.add_option("--speed", options.speed, "Times the recorded pace; 0 is as fast as possible")
       ->capture_default_str();
   arguments->outputs.add_options(command);
+  add_notes(command, R"(
+A trace is CSV in UTF-8, with its columns in any order and letter case. `op` is insert,
+cancel or replace, and an insert may have an account. Any other column is named and
+ignored. Other separators, quotes, empty rows and titles change nothing.
+
+A number with separators or an exponent is refused, since it may be rounded. So is a row
+above the header or within a stray quote, one that may lack a cell, and one that a comma
+in a number may have widened. A spreadsheet keeps only 15 digits, so give it at_ns, time
+and id as text.
+
+A line may have 1 MiB. A trace from a pipe may have 1 GiB, and must end with a newline.
+A row takes one byte of memory, and 64 in a temporary file in $TMPDIR or /tmp.
+
+Rows of one key take effect in file order. A row that meets `exists` or `absent` is only
+counted. If any row fails, the replay goes on, and exits with 2.)");
 }
 
 }  // namespace farlist::cli

@@ -100,6 +100,19 @@ void add_up(CLI::App& program) {
   add_number(command, "--janitors", spec.janitors, "How many upkeep processes", 0, 64)
       ->capture_default_str();
   arguments->lists.add_option(command);
+  add_notes(command, R"(
+The folder, and every folder above it, must belong to you or to root, and be writable by
+nobody else. One above it may also be sticky, like /tmp. Run `down` and `restart` as the
+same user, and where the cluster's pids are visible. Only that user and root can reach
+the etcd that this command starts.
+
+On shared memory, give each node a core of its own. The cluster's sparse file in
+/dev/shm then shows 32 GiB, and 8.5 more for every 32 nodes, which `ulimit -f` must
+allow.
+
+By default systemd deletes a user's files in /dev/shm at the last logout. The cluster
+outlives that, for clients with the same user, group and pid namespace. But if logind
+has KillUserProcesses=yes, which is not Debian's default, a logout ends the nodes.)");
 }
 
 }  // namespace farlist::cli

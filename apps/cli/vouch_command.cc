@@ -64,6 +64,9 @@ void add_vouch(CLI::App& program) {
                    "Let them go on. If one has run since its snapshot was taken, acknowledged "
                    "updates may be undone, and lists damaged");
   add_secret_option(command, arguments->secret_file);
+  add_notes(command, R"(
+A restart does not end that wait, unless the machine loses power within half a second of
+the load.)");
 }
 
 }  // namespace farlist::cli

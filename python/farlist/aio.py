@@ -5,7 +5,8 @@
         await asyncio.gather(*(asks.insert((995, 1, n), 100) for n in range(64)))
 
 A call that is cancelled, as by a timeout, may still take effect, as after `Unknown`.
-Of a cancelled `_many` call, no more begin.
+Of a cancelled `_many` call, no more begin. A call for a key of an open `_many` call
+waits for that, within its deadline.
 """
 
 from __future__ import annotations

@@ -29,7 +29,11 @@ class List(BaseList["Client"]):
 
     The calls that end in `_many` keep 64 open at a time, in order, and are not atomic.
     They check every argument first. If some fail, they go on with the rest, and then
-    raise `Incomplete`.
+    raise `Incomplete`. If none is answered for a whole deadline, those that have not
+    begun are `Unavailable` at once.
+
+    The fields of an array or a named tuple go by the names price, time, id, value and
+    account. A named tuple with other names goes by position, as any tuple does.
     """
 
     def __bool__(self) -> bool:
@@ -177,7 +181,8 @@ class Client:
     share a client, and then take turns, in order. A call waits up to `deadline_s` for
     its turn too, and then raises `Unavailable`. Threads that are to work at once need a
     client each. A forked child must connect anew. `metrics_listen`, as HOST:PORT,
-    serves this client's figures to Prometheus.
+    serves this client's figures to Prometheus. Ctrl-C is noticed between calls, and
+    between the batches of a walk.
     """
 
     def __init__(
@@ -199,7 +204,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Another thread's batch begins no more calls, and raises `Incomplete` if any were left."""
+        """Another thread's `_many` call begins no more calls, and raises `Incomplete` if any were left."""
         self._connection.close()
 
     def create(self, name: str, *, exist_ok: bool = False) -> List:
@@ -227,8 +232,8 @@ class Client:
     def batch(self, steps: Iterable[Step]) -> None:
         """Takes up to 256 steps at one moment, on any of this client's lists, or none of them.
 
-        A step is an `Insert`, a `Cancel`, a `Replace` or a `Move`. For the first that cannot be
-        done it raises `Exists`, `Absent` or `Differs`, whose `step` says which. Raises `Full`.
+        A step is an `Insert`, a `Cancel`, a `Replace`, a `Move` or a `Post`. For the first that cannot be
+        done it raises `Exists`, `Absent`, `Differs` or `Crosses`, whose `step` says which. Raises `Full`.
         """
         self._run(_calls.batch(packed(self, steps)))
 
