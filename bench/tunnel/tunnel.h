@@ -1,5 +1,5 @@
 // The wind tunnel: a floor in one process, over a modelled network, in virtual time. The gateways,
-// the checkers and the check are the floor's own. docs/floor.md has its manual.
+// the checkers and the check are the floor's own. README.md is its manual.
 #pragma once
 
 #include <cstdio>

@@ -2,7 +2,7 @@
 """Checks farlist's promises from outside: trades on a cluster, injects faults, judges the record.
 
 Every kind of fault strikes at least once, however short --seconds is. The folder with the records
-and logs is kept if a promise was broken. docs/promises.md says what is checked.
+and logs is kept if a promise was broken. tests/README.md says what is checked.
 """
 
 import argparse

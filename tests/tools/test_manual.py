@@ -1,4 +1,4 @@
-"""No link of the manual leads nowhere, in the repository or in the package."""
+"""The manual is short, and none of its links leads nowhere, in the repository or in the package."""
 import re
 import shutil
 import subprocess
@@ -7,6 +7,7 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 PAGES = ["README.md", "CHANGELOG.md"]
 FOLDERS = ["deploy", "docs", "workloads"]
+UNCOUNTED = {"architecture.md", "glossary.md", "known-issues.md", "rules.md"}
 
 
 def prose(page):
@@ -31,7 +32,7 @@ def dead_links(root, *more_pages):
 
 
 def test_links_in_the_repository():
-    assert dead_links(ROOT, "CONTRIBUTING.md") == []
+    assert dead_links(ROOT, "CONTRIBUTING.md", "bench/tunnel/README.md", "tests/README.md") == []
 
 
 def test_links_in_the_package(tmp_path):
@@ -42,3 +43,17 @@ def test_links_in_the_package(tmp_path):
     assert dead_links(tmp_path) != []
     subprocess.run(["cmake", f"-DMANUAL={tmp_path}", "-P", ROOT / "cmake/manual.cmake"], check=True)
     assert dead_links(tmp_path) == []
+
+
+def words(page):
+    return len(page.read_text().split())
+
+
+def test_the_readme_has_at_most_900_words():
+    assert words(ROOT / "README.md") <= 900
+
+
+def test_the_manual_has_under_14000_words():
+    pages = [ROOT / "README.md", *(page for page in (ROOT / "docs").glob("*.md") if page.name not in UNCOUNTED)]
+    counts = {page.name: words(page) for page in pages}
+    assert sum(counts.values()) < 14_000, counts

@@ -1,4 +1,4 @@
-// Turns results into JSON, text and HTML. docs/floor.md explains each field.
+// Turns results into JSON, text and HTML. `farlist floor --help` explains each field.
 #pragma once
 
 #include <string>
