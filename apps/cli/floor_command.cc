@@ -121,8 +121,8 @@ void add_floor(CLI::App& program) {
 A failed run keeps its report, seed and logs in $TMPDIR/farlist-failed-*.
 
 Fields of the report:
-  updates           Rates, waits, round trips and failed CASes. So have inserts,
-                    cancels, replaces, fills, outraced and takes.
+  updates           Rates, waits, round trips and failed CASes. The fields inserts,
+                    cancels, replaces, fills, outraced and takes have the same.
   outraced          The fills that found their order gone.
   takes             With gateways.takes, fills call `take`, which goes on to the next
                     order. One that stays in doubt ends the checked history.
