@@ -692,3 +692,19 @@ Both now demand what does not depend on chance, since the heads take the homes i
 Either has at least as many as a new client finds by name. All answers must still be right or `lost`. The old tests did not look at the dump's contents, but the new ones would pass if no name could be read.
 
 Two of 72 repeats, with 36 clusters on six cores, ended earlier: `accept --last-copy` left the homes unproven, and blamed a silent node. The last node kept losing its lease there.
+
+## A dropped list and a new shell
+
+The expected failure `test_a_new_shell_names_a_list_that_was_dropped_*` wanted the dropped list's own name, which [the cluster does not keep](bugs/token-of-another-client.md). `test_a_new_shell_names_every_list_*` wants `*` and exactly the lists that are left.
+A second reader found that a changed contract, and otherwise stricter. Their follower kept copies through three shells in turn, beside creates, drops and 20 deaths of nodes. It had no stale copy at 2,162 rests, and 18 at 1,176 with the code before.
+
+## Expected failures that may also pass
+
+All thirteen were run to see whether their bugs are gone, and none is. Nine failed at each of their one or three tries. The other four:
+
+| test | failed |
+| --- | --- |
+| `test_a_machine_whose_nodes_are_stopped_in_turn_*` | in two runs of three |
+| `CancelledFront.DISABLED_TakeSucceeds*` | with 16 seeds of 90 |
+| `AllAtOnce.DISABLED_OfTensOfThousands*` | with 4 seeds of 90 |
+| `test_when_both_copies_are_gone_before_*` | in none of six runs. `LostList.DISABLED_SlotThatWasBeingLinked*` still shows the leak that we take for its cause, so the two now share a line. |
