@@ -686,10 +686,10 @@ That hid three mutations, since the stories of S6 and of a far fan relied on a s
 
 Two tests lose three of four machines, and so half of the homes. They demanded that a new client then find some list by its name, and one run of CI failed both on that.
 Nothing promises it: the 60 names come from one client's stock, which lies in a few homes, and all of those can be lost. In 94 repeats of the scene, 1 to 16 lists could be found by name, while in one that we looked at 31 were whole.
-None of the repeats found none, so **that both tests failed in one run is not explained by this alone**, and CI kept no logs.
+None of the repeats found none, so **that both tests failed in one run is not explained by this alone**, and CI kept no logs. One guess is a noisy host: a client that finds the fourth node slow takes its stock from the other homes, which are just those that the tests lose.
 
-Both now demand what does not depend on chance, since the heads take the homes in turn. A client that has opened the lists before the loss finds some, and a new client's partial dump has entries.
-Either has at least as many as a new client finds by name. All answers must still be right or `lost`. The old tests did not look at the dump's contents, but the new ones would pass if no name could be read.
+Our first replacement dropped the demand, and a second reader rejected it, since it would pass if no name could ever be read. Both now keep it, but set the scene anew, three times in all, if no name has survived. Any other failure ends them at once.
+They also demand that a client which had opened the lists before the loss, and the partial dump, each have at least as many as a new client finds by name.
 
 Two of 72 repeats, with 36 clusters on six cores, ended earlier: `accept --last-copy` left the homes unproven, and blamed a silent node. The last node kept losing its lease there.
 

@@ -23,6 +23,10 @@ LEASE_S = 5
 FIRST_GROUP = 54400
 
 
+class NoScene(Exception):
+    """Chance has left a test nothing to judge. See the marker `by_chance`."""
+
+
 def group_of(machine):
     """A firewall knows a machine's processes by this."""
     return FIRST_GROUP + machine
@@ -162,10 +166,12 @@ class Deployment(Cluster):
         finds = [f"find {name} 0 0 0" for name in NAMES]
         by_handle, by_name = [gateway.ask(line) for line in finds], self.script(finds)
         assert all(answer.startswith(("ok 0", "error lost")) for answer in by_handle + by_name)
-        assert by_handle.count("ok 0") >= max(1, by_name.count("ok 0"))
+        assert by_handle.count("ok 0") >= by_name.count("ok 0")
 
         said = self.run("dump", "--partial", self.folder / "dump", exits=1)
-        assert int(re.search(r"Dumped (\d+) entries", said)[1]) >= max(1, by_name.count("ok 0")), said
+        if "ok 0" not in by_name:
+            raise NoScene(f"no name outlived the loss, but {by_handle.count('ok 0')} lists did. {said}")
+        assert int(re.search(r"Dumped (\d+) entries", said)[1]) >= by_name.count("ok 0"), said
         assert (self.folder / "dump").exists()
 
 

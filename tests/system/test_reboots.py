@@ -76,6 +76,7 @@ def give_up_the_copies_of(cluster, nodes):
         eventually(lambda: cluster.has_served(node))
 
 
+@pytest.mark.by_chance
 def test_the_lists_that_outlive_the_reboot_of_three_of_four_machines_can_be_dumped(deploy):  # noqa: F811
     cluster = deploy(4)
     gateway = cluster.gateway()

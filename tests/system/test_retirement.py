@@ -139,6 +139,7 @@ def test_retire_does_not_count_on_a_witness_that_was_retired_and_lives_on(nft, d
 
 
 @pytest.mark.long
+@pytest.mark.by_chance
 def test_the_last_of_four_machines_serves_once_the_others_are_said_to_have_ended(deploy):  # noqa: F811
     cluster = deploy(4)
     gateway = cluster.gateway()
