@@ -312,6 +312,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [After a logout another user could cut the owner off](bugs/names-taken-after-logout.md)
 - [The narrow simulator's test ran out of time under the sanitizers](bugs/narrow-schedules-time-out.md)
 - [A janitor that had just started counted every node as old](bugs/new-janitor-trusts-new-nodes.md)
+- [A janitor took its own work for a new node's slowness, and never gave it a copy](bugs/new-node-taken-for-slow.md)
 - [Once the first 63 homes were lost, no slot came free again](bugs/no-word-left-for-the-era.md)
 - [Nodes that ran out of open files shut every newcomer out, in silence](bugs/node-out-of-files.md)
 - [A node registered in a backup of etcd from when it was stopped](bugs/node-registers-in-an-old-etcd.md)

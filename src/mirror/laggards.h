@@ -9,6 +9,9 @@
 //
 // I1: At most a quarter of the nodes, or else one, lag at a time. If more seem slow, the fault is
 //     more likely with this client, or they are just farther away.
+// I2: The time in which this client was not looking counts against no node. A node without copies
+//     is asked only by the balancer, so its few replies may all fall into the client's busiest
+//     turns.
 #pragma once
 
 #include <span>
@@ -42,6 +45,8 @@ class Laggards {
     Nanos round_trip = 0;
   };
 
+  // I2. So much of the time of one of the node's replies was this client's own.
+  void excuse(NodeId node, Nanos time);
   // Ends a period. `replies` is by node.
   void note(std::span<const ReplyTimes> replies);
 
@@ -57,6 +62,7 @@ class Laggards {
   bool any_is_shunned_ = false;
   std::vector<Record> records_;
   std::vector<ReplyTimes> replies_;  // As the period began.
+  std::vector<Nanos> excused_;       // In this period, by node.
   Nanos usual_round_trip_ = 0;
   uint64_t periods_ = 0;
 };

@@ -258,5 +258,89 @@ TEST_F(Sightings, R5_TwoMachinesHaveTheUsualTimeoutHoweverManyNodesTheyHave) {
   EXPECT_EQ(watch(5), batcher_.rtt().timeout());
 }
 
+// Nodes 0 to 2 answer at once. Node 3 is asked only once in a period, as if it had no copies.
+class OwnTime : public testing::Test, public fabric::Transport {
+ protected:
+  static constexpr NodeId kEmpty = 3;
+  static constexpr Nanos kLong = 8 * kMillisecond;
+
+  OwnTime() {
+    batcher_.rtt().set_between_machines(true);
+    for (NodeId node = 0; node <= kEmpty; ++node) batcher_.introduce({.id = node});
+  }
+
+  void set_endpoint(NodeId /*node*/, const fabric::Peer& /*peer*/) override {}
+  void send(NodeId node, std::span<const std::byte> /*message*/) override { asked_ = node; }
+  void flush() override {}
+  void wait(Nanos /*limit*/) override {}
+  void poll(fabric::Receiver& receiver) override {
+    if (!std::exchange(has_answered_, false)) return;
+    const uint64_t id = fabric::kFirstMessageId + replies_[asked_]++;
+    receiver.on_reply(asked_, {&id, 1});
+  }
+  bool take_cold() override { return is_crowded_; }
+  Nanos now() override { return time_; }
+
+  void take_turn(Nanos length, std::optional<NodeId> to_ask = {}) {
+    scheduler_.begin_turn();
+    batcher_.receive();
+    if (to_ask) batcher_.greet(*to_ask);
+    time_ += length;
+    batcher_.send_due();
+    batcher_.end_turn();
+    scheduler_.end_turn();
+    batcher_.idle_for();
+  }
+
+  // Where the time of one round trip goes.
+  struct Times {
+    Nanos sending_turn = 0;
+    Nanos next_turn = 0;
+    Nanos between_turns = 50 * kMicrosecond;
+  };
+  void ask(NodeId node, Times times) {
+    take_turn(times.sending_turn, node);
+    take_turn(times.next_turn);
+    time_ += times.between_turns;
+    has_answered_ = true;
+    take_turn(0);
+  }
+  bool lags_with(Times times) {
+    take_turn(0);
+    for (NodeId node = 0; node < kEmpty; ++node) ask(node, {});
+    ask(kEmpty, times);
+    time_ += Laggards::kPeriod;
+    take_turn(0);
+    EXPECT_GE(batcher_.laggards().of(kEmpty).round_trip, kLong);
+    return batcher_.laggards().of(kEmpty).has_lagged;
+  }
+
+  Nanos time_ = kSecond;
+  bool is_crowded_ = false;
+  bool has_answered_ = false;
+  NodeId asked_ = 0;
+  std::array<uint32_t, kEmpty + 1> replies_{};
+  Scheduler scheduler_{*this, 1};
+  Batcher batcher_{*this, scheduler_};
+};
+
+TEST_F(OwnTime, NodeThatIsWaitedForLags) {
+  EXPECT_TRUE(lags_with({.between_turns = kLong}));
+  EXPECT_TRUE(lags_with({.sending_turn = kLong, .next_turn = kLong, .between_turns = kLong}));
+}
+
+TEST_F(OwnTime, InTheTurnThatSendsMakesNoNodeLag) {
+  EXPECT_FALSE(lags_with({.sending_turn = kLong}));
+}
+
+TEST_F(OwnTime, InTheTurnBeforeTheReplyMakesNoNodeLag) {
+  EXPECT_FALSE(lags_with({.next_turn = kLong}));
+}
+
+TEST_F(OwnTime, WithoutACoreMakesNoNodeLag) {
+  is_crowded_ = true;
+  EXPECT_FALSE(lags_with({.between_turns = kLong}));
+}
+
 }  // namespace
 }  // namespace farlist

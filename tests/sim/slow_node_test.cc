@@ -122,6 +122,19 @@ TEST_F(SlowNode, ShortSpellsMoveNothing) {
   EXPECT_EQ(world().registry().placements(), before);
 }
 
+// A node without copies is timed only by the inventories. Each costs this janitor some time, as it
+// does if a handshake falls into the same turn.
+TEST_F(SlowNode, NewNodeGetsItsShareFromAJanitorWhoseInventoriesAreSlow) {
+  wait(2 * kSecond);
+  const auto added = static_cast<NodeId>(world().machines());
+  world().add_node(added);
+  world().meddler = [&](Process& process, NodeId node, std::span<const std::byte> /*message*/) {
+    if (&process == janitor_ && node == added && copies_on(added) == 0) process.work(kSlowness);
+    return Fate::kDelivered;
+  };
+  EXPECT_LE(await_copies_on(added), 10 * kSecond);
+}
+
 // A second janitor waits beside the one on duty.
 class SlowJanitor : public SlowNode {
  protected:
