@@ -708,3 +708,8 @@ All thirteen were run to see whether their bugs are gone, and none is. Nine fail
 | `CancelledFront.DISABLED_TakeSucceeds*` | with 16 seeds of 90 |
 | `AllAtOnce.DISABLED_OfTensOfThousands*` | with 4 seeds of 90 |
 | `test_when_both_copies_are_gone_before_*` | in none of six runs. `LostList.DISABLED_SlotThatWasBeingLinked*` still shows the leak that we take for its cause, so the two now share a line. |
+
+## The gate's test in a chroot
+
+`test_only_its_owner_reaches_it[no namespaces]` needs a user namespace, but asked whether the host allows a pid namespace. Linux gives root in a chroot the second and never the first, so `./run test` failed on a fresh Debian.
+It now tries the very namespace that it needs. Its assertions are the same, and in CI it still fails where it cannot run.

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import harness
-from apart import fail_if_namespaces_are_required, unshare_command
+from apart import fail_if_namespaces_are_required
 from harness import PATIENCE_S, Cluster, eventually, is_running, send
 from test_floor import children_of
 from test_trust import SMALL, STRANGER, as_root, sticky  # noqa: F401
@@ -68,9 +68,10 @@ def check_wants_the_certificate(port, folder):
 @pytest.mark.parametrize("starter", STARTERS)
 def test_only_its_owner_reaches_it(sticky, monkeypatch, starter):  # noqa: F811
     owner, wrapper = STARTERS[starter]
-    if "unshare" in wrapper and not unshare_command():
+    # In a chroot even root gets no user namespace, though it gets the other kinds.
+    if "unshare" in wrapper and subprocess.run(["unshare", "--map-root-user", "true"], capture_output=True).returncode:
         fail_if_namespaces_are_required("this host allows no user namespace")
-        pytest.skip("the other variants have no namespaces either")
+        pytest.skip("without a user namespace, the variant of a user has no network of its own either")
     monkeypatch.setattr(harness, "PROGRAM", shutil.copy(harness.PROGRAM, sticky))
     monkeypatch.setattr(harness, "WRAPPER", wrapper)
     cluster = Cluster(sticky / "cluster")
