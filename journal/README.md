@@ -97,6 +97,7 @@ The commits between 3f60caa and 0020fc8 that the documents name, such as 2a3a093
 | [load-by-node](load-by-node.md) | Why homes are not balanced by their traffic |
 | [filling-at-scale](filling-at-scale.md) | Why 200 machines could not fill their lists |
 | [where-the-time-goes](where-the-time-goes.md) | Computing, sending and waiting on 64 machines, beside the limit, and two runs on 200 that never traded |
+| [two-hundred-machines](two-hundred-machines.md) | The whole floor on 200 machines with 0.3.0: every run, where the time went, and homes left with one copy |
 | [crowds](crowds.md) | Foreseeing crowds, the memory that fans need, and runs on 64 and 200 machines |
 | [signposts](signposts.md) | Hints for a crowd's small fans, and why a cold start still fails some calls |
 | [counted-crowds](counted-crowds.md) | Guests, posts and carriers that go ahead, which replaced the paver and the signposts |

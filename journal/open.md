@@ -119,6 +119,7 @@ These say less than at 45e9a01. P23 has [its strength back](bugs/clear-hid-its-p
 - On a starved host that floor collapsed in four runs of five. When links are full, [walks lose three quarters](admission.md#full-links-between-machines) of their rate.
 - After a rolling restart the busiest node has [up to a third more traffic](load-by-node.md#what-was-not-built) than the mean, since it has more mirrors.
 - On 64 machines the p99 is [0.4 s on quiet hosts, and 1.8 s on starved ones](where-the-time-goes.md#the-table). This version has not run on 200.
+- On 200 machines [about 1% of the updates fail, and a tenth of the homes are left with one full copy](two-hundred-machines.md), since clients fail homes over faster than janitors fill them. More janitors were not tried.
 - TCP with etcd [does about 1.25M updates a second](errands.md) flat out. Offered 1M and 5M entries, it fails calls and walks under 1M entries.
 - [Votes](cheap-votes.md) miss their aims. A challenge could share its message's round.
   On starved hosts a cluster collapses beside faults, and [polling is not the cause](starved-hosts.md). The janitors' filling is the next suspect.
