@@ -116,3 +116,8 @@ One machine has no such network, and 32 is the smallest size with figures to com
 
 The earlier build had a step of 14 to 19 ms on quiet hosts, and 24 to 53 on starved ones. These runs lie in the second range.
 We had allowed 420 s for three runs. That ended the third before it had a result, and before the records were saved. So we know neither how far it had come, nor what the hosts stole in any of them.
+
+## Do more janitors remove the backlog?
+
+**The question.** Janitors that are off duty help to fill. Does one for every eight machines, so 25, remove [the backlog of homes with one full copy](#a-tenth-of-the-homes-had-one-full-copy)? And what does it do to errors, the p99 and etcd's load?
+The backlog needs the long step and the stalls of 200 machines. The runs on 32 had no suspicion at all, so no smaller cluster answers it.
