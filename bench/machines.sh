@@ -21,10 +21,12 @@
 #   FARLIST, WORKLOAD  the program and the workload; by default the release build and harlow.toml
 #   INIT_OPTIONS       for `farlist init`, such as --relay-always
 #   MEMORY_MIB         of each node; 256 by default, and 512 on more than 40 machines
+#   JANITORS           how many, spread evenly over the machines that trade; 2 by default
 #   SETTLING_S         the longest wait for every home to have a standby, before the floor; 60 by default
 #   SPARES             so many machines before the last run only a node, so that they can be struck
 #   STRIKES            what the first spares do to their nodes, such as "pause:5:3 kill:12": one stops
 #                      for 3 s after 5 measured seconds, and the next is killed after 12
+#   STATUS_AT          measured seconds at which to save `status` as status-SECOND.json, such as "10 20"
 #   OBSERVE            if set, each machine records where its time goes, for time_spent.py
 #   FARLIST_SECRET     the same on all machines. The default is public: use it on a private network only.
 set -euo pipefail
@@ -46,6 +48,7 @@ memory_mib=${MEMORY_MIB:-$((nodes > 40 ? 512 : 256))}
 # One machine reads every slot for that, twice at least, and the floor would take it for hung.
 count_slots=$((nodes * memory_mib <= 16384))
 traders=$((nodes - ${SPARES:-${#strikes[@]}}))
+janitors=${JANITORS:-2}
 port=$((7000 + 4 * run)) # And the next three: for the nodes, etcd's clients, etcd's peers, the parts.
 etcd_address=${hosts[nodes]}:$((port + 1))
 gatherer=("${hosts[nodes]}" $((port + 3)))
@@ -90,7 +93,7 @@ watch_host() {
 }
 
 # Until a failure would find every standby and every vote in place. `status` reads all memory, so it is
-# not called after that.
+# not called after that, unless STATUS_AT says so.
 let_settle() {
   local until=$((SECONDS + SETTLING_S))
   while ((SECONDS < until)); do
@@ -102,18 +105,25 @@ let_settle() {
   echo "The cluster has not settled in $SETTLING_S s, or status is too slow to tell. Going on."
 }
 
+sample_status() {
+  until [[ -e measuring.stage ]]; do sleep 0.1; done
+  sleep "$1"
+  "$farlist" status --cluster "$cluster" --json >"status-$1.json" 2>"status-$1.log"
+}
+
 coordinate() {
   etcd --data-dir etcd --listen-client-urls "http://0.0.0.0:$((port + 1))" \
     --advertise-client-urls "http://$etcd_address" --listen-peer-urls "http://127.0.0.1:$((port + 2))" \
     --logger zap --log-level error >etcd.log 2>&1 &
   python3 "$root/bench/parts.py" gather "${gatherer[1]}" "$traders" $PATIENCE_S &
-  local gathering=$! status=0
+  local gathering=$! status=0 second
   # shellcheck disable=SC2086
   "$farlist" init --cluster "$cluster" --nodes "$nodes" --memory-mib "$memory_mib" ${INIT_OPTIONS:-} \
     >init.log 2>&1 || { cat init.log; exit 2; }
   touch founded.stage
   let_settle
   touch settled.stage
+  for second in ${STATUS_AT:-}; do sample_status "$second" & done
   wait $gathering || exit 2
   stop_jobs
   "$farlist" merge ./*.part --report report.json >merge.log 2>&1 || status=$?
@@ -129,7 +139,9 @@ start_node() {
     --listen "0.0.0.0:$port" --advertise "${hosts[index]}" --memory-mib "$memory_mib" >node.log 2>&1 &
   node=$!
   parts await "${gatherer[@]}" founded $PATIENCE_S
-  if ((index < 2 && index < traders)); then "$farlist" janitor --cluster "$cluster" >janitor.log 2>&1 & fi
+  if ((index < traders && index * janitors % traders < janitors)); then
+    "$farlist" janitor --cluster "$cluster" >janitor.log 2>&1 &
+  fi
   parts await "${gatherer[@]}" settled $PATIENCE_S
 }
 
