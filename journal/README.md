@@ -166,6 +166,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A client that was polled once in each tick refused calls on an idle cluster](bugs/calls-refused-between-ticks.md)
 - [A task that kept making a failing call never let `poll` return](bugs/calls-that-never-wait.md)
 - [A call with the blank word overstayed its deadline](bugs/blank-word-overstayed.md)
+- [The sweep never settled a head of the catalogue](bugs/head-of-the-catalogue-unsettled.md)
 - [The history's checker tried every order of updates that change nothing](bugs/checker-tried-every-order.md)
 - [Calls waited for etcd although their home could serve](bugs/calls-wait-for-etcd.md)
 - [Under asyncio a cancel overtook the batch that inserts its order](bugs/cancel-overtakes-batch.md)
