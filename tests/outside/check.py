@@ -25,6 +25,7 @@ from games import GAMES
 from games.table import Table
 from network import Network
 from processes import Trader, Violation, own_pids, wait_until
+from waits import JanitorsApart, TimedFaults
 
 SHELLS = 4
 
@@ -54,7 +55,10 @@ def parse_options():
     add("--games", nargs="*", choices=GAMES, default=[], help="which shells play beside the traders; see games/")
     add("--fill", action="store_true", help="once, take all free memory")
     add("--lose", action="store_true", help="end by losing two machines at once")
+    add("--waits", action="store_true", help="also time the calls that each fault spares; needs quiet cores")
     options = parser.parse_args()
+    if options.waits and (options.fill or options.lose or options.traders < options.machines + 2):
+        parser.error("--waits takes two traders more than machines, and neither --fill nor --lose")
     if options.durable and (options.lose or not options.namespaces):
         parser.error("--durable takes --namespaces, and no --lose")
     return options
@@ -122,9 +126,10 @@ def main():
     def log(line):
         print(time.monotonic_ns(), line, flush=True)
 
-    kind = Cluster if options.cluster else SplitCluster if options.namespaces else LocalCluster
+    split = JanitorsApart if options.waits else SplitCluster
+    kind = Cluster if options.cluster else split if options.namespaces else LocalCluster
     cluster = kind(options, folder, random.Random(options.seed))
-    faults = Faults(cluster, log)
+    faults = (TimedFaults if options.waits else Faults)(cluster, log)
     table = Table({name: GAMES[name] for name in options.games}, cluster.start_shell, folder / "records")
     began, violations = time.monotonic(), []
     try:
@@ -137,7 +142,8 @@ def main():
         table.stop()
         cluster.stop()
     seconds = time.monotonic() - began
-    for complaint in (complaints := list(table.complaints())[:20]):
+    complaints = list(table.complaints())[:20] + (faults.complaints() if options.waits else [])
+    for complaint in complaints:
         print(f"VIOLATION, {complaint}")
     violations = violations_on_record(options, folder, faults.loss_ns) + complaints + violations
     print(" ".join(f"{name}={count}" for name, count in sorted(table.tally().items())))

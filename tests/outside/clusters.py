@@ -137,7 +137,7 @@ class LocalCluster(Cluster):
         self.address = self.folder / "cluster"
         self.machines = [f"m{number}" for number in range(options.machines)]
         self.farlist("up", "--nodes", options.nodes, "--machines", options.machines,
-                     "--memory-mib", MEMORY_MIB, "--transport", options.transport,
+                     "--memory-mib", self.memory_mib, "--transport", options.transport,
                      "--directory", options.directory, "--latency-us", options.latency_us,
                      *relay_words(options))
         status = self.status()
@@ -222,7 +222,7 @@ class SplitCluster(Cluster):
         for number in range(self.options.nodes):
             machine = self.machines[number % len(self.machines)]
             self.processes.append(Node(self, number, machine, self.new_address(machine)))
-        self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", MEMORY_MIB,
+        self.farlist("init", "--nodes", self.options.nodes, "--memory-mib", self.memory_mib,
                      *relay_words(self.options), *(["--relay-always"] if self.options.relay_columns else []))
         if self.options.machines == 2:  # Without a witness, neither could go on alone.
             self.add_witness(self.network.hosts[2])
