@@ -713,3 +713,16 @@ All thirteen were run to see whether their bugs are gone, and none is. Nine fail
 
 `test_only_its_owner_reaches_it[no namespaces]` needs a user namespace, but asked whether the host allows a pid namespace. Linux gives root in a chroot the second and never the first, so `./run test` failed on a fresh Debian.
 It now tries the very namespace that it needs. Its assertions are the same, and in CI it still fails where it cannot run.
+
+## A second reader on what 0.3.0 changed last
+
+| change | verdict |
+| --- | --- |
+| [The blank word's pause](bugs/blank-word-overstayed.md) | Sound: two timeouts are within the four that P28 allows. The failing seed passes, and so does `FillingHome.D1_*` with 100 new seeds. It fails without the fix. |
+| `SlowJanitor.*`, whose janitors' links are now steady | **A milder scene, with sharp demands.** Their earlier text is gone, so they were tried instead. They pass 40 new seeds, and notice five mutations, three of them new. Without the steady links `KeepsTheDuty*` fails with 3 seeds of 200. So no story now shows that a janitor keeps the duty on a link whose delay varies eightfold, and it sometimes does not. |
+| `Cut.*` | Which one changed is not on record, so all eight were read against the four of `Contest` in 0.2.0. That of any keys is as strict, and the others pin the new cuts as closely. `NearTheLeastKeys*` fails without the clause that it guards. |
+| `test_an_order_that_ends_early_*`, for the script `tutorial_loses_fills` | **Not as strict.** It has an error after the fills, but never full memory, which was the script's scene. That scene now shows nothing: all 585 orders were `Full` before any fill. So memory was filled just before the sweep, or the post, in 24 orders. The records always equalled what had left the book, also in the 11 that were `Full` after their fills. No sweep ran out of memory halfway. |
+| The last of four machines | The first replacement no longer demanded that any name is found. The second does, in one of three scenes, and tries no other failure again. That is stricter on handles and dumps, and would miss a fault that loses all names only now and then. |
+| Events of unknown connections | Only read. Sound, since the bell's tag is the greatest. |
+| The gate's test in a chroot | The same assertions, and CI still cannot skip it. |
+| [A client's own time](bugs/new-node-taken-for-slow.md) | Sound, and no test changed. In one try on crowded cores, a restarted node had its share after 6 s. One that was stopped for 11 ms in 13 had given up its copies after 11 s, and with the code before not after 45. |

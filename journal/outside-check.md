@@ -216,3 +216,13 @@ The shells have deadlines from 10 ms to 2 s, and are paused and killed twice a s
 They are shells, and no C++, since that also tries the commands, and a few thousand calls a second are enough to meet the faults. So one client's takes never share a sweep here: `sim/sweep_call_test.cc` has that.
 
 **What was wrong at first.** The judge of keys let a batch in doubt take effect between two final walks, and so passed half a batch. Its own doctored transcripts showed that. And the traders took the games' lists for garbage among the names.
+
+## Waits
+
+**The problem.** The check demanded only that the others make progress within two minutes. The brief's aim is a lock holder's 50 ms, and the scripts that had timed that were not in the repository.
+
+**The choice.** `check.py --waits` times the same traders' records, so the answers are judged as ever. One fault strikes at a time, for 3 s. Its *spell* lasts until every home is mirrored and every trader updates again, and 2 s more. One spell in each round has no fault, as a control.
+Beside a struck client or janitor, no call of another trader may fail or take over 50 ms, or 250 with disks. Beside a struck machine the limit is 1 s. These are the limits of [the first such record](promise-checks.md#the-waits).
+A sleeper on each core shows how late the host was, which excuses nothing. Walks of over 64 entries, the catalogue and the day books are not timed. CI does not run it, since it needs quiet cores.
+
+**What we had not expected.** On TCP a polling node takes two thirds of a core even at 2,000 calls a second. Five nodes and seven traders then fill six cores, and miss 50 ms without any fault.
