@@ -726,3 +726,15 @@ It now tries the very namespace that it needs. Its assertions are the same, and 
 | Events of unknown connections | Only read. Sound, since the bell's tag is the greatest. |
 | The gate's test in a chroot | The same assertions, and CI still cannot skip it. |
 | [A client's own time](bugs/new-node-taken-for-slow.md) | Sound, and no test changed. In one try on crowded cores, a restarted node had its share after 6 s. One that was stopped for 11 ms in 13 had given up its copies after 11 s, and with the code before not after 45. |
+
+## A caller of the gate that has hung up
+
+`test_a_caller_that_has_hung_up_is_not_taken_for_root` failed once in a run of the whole suite. It demanded exactly one line of `/proc/net/tcp` with a certain queue, and that table may repeat a line while sockets are being added.
+In 2 of 1,857 repeats of its scene it showed the rightful caller's connection twice. The stranger's never showed, so the gate was sound.
+
+The two callers now send sizes that cannot be confused, and no line is counted. The test also waits until the kernel has forgotten the closed socket's owner, without which it had shown nothing.
+
+| | the old test | the new one |
+| --- | --- | --- |
+| as the gate is | no failure in 120 runs | none in 100 |
+| without the check of the inode in `SocketOwners::of_caller` | no failure in 10 | 19 in 20 |

@@ -101,11 +101,14 @@ def test_a_caller_that_has_hung_up_is_not_taken_for_root(up):
     with socket_of(STRANGER) as caller:
         caller.connect(("127.0.0.1", port))
         caller.sendall(b"x" * 0x3039)
+        # Only once its end has been acknowledged does the kernel forget whose a socket was.
+        ask = ["ss", "-Htn", "state", "fin-wait-1", f"sport = {caller.getsockname()[1]} and dport = {port}"]
+    eventually(lambda: not subprocess.check_output(ask))
     with socket.create_connection(("127.0.0.1", port)) as later:
-        later.sendall(b"x" * 0x303A)
+        later.sendall(b"x" * 0x2EE7)
         send(signal.SIGCONT, gate)
-        queues = eventually(Path(f"/proc/{member['pid']}/net/tcp").read_text, lambda text: ":0000303A " in text)
-    assert queues.count(":0000303A ") == 1 and ":00003039 " not in queues  # The end of a stream counts as a byte.
+        queues = eventually(Path(f"/proc/{member['pid']}/net/tcp").read_text, lambda text: ":00002EE7 " in text)
+    assert ":00003039 " not in queues and ":0000303A " not in queues  # The end of a stream counts as a byte.
 
 
 def test_a_stranger_at_the_port_of_a_dead_member_is_not_asked(up):
